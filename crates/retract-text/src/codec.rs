@@ -1,0 +1,93 @@
+//! Strict binary primitives: each value has exactly one encoding, and no length is trusted.
+
+use crate::Error;
+
+#[inline]
+pub(crate) fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+#[inline]
+pub(crate) fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+pub(crate) struct Reader<'a> {
+    rest: &'a [u8],
+}
+
+const SHORT: Error = Error::Malformed("the data ends early");
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Error> {
+        let (&byte, rest) = self.rest.split_first().ok_or(SHORT)?;
+        self.rest = rest;
+        Ok(byte)
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Error> {
+        let (array, rest) = self.rest.split_first_chunk().ok_or(SHORT)?;
+        self.rest = rest;
+        Ok(*array)
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Result<u64, Error> {
+        let first = self.byte()?;
+        if first < 0x80 {
+            return Ok(first.into());
+        }
+        let mut value = u64::from(first & 0x7f);
+        for shift in (7..64).step_by(7) {
+            let byte = self.byte()?;
+            if byte == 0 || (shift == 63 && byte > 1) {
+                break;
+            }
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(Error::Malformed("a number is padded or too large"))
+    }
+
+    #[inline]
+    pub fn u32(&mut self) -> Result<u32, Error> {
+        u32::try_from(self.varint()?).map_err(|_| Error::Malformed("a number is too large"))
+    }
+
+    /// The length of a list whose items take at least a byte each, so that it bounds any allocation.
+    #[inline]
+    pub fn count(&mut self) -> Result<usize, Error> {
+        let count = self.u32()? as usize;
+        if count > self.rest.len() { Err(SHORT) } else { Ok(count) }
+    }
+
+    #[inline]
+    pub fn bytes(&mut self) -> Result<&'a [u8], Error> {
+        let count = self.count()?;
+        let (bytes, rest) = self.rest.split_at(count);
+        self.rest = rest;
+        Ok(bytes)
+    }
+
+    #[inline]
+    pub fn text(&mut self) -> Result<&'a str, Error> {
+        std::str::from_utf8(self.bytes()?).map_err(|_| Error::Malformed("text is not UTF-8"))
+    }
+}
