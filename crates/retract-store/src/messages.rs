@@ -1,0 +1,97 @@
+//! What a peer asks of its store, and what it hears back. Changes, snapshots and summaries are opaque bytes.
+
+use std::collections::BTreeMap;
+
+/// The 16 bytes that name a document.
+pub type DocKey = [u8; 16];
+
+/// Numbers a caller's appends. Each is at least the one before, and the first after a start is above 0.
+pub type Ticket = u64;
+
+/// Requests take effect in the order in which they were submitted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Adds changes to a document's tail, all or none. Answered by [`Completion::Durable`].
+    Append { doc: DocKey, changes: Vec<Vec<u8>>, ticket: Ticket },
+    /// Notes what the document holds after every earlier append, so that the next start need not load it.
+    /// Costs one small record, and has no answer.
+    Summarize { doc: DocKey, summary: Vec<u8> },
+    /// Reads a document with every earlier append. Answered by [`Completion::Loaded`], also for an unknown one.
+    Load { doc: DocKey },
+    /// Replaces the document's snapshot, and its appends up to `through`, with `bytes`. That includes all that the
+    /// document held at start-up, and clears any damage. `summary` describes `bytes`. Later appends stay as the tail.
+    /// Answered by [`Completion::SnapshotStored`], unless the document is dropped first.
+    Snapshot { doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Vec<u8> },
+    /// Forgets a document. Has no answer: a crash can bring the document back until a later ticket is durable.
+    Drop { doc: DocKey },
+    /// Replaces a small named value, such as the roster. Names use `a-z`, `0-9` and `-`.
+    /// Answered by [`Completion::BlobStored`].
+    PutBlob { name: String, bytes: Vec<u8> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Completion {
+    /// Every append with a ticket up to this one survives a power loss.
+    Durable {
+        through: Ticket,
+    },
+    Loaded {
+        doc: DocKey,
+        stored: Stored,
+    },
+    /// The snapshot survives a power loss, and later loads return it.
+    SnapshotStored {
+        doc: DocKey,
+        through: Ticket,
+    },
+    BlobStored {
+        name: String,
+    },
+    /// The document's tail keeps an old log segment from being deleted. Send a [`Request::Snapshot`] or a
+    /// [`Request::Drop`] soon. Few are outstanding at a time, and an ignored one is repeated as the log grows.
+    SnapshotWanted {
+        doc: DocKey,
+    },
+    /// A write or an fsync failed, or the disk is full. Until it is opened again the store confirms nothing more and
+    /// ignores writes. It still answers loads, with what was durable.
+    Failed {
+        reason: String,
+    },
+}
+
+/// What the disk holds of one document. All of it is durable and has passed its checksum.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stored {
+    pub snapshot: Option<Vec<u8>>,
+    /// The changes appended after the snapshot, in order.
+    pub changes: Vec<Vec<u8>>,
+    /// Something is missing, so some changes may lack their parents. Fetch the rest from a replica, then send a
+    /// [`Request::Snapshot`].
+    pub damaged: bool,
+}
+
+/// What a start found, without reading any snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// In key order.
+    pub docs: Vec<Listed>,
+    /// A damaged blob is left out, and named in `damage`.
+    pub blobs: BTreeMap<String, Vec<u8>>,
+    /// Bytes of an unfinished write that were cut from the end of the log.
+    pub torn_bytes: u64,
+    /// Other damage, in words for the operator.
+    pub damage: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub doc: DocKey,
+    /// The newest summary, from [`Request::Summarize`] or [`Request::Snapshot`].
+    pub summary: Option<Vec<u8>>,
+    /// The summary describes exactly what is stored. If not, load the document to learn what it holds.
+    pub summary_is_current: bool,
+    /// Changes were appended after the snapshot.
+    pub has_tail: bool,
+    /// As [`Stored::damaged`]. Damage inside a snapshot shows only when it is loaded.
+    pub damaged: bool,
+}
