@@ -1,0 +1,161 @@
+//! Checks tokens: the signature once, expiry and revocation every time.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ring::signature::{ED25519, UnparsedPublicKey};
+
+use super::claims::split;
+use super::{Claims, Revocation};
+
+/// Above the number of authors that one peer serves. A full cache is emptied, which costs each a new check.
+const CACHE_ENTRIES: usize = 16_384;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denied {
+    #[error("this is not a Retract token")]
+    Malformed,
+    #[error("this token was not issued by this cluster")]
+    Foreign,
+    #[error("this token has expired")]
+    Expired,
+    #[error("this token has been revoked")]
+    Revoked,
+}
+
+/// Holds only the public half of the signing key, so a laptop can check tokens that it could never mint.
+pub struct Gate {
+    public_key: UnparsedPublicKey<[u8; 32]>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By the hash of the token, so that neither memory nor the time of a look-up gives a token away.
+    verified: HashMap<blake3::Hash, Arc<Claims>>,
+    revoked_ids: HashSet<String>,
+    revoked_authors: HashMap<String, u64>,
+}
+
+impl Gate {
+    pub(super) fn new(public_key: [u8; 32]) -> Self {
+        Self { public_key: UnparsedPublicKey::new(&ED25519, public_key), state: Mutex::default() }
+    }
+
+    /// The claims of a token that is good at `now_ms`.
+    pub fn verify(&self, token: &str, now_ms: u64) -> Result<Arc<Claims>, Denied> {
+        let name = blake3::hash(token.as_bytes());
+        let cached = self.state().verified.get(&name).cloned();
+        let claims = match cached {
+            Some(claims) => claims,
+            None => {
+                let claims = Arc::new(self.check_signature(token)?);
+                let mut state = self.state();
+                if state.verified.len() >= CACHE_ENTRIES {
+                    state.verified.clear();
+                }
+                state.verified.insert(name, claims.clone());
+                claims
+            }
+        };
+        self.recheck(&claims, now_ms).map(|()| claims)
+    }
+
+    /// Whether claims that were verified earlier still hold. Live connections ask this as they go.
+    pub fn recheck(&self, claims: &Claims, now_ms: u64) -> Result<(), Denied> {
+        let state = self.state();
+        let author_revoked = state.revoked_authors.get(&claims.author).is_some_and(|&until| claims.issued_ms <= until);
+        if author_revoked || state.revoked_ids.contains(&claims.id) {
+            Err(Denied::Revoked)
+        } else if now_ms >= claims.expires_ms {
+            Err(Denied::Expired)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes effect on this peer alone. The roster is what spreads and stores a revocation.
+    pub fn revoke(&self, revocation: Revocation) {
+        let mut state = self.state();
+        match revocation {
+            Revocation::Id(id) => drop(state.revoked_ids.insert(id)),
+            Revocation::Author { author, until_ms } => {
+                let until = state.revoked_authors.entry(author).or_default();
+                *until = until_ms.max(*until);
+            }
+        }
+    }
+
+    fn check_signature(&self, token: &str) -> Result<Claims, Denied> {
+        let (signed, signature) = split(token)?;
+        self.public_key.verify(signed.as_bytes(), &signature).map_err(|_| Denied::Foreign)?;
+        Claims::from_signed_part(signed)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::access::{ClusterKey, Kind};
+
+    fn issued(key: &ClusterKey, author: &str) -> (Claims, String) {
+        let claims = Claims::new(author, Kind::Agent);
+        let token = key.sign(&claims);
+        (claims, token)
+    }
+
+    #[test]
+    fn a_token_is_good_until_it_expires_even_when_cached() {
+        let key = ClusterKey::generate();
+        let (claims, token) = issued(&key, "ada");
+        let gate = key.gate();
+        assert_eq!(*gate.verify(&token, claims.expires_ms - 1).unwrap(), claims);
+        assert_eq!(gate.verify(&token, claims.expires_ms), Err(Denied::Expired));
+    }
+
+    #[test]
+    fn another_clusters_token_is_refused() {
+        let (claims, token) = issued(&ClusterKey::generate(), "ada");
+        assert_eq!(ClusterKey::generate().gate().verify(&token, claims.issued_ms), Err(Denied::Foreign));
+    }
+
+    #[test]
+    fn no_changed_or_shortened_token_passes() {
+        let key = ClusterKey::generate();
+        let (claims, token) = issued(&key, "ada");
+        let gate = key.gate();
+        for at in 0..token.len() {
+            let other = if &token[at..=at] == "A" { "B" } else { "A" };
+            let changed = format!("{}{other}{}", &token[..at], &token[at + 1..]);
+            assert!(gate.verify(&changed, claims.issued_ms).is_err(), "changed at {at}");
+            assert!(gate.verify(&token[..at], claims.issued_ms).is_err(), "cut at {at}");
+        }
+    }
+
+    #[test]
+    fn revoking_an_id_spares_the_authors_other_tokens() {
+        let key = ClusterKey::generate();
+        let ((claims, revoked), (_, other)) = (issued(&key, "ada"), issued(&key, "ada"));
+        let gate = key.gate();
+        gate.verify(&revoked, claims.issued_ms).unwrap();
+        gate.revoke(Revocation::Id(claims.id).to_string().parse().unwrap());
+        assert_eq!(gate.verify(&revoked, claims.issued_ms), Err(Denied::Revoked));
+        assert!(gate.verify(&other, claims.issued_ms).is_ok());
+    }
+
+    #[test]
+    fn revoking_an_author_spares_tokens_issued_later() {
+        let key = ClusterKey::generate();
+        let (claims, earlier) = issued(&key, "ada: the first");
+        let later = key.sign(&Claims { issued_ms: claims.issued_ms + 1, ..claims.clone() });
+        let gate = key.gate();
+        let revocation = Revocation::Author { author: claims.author, until_ms: claims.issued_ms };
+        gate.revoke(revocation.to_string().parse().unwrap());
+        assert_eq!(gate.verify(&earlier, claims.issued_ms), Err(Denied::Revoked));
+        assert!(gate.verify(&later, claims.issued_ms).is_ok());
+    }
+}
