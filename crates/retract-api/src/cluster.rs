@@ -1,0 +1,100 @@
+//! The caller, the cluster, and what an operator does to it.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::AuthorKind;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    pub ready: bool,
+    /// The members that this peer knows, itself included.
+    pub peers: u32,
+}
+
+/// What the caller's token allows, and which peer answered.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Me {
+    pub author: String,
+    pub kind: AuthorKind,
+    /// Names the token, for revoking it.
+    pub token_id: String,
+    pub expires_ms: Option<u64>,
+    pub read_only: bool,
+    /// The only documents that the token opens. Null if it is not limited.
+    pub docs: Option<Vec<String>>,
+    pub peer: String,
+    pub machine: String,
+}
+
+/// Answers "is everything safe?".
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// Every peer is up, nothing is unsaved, and no document lacks a copy.
+    pub safe: bool,
+    pub documents: u64,
+    /// How many documents have edits that are on one machine only.
+    pub unsaved: u64,
+    /// How many documents have fewer reachable copies than they should.
+    pub short_of_copies: u64,
+    pub peers: Vec<PeerStatus>,
+    /// Some of the documents that are unsaved or short of copies, of those that the caller may read.
+    pub at_risk: Vec<DocAtRisk>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct PeerStatus {
+    pub peer: String,
+    pub machine: String,
+    pub office: String,
+    pub url: String,
+    /// It answered just now. If not, its figures are 0.
+    pub up: bool,
+    pub draining: bool,
+    pub laptop: bool,
+    pub documents: u64,
+    pub unsaved: u64,
+    pub short_of_copies: u64,
+    /// How long its oldest unsaved edit has waited.
+    pub lag_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct DocAtRisk {
+    pub id: String,
+    pub title: String,
+    pub copies: u32,
+    pub wanted: u32,
+    pub unsaved: bool,
+}
+
+/// Moves every document off a machine. It can be switched off once its peers hold none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Drain {
+    pub machine: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Draining {
+    pub peers: Vec<String>,
+}
+
+/// Stops one token or laptop credential from working on any peer, open live connections included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revoke {
+    /// The token itself, or its ID.
+    pub token: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revoked {
+    pub token_id: String,
+}
+
+/// The documents that the answering peer keeps a copy of, to work on offline.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Pins {
+    pub docs: Vec<String>,
+}

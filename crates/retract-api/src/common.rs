@@ -1,0 +1,130 @@
+//! Types that several calls share.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// What kind of author a token stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AuthorKind {
+    Person,
+    Agent,
+    Admin,
+}
+
+/// What offsets and lengths count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Unit {
+    /// Unicode scalar values, as Python counts.
+    #[default]
+    Scalar,
+    /// UTF-16 code units, as JavaScript counts.
+    Utf16,
+}
+
+/// A moment, as milliseconds since 1970 or as RFC 3339 text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "a time is milliseconds since 1970, or text such as 2027-01-04T09:30:00Z")]
+pub enum Time {
+    Millis(u64),
+    #[schema(format = DateTime)]
+    Text(String),
+}
+
+/// The query that any read of a document takes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct Read {
+    /// Waits until the peer holds this version.
+    #[serde(skip_serializing_if = "is_default")]
+    pub after: Option<String>,
+    /// Accepts this peer's own copy while it is still catching up.
+    #[serde(skip_serializing_if = "is_default")]
+    pub stale: bool,
+    /// What offsets in the reply count.
+    #[serde(skip_serializing_if = "is_default")]
+    pub unit: Unit,
+    /// How long to wait for `after`. The default is 5,000.
+    #[serde(skip_serializing_if = "is_default")]
+    pub wait_ms: Option<u64>,
+}
+
+/// Chooses a page of a list, newest first. The parameters of [`Read`] apply too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// How many entries, from 1 to 1,000. The default is 200.
+    #[serde(skip_serializing_if = "is_default")]
+    #[param(minimum = 1, maximum = 1000)]
+    pub limit: Option<u32>,
+    /// The `next` of the page before.
+    #[serde(skip_serializing_if = "is_default")]
+    pub cursor: Option<String>,
+    /// Only this author's entries.
+    #[serde(skip_serializing_if = "is_default")]
+    pub author: Option<String>,
+}
+
+/// The body of a write that needs nothing else.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Write {
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+/// The reply to a write that has nothing else to tell.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    pub version: String,
+    pub saved: bool,
+}
+
+/// A peer that holds a document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replica {
+    pub peer: String,
+    pub machine: String,
+    pub url: String,
+    /// False if the answering peer is out of touch with this one, and so may lack its latest edits.
+    pub in_touch: bool,
+}
+
+/// One difference between two texts. Hunks are in document order, and `at` is an offset into the older text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hunk {
+    pub at: u32,
+    pub removed: String,
+    pub inserted: String,
+    /// A few words of the older text on each side.
+    pub before: String,
+    pub after: String,
+}
+
+/// A stretch of a document, with a few words on each side.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Excerpt {
+    pub at: u32,
+    pub text: String,
+    pub before: String,
+    pub after: String,
+    /// The name of the innermost clause that holds it.
+    pub clause: Option<String>,
+}
+
+/// Who made a revert or an undo, when and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Signed {
+    pub revert: String,
+    pub author: String,
+    pub kind: AuthorKind,
+    pub reason: String,
+    pub time_ms: u64,
+}

@@ -1,0 +1,202 @@
+//! Making, finding and reading documents.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::common::is_default;
+use crate::{AuthorKind, Excerpt, Hunk, Replica};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateDoc {
+    #[schema(max_length = 1000)]
+    pub title: String,
+    #[serde(default)]
+    pub text: String,
+    /// How many peers hold it. The default is 3.
+    #[schema(minimum = 3, maximum = 7)]
+    pub replicas: Option<u8>,
+    /// Restricts it from the start to these authors and its creator.
+    pub authors: Option<Vec<String>>,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DocCreated {
+    pub id: String,
+    pub version: String,
+    pub saved: bool,
+    pub replicas: Vec<Replica>,
+}
+
+/// The parameters of [`crate::Read`] apply too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct ReadDoc {
+    /// Gives the text as it was at this version or change.
+    #[serde(skip_serializing_if = "is_default")]
+    pub at: Option<String>,
+    /// Leaves `text` empty, for a caller that wants only the version or the replicas.
+    #[serde(skip_serializing_if = "is_default")]
+    pub brief: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Doc {
+    pub id: String,
+    pub title: String,
+    pub text: String,
+    pub version: String,
+    pub replicas: Vec<Replica>,
+    /// The authors that it is restricted to. Null if it is open to everyone with a token.
+    pub authors: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct ListDocs {
+    /// Only documents whose title holds each of these words, in any case.
+    #[serde(skip_serializing_if = "is_default")]
+    #[param(max_length = 1000)]
+    pub q: Option<String>,
+    /// Only documents whose ID starts so.
+    #[serde(skip_serializing_if = "is_default")]
+    pub prefix: Option<String>,
+    /// From 1 to 1,000. The default is 200.
+    #[serde(skip_serializing_if = "is_default")]
+    #[param(minimum = 1, maximum = 1000)]
+    pub limit: Option<u32>,
+    /// The `next` of the page before.
+    #[serde(skip_serializing_if = "is_default")]
+    pub cursor: Option<String>,
+}
+
+/// The cluster's documents that the caller may read, the latest changed first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct DocList {
+    pub docs: Vec<DocSummary>,
+    pub next: Option<String>,
+    /// Peers that did not answer. A document that only they hold is not listed.
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DocSummary {
+    pub id: String,
+    pub title: String,
+    pub updated_ms: u64,
+    pub restricted: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rename {
+    #[schema(max_length = 1000)]
+    pub title: String,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+/// Only a person or an admin may change who can open a document.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Share {
+    /// Restricts the document to these authors and the caller. Null opens it to everyone with a token.
+    // Must be present, so that a body without it cannot lift a restriction.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required = true)]
+    pub authors: Option<Vec<String>>,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+/// The parameters of [`crate::Read`] apply too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReadChanges {
+    /// A version or a change.
+    pub since: String,
+}
+
+/// How the present text differs from an earlier one.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Changes {
+    pub version: String,
+    pub hunks: Vec<Hunk>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Outline {
+    pub version: String,
+    pub title: String,
+    /// The length of the whole text.
+    pub len: u32,
+    pub clauses: Vec<Clause>,
+}
+
+/// A heading or a numbered clause, with all that is under it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Clause {
+    /// What to call it in a request: its number, such as `14.2`, or else its heading.
+    pub name: String,
+    pub title: String,
+    /// 1 for the outermost.
+    pub level: u32,
+    pub at: u32,
+    pub len: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClauseText {
+    pub version: String,
+    pub clause: Clause,
+    pub text: String,
+}
+
+/// The parameters of [`crate::Read`] apply too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Search {
+    /// The text to find, in any case and with any style of quotation marks and spaces.
+    #[param(min_length = 1, max_length = 1000)]
+    pub q: String,
+    /// From 1 to 1,000. The default is 200.
+    #[serde(skip_serializing_if = "is_default")]
+    #[param(minimum = 1, maximum = 1000)]
+    pub limit: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Matches {
+    pub version: String,
+    pub matches: Vec<Excerpt>,
+    /// How many there are, also past `limit`.
+    pub total: u32,
+}
+
+/// Who wrote each stretch of the present text.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Authorship {
+    pub version: String,
+    /// Consecutive, from the start of the text to its end.
+    pub stretches: Vec<Stretch>,
+    /// Each run that a stretch names, once.
+    pub writers: Vec<Writer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stretch {
+    pub len: u32,
+    /// An index into `writers`.
+    pub writer: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Writer {
+    pub run: String,
+    pub author: String,
+    pub kind: AuthorKind,
+}

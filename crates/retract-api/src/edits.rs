@@ -1,0 +1,97 @@
+//! Changing the text.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::common::is_default;
+use crate::{Signed, Unit};
+
+/// Replaces `delete` units at `at` with `insert`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Splice {
+    pub at: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub delete: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub insert: String,
+}
+
+/// Replaces a quoted passage. Styles of quotation marks and spaces may differ; words and digits may not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Quote {
+    /// Must match once.
+    #[schema(min_length = 1)]
+    pub find: String,
+    pub replace: String,
+    /// Looks only in this clause.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clause: Option<String>,
+}
+
+/// The whole new text of the document or of one clause. The peer works out which words changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rewrite {
+    pub text: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clause: Option<String>,
+}
+
+/// One edit. It sees the text as the edits before it in the request left it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "an edit is {at, delete, insert}, {find, replace, clause?} or {text, clause?}")]
+pub enum Edit {
+    Splice(Splice),
+    Quote(Quote),
+    Rewrite(Rewrite),
+}
+
+/// Edits that become one change, all or nothing. With `run` and `base`, it is safe to send again to any peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EditRequest {
+    #[schema(min_items = 1)]
+    pub edits: Vec<Edit>,
+    /// The version that the writer read, however old. Only quotes can do without it.
+    pub base: Option<String>,
+    /// Without it, the peer groups the author's edits into runs itself.
+    pub run: Option<String>,
+    #[serde(default)]
+    pub unit: Unit,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EditReply {
+    pub change: String,
+    pub run: String,
+    /// Names the text at `base` with these edits applied, so it can be the next `base`.
+    pub version: String,
+    pub saved: bool,
+    /// False if the edits left the text as it was.
+    pub changed: bool,
+    /// The peer already held this write, so this request added nothing.
+    pub repeated: bool,
+    /// The reverts that hold some or all of this run now, so that its writer learns of them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reverted_by: Vec<Signed>,
+}
+
+/// Ctrl-Z or redo: takes back, or brings back, the caller's own changes `first` to `last`, which are in one run.
+/// It is an edit like any other, and is not listed as a revert.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndoOwn {
+    pub first: String,
+    pub last: String,
+    #[serde(default)]
+    pub redo: bool,
+    /// The open run that this edit belongs to, which may be a later one than that of `first`.
+    pub run: Option<String>,
+    pub base: Option<String>,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}

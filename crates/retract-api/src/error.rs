@@ -1,0 +1,124 @@
+//! How a call fails.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::common::is_default;
+use crate::{Excerpt, Signed};
+
+/// The body of every reply with a 4xx or 5xx status.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorReply {
+    pub error: Error,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Error {
+    pub code: Code,
+    /// What went wrong and what to do about it, for a person or an agent to read.
+    pub message: String,
+    /// Which of the request's edits failed, from 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub edit: Option<u32>,
+    /// For `ambiguous`, the candidates. For `no_match`, the nearest passages as they are now.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub passages: Vec<Excerpt>,
+    /// The version that `passages` are from, to use as the next `base`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub version: Option<String>,
+    /// For `run_reverted`, who took the run back and why.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reverted_by: Option<Box<Signed>>,
+    /// For `rate_limited`, when to try again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retry_after_ms: Option<u32>,
+}
+
+/// Why a call failed. After any 4xx nothing has changed. After a 5xx, send the same request to any peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// 400: the request is malformed.
+    BadRequest,
+    /// 401: the token is missing, forged, expired or revoked.
+    Unauthorized,
+    /// 403: this author or token may not do that.
+    Forbidden,
+    /// 404: no such route, document, run, revert, clause or place.
+    NotFound,
+    /// 405.
+    MethodNotAllowed,
+    /// 409: the quote is not in the text, or someone has changed that passage since `base`.
+    NoMatch,
+    /// 409: the quote or the clause's name matches more than once.
+    Ambiguous,
+    /// 409.
+    RunClosed,
+    /// 409.
+    RunReverted,
+    /// 409: this peer could not get a change that the request names, or learn where a run ends, in time.
+    MissingChanges,
+    /// 409: this key was used for a different request.
+    KeyReused,
+    /// 409: the request is well formed, but cannot be done as things stand.
+    Conflict,
+    /// 413: past one of the stated limits.
+    TooLarge,
+    /// 429.
+    RateLimited,
+    /// 503: this peer has just started and may hold an old copy.
+    CatchingUp,
+    /// 503: no replica could be reached, or this peer cannot write to its disk.
+    Unavailable,
+    /// 500, and any code that is newer than this client.
+    #[serde(other)]
+    Internal,
+}
+
+impl Code {
+    /// The HTTP status that goes with this code.
+    pub fn status(self) -> u16 {
+        match self {
+            Self::BadRequest => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::NoMatch
+            | Self::Ambiguous
+            | Self::RunClosed
+            | Self::RunReverted
+            | Self::MissingChanges
+            | Self::KeyReused
+            | Self::Conflict => 409,
+            Self::TooLarge => 413,
+            Self::RateLimited => 429,
+            Self::Internal => 500,
+            Self::CatchingUp | Self::Unavailable => 503,
+        }
+    }
+}
+
+impl Error {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self {
+            code,
+            message: message.into(),
+            edit: None,
+            passages: Vec::new(),
+            version: None,
+            reverted_by: None,
+            retry_after_ms: None,
+        }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Error {}

@@ -1,0 +1,16 @@
+//! The most that a peer accepts. `docs/limits.md` gives the reason for each.
+
+/// The characters in a document's present text. An edit that shrinks a document is always taken.
+pub const DOCUMENT_CHARS: usize = 10_000_000;
+/// The bytes in a request's body or a live frame.
+pub const REQUEST_BYTES: usize = 32 << 20;
+/// The edits in one request.
+pub const EDITS_PER_REQUEST: usize = 100_000;
+/// The characters in a title, a label, a reason, a key, an author's name or a search.
+pub const NAME_CHARS: usize = 1_000;
+/// The authors that a document can be restricted to.
+pub const READERS: usize = 5_000;
+/// The entries on one page of a list.
+pub const PAGE: u32 = 1_000;
+/// A longer `wait_ms` counts as this.
+pub const WAIT_MS: u64 = 60_000;

@@ -1,0 +1,218 @@
+//! The WebSocket at `GET /v1/docs/{doc}/live`.
+//!
+//! A text frame holds one or more messages, one per line. A message is a JSON object with a single field, which
+//! names its type: `{"saved":{"n":7}}`. Clients ignore types and fields that they do not know.
+//!
+//! 1. The client sends [`Hello`]. It may send requests straight after it.
+//! 2. The peer answers [`Welcome`]; or [`Elsewhere`] or [`Failure`], and closes.
+//! 3. The peer sends every [`Change`] to the text in the order that it applied them, the client's own included.
+//!    Applying their patches to the welcome's text gives an exact mirror of the peer's text at each `version`.
+//!
+//! A request has a number `n`, which rises within a connection. Each gets one answer with that `n`, in order: a
+//! [`Change`], an [`Opened`] or a [`Failure`]. Later, [`Saved`] covers it. Keep a request until it is saved.
+//!
+//! **After a lost connection,** connect to any replica and resend the unsaved requests as they were, giving the first
+//! its `base` in full (the `id` in an edit's answer also serves as a version). A change is a function of its run, base
+//! and splices, so each shows once. The welcome may already hold some of them: their answers say `repeated` and have
+//! no patches, so leave the screen alone until all are answered.
+//!
+//! A client that falls 4 MiB behind is disconnected, and comes back with `since`. The peer sends `pong` for `ping`,
+//! and also after 5 s of silence, so that a client can tell a dead peer from a quiet document.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::common::is_default;
+use crate::{AuthorKind, Error, Replica, Revert, Run, Splice, Unit};
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientMessage {
+    Hello(Hello),
+    Open(Open),
+    Edit(LiveEdit),
+    Undo(LiveUndo),
+    /// Null hides the cursor.
+    Cursor(Option<Cursor>),
+    Ping {},
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerMessage {
+    Welcome(Box<Welcome>),
+    Elsewhere(Elsewhere),
+    Opened(Opened),
+    Change(Change),
+    Saved(Saved),
+    Error(Box<Failure>),
+    /// A run was opened, closed, taken back or restored. Its counts also grow with each change, without this.
+    Run(Box<Run>),
+    /// A revert or an undo arrived. Its [`Change`] came just before.
+    Revert(Box<Revert>),
+    Attributes(Attributes),
+    Presence(Presence),
+    Pong {},
+}
+
+/// The first message. The token goes here because a browser cannot set headers, and URLs end up in logs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hello {
+    pub token: String,
+    /// What every offset on this connection counts.
+    pub unit: Unit,
+    /// The version of the client's mirror. If the peer holds it, the welcome has patches in place of the text.
+    pub since: Option<String>,
+    /// Accepts this peer's own copy while it is still catching up.
+    pub stale: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Welcome {
+    pub version: String,
+    /// The whole text. Null if `patches` lead from `since` to it.
+    pub text: Option<String>,
+    pub patches: Vec<Patch>,
+    pub title: String,
+    pub authors: Option<Vec<String>>,
+    /// Where to go if this peer dies.
+    pub replicas: Vec<Replica>,
+    /// The name of this peer.
+    pub peer: String,
+    pub read_only: bool,
+}
+
+/// This peer holds no copy of the document. Connect to one that does.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Elsewhere {
+    pub replicas: Vec<Replica>,
+}
+
+/// Opens a run. When an edit fails with `run_closed`, open another and send the edit again in it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Open {
+    pub n: u64,
+    #[serde(default)]
+    pub label: String,
+    /// For typing: the peer closes the run after a minute's pause or ten minutes' length.
+    #[serde(default)]
+    pub automatic: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Opened {
+    pub n: u64,
+    pub run: String,
+}
+
+/// Splices that become one change. Each sees the text as those before it left it.
+///
+/// | `base` | `merge` | The offsets refer to |
+/// | --- | --- | --- |
+/// | given | | That version. Use the mirror's when no edit is unanswered: that is the cheapest. |
+/// | | | The text as this connection's previous edit left it, without what others did meanwhile. |
+/// | given | true | Both together. Exact, unless a patch touched the place of an unanswered edit. |
+///
+/// After an edit fails, those that build on it fail with `conflict`, until one names a plain `base`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LiveEdit {
+    pub n: u64,
+    /// Without it, the run that this connection last named or opened.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub run: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub base: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub merge: bool,
+    pub splices: Vec<Splice>,
+}
+
+/// Ctrl-Z or redo of the client's own changes `first` to `last`, which are in one run. `run` and `base` are as in an
+/// edit, and the next edit may build on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LiveUndo {
+    pub n: u64,
+    pub run: Option<String>,
+    pub base: Option<String>,
+    pub first: String,
+    pub last: String,
+    #[serde(default)]
+    pub redo: bool,
+}
+
+/// One change that the peer applied: an edit, a revert, an undo, or anything else that moved its version.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    /// Only for the client that asked for it: its request's number.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub n: Option<u64>,
+    /// Only with `n`: the change's name, for Ctrl-Z, or as the version that the edit led to from its base.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub id: Option<String>,
+    /// Only with `n`: the peer already held the change, so the mirror has its patches.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub repeated: bool,
+    /// The peer's version with this change applied.
+    pub version: String,
+    /// The run, or the revert or undo, that the change belongs to.
+    pub run: String,
+    pub author: String,
+    /// They apply to the mirror, in order.
+    pub patches: Vec<Patch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Patch {
+    pub at: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub delete: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub insert: String,
+    /// The run that first wrote `insert`, where that is not the change's own: restored text keeps its author.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub writer: Option<String>,
+}
+
+/// Every request up to `n` that did not fail is on two machines.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Saved {
+    pub n: u64,
+}
+
+/// With `n`, that request was refused and changed nothing. Without, the peer closes the connection.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    pub n: Option<u64>,
+    #[serde(flatten)]
+    pub error: Error,
+}
+
+/// The document was renamed or shared, or a place was settled.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Attributes {
+    pub title: String,
+    pub authors: Option<Vec<String>>,
+}
+
+/// A selection, by offsets into the text as its sender shows it. Receivers clamp it and map it through later patches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Cursor {
+    pub anchor: u32,
+    pub head: u32,
+}
+
+/// Where another client is, on any replica. Clients repeat their cursor every 10 s, and forget one after 30 s.
+/// A writer that sends no cursor, such as an agent, shows through its changes.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Presence {
+    /// Tells one author's tabs apart.
+    pub client: String,
+    pub author: String,
+    pub kind: AuthorKind,
+    /// Null when it has left.
+    pub cursor: Option<Cursor>,
+}

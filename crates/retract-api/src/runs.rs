@@ -1,0 +1,100 @@
+//! Runs: one author's stretch of work in one document.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{AuthorKind, Signed};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenRun {
+    #[serde(default)]
+    #[schema(max_length = 1000)]
+    pub label: String,
+    /// For typing: the peer closes the run after a minute's pause or ten minutes' length.
+    #[serde(default)]
+    pub automatic: bool,
+    pub key: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RunOpened {
+    pub run: String,
+    /// The document's present version, which can be the first edit's `base`.
+    pub version: String,
+    pub saved: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RunClosed {
+    pub run: String,
+    /// The first and the last change that hold edits. Null if there are none.
+    pub first: Option<String>,
+    pub last: Option<String>,
+    pub saved: bool,
+    /// The reverts that hold some or all of this run now.
+    pub reverted_by: Vec<Signed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    pub run: String,
+    pub author: String,
+    pub kind: AuthorKind,
+    pub label: String,
+    /// The first and the last change that hold edits. Null if there are none.
+    pub first: Option<String>,
+    pub last: Option<String>,
+    pub edits: u32,
+    /// Characters written and removed.
+    pub inserted: u32,
+    pub deleted: u32,
+    pub open: bool,
+    /// The whole run stands taken back.
+    pub reverted: bool,
+    /// The reverts that hold some or all of it now, oldest first.
+    pub reverted_by: Vec<Signed>,
+    /// It is typing that the peer grouped.
+    pub automatic: bool,
+    pub started_ms: u64,
+    pub closed_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RunList {
+    pub runs: Vec<Run>,
+    /// The `cursor` of the next page. Null on the last.
+    pub next: Option<String>,
+}
+
+/// A run as readable passages, in document order.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Redline {
+    /// The version that the offsets refer to.
+    pub version: String,
+    pub run: Run,
+    pub passages: Vec<Passage>,
+}
+
+/// One change that a run made, in whole words. It can be taken back alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Passage {
+    /// Goes in a revert's `passages`.
+    pub id: String,
+    /// The stretch of the present text that the passage occupies.
+    pub at: u32,
+    pub len: u32,
+    /// The stretch without the run's edits.
+    pub original: String,
+    /// The stretch as the run left it.
+    pub written: String,
+    /// The stretch as it is now.
+    pub present: String,
+    /// A few words of the present text on each side.
+    pub before: String,
+    pub after: String,
+    /// The name of the innermost clause that holds it.
+    pub clause: Option<String>,
+    pub reverted: bool,
+}

@@ -1,0 +1,71 @@
+//! A sweep takes back all that one author did in a stretch of time, across the cluster, with one revert per document.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Error, Kept, Time};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SweepRequest {
+    #[schema(max_length = 1000)]
+    pub author: String,
+    pub since: Option<Time>,
+    pub until: Option<Time>,
+    /// Says what would happen, and changes nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+    #[serde(default)]
+    #[schema(max_length = 1000)]
+    pub reason: String,
+    pub key: Option<String>,
+    /// If it is not done by then, the reply is 202 and the work goes on.
+    pub wait_ms: Option<u64>,
+}
+
+/// The body of a call that is safe to repeat without a key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Wait {
+    pub wait_ms: Option<u64>,
+}
+
+/// The progress and the report of a sweep, over the documents that the caller may read.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Sweep {
+    /// Names the sweep on every peer, also after restarts. Null for a dry run.
+    pub sweep: Option<String>,
+    /// Every peer was asked, and no document is `pending` or `failed` or unsaved.
+    pub complete: bool,
+    pub docs: Vec<SweptDoc>,
+    /// Peers that did not answer. Resume the sweep to cover a document that only they hold.
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SweptDoc {
+    pub doc: String,
+    pub title: String,
+    pub state: SweptState,
+    /// This document's revert, which can also be read or undone alone.
+    pub revert: Option<String>,
+    pub runs: Vec<String>,
+    /// How many edits those runs hold.
+    pub edits: u32,
+    pub kept: Vec<Kept>,
+    pub saved: bool,
+    /// Why it `failed`.
+    pub error: Option<Error>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SweptState {
+    /// Not taken back yet. Every document of a dry run is so.
+    Pending,
+    Reverted,
+    /// Taken back, and that has been undone.
+    Restored,
+    /// Unchanged. Resuming the sweep tries again.
+    Failed,
+}
