@@ -2,5 +2,7 @@
 
 pub mod access;
 mod clock;
+mod net;
 
 pub use clock::now_ms;
+pub use net::forward::{ForwardError, Forwarded, Repeat};

@@ -129,7 +129,7 @@ impl Credential {
     }
 
     /// The TLS settings of this peer's links. A server makes itself a new certificate at every start.
-    pub fn link_tls(&self) -> Result<tls::LinkTls, rustls::Error> {
+    pub(crate) fn link_tls(&self) -> Result<tls::LinkTls, rustls::Error> {
         match self {
             Self::Cluster(key) => tls::LinkTls::new(&tls::issue(&key.authority_seed(), None)),
             Self::Laptop(key) => tls::LinkTls::new(&key.identity),

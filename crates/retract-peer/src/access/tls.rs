@@ -68,8 +68,8 @@ pub fn belongs_to(certificate: &CertificateDer<'_>, laptop: Option<&str>) -> boo
 /// Both ends' settings: TLS 1.3, and a certificate of this cluster required from the other side.
 #[derive(Clone)]
 pub struct LinkTls {
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
+    pub(crate) client: ClientConfig,
+    pub(crate) server: ServerConfig,
 }
 
 impl LinkTls {
@@ -96,6 +96,6 @@ impl LinkTls {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain(), key())?;
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { client, server })
     }
 }

@@ -1,0 +1,265 @@
+//! Passes clients' requests and WebSockets on to a peer that holds the document.
+//!
+//! Each pair of peers shares one HTTP/2 connection inside mutual TLS. Its pings, sent only while a request is open,
+//! tell a dead machine from a request that is rightly waiting. The client's token travels with the request and is
+//! checked again at the other end, so being forwarded grants nothing.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{HeaderValue, Method, Request, Response, StatusCode, Version, header};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hyper::client::conn::http2::SendRequest;
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::sync::OnceCell;
+use tower::ServiceExt;
+
+use super::secure::{Purpose, Secure, Stream};
+
+/// A silent machine is given up after the sum of these two, which leaves half a second of the 2 s for the next one.
+const PING_AFTER: Duration = Duration::from_millis(400);
+const PING_TIMEOUT: Duration = Duration::from_millis(1_000);
+
+/// How long one candidate may take to connect before the next is dialled beside it.
+const HEAD_START: Duration = Duration::from_millis(100);
+
+/// For this long after a failure, a peer is tried last.
+const SUSPECT_FOR: Duration = Duration::from_secs(10);
+
+/// Connections that have been unused for this long are closed, so their number follows the traffic, not the roster.
+const IDLE_FOR: Duration = Duration::from_secs(60);
+
+/// What a stalled client can leave buffered here. The connection's window is so much larger that it blocks no other.
+const STREAM_WINDOW: u32 = 256 << 10;
+const CONNECTION_WINDOW: u32 = 1 << 30;
+const MAX_STREAMS: u32 = 4_096;
+
+/// An extension on a request that another peer passed on. It must not be passed on again.
+#[derive(Clone, Copy, Debug)]
+pub struct Forwarded;
+
+/// Whether a request may go to a second peer when the first one dies without answering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeat {
+    /// A read, or a write that takes effect once wherever it is repeated.
+    Safe,
+    Never,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForwardError {
+    #[error("no peer that holds this document can be reached")]
+    Unreachable,
+    #[error("the peer that holds this document stopped answering, and the write may or may not have taken effect")]
+    OutcomeUnknown,
+}
+
+pub struct Forwarder {
+    secure: Secure,
+    routes: Mutex<HashMap<String, Route>>,
+}
+
+struct Route {
+    /// Requests that arrive during a dial share it.
+    connection: Arc<OnceCell<Option<SendRequest<Body>>>>,
+    used: Instant,
+    failed: Option<Instant>,
+}
+
+impl Forwarder {
+    pub fn new(secure: Secure) -> Self {
+        Self { secure, routes: Mutex::default() }
+    }
+
+    /// Tries the peers at `addresses`, best first, until one takes the request.
+    ///
+    /// A peer declines with 421 or 503, which promise that nothing took effect. If all do, the last refusal is the reply.
+    pub async fn forward(
+        &self,
+        addresses: &[String],
+        mut request: Request<Bytes>,
+        repeat: Repeat,
+    ) -> Result<Response<Body>, ForwardError> {
+        let upgrade = Upgrade::take(&mut request);
+        let mut untried: Vec<&str> = addresses.iter().map(String::as_str).collect();
+        untried.sort_by_cached_key(|address| self.is_suspect(address));
+        let mut refusal = Err(ForwardError::Unreachable);
+        while let Some((address, mut connection)) = self.connect_to_any(&mut untried).await {
+            match connection.try_send_request(copy_for_link(&request, upgrade.is_some())).await {
+                Ok(response) if declined(response.status()) => {
+                    // "Catching up" tells the client more than "not here".
+                    if refusal.is_err() || response.status() == StatusCode::SERVICE_UNAVAILABLE {
+                        refusal = Ok(response.map(Body::new));
+                    }
+                }
+                Ok(response) => {
+                    let response = response.map(Body::new);
+                    return Ok(match upgrade.filter(|_| response.status().is_success()) {
+                        Some(upgrade) => upgrade.tunnel(response),
+                        None => response,
+                    });
+                }
+                Err(mut error) => {
+                    self.suspect(address);
+                    let was_sent = error.take_message().is_none();
+                    tracing::debug!(address, error = %error.error(), "a forwarded request failed");
+                    if was_sent && repeat == Repeat::Never {
+                        return Err(ForwardError::OutcomeUnknown);
+                    }
+                }
+            }
+        }
+        refusal
+    }
+
+    /// Marks a peer to be tried last. The links call this too, since they often notice a death first.
+    pub fn suspect(&self, address: &str) {
+        if let Some(route) = self.routes().get_mut(address) {
+            route.failed = Some(Instant::now());
+        }
+    }
+
+    pub fn close_idle(&self) {
+        self.routes().retain(|_, route| route.used.elapsed() < IDLE_FOR);
+    }
+
+    fn is_suspect(&self, address: &str) -> bool {
+        self.routes().get(address).and_then(|route| route.failed).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
+    }
+
+    /// The first candidate to connect. It and those that fail leave `untried`; those merely overtaken stay.
+    async fn connect_to_any<'a>(&self, untried: &mut Vec<&'a str>) -> Option<(&'a str, SendRequest<Body>)> {
+        let mut waiting = untried.clone().into_iter();
+        let mut dials = FuturesUnordered::new();
+        loop {
+            dials.extend(waiting.next().map(|address| async move { (address, self.connect(address).await) }));
+            if let Ok(dialled) = tokio::time::timeout(HEAD_START, dials.next()).await {
+                let (address, connection) = dialled?;
+                untried.retain(|&other| other != address);
+                match connection {
+                    Some(connection) => return Some((address, connection)),
+                    None => self.suspect(address),
+                }
+            }
+        }
+    }
+
+    async fn connect(&self, address: &str) -> Option<SendRequest<Body>> {
+        let cell = {
+            let mut routes = self.routes();
+            let fresh = || Route { connection: Arc::default(), used: Instant::now(), failed: None };
+            let route = routes.entry(address.to_owned()).or_insert_with(fresh);
+            if route.connection.get().is_some_and(|open| open.as_ref().is_none_or(SendRequest::is_closed)) {
+                route.connection = Arc::default();
+            }
+            route.used = Instant::now();
+            route.connection.clone()
+        };
+        if let Some(connection) = cell.get() {
+            return connection.clone();
+        }
+        // In a task of its own, the dial finishes even if another candidate overtakes it, and is there next time.
+        let (secure, address) = (self.secure.clone(), address.to_owned());
+        let dial = async move { cell.get_or_init(async || open(&secure, &address).await.ok()).await.clone() };
+        tokio::spawn(dial).await.ok()?
+    }
+
+    fn routes(&self) -> std::sync::MutexGuard<'_, HashMap<String, Route>> {
+        self.routes.lock().expect("no holder of the lock panics")
+    }
+}
+
+fn declined(status: StatusCode) -> bool {
+    matches!(status, StatusCode::MISDIRECTED_REQUEST | StatusCode::SERVICE_UNAVAILABLE)
+}
+
+async fn open(secure: &Secure, address: &str) -> io::Result<SendRequest<Body>> {
+    let stream = secure.dial(address, Purpose::Forwarding).await?;
+    let (sender, connection) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_AFTER)
+        .keep_alive_timeout(PING_TIMEOUT)
+        .initial_stream_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .handshake(TokioIo::new(stream))
+        .await
+        .map_err(io::Error::other)?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+/// Answers the requests that another peer passes on, until it hangs up.
+pub async fn serve(stream: Stream, router: Router) {
+    let service = hyper::service::service_fn(move |mut request: Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(Forwarded);
+        router.clone().oneshot(request)
+    });
+    let served = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_FOR / 6)
+        .keep_alive_timeout(IDLE_FOR / 6)
+        .enable_connect_protocol()
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_stream_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .serve_connection(TokioIo::new(stream), service)
+        .await;
+    if let Err(error) = served {
+        tracing::debug!(%error, "a forwarding connection ended");
+    }
+}
+
+/// The request in HTTP/2's form, where a WebSocket opens with CONNECT (RFC 8441).
+fn copy_for_link(request: &Request<Bytes>, websocket: bool) -> Request<Body> {
+    let mut copy = Request::new(Body::from(request.body().clone()));
+    let target = request.uri().path_and_query().map_or("/", |target| target.as_str());
+    *copy.uri_mut() = format!("https://peer{target}").parse().expect("the target came from a valid URI");
+    *copy.version_mut() = Version::HTTP_2;
+    *copy.method_mut() = if websocket { Method::CONNECT } else { request.method().clone() };
+    *copy.headers_mut() = request.headers().clone();
+    for name in [header::HOST, header::CONTENT_LENGTH, header::EXPECT, header::SEC_WEBSOCKET_KEY] {
+        copy.headers_mut().remove(name);
+    }
+    if websocket {
+        copy.extensions_mut().insert(hyper::ext::Protocol::from_static("websocket"));
+    }
+    copy
+}
+
+/// A client's request for a WebSocket, whose frames pass through this peer unread.
+struct Upgrade {
+    client: OnUpgrade,
+    accept: HeaderValue,
+}
+
+impl Upgrade {
+    fn take(request: &mut Request<Bytes>) -> Option<Self> {
+        let key = request.headers().get(header::SEC_WEBSOCKET_KEY).filter(|_| request.method() == Method::GET)?;
+        let accept = tungstenite::handshake::derive_accept_key(key.as_bytes()).try_into().ok()?;
+        Some(Self { client: request.extensions_mut().remove()?, accept })
+    }
+
+    fn tunnel(self, mut response: Response<Body>) -> Response<Body> {
+        let replica = hyper::upgrade::on(&mut response);
+        tokio::spawn(async move {
+            if let (Ok(client), Ok(replica)) = tokio::join!(self.client, replica) {
+                // Whichever end fails, dropping the other tells the client to reconnect.
+                tokio::io::copy_bidirectional(&mut TokioIo::new(client), &mut TokioIo::new(replica)).await.ok();
+            }
+        });
+        let (mut parts, _) = response.into_parts();
+        parts.status = StatusCode::SWITCHING_PROTOCOLS;
+        parts.version = Version::HTTP_11;
+        parts.headers.insert(header::CONNECTION, HeaderValue::from_static("upgrade"));
+        parts.headers.insert(header::UPGRADE, HeaderValue::from_static("websocket"));
+        parts.headers.insert(header::SEC_WEBSOCKET_ACCEPT, self.accept);
+        Response::from_parts(parts, Body::empty())
+    }
+}

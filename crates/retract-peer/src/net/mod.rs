@@ -1,0 +1,4 @@
+//! Everything that touches a socket.
+
+pub mod forward;
+pub mod secure;
