@@ -1,5 +1,38 @@
 //! Judges a record of what clients sent and got back against Retract's five promises.
+//!
+//! The checker shares no code with the product. It rebuilds each document's writes from the record (`history`),
+//! works out which edits must stand (`standing`), and then holds every answer against that: the final text
+//! (`text`), the reports (`reports`), what was read along the way (`reads`) and what followed each fault (`faults`).
 
+mod faults;
+mod hazards;
+mod history;
+mod reads;
 mod record;
+mod reports;
+mod standing;
+mod text;
+mod verdict;
 
 pub use record::*;
+pub use verdict::{Hazard, Promise, Status, Verdict};
+
+use faults::Timeline;
+use history::History;
+use standing::Standing;
+
+/// Holds a record against every promise.
+pub fn check(events: &[Event]) -> Verdict {
+    let mut verdict = Verdict::default();
+    let timeline = Timeline::new(events);
+    timeline.count(&mut verdict);
+    for history in History::by_document(events, &mut verdict) {
+        let standing = Standing::work_out(&history, &mut verdict);
+        text::check(&history, &standing, &timeline, &mut verdict);
+        reports::check(&history, &standing, &mut verdict);
+        reads::check(&history, &standing, &mut verdict);
+        timeline.check(&history, &standing, &mut verdict);
+        hazards::find(&history, &mut verdict);
+    }
+    verdict
+}

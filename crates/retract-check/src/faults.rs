@@ -1,0 +1,97 @@
+//! What the faults allow a client to conclude: where "saved" was impossible, and when replicas had to agree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::history::{History, marks_of};
+use crate::standing::{Answer, Standing};
+use crate::verdict::Named;
+use crate::{Call, Event, Fault, FaultKind, Promise, Verdict};
+
+const CONVERGENCE_US: u64 = 5_000_000;
+
+pub(crate) struct Timeline<'a> {
+    machines: BTreeMap<&'a str, &'a String>,
+    /// By their end.
+    faults: Vec<&'a Fault>,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn new(events: &'a [Event]) -> Self {
+        let mut this = Self { machines: BTreeMap::new(), faults: Vec::new() };
+        for event in events {
+            match event {
+                Event::Peer { peer, machine } => drop(this.machines.insert(peer, machine)),
+                Event::Fault(fault) => this.faults.push(fault),
+                _ => {}
+            }
+        }
+        this.faults.sort_by_key(|fault| fault.until_us);
+        this
+    }
+
+    pub fn count(&self, verdict: &mut Verdict) {
+        self.faults.iter().for_each(|fault| *verdict.faults.entry(fault.kind).or_default() += 1);
+    }
+
+    fn hitting(&self, peer: &str) -> impl Iterator<Item = &'a Fault> {
+        let machine = self.machines.get(peer).copied();
+        self.faults.iter().copied().filter(move |fault| machine.is_some_and(|it| fault.machines.contains(it)))
+    }
+
+    pub fn crashed_after(&self, call: &Call) -> bool {
+        use FaultKind::{Kill, OldDisk, PowerLoss, Replaced};
+        let crash = |fault: &Fault| matches!(fault.kind, Kill | PowerLoss | Replaced | OldDisk);
+        self.hitting(&call.peer).any(|fault| crash(fault) && fault.from_us >= call.ended_us)
+    }
+
+    pub fn check(&self, history: &History, standing: &Standing, verdict: &mut Verdict) {
+        self.check_saved_alone(history, verdict);
+        self.check_heals(history, standing, verdict);
+    }
+
+    /// A machine that was cut off from all others from a write's first sending to its answer cannot have saved it.
+    fn check_saved_alone(&self, history: &History, verdict: &mut Verdict) {
+        for edit in &history.edits {
+            let Some(call) = edit.saved().filter(|_| edit.0.len() == 1) else { continue };
+            let alone = |fault: &Fault| fault.kind == FaultKind::Partition && fault.machines.len() == 1;
+            if self.hitting(&call.peer).any(|it| alone(it) && it.from_us < call.sent_us && call.ended_us < it.until_us)
+            {
+                let why = format_args!("{} said that it saved {} while cut off", call.peer, edit.request().key);
+                verdict.fail(Promise::Saved, history.doc, why);
+            }
+        }
+    }
+
+    /// Five seconds after all faults have ended, every replica shows each edit accepted before then. Writing need not
+    /// stop for this test: it looks only at the marks that stay from their edit to the end.
+    fn check_heals(&self, history: &History, standing: &Standing, verdict: &mut Verdict) {
+        let mut lasting: Vec<(u64, char)> = Vec::new();
+        for (index, edit) in history.edits.iter().enumerate() {
+            let stays = standing.landed[index] == Answer::Yes && standing.target_of(history, index).is_none();
+            if let Some((call, _)) = edit.accepted().next().filter(|_| stays) {
+                // An unsaved edit can vanish with its disk and return with a retry, so it counts from its last answer.
+                let last = edit.saved().or(edit.accepted().last().map(|(call, _)| call)).unwrap_or(call);
+                lasting.extend(history.witnesses(index).map(|mark| (last.ended_us, mark)));
+            }
+        }
+        for read in &history.reads {
+            let Call { peer, sent_us, ended_us, .. } = &read.call;
+            let Some(heal) = self.faults.iter().rfind(|fault| fault.from_us <= *ended_us) else { continue };
+            let Some(since) = sent_us.checked_sub(heal.until_us) else { continue };
+            let shown: BTreeSet<char> = marks_of(&read.text).collect();
+            let lacking = lasting.iter().find(|(at, mark)| *at <= heal.until_us && !shown.contains(mark));
+            if since >= CONVERGENCE_US {
+                verdict.exercise(Promise::Convergence);
+            }
+            // A mark that never comes is a loss, which the final text shows.
+            let Some((_, mark)) = lacking.filter(|(_, mark)| history.final_marks.contains(mark)) else { continue };
+            verdict.slowest_heal_us = verdict.slowest_heal_us.max(since);
+            if since >= CONVERGENCE_US {
+                let (ms, kind, mark) = (since / 1000, heal.kind, Named(*mark));
+                let why =
+                    format_args!("{peer} lacked {mark} {ms} ms after the {kind:?} that ended at {}", heal.until_us);
+                verdict.fail(Promise::Convergence, history.doc, why);
+            }
+        }
+    }
+}
