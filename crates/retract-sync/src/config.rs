@@ -1,0 +1,63 @@
+//! What a node is told at its start.
+
+use crate::Profile;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Profile,
+    /// Addresses of existing peers. The node's own is ignored. With none, and no stored roster, it founds a cluster.
+    pub join: Vec<String>,
+    /// The source of nonces and jitter. It must differ at every start.
+    pub seed: u64,
+    pub tuning: Tuning,
+}
+
+/// Thresholds. None of them affects what is saved or what a revert does.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often a link carries a digest. Less finds a dead peer sooner and costs idle CPU. 250 to 1,500.
+    pub heartbeat_ms: u64,
+    /// A link this silent is closed and dialled again. Three heartbeats; with a redial it must fit in 5 s.
+    pub link_timeout_ms: u64,
+    /// A request stops waiting for a replica that has been silent this long. Above the worst round trip.
+    pub patience_ms: u64,
+    /// A peer that stays unreachable this long loses its documents to others. Longer than a reboot.
+    pub grace_ms: u64,
+    /// Idle documents leave memory, least recently used first, while the loaded ones take more than this.
+    pub memory_budget_bytes: usize,
+    /// A document that nobody uses for this long leaves memory, whatever the budget.
+    pub idle_ms: u64,
+    /// A document whose log tail outgrows this gets a snapshot. Less opens faster and writes more.
+    pub snapshot_after_bytes: usize,
+    /// Catch-up moves this much per round trip. More is faster, and delays live edits on the same link.
+    pub slice_bytes: usize,
+    /// How many documents catch up in the background at once.
+    pub background_pulls: usize,
+    /// Changes that wait for their parents, over all documents. Past this they are dropped and fetched again.
+    pub orphan_bytes: usize,
+    /// Writes are refused while this much waits for the disk.
+    pub unsynced_bytes: usize,
+    /// An automatic run ends after this pause, or at this age.
+    pub run_pause_ms: u64,
+    pub run_length_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_ms: 800,
+            link_timeout_ms: 2_500,
+            patience_ms: 1_000,
+            grace_ms: 300_000,
+            memory_budget_bytes: 1 << 30,
+            idle_ms: 300_000,
+            snapshot_after_bytes: 1 << 20,
+            slice_bytes: 64 << 10,
+            background_pulls: 16,
+            orphan_bytes: 16 << 20,
+            unsynced_bytes: 64 << 20,
+            run_pause_ms: 60_000,
+            run_length_ms: 600_000,
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! What a caller asks of a node, and what the node asks of its caller.
+
+use retract_text::{AuthorKind, ChangeId, Key, Patch, RunId, Selection, Splice, Unit, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{DocId, Job, PeerId, Summary};
+
+/// Something for the caller to do.
+pub enum Action {
+    /// Try once to connect, then call `handle_link_up` or `handle_dial_failed` with this address.
+    Dial { address: String },
+    /// One frame for the far end's `handle_message`. It may be lost.
+    Send { peer: PeerId, bytes: Vec<u8> },
+    /// Drop the link. The node has already forgotten it.
+    Close { peer: PeerId },
+    /// Pass these to the store in order, and its completions to `handle_disk`.
+    Disk(retract_store::Request),
+    /// Run this off the event loop, and give the result to `handle_job`.
+    Work(Job),
+    /// A request has ended. Each ticket ends exactly once.
+    Done { ticket: Ticket, result: Result<Outcome, Error> },
+    /// A watched document applied a change, from here or elsewhere. These come in the order of application.
+    Changed(Changed),
+    /// A watched document's access list changed, or this peer stopped being its replica. Check each watcher again.
+    Moved { doc: DocId },
+    /// Another replica of a watched document called `broadcast`.
+    Presence { doc: DocId, from: PeerId, bytes: Vec<u8> },
+    /// The set of revoked credentials grew.
+    Revoked,
+}
+
+#[derive(Clone, Debug)]
+pub struct Changed {
+    pub doc: DocId,
+    pub id: ChangeId,
+    pub patches: Vec<Patch>,
+    /// All that this replica holds after the change.
+    pub version: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Something to wait for. Each form that names a document opens it first.
+#[derive(Clone, Debug)]
+pub enum Need {
+    /// The document is in memory and has caught up since this peer's start, so `read` and `write` work.
+    /// With `stale`, a copy on this disk is enough. Ends in `Ready`.
+    Open { doc: DocId, stale: bool },
+    /// This peer holds the version (a `ChangeId` converts into one). Ends in `Ready` or `MissingChanges`.
+    Version { doc: DocId, version: Version },
+    /// This peer holds the start of a run, a revert or an undo. Ends in `Ready`, `UnknownRun` or `MissingChanges`.
+    Run { doc: DocId, run: RunId },
+    /// This peer has what every reachable replica had when asked. Ends in `Ready`.
+    CaughtUp { doc: DocId },
+    /// A change that this peer holds is saved. Ends in `Saved`; with `false` if the wait ran out, and then only
+    /// once the change is durable here.
+    Saved { doc: DocId, change: ChangeId },
+    /// What a revert would select, for a dry run. Ends in `Selected`, or as `Revert` fails.
+    Select { doc: DocId, target: Target },
+    /// Waits as `Select` does, then writes the revert. Ends in `Written`. On an error nothing was written.
+    Revert { doc: DocId, target: Target, writer: Writer, reason: String, key: Option<Key> },
+    /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::for_key`; without,
+    /// `Node::new_doc_id`. Ends in `Written`.
+    Create { doc: DocId, content: NewDocument, writer: Writer, key: Option<Key> },
+    /// On a laptop: keep a copy of the document, or stop. Ends in `Written`.
+    Pin { doc: DocId, pinned: bool },
+    /// Asks every peer in the cluster. Ends in `Surveyed`, with what has arrived if the wait runs out.
+    Survey(Query),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Ready,
+    Saved(bool),
+    Selected(Selection),
+    /// The change to wait on with `Need::Saved`. A revert's name is its `run`.
+    Written(ChangeId),
+    Surveyed(Box<Survey>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Writer {
+    pub author: String,
+    pub kind: AuthorKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewDocument {
+    pub title: String,
+    pub text: String,
+    pub replicas: u8,
+    /// Empty: open to the firm.
+    pub access: Vec<String>,
+}
+
+/// A revert's selection, as a client names it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// The whole run. Unless this peer holds its end, it first asks the peer that is writing it.
+    Run(RunId),
+    /// The whole run, once this peer holds that change of it.
+    Through(RunId, ChangeId),
+    /// The whole run, now, with the edits that this peer has not seen.
+    IncludeUnseen(RunId),
+    Span {
+        first: ChangeId,
+        last: ChangeId,
+    },
+    Passages {
+        run: RunId,
+        ids: Vec<String>,
+    },
+    /// Every run that the author began from `since_ms` up to and including `until_ms`, but not the import.
+    Author {
+        author: String,
+        since_ms: u64,
+        until_ms: u64,
+    },
+}
+
+/// A client's edit. Without a run, it goes into the writer's automatic one.
+#[derive(Clone, Copy, Debug)]
+pub struct EditRequest<'a> {
+    pub run: Option<RunId>,
+    pub base: Option<&'a Version>,
+    pub splices: &'a [Splice<'a>],
+    pub unit: Unit,
+    pub key: Option<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("no such document")]
+    NoSuchDocument,
+    #[error("this peer is still catching up, and cannot reach a replica that would know")]
+    CatchingUp,
+    /// Wait for `Need::Open`, then try again.
+    #[error("the document is not in memory")]
+    NotOpen,
+    #[error("{0}")]
+    MissingChanges(String),
+    #[error("run {0} belongs to another author")]
+    NotYourRun(RunId),
+    #[error("the author began no run in that time")]
+    NothingSelected,
+    #[error("this peer's disk has failed: {0}")]
+    DiskFailed(String),
+    #[error("this peer is overloaded: {0}")]
+    Busy(&'static str),
+    /// The request makes no sense here, such as pinning on a server.
+    #[error("{0}")]
+    Refused(&'static str),
+    #[error(transparent)]
+    Text(#[from] retract_text::Error),
+}
+
+/// Where a request for a document should go.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// This peer is a replica. If it is not, it can still answer by fetching a copy, which is the last resort.
+    pub local: bool,
+    /// Other peers that can answer, best first.
+    pub peers: Vec<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replica {
+    pub peer: PeerId,
+    pub pinned: bool,
+    /// This peer itself, or one that it has heard from lately.
+    pub in_touch: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    Status,
+    Documents(Filter),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    /// Only what this author may read. `None`: everything.
+    pub reader: Option<String>,
+    /// Only titles that contain this, ignoring case.
+    pub title: String,
+    /// Only IDs that print with this prefix.
+    pub id_prefix: String,
+    /// Only documents in which this author began a run at or after this time.
+    pub author: Option<(String, u64)>,
+    /// Results come by `(changed_ms, id)`, greatest first. Only those below this one, for the next page.
+    pub before: Option<(u64, DocId)>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Survey {
+    /// For `Query::Status`, in peer order.
+    pub statuses: Vec<Status>,
+    /// For `Query::Documents`: each once, last changed first.
+    pub documents: Vec<(DocId, Summary)>,
+    /// The servers that did not answer.
+    pub silent: Vec<PeerId>,
+}
+
+/// One peer's answer to "is everything safe?".
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub peer: PeerId,
+    pub ready: bool,
+    pub disk_failure: Option<String>,
+    pub documents: u64,
+    pub loaded: u64,
+    pub memory_bytes: u64,
+    /// Changes written here that no second machine has confirmed, and the age of the oldest.
+    pub unsaved_changes: u64,
+    pub oldest_unsaved_ms: u64,
+    /// Documents on which this peer knows that it is behind, and for how long it has been.
+    pub behind: u64,
+    pub lag_ms: u64,
+    /// Documents with fewer reachable homes than they should have. Only the first reachable home counts each, so
+    /// that the counts of all peers add up. `short_examples` names some of them.
+    pub short_of_copies: u64,
+    pub short_examples: Vec<DocId>,
+    /// Copies that this peer keeps only until their homes have them.
+    pub handing_off: u64,
+    pub damaged: u64,
+    pub links: u64,
+    /// Neighbours that it cannot reach.
+    pub unreachable: Vec<PeerId>,
+}
+
+/// Totals since the start, for metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub changes_written: u64,
+    pub changes_received: u64,
+    pub frames_sent: u64,
+    pub bytes_sent: u64,
+    pub bad_frames: u64,
+    pub pulls: u64,
+    pub loads: u64,
+    pub evictions: u64,
+    pub snapshots: u64,
+    pub handoffs: u64,
+}

@@ -1,0 +1,82 @@
+//! What a peer knows about a document without loading it.
+
+use retract_text::{Document, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::PeerId;
+
+/// The document attributes that this crate reads.
+pub mod attribute {
+    pub const TITLE: &str = "title";
+    /// How many homes the document has, in decimal.
+    pub const REPLICAS: &str = "replicas";
+    /// The authors who may open the document, one to a line. Empty or absent: the whole firm.
+    pub const ACCESS: &str = "access";
+    /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
+    pub const PIN: &str = "pin/";
+}
+
+pub const MIN_REPLICAS: usize = 3;
+/// Of homes and pins together.
+pub const MAX_REPLICAS: usize = 7;
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub title: String,
+    /// How many homes the document should have.
+    pub replicas: u8,
+    /// Who may open it. Empty: everyone.
+    pub access: Vec<String>,
+    pub pins: Vec<PeerId>,
+    pub version: Version,
+    pub chars: u32,
+    pub creator: String,
+    pub created_ms: u64,
+    /// About when the newest change was made.
+    pub changed_ms: u64,
+    /// Everyone who began a run or a revert, in name order, with when they last did.
+    pub authors: Vec<(String, u64)>,
+}
+
+impl Summary {
+    pub fn may_read(&self, author: &str) -> bool {
+        self.access.is_empty() || self.access.iter().any(|name| name == author)
+    }
+
+    /// Copies the attributes, and says whether any that decide who holds the document changed.
+    pub(crate) fn read_attributes(&mut self, document: &Document) -> bool {
+        let title = document.attribute(attribute::TITLE).unwrap_or_default();
+        if self.title != title {
+            self.title = title.to_owned();
+        }
+        let replicas = document.attribute(attribute::REPLICAS).and_then(|count| count.parse().ok());
+        let replicas = replicas.unwrap_or(MIN_REPLICAS).clamp(MIN_REPLICAS, MAX_REPLICAS) as u8;
+        let access = document.attribute(attribute::ACCESS).unwrap_or_default();
+        let access: Vec<String> = access.split('\n').filter(|name| !name.is_empty()).map(str::to_owned).collect();
+        let pins: Vec<PeerId> = (document.attributes(attribute::PIN))
+            .filter(|(_, value)| !value.is_empty())
+            .filter_map(|(name, _)| name.strip_prefix(attribute::PIN)?.parse().ok())
+            .collect();
+        let moved = (self.replicas, &self.access, &self.pins) != (replicas, &access, &pins);
+        (self.replicas, self.access, self.pins) = (replicas, access, pins);
+        moved
+    }
+
+    pub(crate) fn note_author(&mut self, author: &str, time_ms: u64) {
+        match self.authors.binary_search_by(|(name, _)| name.as_str().cmp(author)) {
+            Ok(at) => self.authors[at].1 = self.authors[at].1.max(time_ms),
+            Err(at) => self.authors.insert(at, (author.to_owned(), time_ms)),
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT]).expect("a vector takes any length")
+    }
+
+    /// `None` for another format. A summary can always be made again from the document.
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+    }
+}
