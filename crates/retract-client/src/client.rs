@@ -1,0 +1,111 @@
+//! The calls that concern the whole cluster.
+
+use std::time::Duration;
+
+use reqwest::Method;
+use retract_api as api;
+
+use crate::transport::{Request, Transport, ensure_key};
+use crate::{Doc, Result};
+
+/// One author's connection to a cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct Client(Transport);
+
+impl Client {
+    /// Starts with the first of `urls`, and falls back on the others and on the peers that replies name.
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Self> {
+        let urls = urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned());
+        Transport::new(urls.collect(), token).map(Self)
+    }
+
+    /// How long a call keeps trying after failures. The default is 15 s. With zero, it tries each peer once.
+    pub fn patience(mut self, patience: Duration) -> Self {
+        self.0.patience = patience;
+        self
+    }
+
+    /// Never goes beyond the given peers, for a caller that wants to know what one peer holds.
+    pub fn fixed(mut self) -> Self {
+        self.0.fixed = true;
+        self
+    }
+
+    /// The same peers and connections, as another author.
+    pub fn with_token(&self, token: &str) -> Self {
+        let mut transport = self.0.clone();
+        transport.token = token.trim().into();
+        Self(transport)
+    }
+
+    /// The peer that the next call goes to.
+    pub fn url(&self) -> String {
+        self.0.urls()[0].clone()
+    }
+
+    pub fn doc(&self, id: impl Into<String>) -> Doc {
+        Doc::new(self.0.fork(), id.into())
+    }
+
+    pub async fn create(&self, mut request: api::CreateDoc) -> Result<(Doc, api::DocCreated)> {
+        ensure_key(&mut request.key);
+        let created: api::DocCreated = self.0.call(Request::post(&["docs"], &request)).await?;
+        let doc = self.doc(&created.id);
+        doc.learn(&created.replicas);
+        Ok((doc, created))
+    }
+
+    pub async fn docs(&self, query: &api::ListDocs) -> Result<api::DocList> {
+        self.0.call(Request::get(&["docs"]).query(query)).await
+    }
+
+    pub async fn health(&self) -> Result<api::Health> {
+        self.0.call(Request::get(&["health"])).await
+    }
+
+    pub async fn me(&self) -> Result<api::Me> {
+        self.0.call(Request::get(&["me"])).await
+    }
+
+    /// Later calls fall back on the servers that this finds up.
+    pub async fn status(&self) -> Result<api::ClusterStatus> {
+        let status: api::ClusterStatus = self.0.call(Request::get(&["cluster"])).await?;
+        self.0.learn(status.peers.iter().filter(|peer| peer.up && !peer.laptop).map(|peer| &peer.url));
+        Ok(status)
+    }
+
+    pub async fn drain(&self, request: &api::Drain) -> Result<api::Draining> {
+        self.0.call(Request::post(&["cluster", "drain"], request)).await
+    }
+
+    pub async fn revoke(&self, request: &api::Revoke) -> Result<api::Revoked> {
+        self.0.call(Request::post(&["tokens", "revoke"], request)).await
+    }
+
+    /// Takes back what one author did, across documents.
+    pub async fn start_sweep(&self, mut request: api::SweepRequest) -> Result<api::Sweep> {
+        ensure_key(&mut request.key);
+        self.0.call(Request::post(&["sweeps"], &request)).await
+    }
+
+    pub async fn sweep(&self, sweep: &str) -> Result<api::Sweep> {
+        self.0.call(Request::get(&["sweeps", sweep])).await
+    }
+
+    pub async fn resume_sweep(&self, sweep: &str, wait: &api::Wait) -> Result<api::Sweep> {
+        self.0.call(Request::post(&["sweeps", sweep, "resume"], wait)).await
+    }
+
+    pub async fn undo_sweep(&self, sweep: &str, wait: &api::Wait) -> Result<api::Sweep> {
+        self.0.call(Request::post(&["sweeps", sweep, "undo"], wait)).await
+    }
+
+    pub async fn pins(&self) -> Result<api::Pins> {
+        self.0.call(Request::get(&["pins"])).await
+    }
+
+    /// Makes the answering peer keep, or stop keeping, its own copy of a document.
+    pub async fn pin(&self, doc: &str, pinned: bool) -> Result<api::Pins> {
+        self.0.call(Request::new(if pinned { Method::PUT } else { Method::DELETE }, &["pins", doc])).await
+    }
+}

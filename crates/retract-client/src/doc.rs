@@ -1,0 +1,192 @@
+//! The calls that concern one document.
+
+use retract_api as api;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Result;
+use crate::transport::{Request, Retry, Transport, ensure_key};
+
+/// A handle on one document. It remembers the replicas that replies name, and falls back on them.
+#[derive(Clone)]
+pub struct Doc {
+    pub(crate) transport: Transport,
+    id: String,
+    read: api::Read,
+}
+
+impl Doc {
+    pub(crate) fn new(transport: Transport, id: String) -> Self {
+        Self { transport, id, read: api::Read::default() }
+    }
+
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// A handle whose reads wait for a version, accept a stale copy or count in another unit.
+    pub fn reading(&self, read: api::Read) -> Self {
+        Self { read, ..self.clone() }
+    }
+
+    /// A handle whose reads wait until the peer holds `version`.
+    pub fn after(&self, version: &str) -> Self {
+        self.reading(api::Read { after: Some(version.into()), ..self.read.clone() })
+    }
+
+    pub(crate) fn learn(&self, replicas: &[api::Replica]) {
+        self.transport.learn(replicas.iter().map(|replica| &replica.url));
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &[&str], query: &impl Serialize) -> Result<T> {
+        let request = Request::get(&[&["docs", &self.id], path].concat());
+        self.transport.call(request.query(&self.read).query(query)).await
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, retry: Retry) -> Result<T> {
+        self.transport.call(Request::post(&[&["docs", &self.id], path].concat(), body).retry(retry)).await
+    }
+
+    pub async fn read(&self) -> Result<api::Doc> {
+        self.read_with(&api::ReadDoc::default()).await
+    }
+
+    /// Everything but the text.
+    pub async fn brief(&self) -> Result<api::Doc> {
+        self.read_with(&api::ReadDoc { brief: true, ..Default::default() }).await
+    }
+
+    pub async fn read_with(&self, query: &api::ReadDoc) -> Result<api::Doc> {
+        let doc: api::Doc = self.get(&[], query).await?;
+        self.learn(&doc.replicas);
+        Ok(doc)
+    }
+
+    pub async fn changes(&self, since: &str) -> Result<api::Changes> {
+        self.get(&["changes"], &api::ReadChanges { since: since.into() }).await
+    }
+
+    pub async fn outline(&self) -> Result<api::Outline> {
+        self.get(&["outline"], &()).await
+    }
+
+    pub async fn clause(&self, name: &str) -> Result<api::ClauseText> {
+        self.get(&["clauses", name], &()).await
+    }
+
+    pub async fn search(&self, query: &api::Search) -> Result<api::Matches> {
+        self.get(&["search"], query).await
+    }
+
+    pub async fn authorship(&self) -> Result<api::Authorship> {
+        self.get(&["authorship"], &()).await
+    }
+
+    pub async fn rename(&self, mut request: api::Rename) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["rename"], &request, Retry::Anywhere).await
+    }
+
+    pub async fn share(&self, mut request: api::Share) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["share"], &request, Retry::Anywhere).await
+    }
+
+    /// Only an edit that names its `run` and `base` can move to another peer once it is sent. [`Run`] sees to that.
+    pub async fn edit(&self, mut request: api::EditRequest) -> Result<api::EditReply> {
+        ensure_key(&mut request.key);
+        self.post(&["edits"], &request, retry_of(&request.run, &request.base)).await
+    }
+
+    /// Ctrl-Z or redo.
+    pub async fn undo_own(&self, mut request: api::UndoOwn) -> Result<api::EditReply> {
+        ensure_key(&mut request.key);
+        self.post(&["edits", "undo"], &request, retry_of(&request.run, &request.base)).await
+    }
+
+    /// Opens a run, and gives a writer that starts from the present text.
+    pub async fn start_run(&self, label: &str) -> Result<Run> {
+        let opened = self.open_run(api::OpenRun { label: label.into(), ..Default::default() }).await?;
+        Ok(Run { doc: self.clone(), id: opened.run, base: opened.version })
+    }
+
+    /// A retry on another peer may leave an empty run behind, which does no harm.
+    pub async fn open_run(&self, mut request: api::OpenRun) -> Result<api::RunOpened> {
+        ensure_key(&mut request.key);
+        self.post(&["runs"], &request, Retry::Anywhere).await
+    }
+
+    pub async fn close_run(&self, run: &str, request: &api::Write) -> Result<api::RunClosed> {
+        self.post(&["runs", run, "close"], request, Retry::Anywhere).await
+    }
+
+    pub async fn runs(&self, page: &api::Page) -> Result<api::RunList> {
+        self.get(&["runs"], page).await
+    }
+
+    pub async fn run(&self, run: &str) -> Result<api::Run> {
+        self.get(&["runs", run], &()).await
+    }
+
+    pub async fn redline(&self, run: &str) -> Result<api::Redline> {
+        self.get(&["runs", run, "passages"], &()).await
+    }
+
+    /// A retry on another peer may record a second revert, and the two have the effect of one.
+    pub async fn revert(&self, mut request: api::RevertRequest) -> Result<api::RevertReply> {
+        ensure_key(&mut request.key);
+        self.post(&["reverts"], &request, Retry::Anywhere).await
+    }
+
+    pub async fn undo(&self, revert: &str, mut request: api::UndoRevert) -> Result<api::RevertReply> {
+        ensure_key(&mut request.key);
+        self.post(&["reverts", revert, "undo"], &request, Retry::Anywhere).await
+    }
+
+    pub async fn reverts(&self, page: &api::Page) -> Result<api::RevertList> {
+        self.get(&["reverts"], page).await
+    }
+
+    pub async fn report(&self, revert: &str) -> Result<api::Report> {
+        self.get(&["reverts", revert], &()).await
+    }
+
+    pub async fn effect(&self, revert: &str) -> Result<api::Effect> {
+        self.get(&["reverts", revert, "effect"], &()).await
+    }
+
+    pub async fn places(&self) -> Result<api::Places> {
+        self.get(&["places"], &()).await
+    }
+
+    pub async fn settle(&self, place: &str, mut request: api::Settle) -> Result<api::Receipt> {
+        ensure_key(&mut request.key);
+        self.post(&["places", place, "settle"], &request, Retry::SamePeer).await
+    }
+}
+
+/// With both, every peer builds the same change, and its hash removes the duplicate.
+fn retry_of(run: &Option<String>, base: &Option<String>) -> Retry {
+    if run.is_some() && base.is_some() { Retry::Anywhere } else { Retry::SamePeer }
+}
+
+/// The writer of an open run. Each edit sees the text at `base` with this writer's earlier edits, and no others.
+pub struct Run {
+    doc: Doc,
+    pub id: String,
+    /// Set it to a version that was read, to edit that text next.
+    pub base: String,
+}
+
+impl Run {
+    pub async fn edit(&mut self, edits: Vec<api::Edit>) -> Result<api::EditReply> {
+        let (run, base) = (Some(self.id.clone()), Some(self.base.clone()));
+        let reply = self.doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await?;
+        self.base.clone_from(&reply.version);
+        Ok(reply)
+    }
+
+    pub async fn close(self) -> Result<api::RunClosed> {
+        self.doc.close_run(&self.id, &api::Write::default()).await
+    }
+}

@@ -1,0 +1,71 @@
+//! Why a call failed.
+
+use std::time::Duration;
+
+use retract_api as api;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A peer's answer. After a code with a 4xx status, that attempt changed nothing.
+    #[error(transparent)]
+    Peer(Box<api::Error>),
+    /// No answer came. If `sent`, a write may have taken effect all the same: send it again with the same key.
+    #[error("no answer from {url}: {cause}")]
+    Unreachable { url: String, cause: String, sent: bool },
+    /// The URL or the token cannot be used, or what answers there is not a peer.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Error {
+    /// The code of a peer's answer.
+    pub fn code(&self) -> Option<api::Code> {
+        match self {
+            Self::Peer(error) => Some(error.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the same request may succeed a moment later or on another peer.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Peer(error) => error.code == api::Code::RateLimited || error.code.status() >= 500,
+            Self::Unreachable { .. } => true,
+            Self::Invalid(_) => false,
+        }
+    }
+
+    /// How long a peer has asked the client to wait.
+    pub(crate) fn retry_after(&self) -> Option<Duration> {
+        let Self::Peer(error) = self else { return None };
+        error.retry_after_ms.map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// Whether the request may have taken effect in spite of this error.
+    pub(crate) fn is_uncertain(&self) -> bool {
+        match self {
+            Self::Peer(error) => matches!(error.code, api::Code::Unavailable | api::Code::Internal),
+            Self::Unreachable { sent, .. } => *sent,
+            Self::Invalid(_) => false,
+        }
+    }
+
+    /// Names the innermost cause, since the outer ones only say that a request failed.
+    pub(crate) fn lost(url: &str, error: &(dyn std::error::Error + 'static)) -> Self {
+        let sent = !error.downcast_ref().is_some_and(reqwest::Error::is_connect);
+        let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
+        Self::Unreachable { url: url.into(), cause: cause.to_string(), sent }
+    }
+
+    pub(crate) fn silent(url: &str) -> Self {
+        Self::Unreachable { url: url.into(), cause: "it has gone silent".into(), sent: true }
+    }
+}
+
+impl From<api::Error> for Error {
+    fn from(error: api::Error) -> Self {
+        Self::Peer(Box::new(error))
+    }
+}

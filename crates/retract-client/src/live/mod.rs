@@ -1,0 +1,8 @@
+//! The live WebSocket: [`Doc::live`](crate::Doc::live) gives one connection, and a [`Session`] outlives its peer.
+
+mod session;
+mod socket;
+
+pub use retract_api::live::*;
+pub use session::Session;
+pub use socket::{Receiver, Sender};

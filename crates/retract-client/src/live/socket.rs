@@ -1,0 +1,137 @@
+//! One live connection to one replica.
+
+use std::time::Duration;
+
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use reqwest::{StatusCode, Upgraded, header};
+use retract_api::live::{ClientMessage, Hello, PeerMessage, Welcome};
+use retract_api::{self as api, Code};
+use tokio::time::timeout;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::client::generate_key;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+
+use crate::transport::{Request, Retry, refusal};
+use crate::{Doc, Error, Result};
+
+/// A peer speaks at least every 5 s.
+const SILENCE: Duration = Duration::from_secs(12);
+/// The default of 128 KiB is cleared before every read, which costs more than parsing a keystroke.
+const READ_BUFFER_BYTES: usize = 8 << 10;
+
+pub struct Sender {
+    sink: SplitSink<WebSocketStream<Upgraded>, Message>,
+    url: String,
+}
+
+pub struct Receiver {
+    stream: SplitStream<WebSocketStream<Upgraded>>,
+    url: String,
+    frame: Utf8Bytes,
+    /// How much of `frame` has been handed out.
+    taken: usize,
+}
+
+impl Doc {
+    /// Connects to a replica, whichever peer the client started with. The client fills in `hello.token`.
+    pub async fn live(&self, hello: Hello) -> Result<(Welcome, Sender, Receiver)> {
+        let hello = ClientMessage::Hello(Hello { token: self.transport.token.to_string(), ..hello });
+        self.transport.persist(Retry::Anywhere, |url| self.greet(url, &hello)).await
+    }
+
+    /// After a lost connection: tries that peer last from now on.
+    pub fn avoid(&self, url: &str) {
+        self.transport.demote(url);
+    }
+
+    async fn greet(&self, url: String, hello: &ClientMessage) -> Result<(Welcome, Sender, Receiver)> {
+        let (mut sender, mut receiver) = self.upgrade(&url).await?;
+        sender.send([hello]).await?;
+        match receiver.next().await? {
+            PeerMessage::Welcome(welcome) => {
+                self.learn(&welcome.replicas);
+                Ok((*welcome, sender, receiver))
+            }
+            PeerMessage::Elsewhere(elsewhere) => {
+                self.learn(&elsewhere.replicas);
+                self.transport.urls().sort_by_key(|url| !elsewhere.replicas.iter().any(|replica| replica.url == *url));
+                Err(api::Error::new(Code::Unavailable, format!("{url} holds no copy of this document")).into())
+            }
+            PeerMessage::Error(failure) => Err(failure.error.into()),
+            _ => Err(Error::Invalid(format!("{url} did not answer the hello"))),
+        }
+    }
+
+    async fn upgrade(&self, url: &str) -> Result<(Sender, Receiver)> {
+        let request = self.transport.http.get(format!("{url}{}", Request::get(&["docs", self.id(), "live"]).path()));
+        let request = request
+            .header(header::CONNECTION, "upgrade")
+            .header(header::UPGRADE, "websocket")
+            .header(header::SEC_WEBSOCKET_VERSION, "13")
+            .header(header::SEC_WEBSOCKET_KEY, generate_key());
+        let response = request.send().await.map_err(|error| Error::lost(url, &error))?;
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            return Err(refusal(url, response).await);
+        }
+        let socket = response.upgrade().await.map_err(|error| Error::lost(url, &error))?;
+        // A welcome is one frame, and holds up to six bytes for each character of the document.
+        let most = Some(8 * api::limits::DOCUMENT_CHARS);
+        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+        let config = config.max_frame_size(most).max_message_size(most);
+        let (sink, stream) = WebSocketStream::from_raw_socket(socket, Role::Client, Some(config)).await.split();
+        Ok((Sender { sink, url: url.into() }, Receiver { stream, url: url.into(), frame: "".into(), taken: 0 }))
+    }
+}
+
+impl Sender {
+    /// Sends the messages in one frame.
+    pub async fn send<'a>(&mut self, messages: impl IntoIterator<Item = &'a ClientMessage>) -> Result<()> {
+        let lines =
+            messages.into_iter().map(|message| serde_json::to_string(message).expect("messages are plain data"));
+        let frame = lines.collect::<Vec<_>>().join("\n");
+        if frame.is_empty() {
+            return Ok(());
+        }
+        let sent = timeout(SILENCE, self.sink.send(frame.into())).await.map_err(|_| Error::silent(&self.url))?;
+        sent.map_err(|error| Error::lost(&self.url, &error))
+    }
+}
+
+impl Receiver {
+    /// The peer at the other end.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// The next message. Any error ends the connection. Safe to cancel.
+    pub async fn next(&mut self) -> Result<PeerMessage> {
+        loop {
+            let Some(line) = self.frame[self.taken..].split_inclusive('\n').next() else {
+                (self.frame, self.taken) = (self.next_frame().await?, 0);
+                continue;
+            };
+            self.taken += line.len();
+            match serde_json::from_str(line) {
+                Ok(message) => return Ok(message),
+                // A type that is newer than this client.
+                Err(error) if error.to_string().starts_with("unknown variant") || line.trim().is_empty() => {}
+                Err(error) => return Err(Error::Invalid(format!("{} sent a malformed message: {error}", self.url))),
+            }
+        }
+    }
+
+    async fn next_frame(&mut self) -> Result<Utf8Bytes> {
+        loop {
+            match timeout(SILENCE, self.stream.next()).await.map_err(|_| Error::silent(&self.url))? {
+                Some(Ok(Message::Text(frame))) => return Ok(frame),
+                Some(Ok(_)) => {}
+                Some(Err(error)) => return Err(Error::lost(&self.url, &error)),
+                None => {
+                    return Err(Error::Unreachable { url: self.url.clone(), cause: "it hung up".into(), sent: true });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Sends one request until a peer answers it.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use reqwest::{Method, Response};
+use retract_api as api;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Error, Result};
+
+const PATIENCE: Duration = Duration::from_secs(15);
+/// A request may rightly take a minute, so a peer is judged by its health call, which is due within this time.
+const PULSE: Duration = Duration::from_millis(750);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than the longest wait that a peer grants.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(api::limits::WAIT_MS + 30_000);
+const PAUSES: std::ops::RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
+
+/// Where a request may go after an attempt whose outcome is unknown.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Retry {
+    Anywhere,
+    /// Another peer that has not yet seen the key would apply it a second time.
+    SamePeer,
+}
+
+pub(crate) struct Request {
+    method: Method,
+    path: String,
+    body: Option<Bytes>,
+    retry: Retry,
+}
+
+impl Request {
+    pub fn new(method: Method, segments: &[&str]) -> Self {
+        let path = segments.iter().map(|segment| format!("/{}", utf8_percent_encode(segment, NON_ALPHANUMERIC)));
+        Self { method, path: format!("/v1{}", path.collect::<String>()), body: None, retry: Retry::Anywhere }
+    }
+
+    pub fn get(segments: &[&str]) -> Self {
+        Self::new(Method::GET, segments)
+    }
+
+    pub fn post(segments: &[&str], body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("requests are plain data");
+        Self { body: Some(body.into()), ..Self::new(Method::POST, segments) }
+    }
+
+    pub fn query(mut self, query: &impl Serialize) -> Self {
+        let query = serde_urlencoded::to_string(query).expect("queries are flat");
+        if !query.is_empty() {
+            self.path = format!("{}{}{query}", self.path, if self.path.contains('?') { '&' } else { '?' });
+        }
+        self
+    }
+
+    pub fn retry(self, retry: Retry) -> Self {
+        Self { retry, ..self }
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+}
+
+/// Gives a write a random key, unless its caller chose one.
+pub(crate) fn ensure_key(key: &mut Option<String>) {
+    let random = || getrandom::u64().expect("the system has random numbers");
+    key.get_or_insert_with(|| format!("{:016x}{:016x}", random(), random()));
+}
+
+/// A token, a pool of connections, and the peers to try in order. Clones share the order.
+#[derive(Clone)]
+pub(crate) struct Transport {
+    pub http: reqwest::Client,
+    pub token: Arc<str>,
+    pub patience: Duration,
+    /// Tries only the peers that it was given.
+    pub fixed: bool,
+    urls: Arc<Mutex<Vec<String>>>,
+}
+
+impl Transport {
+    pub fn new(urls: Vec<String>, token: &str) -> Result<Self> {
+        let is_web = |url: &&String| reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+        if let Some(url) = urls.iter().find(|url| !is_web(url)).map(String::as_str).or(urls.is_empty().then_some("")) {
+            return Err(Error::Invalid(format!("a peer's URL looks like http://127.0.0.1:7400, not {url:?}")));
+        }
+        // This fails only if the program has already chosen a provider, which then serves.
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let mut http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        if !urls.iter().any(|url| is_secure(url)) {
+            // Reading the system's certificates takes longer than a whole command, and fails where there are none.
+            http = http.tls_certs_only([]);
+        }
+        let http = http.connect_timeout(CONNECT_TIMEOUT).build().map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(Self { http, token: token.trim().into(), patience: PATIENCE, fixed: false, urls: Arc::new(urls.into()) })
+    }
+
+    /// A transport whose order of peers changes apart from this one's.
+    pub fn fork(&self) -> Self {
+        Self { urls: Arc::new(self.urls().clone().into()), ..self.clone() }
+    }
+
+    pub fn urls(&self) -> MutexGuard<'_, Vec<String>> {
+        self.urls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Adds peers to fall back on. One without TLS is left out if the others have it.
+    pub fn learn<'a>(&self, peers: impl IntoIterator<Item = &'a String>) {
+        let mut urls = self.urls();
+        for url in peers {
+            if !self.fixed && !url.is_empty() && !urls.contains(url) && is_secure(url) == is_secure(&urls[0]) {
+                urls.push(url.clone());
+            }
+        }
+    }
+
+    /// Moves a peer to the back of the order.
+    pub fn demote(&self, url: &str) {
+        self.urls().sort_by_key(|each| each == url);
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        self.persist(request.retry, |url| self.attempt(url, &request)).await
+    }
+
+    /// Makes attempts, one peer after another, until one succeeds, one is refused, or patience runs out.
+    pub async fn persist<T, F>(&self, retry: Retry, attempt: impl Fn(String) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let deadline = Instant::now() + self.patience;
+        let mut pause = *PAUSES.start();
+        let mut bound: Option<(String, Error)> = None;
+        let mut tried = 0;
+        loop {
+            let url = bound.as_ref().map_or_else(|| self.urls()[0].clone(), |(url, _)| url.clone());
+            let peers = if bound.is_some() { 1 } else { self.urls().len() };
+            tried += 1;
+            // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
+            let hurried = tried < peers && retry == Retry::Anywhere;
+            let error = tokio::select! {
+                biased;
+                result = timeout(ATTEMPT_TIMEOUT, attempt(url.clone())) => match result {
+                    Ok(Err(error)) if error.is_transient() => error,
+                    Ok(result) => return result,
+                    Err(_) => Error::silent(&url),
+                },
+                () = self.until_silent(&url, if hurried { PULSE } else { PATIENCE }) => Error::silent(&url),
+            };
+            let asked = error.retry_after();
+            if asked.is_none() {
+                self.demote(&url);
+            }
+            if retry == Retry::SamePeer && error.is_uncertain() {
+                bound = Some((url, error.clone()));
+            }
+            if asked.is_some() || tried >= peers {
+                let wait = asked.unwrap_or(pause);
+                if Instant::now() + wait >= deadline {
+                    return Err(bound.map_or(error, |(_, uncertain)| uncertain));
+                }
+                sleep(wait).await;
+                pause = (pause * 2).min(*PAUSES.end());
+            }
+        }
+    }
+
+    /// Ends when the peer fails to answer a health call within `limit`.
+    async fn until_silent(&self, url: &str, limit: Duration) {
+        loop {
+            sleep(PULSE).await;
+            if self.http.get(format!("{url}/v1/health")).timeout(limit).send().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn attempt<T: DeserializeOwned>(&self, url: String, request: &Request) -> Result<T> {
+        let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
+            .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
+        bearer.set_sensitive(true);
+        let mut call = self.http.request(request.method.clone(), format!("{url}{}", request.path));
+        if let Some(body) = &request.body {
+            call = call.header(CONTENT_TYPE, "application/json").body(body.clone());
+        }
+        let response = call.header(AUTHORIZATION, bearer).send().await.map_err(|error| Error::lost(&url, &error))?;
+        if !response.status().is_success() {
+            return Err(refusal(&url, response).await);
+        }
+        let body = response.bytes().await.map_err(|error| Error::lost(&url, &error))?;
+        serde_json::from_slice(&body).map_err(|error| Error::Invalid(format!("{url} is not a Retract peer: {error}")))
+    }
+}
+
+/// The error in a reply that is not a success.
+pub(crate) async fn refusal(url: &str, response: Response) -> Error {
+    let status = response.status();
+    match serde_json::from_slice::<api::ErrorReply>(&response.bytes().await.unwrap_or_default()) {
+        Ok(reply) => reply.error.into(),
+        // A proxy in front of a dead peer answers so.
+        Err(_) if status.is_server_error() => {
+            Error::Unreachable { url: url.into(), cause: status.to_string(), sent: true }
+        }
+        Err(_) => Error::Invalid(format!("{url} is not a Retract peer: it answered {status}")),
+    }
+}
+
+fn is_secure(url: &str) -> bool {
+    url.starts_with("https:")
+}
