@@ -20,7 +20,8 @@ pub enum Request {
     Load { doc: DocKey },
     /// Replaces the document's snapshot, and its appends up to `through`, with `bytes`. That includes all that the
     /// document held at start-up, and clears any damage. `summary` describes `bytes`. Later appends stay as the tail.
-    /// Answered by [`Completion::SnapshotStored`], unless the document is dropped first.
+    /// Answered by [`Completion::SnapshotStored`], unless the document is dropped first, or an earlier request for it
+    /// named a later ticket. An empty summary counts as none.
     Snapshot { doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Vec<u8> },
     /// Forgets a document. Has no answer: a crash can bring the document back until a later ticket is durable.
     Drop { doc: DocKey },

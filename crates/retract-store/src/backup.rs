@@ -1,0 +1,117 @@
+//! One file with the whole history of a peer's documents. It names no peer, so it restores to any cluster.
+
+use std::io::{self, Read, Write};
+
+use retract_text::Document;
+
+use crate::record::Fields;
+use crate::{Completion, Disk, DocKey, Error, Request, Store, files, history, view};
+
+const DOCUMENT: u8 = 1;
+/// Marks the end, so that a file cut short between two documents is noticed.
+const END: u8 = 2;
+/// Kind, document, body length, checksum of those and the body.
+const ENTRY_HEADER_BYTES: usize = 1 + 16 + 8 + 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Copied {
+    pub documents: u64,
+    pub operations: u64,
+    /// Damage that was met on the way. What could be read was copied.
+    pub problems: Vec<String>,
+}
+
+/// Writes at least all that was durable when the call began. Works on the folder of a running peer: pass
+/// [`crate::Folder::read_only`].
+pub fn backup(disk: &impl Disk, mut out: impl Write) -> Result<Copied, Error> {
+    let mut copied = Copied::default();
+    out.write_all(&files::header(files::VERSION))?;
+    let damage = view::for_each_document(disk, |doc, stored| {
+        let (document, problem) = history::rebuild(&stored);
+        copied.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
+        if document.operations() > 0 {
+            copied.documents += 1;
+            copied.operations += document.operations();
+            put_entry(&mut out, DOCUMENT, doc, &document.save())?;
+        }
+        Ok(())
+    })?;
+    copied.problems.extend(damage);
+    put_entry(&mut out, END, DocKey::default(), &copied.documents.to_le_bytes())?;
+    out.flush()?;
+    Ok(copied)
+}
+
+/// Adds a backup's documents to the store of a stopped peer. A document that is already there gains the changes
+/// that it lacks and loses none. So the backups of several peers can go in one after the other, and a restore that
+/// failed halfway can be run again.
+pub fn restore<D: Disk>(mut from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
+    let mut header = Vec::new();
+    from.by_ref().take(files::HEADER_BYTES as u64).read_to_end(&mut header)?;
+    if !files::check_header(&"the backup", &header)? {
+        return Err(Error::Invalid("this is not a Retract backup".into()));
+    }
+    let mut copied = Copied::default();
+    loop {
+        match read_entry(&mut from)? {
+            Some((DOCUMENT, doc, bytes)) => {
+                copied.operations += restore_document(store, doc, &bytes)?;
+                copied.documents += 1;
+            }
+            Some((END, _, count)) if count == copied.documents.to_le_bytes() => return Ok(copied),
+            _ => {
+                let whole = copied.documents;
+                return Err(Error::Invalid(format!("the backup is damaged or cut short after {whole} documents")));
+            }
+        }
+    }
+}
+
+fn restore_document<D: Disk>(store: &mut Store<D>, doc: DocKey, bytes: &[u8]) -> Result<u64, Error> {
+    let invalid = |error| Error::Invalid(format!("document {} in the backup: {error}", files::hex(&doc)));
+    let mut document = Document::load(bytes).map_err(invalid)?;
+    document.verify().map_err(invalid)?;
+    let operations = document.operations();
+    for answer in ask(store, Request::Load { doc })? {
+        if let Completion::Loaded { stored, .. } = answer {
+            history::merge(&mut document, &history::rebuild(&stored).0).map_err(invalid)?;
+        }
+    }
+    ask(store, Request::Snapshot { doc, through: 0, bytes: document.save(), summary: Vec::new() })?;
+    Ok(operations)
+}
+
+fn ask<D: Disk>(store: &mut Store<D>, request: Request) -> Result<Vec<Completion>, Error> {
+    store.submit(request);
+    let answers = store.settle();
+    match answers.iter().find(|answer| matches!(answer, Completion::Failed { .. })) {
+        Some(Completion::Failed { reason }) => Err(io::Error::other(reason.clone()).into()),
+        _ => Ok(answers),
+    }
+}
+
+fn checksum(head: &[u8], body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(head);
+    hasher.update(body);
+    hasher.finalize()
+}
+
+fn put_entry(out: &mut impl Write, kind: u8, doc: DocKey, body: &[u8]) -> io::Result<()> {
+    let head = [&[kind][..], &doc, &(body.len() as u64).to_le_bytes()].concat();
+    [&head, &checksum(&head, body).to_le_bytes()[..], body].iter().try_for_each(|part| out.write_all(part))
+}
+
+/// `None` if the entry is damaged or cut short. Memory grows with the bytes that arrive, not with the claimed length.
+fn read_entry(from: &mut impl Read) -> io::Result<Option<(u8, DocKey, Vec<u8>)>> {
+    let (mut head, mut body) = (Vec::new(), Vec::new());
+    from.take(ENTRY_HEADER_BYTES as u64).read_to_end(&mut head)?;
+    let mut fields = Fields(&head);
+    let (Some([kind]), Some(doc), Some(len), Some(stored)) =
+        (fields.array(), fields.array(), fields.u64(), fields.u32())
+    else {
+        return Ok(None);
+    };
+    from.take(len).read_to_end(&mut body)?;
+    Ok((stored == checksum(&head[..ENTRY_HEADER_BYTES - 4], &body)).then_some((kind, doc, body)))
+}

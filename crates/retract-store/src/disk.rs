@@ -1,0 +1,122 @@
+//! The few file operations that the store needs, and a real folder that provides them.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::Error;
+
+/// One flat folder. Clones share it. A created, renamed or removed name is durable only after [`Disk::sync_names`].
+pub trait Disk: Clone {
+    type File: DiskFile;
+
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes an empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Self::File>;
+    fn open(&self, name: &str) -> io::Result<Self::File>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync_names(&self) -> io::Result<()>;
+}
+
+/// An open file. Until [`DiskFile::sync`] returns, any part of any write may be lost.
+pub trait DiskFile {
+    fn size(&self) -> io::Result<u64>;
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+
+    fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size()? as usize];
+        self.read(0, &mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+/// A folder of the real file system. What it creates is readable by its owner alone.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: Arc<Path>,
+    /// Held until the last clone is dropped. Without it the folder is only read.
+    lock: Option<Arc<File>>,
+}
+
+impl Folder {
+    /// Creates the folder if need be, and fails if another process has it.
+    pub fn lock(path: &Path) -> Result<Folder, Error> {
+        let in_path = |cause| Error::Path { path: path.into(), cause };
+        create_durably(&std::path::absolute(path).map_err(in_path)?).map_err(in_path)?;
+        let lock = File::options().create(true).append(true).mode(0o600).open(path.join("lock")).map_err(in_path)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Folder { path: path.into(), lock: Some(Arc::new(lock)) }),
+            Err(TryLockError::WouldBlock) => Err(Error::Locked(path.into())),
+            Err(TryLockError::Error(cause)) => Err(in_path(cause)),
+        }
+    }
+
+    /// For reading a folder that a running peer may hold.
+    pub fn read_only(path: &Path) -> Result<Folder, Error> {
+        fs::read_dir(path).map_err(|cause| Error::Path { path: path.into(), cause })?;
+        Ok(Folder { path: path.into(), lock: None })
+    }
+
+    fn writable(&self, name: &str) -> io::Result<PathBuf> {
+        self.lock.as_ref().map(|_| self.path.join(name)).ok_or_else(|| io::ErrorKind::PermissionDenied.into())
+    }
+}
+
+/// A new folder's own name must be synced too, or a power loss takes away everything that was confirmed in it.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for Folder {
+    type File = File;
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<File> {
+        File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(self.writable(name)?)
+    }
+
+    fn open(&self, name: &str) -> io::Result<File> {
+        File::options().read(true).write(self.lock.is_some()).open(self.path.join(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.writable(from)?, self.writable(to)?)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.writable(name)?)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+}
+
+impl DiskFile for File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(into, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,148 @@
+//! The files of a store's folder: their names, their common header, and writing one whole or not at all.
+
+use std::fmt;
+use std::io;
+use std::ops::Range;
+
+use crate::{Disk, DiskFile, DocKey, Error, Recovered};
+
+pub(crate) const VERSION: u32 = 1;
+pub(crate) const HEADER_BYTES: usize = 16;
+const MAGIC: &[u8; 8] = b"retract\0";
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Name {
+    Segment(u64),
+    /// No two snapshots of a store share a generation, so a new one never overwrites one that the log names.
+    Snapshot {
+        doc: DocKey,
+        generation: u64,
+    },
+    Blob(String),
+    /// The one file that is being written. Jobs run one at a time.
+    Unfinished,
+}
+
+impl Name {
+    pub fn segment(&self) -> Option<u64> {
+        if let Name::Segment(number) = self { Some(*number) } else { None }
+    }
+
+    /// `None` for a file that is not the store's.
+    pub fn parse(text: &str) -> Option<Name> {
+        let name = match text.split_once('-') {
+            Some(("log", number)) => Name::Segment(number.parse::<u32>().ok()?.into()),
+            Some(("blob", name)) => Name::Blob(name.into()),
+            Some(("doc", rest)) => {
+                let (doc, generation) = rest.split_once('-')?;
+                let doc = u128::from_str_radix(doc, 16).ok()?.to_be_bytes();
+                Name::Snapshot { doc, generation: generation.parse().ok()? }
+            }
+            _ => Name::Unfinished,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Name::Segment(number) => write!(f, "log-{number:010}"),
+            Name::Snapshot { doc, generation } => write!(f, "doc-{}-{generation}", hex(doc)),
+            Name::Blob(name) => write!(f, "blob-{name}"),
+            Name::Unfinished => f.write_str("unfinished"),
+        }
+    }
+}
+
+pub(crate) fn hex(doc: &DocKey) -> String {
+    format!("{:032x}", u128::from_be_bytes(*doc))
+}
+
+/// The store's files, with segments first and in order.
+pub(crate) fn list(disk: &impl Disk) -> io::Result<Vec<Name>> {
+    let mut names: Vec<Name> = disk.list()?.iter().filter_map(|name| Name::parse(name)).collect();
+    names.sort_unstable();
+    Ok(names)
+}
+
+/// The version has a checksum of its own, so that a flipped bit is not mistaken for a newer format.
+pub(crate) fn header(version: u32) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..8].copy_from_slice(MAGIC);
+    header[8..12].copy_from_slice(&version.to_le_bytes());
+    let checksum = crc32fast::hash(&header[..12]);
+    header[12..].copy_from_slice(&checksum.to_le_bytes());
+    header
+}
+
+/// Whether `bytes` start with an undamaged header. One of another version is an error.
+pub(crate) fn check_header(file: &dyn fmt::Display, bytes: &[u8]) -> Result<bool, Error> {
+    let Some(start) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(false) };
+    let found = u32::from_le_bytes([start[8], start[9], start[10], start[11]]);
+    match *start == header(found) {
+        true if found != VERSION => Err(Error::Version { file: file.to_string(), found }),
+        whole => Ok(whole),
+    }
+}
+
+/// Covers the name too, so that one document's bytes are never served as another's.
+fn checksum(name: &Name, body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(name.to_string().as_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}
+
+fn write_atomically<D: Disk>(disk: &D, name: &Name, fill: impl FnOnce(&D::File) -> io::Result<()>) -> io::Result<()> {
+    let unfinished = Name::Unfinished.to_string();
+    let file = disk.create(&unfinished)?;
+    file.write(0, &header(VERSION))?;
+    fill(&file)?;
+    file.sync()?;
+    disk.rename(&unfinished, &name.to_string())?;
+    disk.sync_names()
+}
+
+/// Writes a snapshot or a blob.
+pub(crate) fn write_sealed(disk: &impl Disk, name: &Name, body: &[u8]) -> io::Result<()> {
+    write_atomically(disk, name, |file| {
+        file.write(HEADER_BYTES as u64, body)?;
+        file.write((HEADER_BYTES + body.len()) as u64, &checksum(name, body))
+    })
+}
+
+/// `None` if the file is missing, unreadable or damaged.
+pub(crate) fn read_sealed(disk: &impl Disk, name: &Name) -> Option<Vec<u8>> {
+    let mut bytes = disk.open(&name.to_string()).and_then(|file| file.read_all()).ok()?;
+    check_header(name, &bytes).ok().filter(|&whole| whole)?;
+    let (body, stored) = bytes[HEADER_BYTES..].split_last_chunk()?;
+    if *stored != checksum(name, body) {
+        return None;
+    }
+    bytes.truncate(bytes.len() - 4);
+    bytes.drain(..HEADER_BYTES);
+    Some(bytes)
+}
+
+/// Fills a new segment with zeros. Writing over them later changes neither the file's size nor its blocks, which
+/// spares each commit a write to the file system's journal.
+pub(crate) fn write_segment(disk: &impl Disk, number: u64, bytes: u64) -> io::Result<()> {
+    write_atomically(disk, &Name::Segment(number), |file| write_zeros(file, HEADER_BYTES as u64..bytes))
+}
+
+pub(crate) fn write_zeros(file: &impl DiskFile, range: Range<u64>) -> io::Result<()> {
+    static ZEROS: [u8; 16 << 10] = [0; _];
+    let end = range.end;
+    range.step_by(ZEROS.len()).try_for_each(|at| file.write(at, &ZEROS[..ZEROS.len().min((end - at) as usize)]))
+}
+
+pub(crate) fn read_blobs(disk: &impl Disk, names: &[Name], recovered: &mut Recovered) {
+    for file in names {
+        let Name::Blob(name) = file else { continue };
+        match read_sealed(disk, file) {
+            Some(bytes) => _ = recovered.blobs.insert(name.clone(), bytes),
+            None => recovered.damage.push(format!("{file} is damaged")),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Checking stored bytes against the text engine. Only this module and backups know what the bytes mean.
+
+use retract_text::{Change, Document};
+
+use crate::{Disk, Error, Stored, files, view};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verified {
+    pub documents: u64,
+    pub operations: u64,
+    /// In words for the operator. Empty if all is well.
+    pub problems: Vec<String>,
+}
+
+/// Checks every checksum, then rehashes and replays every document's history. Changes nothing, and works on the
+/// folder of a running peer: pass [`crate::Folder::read_only`].
+pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
+    let mut verified = Verified::default();
+    let damage = view::for_each_document(disk, |doc, stored| {
+        let (document, mut problem) = rebuild(&stored);
+        problem = problem.or_else(|| document.verify().err().map(|error| error.to_string()));
+        verified.documents += 1;
+        verified.operations += document.operations();
+        verified.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
+        Ok(())
+    })?;
+    verified.problems.extend(damage);
+    Ok(verified)
+}
+
+/// As much of the document as can be had, and the first reason why that is not all of it.
+pub(crate) fn rebuild(stored: &Stored) -> (Document, Option<String>) {
+    let mut problem = stored.damaged.then(|| "a part of it is missing or fails its checksum".to_string());
+    let mut note = |error: retract_text::Error| _ = problem.get_or_insert_with(|| error.to_string());
+    let loaded = stored.snapshot.as_deref().and_then(|bytes| Document::load(bytes).map_err(&mut note).ok());
+    let mut document = loaded.unwrap_or_default();
+    for bytes in &stored.changes {
+        if let Err(error) = Change::decode(bytes).and_then(|change| document.receive(&change)) {
+            note(error);
+        }
+    }
+    (document, problem)
+}
+
+/// Gives `document` every change that `other` holds.
+pub(crate) fn merge(document: &mut Document, other: &Document) -> Result<(), retract_text::Error> {
+    let mut backlog = other.backlog(&document.landmarks());
+    while !backlog.is_empty() {
+        for change in other.next_changes(&mut backlog, 1 << 20) {
+            document.receive(&change)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! Where each document's bytes are. It lives in memory, and a start rebuilds it from the log alone.
+
+use std::collections::BTreeMap;
+
+use crate::files::Name;
+use crate::record::{Fields, Place};
+use crate::{DocKey, Listed, Ticket};
+
+pub(crate) type Index = BTreeMap<DocKey, Entry>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Entry {
+    /// How many appends the document has had since it was last dropped.
+    pub count: u64,
+    pub note: Note,
+    /// The segment that holds the note, if one was written.
+    pub noted_in: Option<u64>,
+    /// The appends after the snapshot, oldest first.
+    pub tail: Vec<Appended>,
+    pub damaged: bool,
+    /// The generations of the snapshots that are on their way to disk.
+    pub writing: Vec<u64>,
+    /// The latest ticket that a snapshot was asked to replace.
+    pub replaced_through: Ticket,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Note {
+    /// Names the snapshot's file. 0 means that there is none.
+    pub generation: u64,
+    /// How many appends the snapshot replaces.
+    pub replaced: u64,
+    /// How many appends the summary describes.
+    pub summarized: u64,
+    /// Empty if there is none.
+    pub summary: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Appended {
+    pub place: Place,
+    pub size: u32,
+    pub count: u64,
+    /// 0 if it was found at start-up.
+    pub ticket: Ticket,
+}
+
+impl Note {
+    pub fn put(&self, out: &mut Vec<u8>) {
+        for number in [self.generation, self.replaced, self.summarized] {
+            out.extend_from_slice(&number.to_le_bytes());
+        }
+        out.extend_from_slice(&self.summary);
+    }
+
+    pub fn parse(body: &[u8]) -> Option<Note> {
+        let mut fields = Fields(body);
+        let (generation, replaced, summarized) = (fields.u64()?, fields.u64()?, fields.u64()?);
+        Some(Note { generation, replaced, summarized, summary: fields.0.to_vec() })
+    }
+}
+
+impl Entry {
+    pub fn snapshot(&self, doc: DocKey) -> Option<Name> {
+        (self.note.generation != 0).then_some(Name::Snapshot { doc, generation: self.note.generation })
+    }
+
+    pub fn set_note(&mut self, note: Note) {
+        let replaced = self.tail.partition_point(|appended| appended.count <= note.replaced);
+        if replaced > 0 {
+            // A new list, so that an idle document does not keep the room that its longest tail took.
+            self.tail = self.tail[replaced..].to_vec();
+        }
+        self.note = note;
+    }
+
+    /// How many appends had a ticket up to `through`, counting those that damage took.
+    pub fn count_through(&self, through: Ticket) -> u64 {
+        let later = self.tail.partition_point(|appended| appended.ticket <= through);
+        self.tail.get(later).map_or(self.count, |appended| appended.count - 1)
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        self.count.checked_sub(self.note.replaced) != Some(self.tail.len() as u64)
+    }
+
+    /// The oldest segment that the document needs.
+    pub fn pins(&self) -> Option<u64> {
+        self.tail.first().map(|appended| appended.place.segment).into_iter().chain(self.noted_in).min()
+    }
+
+    pub fn listed(&self, doc: DocKey) -> Listed {
+        let summary = Some(self.note.summary.clone()).filter(|summary| !summary.is_empty());
+        Listed {
+            doc,
+            summary_is_current: summary.is_some() && self.note.summarized == self.count && !self.damaged,
+            summary,
+            has_tail: !self.tail.is_empty(),
+            damaged: self.damaged,
+        }
+    }
+}

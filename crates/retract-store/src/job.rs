@@ -1,0 +1,97 @@
+//! The slow work that runs beside the commits: reading documents, and writing and removing whole files.
+//!
+//! Jobs run in order. That is what lets a load read files which a later job removes.
+
+use std::io;
+
+use crate::files::{self, Name};
+use crate::index::{Appended, Entry, Note};
+use crate::record;
+use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket};
+
+#[derive(Debug)]
+pub struct Job(pub(crate) Work);
+
+/// Goes back to [`crate::Store::finish`].
+#[derive(Debug)]
+pub struct Finished(pub(crate) io::Result<Outcome>);
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Load(Load),
+    Snapshot { doc: DocKey, through: Ticket, note: Note, bytes: Vec<u8> },
+    Blob { name: String, bytes: Vec<u8> },
+    Segment { number: u64, bytes: u64 },
+    Remove(Name),
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Answer(Completion),
+    Snapshot { doc: DocKey, through: Ticket, note: Note },
+    Segment,
+    Removed,
+}
+
+#[derive(Debug)]
+pub(crate) struct Load {
+    doc: DocKey,
+    snapshot: Option<Name>,
+    pub tail: Vec<Appended>,
+    damaged: bool,
+}
+
+impl Job {
+    pub fn run<D: Disk>(self, disk: &D) -> Finished {
+        Finished(match self.0 {
+            Work::Load(load) => Ok(Outcome::Answer(Completion::Loaded { doc: load.doc, stored: load.run(disk) })),
+            Work::Snapshot { doc, through, note, bytes } => {
+                let name = Name::Snapshot { doc, generation: note.generation };
+                files::write_sealed(disk, &name, &bytes).map(|()| Outcome::Snapshot { doc, through, note })
+            }
+            Work::Blob { name, bytes } => files::write_sealed(disk, &Name::Blob(name.clone()), &bytes)
+                .map(|()| Outcome::Answer(Completion::BlobStored { name })),
+            Work::Segment { number, bytes } => files::write_segment(disk, number, bytes).map(|()| Outcome::Segment),
+            Work::Remove(name) => remove(disk, &name).map(|()| Outcome::Removed),
+        })
+    }
+}
+
+pub(crate) fn remove(disk: &impl Disk, name: &Name) -> io::Result<()> {
+    match disk.remove(&name.to_string()) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        // Segments must vanish oldest first, or a crash could undo a drop. A snapshot that comes back is only litter.
+        _ if matches!(name, Name::Segment(_)) => disk.sync_names(),
+        _ => Ok(()),
+    }
+}
+
+impl Load {
+    pub fn new(doc: DocKey, entry: &Entry) -> Self {
+        Load { doc, snapshot: entry.snapshot(doc), tail: entry.tail.clone(), damaged: entry.damaged }
+    }
+
+    /// Checks every checksum again, since the disk may have gone bad after the start.
+    pub fn run(&self, disk: &impl Disk) -> Stored {
+        let snapshot = self.snapshot.as_ref().and_then(|name| files::read_sealed(disk, name));
+        let damaged = self.damaged || snapshot.is_none() != self.snapshot.is_none();
+        let mut stored = Stored { snapshot, changes: Vec::new(), damaged };
+        for in_segment in self.tail.chunk_by(|a, b| a.place.segment == b.place.segment) {
+            let file = disk.open(&Name::Segment(in_segment[0].place.segment).to_string());
+            for appended in in_segment {
+                match file.as_ref().ok().and_then(|file| self.read_changes(file, appended)) {
+                    Some(changes) => stored.changes.extend(changes),
+                    None => stored.damaged = true,
+                }
+            }
+        }
+        stored
+    }
+
+    fn read_changes(&self, file: &impl DiskFile, appended: &Appended) -> Option<Vec<Vec<u8>>> {
+        let mut bytes = vec![0; appended.size as usize];
+        file.read(appended.place.offset, &mut bytes).ok()?;
+        let (_, body) = record::parse(&bytes, appended.place).filter(|(header, _)| header.doc == self.doc)?;
+        record::parse_changes(body?)
+    }
+}

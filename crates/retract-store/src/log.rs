@@ -1,0 +1,97 @@
+//! The writing end of the log: gathering records into a commit, and moving on to the next segment.
+
+use std::io;
+
+use crate::files::{self, Name};
+use crate::record::{self, Header, Kind, Place};
+use crate::{Disk, DiskFile, DocKey, job};
+
+/// Room for an ordinary commit. The buffer gives back whatever a larger one took.
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub(crate) struct Log<F> {
+    file: F,
+    /// Everything before this is synced.
+    pub durable: Place,
+    /// The commit that is being gathered. It goes at `durable`.
+    buffer: Vec<u8>,
+    /// Where the segment before ended, until a record says so.
+    begin: Option<u64>,
+}
+
+impl<F: DiskFile> Log<F> {
+    /// Makes what a replay accepted durable, and removes the rest. Safe to interrupt anywhere.
+    pub fn recover(
+        disk: &impl Disk<File = F>,
+        names: &[Name],
+        last_commit: Option<(Place, Place)>,
+        segment_bytes: u64,
+    ) -> io::Result<Self> {
+        let active = last_commit.map_or(0, |(_, end)| end.segment);
+        for number in names.iter().filter_map(Name::segment).filter(|&number| number > active) {
+            job::remove(disk, &Name::Segment(number))?;
+        }
+        if let Some((start, end)) = last_commit {
+            return Self::resume(disk, start, end);
+        }
+        files::write_segment(disk, 1, segment_bytes)?;
+        let mut log = Self::begin(disk, 1, 0)?;
+        log.put_begin();
+        log.commit().map(|()| log)
+    }
+
+    /// Opens the log after its last whole record, and erases what follows in that segment.
+    ///
+    /// The last commit is written again. Its fsync may never have run, or may have failed, after which Linux keeps
+    /// the bytes in its cache, calls them clean, and reports success to the next fsync. For the same reason, what
+    /// already reads as zeros is erased too.
+    fn resume(disk: &impl Disk<File = F>, last_commit: Place, end: Place) -> io::Result<Self> {
+        let file = disk.open(&Name::Segment(end.segment).to_string())?;
+        let mut commit = vec![0; (end.offset - last_commit.offset) as usize];
+        file.read(last_commit.offset, &mut commit)?;
+        file.write(last_commit.offset, &commit)?;
+        files::write_zeros(&file, end.offset..file.size()?)?;
+        file.sync()?;
+        Ok(Log { file, durable: end, buffer: Vec::new(), begin: None })
+    }
+
+    /// Starts on an empty segment, after one that ended at `previous_end`.
+    pub fn begin(disk: &impl Disk<File = F>, segment: u64, previous_end: u64) -> io::Result<Self> {
+        let file = disk.open(&Name::Segment(segment).to_string())?;
+        let durable = Place { segment, offset: files::HEADER_BYTES as u64 };
+        Ok(Log { file, durable, buffer: Vec::new(), begin: Some(previous_end) })
+    }
+
+    /// Adds a record to the commit, and returns its place and size.
+    pub fn put(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
+        self.put_begin();
+        self.put_record(kind, doc, count, body)
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.begin.is_some()
+    }
+
+    fn put_begin(&mut self) {
+        if let Some(previous_end) = self.begin.take() {
+            self.put_record(Kind::Begin, DocKey::default(), previous_end, |_| {});
+        }
+    }
+
+    fn put_record(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
+        let place = Place { offset: self.durable.offset + self.buffer.len() as u64, ..self.durable };
+        let header = Header { kind, starts_commit: self.buffer.is_empty(), doc, count };
+        (place, record::put(&mut self.buffer, place, header, body))
+    }
+
+    pub fn commit(&mut self) -> io::Result<()> {
+        if !self.buffer.is_empty() {
+            self.file.write(self.durable.offset, &self.buffer)?;
+            self.file.sync()?;
+            self.durable.offset += self.buffer.len() as u64;
+            self.buffer.clear();
+            self.buffer.shrink_to(BUFFER_BYTES);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! A disk in memory that fails as real ones do, for tests and the simulator.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use fastrand::Rng;
+
+use crate::{Disk, DiskFile};
+
+/// Far smaller than a real sector, so that small records tear too.
+const SECTOR_BYTES: usize = 32;
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Rc<RefCell<State>>);
+
+pub struct MemoryFile {
+    disk: MemoryDisk,
+    contents: Shared,
+}
+
+type Shared = Rc<RefCell<Contents>>;
+
+#[derive(Default)]
+struct Contents {
+    cached: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<(usize, Vec<u8>)>,
+    /// Writes whose fsync failed. Any part of them may have landed.
+    abandoned: Vec<(usize, Vec<u8>)>,
+}
+
+#[derive(Default)]
+struct State {
+    names: BTreeMap<String, Shared>,
+    durable_names: BTreeMap<String, Shared>,
+    unsynced_names: Vec<Renaming>,
+    /// How many more operations may change the disk.
+    fails_after: Option<u64>,
+    full: bool,
+}
+
+/// One step that happens whole or not at all: a name goes, a name comes, or both.
+struct Renaming {
+    from: Option<String>,
+    to: Option<(String, Shared)>,
+}
+
+impl Renaming {
+    fn apply(&self, names: &mut BTreeMap<String, Shared>) {
+        self.from.iter().for_each(|name| _ = names.remove(name));
+        names.extend(self.to.clone());
+    }
+}
+
+fn write_into(bytes: &mut Vec<u8>, offset: usize, part: &[u8]) {
+    bytes.resize(bytes.len().max(offset + part.len()), 0);
+    bytes[offset..][..part.len()].copy_from_slice(part);
+}
+
+impl MemoryDisk {
+    fn holding(files: impl Iterator<Item = (String, Vec<u8>)>) -> Self {
+        let contents = |bytes: Vec<u8>| Contents { cached: bytes.clone(), durable: bytes, ..Contents::default() };
+        let names: BTreeMap<_, _> = files.map(|(name, bytes)| (name, Rc::new(RefCell::new(contents(bytes))))).collect();
+        Self(Rc::new(RefCell::new(State { durable_names: names.clone(), names, ..State::default() })))
+    }
+
+    /// A separate disk with exactly what is sure to survive a power loss.
+    pub fn durable_copy(&self) -> Self {
+        let state = self.0.borrow();
+        Self::holding(state.durable_names.iter().map(|(name, file)| (name.clone(), file.borrow().durable.clone())))
+    }
+
+    /// A separate disk as a power loss might leave this one: any of the unsynced sectors and names have landed.
+    pub fn after_power_loss(&self, rng: &mut Rng) -> Self {
+        let state = self.0.borrow();
+        let chance = [0.0, 0.5, 0.9, 1.0][rng.usize(..4)];
+        let mut names = state.durable_names.clone();
+        state.unsynced_names.iter().filter(|_| rng.f64() < chance).for_each(|renaming| renaming.apply(&mut names));
+        Self::holding(names.into_iter().map(|(name, file)| {
+            let file = file.borrow();
+            let mut bytes = file.durable.clone();
+            for (offset, written) in file.abandoned.iter().chain(&file.unsynced) {
+                for (number, sector) in written.chunks(SECTOR_BYTES).enumerate().filter(|_| rng.f64() < chance) {
+                    write_into(&mut bytes, offset + number * SECTOR_BYTES, sector);
+                }
+            }
+            (name, bytes)
+        }))
+    }
+
+    /// Lets this many more writes, fsyncs and changes of names succeed, and fails the rest. `None` ends that.
+    pub fn fail_after(&self, operations: Option<u64>) {
+        self.0.borrow_mut().fails_after = operations;
+    }
+
+    /// On a full disk no file can grow.
+    pub fn set_full(&self, full: bool) {
+        self.0.borrow_mut().full = full;
+    }
+
+    /// Changes a file behind its owner's back, as a bad medium does.
+    pub fn tamper(&self, name: &str, change: impl Fn(&mut Vec<u8>)) {
+        if let Some(file) = self.0.borrow().names.get(name) {
+            let mut file = file.borrow_mut();
+            change(&mut file.cached);
+            change(&mut file.durable);
+        }
+    }
+
+    fn spend(&self) -> io::Result<()> {
+        match &mut self.0.borrow_mut().fails_after {
+            Some(0) => return Err(io::Error::other("simulated I/O error")),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn change_names(&self, from: Option<&str>, to: Option<(&str, Shared)>) -> io::Result<()> {
+        self.spend()?;
+        let renaming = Renaming { from: from.map(Into::into), to: to.map(|(name, file)| (name.into(), file)) };
+        let mut state = self.0.borrow_mut();
+        renaming.apply(&mut state.names);
+        state.unsynced_names.push(renaming);
+        Ok(())
+    }
+}
+
+impl Disk for MemoryDisk {
+    type File = MemoryFile;
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.borrow().names.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<MemoryFile> {
+        self.change_names(None, Some((name, Shared::default())))?;
+        self.open(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<MemoryFile> {
+        let contents = self.0.borrow().names.get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        Ok(MemoryFile { disk: self.clone(), contents })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change_names(Some(from), Some((to, self.open(from)?.contents)))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.open(name)?;
+        self.change_names(Some(name), None)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.spend()?;
+        let state = &mut *self.0.borrow_mut();
+        state.unsynced_names.drain(..).for_each(|renaming| renaming.apply(&mut state.durable_names));
+        Ok(())
+    }
+}
+
+impl DiskFile for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.contents.borrow().cached.len() as u64)
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let contents = self.contents.borrow();
+        let range = offset as usize..offset as usize + into.len();
+        into.copy_from_slice(contents.cached.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.spend()?;
+        let mut contents = self.contents.borrow_mut();
+        if self.disk.0.borrow().full && offset as usize + bytes.len() > contents.cached.len() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        write_into(&mut contents.cached, offset as usize, bytes);
+        contents.unsynced.push((offset as usize, bytes.to_vec()));
+        Ok(())
+    }
+
+    /// As on Linux, what a failed fsync did not write stays readable, and no later fsync writes it.
+    fn sync(&self) -> io::Result<()> {
+        let contents = &mut *self.contents.borrow_mut();
+        self.disk.spend().inspect_err(|_| contents.abandoned.append(&mut contents.unsynced))?;
+        contents.abandoned.clear();
+        contents.unsynced.drain(..).for_each(|(offset, bytes)| write_into(&mut contents.durable, offset, &bytes));
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! The log's records, and reading them out of bytes that may be damaged anywhere.
+
+use crate::DocKey;
+
+/// Header checksum, body checksum, body length, kind, document, count.
+pub(crate) const HEADER_BYTES: usize = 4 + 4 + 4 + 1 + 16 + 8;
+const KIND_AT: usize = 12;
+const STARTS_COMMIT: u8 = 0x80;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub segment: u64,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Opens a segment. Its count is where the segment before ended.
+    Begin = 1,
+    /// A document's next append. The body is its changes, each after its length.
+    Changes = 2,
+    /// All that the index knows of a document but its tail. It replaces the note before.
+    Note = 3,
+    Drop = 4,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub kind: Kind,
+    /// Written only once everything before it was synced. That is what tells damage from a torn tail.
+    pub starts_commit: bool,
+    pub doc: DocKey,
+    /// How many appends the document has had. A jump shows that one is missing, even if its header is destroyed.
+    pub count: u64,
+}
+
+/// Covers the place too, so that a record is valid nowhere else: not misdirected, and not quoted in a document.
+fn header_checksum(place: Place, rest: &[u8]) -> [u8; 4] {
+    let mut bytes = [0; 16 + HEADER_BYTES - 4];
+    bytes[..8].copy_from_slice(&place.segment.to_le_bytes());
+    bytes[8..16].copy_from_slice(&place.offset.to_le_bytes());
+    bytes[16..].copy_from_slice(rest);
+    crc32fast::hash(&bytes).to_le_bytes()
+}
+
+/// Adds a record to `out`, and returns its size.
+pub(crate) fn put(out: &mut Vec<u8>, place: Place, header: Header, put_body: impl FnOnce(&mut Vec<u8>)) -> u32 {
+    let start = out.len();
+    out.extend_from_slice(&[0; KIND_AT]);
+    out.push(header.kind as u8 | if header.starts_commit { STARTS_COMMIT } else { 0 });
+    out.extend_from_slice(&header.doc);
+    out.extend_from_slice(&header.count.to_le_bytes());
+    put_body(out);
+    let size = u32::try_from(out.len() - start).expect("one append is under 4 GiB");
+    let (head, body) = out[start..].split_at_mut(HEADER_BYTES);
+    head[4..8].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    head[8..12].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    let checksum = header_checksum(place, &head[4..]);
+    head[..4].copy_from_slice(&checksum);
+    size
+}
+
+/// The record at the start of `bytes`, if its header is whole. The body is `None` if that is not.
+pub(crate) fn parse(bytes: &[u8], place: Place) -> Option<(Header, Option<&[u8]>)> {
+    let (head, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let kind = match head[KIND_AT] & !STARTS_COMMIT {
+        1 => Kind::Begin,
+        2 => Kind::Changes,
+        3 => Kind::Note,
+        4 => Kind::Drop,
+        _ => return None,
+    };
+    let mut fields = Fields(head);
+    if fields.array()? != header_checksum(place, &head[4..]) {
+        return None;
+    }
+    let (checksum, len, [flags]) = (fields.u32()?, fields.u32()?, fields.array()?);
+    let header = Header { kind, starts_commit: flags & STARTS_COMMIT != 0, doc: fields.array()?, count: fields.u64()? };
+    Some((header, rest.get(..len as usize).filter(|body| crc32fast::hash(body) == checksum)))
+}
+
+pub(crate) fn put_changes(out: &mut Vec<u8>, changes: &[Vec<u8>]) {
+    for change in changes {
+        out.extend_from_slice(&(change.len() as u32).to_le_bytes());
+        out.extend_from_slice(change);
+    }
+}
+
+pub(crate) fn parse_changes(body: &[u8]) -> Option<Vec<Vec<u8>>> {
+    let mut fields = Fields(body);
+    let mut changes = Vec::new();
+    while !fields.0.is_empty() {
+        let len = fields.u32()?;
+        changes.push(fields.take(len as usize)?.to_vec());
+    }
+    Some(changes)
+}
+
+/// Reads little-endian fields off the front of a slice.
+pub(crate) struct Fields<'a>(pub &'a [u8]);
+
+impl<'a> Fields<'a> {
+    pub fn take(&mut self, len: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..len)
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.take(N)?.try_into().ok()
+    }
+
+    pub fn u32(&mut self) -> Option<u32> {
+        self.array().map(u32::from_le_bytes)
+    }
+
+    pub fn u64(&mut self) -> Option<u64> {
+        self.array().map(u64::from_le_bytes)
+    }
+}

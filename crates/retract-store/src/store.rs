@@ -1,0 +1,272 @@
+//! The commit lane: turns requests into records and jobs, and answers only for what has been synced.
+
+use std::collections::VecDeque;
+use std::io;
+
+use crate::cleaner::Cleaner;
+use crate::files::{self, Name};
+use crate::index::{Appended, Entry, Index, Note};
+use crate::job::{self, Load, Outcome, Work};
+use crate::log::Log;
+use crate::record::{self, Kind};
+use crate::recovery::{Replay, Replayed};
+use crate::{Completion, Disk, DiskFile, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A segment is written once as zeros before it is used. Larger ones are made less often, but hold up the other
+    /// jobs for longer. 1 to 16 MiB is sane.
+    pub segment_bytes: u64,
+    /// How many segments the log keeps before it asks for snapshots. A start reads them all, and fewer mean more
+    /// snapshots. 4 to 64 is sane.
+    pub log_segments: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { segment_bytes: 4 << 20, log_segments: 24 }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum NextSegment {
+    Absent,
+    Writing,
+    Ready,
+}
+
+pub struct Store<D: Disk> {
+    disk: D,
+    options: Options,
+    log: Log<D::File>,
+    index: Index,
+    cleaner: Cleaner,
+    oldest_segment: u64,
+    next_segment: NextSegment,
+    last_generation: u64,
+    /// What waits for the commit: the newest append's ticket, other answers, and jobs.
+    ticket: Option<Ticket>,
+    staged_answers: Vec<Completion>,
+    staged_jobs: Vec<Work>,
+    /// What no longer depends on it.
+    answers: Vec<Completion>,
+    jobs: VecDeque<Work>,
+    failed: bool,
+}
+
+impl<D: Disk> Store<D> {
+    /// Reads the log, cuts a torn tail, and clears away what a crash left behind. All that it reports is durable.
+    pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
+        let names = files::list(&disk)?;
+        let mut replay = Replay::default();
+        for number in names.iter().filter_map(Name::segment) {
+            replay.read_segment(number, &disk.open(&Name::Segment(number).to_string())?.read_all()?)?;
+        }
+        let Replayed { index, last_commit, torn_bytes, damage } = replay.finish(&names);
+
+        let log = Log::recover(&disk, &names, last_commit, options.segment_bytes)?;
+        // Only now is the note that replaced a snapshot sure to be durable.
+        for name in names.iter().filter(|name| is_litter(name, &index)) {
+            job::remove(&disk, name)?;
+        }
+        disk.sync_names()?;
+
+        let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
+        let mut recovered = Recovered { docs, torn_bytes, damage, ..Recovered::default() };
+        files::read_blobs(&disk, &names, &mut recovered);
+        let unnoted = index.iter().filter(|(_, entry)| entry.note.generation != 0 && entry.noted_in.is_none());
+        let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
+        let mut store = Store {
+            cleaner: Cleaner::plan(&index, log.durable.segment, &options),
+            oldest_segment: names.first().and_then(Name::segment).unwrap_or(1).min(log.durable.segment),
+            next_segment: NextSegment::Absent,
+            last_generation: index.values().map(|entry| entry.note.generation).max().unwrap_or(0),
+            disk,
+            options,
+            log,
+            index,
+            ticket: None,
+            staged_answers: Vec::new(),
+            staged_jobs: Vec::new(),
+            answers: Vec::new(),
+            jobs: VecDeque::new(),
+            failed: false,
+        };
+        rescued.into_iter().for_each(|doc| store.put_note(doc));
+        store.log.commit()?;
+        Ok((store, recovered))
+    }
+
+    /// Stores a blob before returning. For start-up, before the lanes run.
+    pub fn put_blob_now(&mut self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        Ok(files::write_sealed(&self.disk, &Name::Blob(name.into()), bytes)?)
+    }
+
+    /// Does no I/O.
+    pub fn submit(&mut self, request: Request) {
+        match request {
+            Request::Load { doc } => {
+                let load = Load::new(doc, self.index.get(&doc).unwrap_or(&Entry::default()));
+                self.staged_jobs.push(Work::Load(load));
+            }
+            _ if self.failed => {}
+            Request::Append { doc, changes, ticket } => self.append(doc, &changes, ticket),
+            Request::Summarize { doc, summary } => {
+                // While a snapshot is on its way, the summary might describe changes that only the snapshot holds.
+                if let Some(entry) = self.index.get_mut(&doc).filter(|entry| entry.writing.is_empty()) {
+                    (entry.note.summarized, entry.note.summary) = (entry.count, summary);
+                    self.put_note(doc);
+                }
+            }
+            Request::Snapshot { doc, through, bytes, summary } => self.start_snapshot(doc, through, bytes, summary),
+            Request::Drop { doc } => {
+                if let Some(entry) = self.index.remove(&doc) {
+                    self.log.put(Kind::Drop, doc, 0, |_| {});
+                    self.staged_jobs.extend(entry.snapshot(doc).map(Work::Remove));
+                }
+            }
+            Request::PutBlob { name, bytes } => self.staged_jobs.push(Work::Blob { name, bytes }),
+        }
+    }
+
+    /// Does no I/O. The answer, if there is one, comes from the next commit.
+    pub fn finish(&mut self, finished: Finished) {
+        match finished.0 {
+            Ok(Outcome::Answer(answer @ Completion::Loaded { .. })) => self.answers.push(answer),
+            _ if self.failed => {}
+            Ok(Outcome::Answer(answer)) => self.answers.push(answer),
+            Ok(Outcome::Snapshot { doc, through, note }) => self.adopt_snapshot(doc, through, note),
+            Ok(Outcome::Segment) => self.next_segment = NextSegment::Ready,
+            Ok(Outcome::Removed) => {}
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    /// Writes all that was submitted, with one fsync. Does no I/O if there is nothing to write.
+    pub fn commit(&mut self) -> Vec<Completion> {
+        if !self.failed
+            && let Err(error) = self.try_commit()
+        {
+            self.fail(&error);
+        }
+        for mut work in self.staged_jobs.drain(..) {
+            match &mut work {
+                Work::Load(load) => load.tail.retain(|appended| appended.place < self.log.durable),
+                _ if self.failed => continue,
+                _ => {}
+            }
+            self.jobs.push_back(work);
+        }
+        std::mem::take(&mut self.answers)
+    }
+
+    /// Call after each commit, until it gives `None`.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front().map(Job)
+    }
+
+    /// Runs both lanes on this thread until nothing is left to do. For tools, where nobody waits on a commit.
+    pub fn settle(&mut self) -> Vec<Completion> {
+        let mut answers = self.commit();
+        while let Some(job) = self.poll_job() {
+            self.finish(job.run(&self.disk));
+            if self.jobs.is_empty() {
+                answers.extend(self.commit());
+            }
+        }
+        answers
+    }
+
+    fn try_commit(&mut self) -> io::Result<()> {
+        let step = self.cleaner.step(&self.index);
+        for doc in step.copy_notes {
+            self.put_note(doc);
+        }
+        self.log.commit()?;
+        self.answers.extend(self.ticket.take().map(|through| Completion::Durable { through }));
+        self.answers.append(&mut self.staged_answers);
+        self.answers.extend(step.want_snapshots.into_iter().map(|doc| Completion::SnapshotWanted { doc }));
+        self.advance_segments()
+    }
+
+    /// A segment whose successor is not ready in time just grows, so a commit never waits for a job.
+    fn advance_segments(&mut self) -> io::Result<()> {
+        let end = self.log.durable;
+        match self.next_segment {
+            NextSegment::Absent if end.offset >= self.options.segment_bytes / 2 => {
+                self.staged_jobs.push(Work::Segment { number: end.segment + 1, bytes: self.options.segment_bytes });
+                self.next_segment = NextSegment::Writing;
+            }
+            NextSegment::Ready if end.offset >= self.options.segment_bytes && !self.log.is_unused() => {
+                self.log = Log::begin(&self.disk, end.segment + 1, end.offset)?;
+                self.next_segment = NextSegment::Absent;
+                self.cleaner = Cleaner::plan(&self.index, end.segment + 1, &self.options);
+            }
+            _ => {}
+        }
+        // The segment with the newest record always stays, so that a log without records is known to be new or lost.
+        while self.oldest_segment < self.cleaner.free_before.min(end.segment - u64::from(self.log.is_unused())) {
+            self.staged_jobs.push(Work::Remove(Name::Segment(self.oldest_segment)));
+            self.oldest_segment += 1;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, doc: DocKey, changes: &[Vec<u8>], ticket: Ticket) {
+        self.ticket = Some(ticket);
+        if !changes.is_empty() {
+            let entry = self.index.entry(doc).or_default();
+            entry.count = entry.count.saturating_add(1);
+            let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| record::put_changes(out, changes));
+            entry.tail.push(Appended { place, size, count: entry.count, ticket });
+        }
+    }
+
+    fn start_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Vec<u8>) {
+        let entry = self.index.entry(doc).or_default();
+        // An older snapshot that arrives late lacks appends which are no longer in the tail.
+        if through < entry.replaced_through {
+            return;
+        }
+        entry.replaced_through = through;
+        self.last_generation = self.last_generation.wrapping_add(1).max(1);
+        entry.writing.push(self.last_generation);
+        let replaced = entry.count_through(through);
+        let note = Note { generation: self.last_generation, replaced, summarized: replaced, summary };
+        self.staged_jobs.push(Work::Snapshot { doc, through, note, bytes });
+    }
+
+    /// The file is durable. It counts once its note is, and only then does the file before it go.
+    fn adopt_snapshot(&mut self, doc: DocKey, through: Ticket, note: Note) {
+        let generation = note.generation;
+        let Some(entry) = self.index.get_mut(&doc).filter(|entry| entry.writing.contains(&generation)) else {
+            return self.staged_jobs.push(Work::Remove(Name::Snapshot { doc, generation }));
+        };
+        entry.writing.retain(|&other| other != generation);
+        self.staged_jobs.extend(entry.snapshot(doc).map(Work::Remove));
+        entry.set_note(note);
+        entry.damaged = false;
+        self.put_note(doc);
+        self.staged_answers.push(Completion::SnapshotStored { doc, through });
+    }
+
+    fn put_note(&mut self, doc: DocKey) {
+        let entry = self.index.get_mut(&doc).expect("only indexed documents have notes");
+        let (place, _) = self.log.put(Kind::Note, doc, entry.count, |out| entry.note.put(out));
+        entry.noted_in = Some(place.segment);
+    }
+
+    /// After a failed write or fsync nobody knows what the disk holds, and a retry that succeeds proves nothing.
+    fn fail(&mut self, error: &io::Error) {
+        self.failed = true;
+        self.answers.push(Completion::Failed { reason: error.to_string() });
+    }
+}
+
+fn is_litter(name: &Name, index: &Index) -> bool {
+    match name {
+        Name::Snapshot { doc, generation } => index.get(doc).is_none_or(|entry| entry.note.generation != *generation),
+        Name::Segment(_) | Name::Blob(_) => false,
+        Name::Unfinished => true,
+    }
+}

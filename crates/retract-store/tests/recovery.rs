@@ -1,0 +1,229 @@
+//! The recovery table, row by row, and then over every byte of a small log.
+
+use retract_store::{
+    Completion, Disk, DiskFile, DocKey, Error, Folder, MemoryDisk, Options, Recovered, Request, Store, Stored,
+};
+
+const A: DocKey = [0xa; 16];
+const B: DocKey = [0xb; 16];
+const FIRST: &str = "log-0000000001";
+
+fn options() -> Options {
+    Options { segment_bytes: 400, log_segments: 100 }
+}
+
+struct Peer {
+    disk: MemoryDisk,
+    store: Store<MemoryDisk>,
+    found: Recovered,
+    ticket: u64,
+}
+
+impl Peer {
+    fn on(disk: MemoryDisk) -> Peer {
+        let (store, found) = Store::open(disk.clone(), options()).unwrap();
+        Peer { disk, store, found, ticket: 0 }
+    }
+
+    fn new() -> Peer {
+        Peer::on(MemoryDisk::default())
+    }
+
+    fn restart(&self) -> Peer {
+        Peer::on(self.disk.durable_copy())
+    }
+
+    fn ask(&mut self, request: Request) -> Vec<Completion> {
+        self.store.submit(request);
+        self.store.settle()
+    }
+
+    fn commit(&mut self, appends: &[(DocKey, &str)]) -> Vec<Completion> {
+        for &(doc, text) in appends {
+            self.ticket += 1;
+            self.store.submit(Request::Append { doc, changes: vec![text.into()], ticket: self.ticket });
+        }
+        self.store.settle()
+    }
+
+    fn snapshot(&mut self, doc: DocKey, text: &str) {
+        let answers = self.ask(Request::Snapshot { doc, through: self.ticket, bytes: text.into(), summary: vec![1] });
+        assert_eq!(answers, [Completion::SnapshotStored { doc, through: self.ticket }]);
+    }
+
+    fn load(&mut self, doc: DocKey) -> Stored {
+        match self.ask(Request::Load { doc }).pop() {
+            Some(Completion::Loaded { stored, .. }) => stored,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The snapshot and the changes, then `!` if the document is damaged.
+    fn read(&mut self, doc: DocKey) -> String {
+        let stored = self.load(doc);
+        let parts = stored.snapshot.iter().chain(&stored.changes).map(|bytes| str::from_utf8(bytes).unwrap());
+        parts.chain(stored.damaged.then_some("!")).collect::<Vec<_>>().join(" ")
+    }
+
+    /// Flips a bit `back` bytes before where `text` is stored.
+    fn flip(&self, text: &str, back: usize) {
+        for name in self.disk.list().unwrap() {
+            self.disk.tamper(&name, |bytes| {
+                if let Some(at) = bytes.windows(text.len()).position(|window| window == text.as_bytes()) {
+                    bytes[at - back] ^= 1;
+                }
+            });
+        }
+    }
+}
+
+const BODY: usize = 0;
+const HEADER: usize = 20;
+
+#[test]
+fn a_torn_commit_is_cut_from_its_first_bad_record() {
+    for part in [BODY, HEADER] {
+        let mut peer = Peer::new();
+        peer.commit(&[(A, "one")]);
+        peer.commit(&[(A, "two"), (A, "three"), (A, "four")]);
+        peer.flip("three", part);
+        let mut peer = peer.restart();
+        assert!(peer.found.torn_bytes > 0 && peer.found.damage.is_empty());
+        peer.commit(&[(A, "fifth")]);
+        let mut peer = peer.restart();
+        assert_eq!((peer.found.torn_bytes, peer.read(A).as_str()), (0, "one two fifth"));
+    }
+}
+
+#[test]
+fn damage_before_a_later_commit_marks_its_document_until_a_snapshot() {
+    for part in [BODY, HEADER] {
+        let mut peer = Peer::new();
+        peer.commit(&[(A, "one"), (A, "two"), (B, "other"), (A, "three")]);
+        peer.ask(Request::Summarize { doc: A, summary: vec![3] });
+        peer.flip("two", part);
+        let mut peer = peer.restart().restart();
+        let flags: Vec<_> = peer.found.docs.iter().map(|doc| (doc.damaged, doc.summary_is_current)).collect();
+        assert_eq!(flags, [(true, false), (false, false)]);
+        assert_eq!([peer.read(A), peer.read(B)], ["one three !", "other"]);
+        peer.snapshot(A, "mended");
+        assert_eq!([peer.read(A), peer.restart().read(A)], ["mended", "mended"]);
+    }
+}
+
+#[test]
+fn damage_after_the_start_is_found_on_reading() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "whole");
+    peer.commit(&[(A, "tail"), (B, "one"), (B, "two")]);
+    peer.flip("whole", BODY);
+    peer.flip("one", BODY);
+    assert_eq!([peer.read(A), peer.read(B)], ["tail !", "two !"]);
+}
+
+#[test]
+fn a_missing_or_shortened_segment_is_damage() {
+    let mut peer = Peer::new();
+    (0..30).for_each(|n| _ = peer.commit(&[(A, &n.to_string())]));
+    let losses: [fn(&MemoryDisk); 3] = [
+        |disk| disk.remove(FIRST).unwrap(),
+        |disk| disk.remove("log-0000000002").unwrap(),
+        |disk| disk.tamper(FIRST, |bytes| bytes.truncate(16 + 37)),
+    ];
+    for lose in losses {
+        let disk = peer.disk.durable_copy();
+        lose(&disk);
+        let mut peer = Peer::on(disk);
+        assert!(!peer.found.damage.is_empty() && peer.read(A).ends_with("28 29 !"));
+    }
+}
+
+#[test]
+fn snapshots_outlive_the_loss_of_the_whole_log() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "only copy");
+    peer.disk.remove(FIRST).unwrap();
+    assert_eq!(Peer::on(peer.disk).restart().read(A).trim_end_matches(" !"), "only copy");
+}
+
+#[test]
+fn any_flipped_byte_is_noticed_and_never_served() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "start");
+    peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![1, 2, 3] });
+    (0..6).for_each(|n| _ = peer.commit(&[(A, &format!("a{n}")), (B, &format!("b{n}"))]));
+    let whole = [peer.read(A), peer.read(B)];
+    for name in peer.disk.list().unwrap() {
+        for at in 0..peer.disk.open(&name).unwrap().size().unwrap() as usize {
+            let disk = peer.disk.durable_copy();
+            disk.tamper(&name, |bytes| bytes[at] ^= 0x10);
+            let mut after = Peer::on(disk);
+            let read = [after.read(A), after.read(B)];
+            let noticed = !after.found.damage.is_empty() || after.found.torn_bytes > 0 || read[0].ends_with('!');
+            assert!(noticed, "{name} at {at}");
+            for (read, whole) in read.iter().zip(&whole) {
+                assert!(read.split(' ').all(|part| part == "!" || whole.split(' ').any(|it| it == part)), "{read}");
+                assert!(read.ends_with('!') || whole.starts_with(read), "{name} at {at} left a silent gap: {read}");
+            }
+            assert!(after.found.blobs.values().all(|bytes| *bytes == [1, 2, 3]));
+        }
+    }
+}
+
+#[test]
+fn another_format_version_is_refused_untouched() {
+    let mut peer = Peer::new();
+    peer.commit(&[(A, "one")]);
+    peer.disk.tamper(FIRST, |bytes| {
+        bytes[8] = 2;
+        let checksum = crc32fast::hash(&bytes[..12]);
+        bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
+    });
+    peer.disk.fail_after(Some(0));
+    assert!(matches!(Store::open(peer.disk, options()), Err(Error::Version { found: 2, .. })));
+}
+
+#[test]
+fn a_failed_fsync_stops_confirmations_but_not_loads() {
+    let mut peer = Peer::new();
+    assert_eq!(peer.commit(&[(A, "one")]), [Completion::Durable { through: 1 }]);
+    peer.disk.fail_after(Some(1));
+    assert!(matches!(peer.commit(&[(A, "two")])[..], [Completion::Failed { .. }]));
+    peer.disk.fail_after(None);
+    assert_eq!(peer.commit(&[(A, "three")]), []);
+    assert_eq!(peer.read(A), "one");
+}
+
+#[test]
+fn a_full_disk_stops_confirmations() {
+    let mut peer = Peer::new();
+    peer.disk.set_full(true);
+    assert!(matches!(peer.commit(&[(A, &"x".repeat(1000))])[..], [Completion::Failed { .. }]));
+    assert_eq!(peer.commit(&[(A, "small")]), []);
+}
+
+#[test]
+fn a_commit_does_not_wait_for_a_snapshot_and_a_late_snapshot_loses_nothing() {
+    let mut peer = Peer::new();
+    peer.commit(&[(A, "one"), (A, "two")]);
+    peer.store.submit(Request::Snapshot { doc: A, through: 2, bytes: "one+two".into(), summary: vec![] });
+    peer.store.submit(Request::Snapshot { doc: A, through: 1, bytes: "one".into(), summary: vec![] });
+    peer.store.submit(Request::Append { doc: A, changes: vec!["three".into()], ticket: 3 });
+    assert_eq!(peer.store.commit(), [Completion::Durable { through: 3 }]);
+    peer.store.settle();
+    assert_eq!(peer.restart().read(A), "one+two three");
+}
+
+#[test]
+fn a_real_folder_is_locked_and_keeps_what_was_confirmed() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("peer/store");
+    let (mut store, _) = Store::open(Folder::lock(&path).unwrap(), options()).unwrap();
+    store.put_blob_now("identity", b"me").unwrap();
+    store.submit(Request::Append { doc: A, changes: vec!["one".into()], ticket: 1 });
+    assert_eq!(store.settle(), [Completion::Durable { through: 1 }]);
+    assert!(matches!(Folder::lock(&path), Err(Error::Locked(_))));
+    drop(store);
+    let (_, found) = Store::open(Folder::lock(&path).unwrap(), options()).unwrap();
+    assert_eq!((found.docs[0].doc, found.docs[0].has_tail, &found.blobs["identity"][..]), (A, true, &b"me"[..]));
+}
