@@ -1,6 +1,8 @@
 //! The peer's only sources of time and chance.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use retract_sync::Time;
 
 /// Milliseconds since 1970 on this machine's clock, which may jump.
 pub fn now_ms() -> u64 {
@@ -9,4 +11,22 @@ pub fn now_ms() -> u64 {
 
 pub(crate) fn random<const N: usize>() -> [u8; N] {
     ring::rand::generate(&ring::rand::SystemRandom::new()).expect("the system has a source of randomness").expose()
+}
+
+/// Counts the node's steady time from the peer's start.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn now(self) -> Time {
+        Time { steady_ms: self.0.elapsed().as_millis() as u64, unix_ms: now_ms() }
+    }
+
+    pub fn instant(self, steady_ms: u64) -> Instant {
+        self.0 + Duration::from_millis(steady_ms)
+    }
 }

@@ -86,6 +86,11 @@ impl Gate {
         }
     }
 
+    /// Takes over the roster's revocations, in their printed form.
+    pub(crate) fn revoke_all<'a>(&self, printed: impl Iterator<Item = &'a str>) {
+        printed.filter_map(|text| text.parse().ok()).for_each(|revocation| self.revoke(revocation));
+    }
+
     fn check_signature(&self, token: &str) -> Result<Claims, Denied> {
         let (signed, signature) = split(token)?;
         self.public_key.verify(signed.as_bytes(), &signature).map_err(|_| Denied::Foreign)?;

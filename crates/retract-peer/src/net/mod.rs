@@ -1,4 +1,41 @@
 //! Everything that touches a socket.
 
 pub mod forward;
+mod frames;
+pub mod http;
+pub mod links;
+pub mod listen;
 pub mod secure;
+
+use axum::Router;
+use tokio::net::TcpListener;
+
+use crate::Core;
+use secure::{Purpose, Secure};
+
+/// Connections to the peers' port that have yet to show a certificate.
+const MAX_HANDSHAKES: usize = 1_024;
+
+/// Answers other peers: their replication links, and the requests that they pass on to `api`.
+pub async fn serve_peers(core: Core, listener: TcpListener, secure: Secure, api: Router) {
+    listen::accept_each(listener, MAX_HANDSHAKES, |socket, permit| {
+        let (core, secure, api) = (core.clone(), secure.clone(), api.clone());
+        async move {
+            let from = socket.peer_addr().map(|address| address.to_string()).unwrap_or_default();
+            let accepted = Box::pin(secure.accept(socket)).await;
+            drop(permit);
+            let served = match accepted {
+                Ok((stream, Purpose::Replication)) => Box::pin(links::answer(&core, stream)).await,
+                Ok((stream, Purpose::Forwarding)) => {
+                    Box::pin(forward::serve(stream, api)).await;
+                    Ok(())
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = served {
+                core.0.metrics.note_failed_handshake(&from, &error);
+            }
+        }
+    })
+    .await;
+}

@@ -45,10 +45,7 @@ pub struct Secure {
 impl Secure {
     pub fn new(mut tls: LinkTls) -> Self {
         tls.server.alpn_protocols = Purpose::ALL.map(|purpose| purpose.protocol().to_vec()).into();
-        Self {
-            connector: std::sync::Arc::new(tls.client).into(),
-            acceptor: std::sync::Arc::new(tls.server).into(),
-        }
+        Self { connector: std::sync::Arc::new(tls.client).into(), acceptor: std::sync::Arc::new(tls.server).into() }
     }
 
     /// Succeeds only if a server of this cluster answers at `address`.

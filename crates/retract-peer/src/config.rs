@@ -1,0 +1,86 @@
+//! How a peer is set up, and why it may refuse to start.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use retract_sync::Tuning;
+
+use crate::access::{Credential, Denied};
+
+/// Addresses are `HOST:PORT`, where port 0 picks a free one.
+pub struct Config {
+    /// This peer's own folder. It is made if need be, and only one process can use it.
+    pub dir: PathBuf,
+    pub credential: Credential,
+    /// What people call this peer. By default, the machine's name and the start of the peer's ID.
+    pub name: Option<String>,
+    /// Peers that would fail together share a machine name. An edit is saved once two different ones have it.
+    pub machine: String,
+    /// Machines that would be cut off together share an office name. It may be empty.
+    pub office: String,
+    /// Where other peers connect. A laptop only dials out, and needs none.
+    pub listen: Option<String>,
+    /// The address that other peers should dial, if it is not `listen`.
+    pub advertise: Option<String>,
+    pub http: String,
+    /// The address that clients should use, if it does not follow from `http`.
+    pub url: Option<String>,
+    pub transport: Transport,
+    /// Any peers of the cluster. With none, and nothing stored, this peer begins a new cluster.
+    pub join: Vec<String>,
+    pub tuning: Tuning,
+}
+
+impl Config {
+    /// A peer on free loopback ports that founds a cluster.
+    pub fn local(dir: PathBuf, credential: Credential, machine: &str) -> Self {
+        Self {
+            dir,
+            credential,
+            name: None,
+            machine: machine.to_owned(),
+            office: String::new(),
+            listen: Some("127.0.0.1:0".to_owned()),
+            advertise: None,
+            http: "127.0.0.1:0".to_owned(),
+            url: None,
+            transport: Transport::Loopback,
+            join: Vec::new(),
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+/// How clients' tokens and text are protected on their way here.
+pub enum Transport {
+    /// Plain HTTP, allowed only on a loopback address.
+    Loopback,
+    /// Plain HTTP anywhere, for a peer behind a proxy that does TLS.
+    Plain,
+    /// HTTPS with a certificate chain and its private key, both in PEM files.
+    Tls { certificate: PathBuf, key: PathBuf },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {0}: {1}")]
+    Bind(String, io::Error),
+    #[error(
+        "{0} is not a loopback address, so tokens would cross the network unencrypted; \
+         give --tls-cert and --tls-key, or --plain-http behind a proxy that does TLS"
+    )]
+    Unencrypted(SocketAddr),
+    #[error("other peers cannot dial {0}; name this machine's address with --advertise")]
+    NotDiallable(SocketAddr),
+    #[error("a peer with the cluster's key needs --listen")]
+    NoListen,
+    #[error("cannot use {0} for HTTPS: {1}")]
+    Certificate(PathBuf, String),
+    #[error("the key file's certificate is unusable: {0}")]
+    Credential(#[from] rustls::Error),
+    #[error("cannot open {0}: {1}")]
+    Store(PathBuf, retract_store::Error),
+    #[error("the laptop's credential is unusable: {0}")]
+    Laptop(#[from] Denied),
+}

@@ -1,0 +1,105 @@
+//! The loop that gives the node its time and its disk's answers, and carries out its actions.
+
+use std::time::Duration;
+
+use retract_store::{Completion, Request};
+use retract_sync::{Action, Time};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::Core;
+use crate::handle::State;
+use crate::net::links;
+
+/// How often idle connections are closed and laptops' expiry is checked.
+const CHORES_MS: u64 = 5_000;
+
+impl Core {
+    /// Carries out the node's waiting actions now, so that the rooms have seen every change made so far.
+    /// Call it before joining a room; anywhere else it only makes batches smaller.
+    pub fn flush(&self) {
+        let (mut state, now) = (self.state(), self.0.clock.now());
+        let mut requests = Vec::new();
+        self.drain(&mut state, now, &mut requests);
+        self.rooms().flush(&mut state.node, now);
+        self.drain(&mut state, now, &mut requests);
+        if !requests.is_empty() {
+            self.0.disk.submit(requests);
+        }
+    }
+
+    fn drain(&self, State { node, waiting }: &mut State, now: Time, requests: &mut Vec<Request>) {
+        while let Some(action) = node.poll_action() {
+            match action {
+                Action::Send { peer, bytes } => self.0.links.send(peer, &bytes),
+                Action::Dial { address } => drop(tokio::spawn(links::dial(self.clone(), address))),
+                Action::Close { peer } => {
+                    self.0.links.close(peer);
+                    if let Some(member) = node.member(peer) {
+                        self.0.forwarder.suspect(&member.profile.address);
+                    }
+                }
+                Action::Disk(request) => requests.push(request),
+                Action::Work(job) => {
+                    let core = self.clone();
+                    tokio::spawn(async move {
+                        let result = core.off_loop(|| job.run()).await;
+                        core.with(|node, now| node.handle_job(now, result));
+                    });
+                }
+                Action::Done { ticket, result } => {
+                    if let Some(waiter) = waiting.remove(&ticket) {
+                        waiter.send(result).ok();
+                    }
+                }
+                Action::Changed(changed) => self.rooms().changed(node, now, changed),
+                Action::Moved { doc } => self.rooms().moved(node, doc),
+                Action::Presence { doc, bytes, .. } => self.rooms().presence(doc, &bytes),
+                Action::Revoked => {
+                    self.gate().revoke_all(node.revocations());
+                    self.0.links.expel_laptops(self.gate());
+                    self.rooms().revoked(self.gate());
+                }
+            }
+        }
+    }
+}
+
+pub async fn run(core: &Core, mut completions: UnboundedReceiver<Vec<Completion>>) {
+    let clock = core.0.clock;
+    let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+    let (mut alarm_ms, mut chores_ms) = (0, CHORES_MS);
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut alarm => {
+                let now = clock.now();
+                core.state().node.handle_tick(now);
+                if now.steady_ms >= chores_ms {
+                    chores_ms = now.steady_ms + CHORES_MS;
+                    core.0.forwarder.close_idle();
+                    core.0.links.expel_laptops(&core.0.gate);
+                }
+                alarm_ms = u64::MAX;
+            }
+            completed = completions.recv() => take_completions(core, completed.expect("the commit thread has died")),
+            () = core.0.touched.notified() => {}
+        }
+        core.flush();
+        // An early tick is harmless, so the timer is touched only when the deadline comes closer.
+        let deadline_ms = core.peek(|node| node.next_deadline()).min(chores_ms);
+        if deadline_ms < alarm_ms {
+            alarm_ms = deadline_ms;
+            alarm.as_mut().reset(clock.instant(deadline_ms.max(clock.now().steady_ms + 1)).into());
+        }
+    }
+}
+
+fn take_completions(core: &Core, completions: Vec<Completion>) {
+    let (mut state, now) = (core.state(), core.0.clock.now());
+    for completion in completions {
+        if let Completion::Failed { reason } = &completion {
+            tracing::error!(reason, "the disk failed; this peer confirms nothing more until it is started again");
+        }
+        state.node.handle_disk(now, completion);
+    }
+}

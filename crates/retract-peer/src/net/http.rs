@@ -1,0 +1,98 @@
+//! Serves clients over HTTP or HTTPS.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use super::listen::{accept_each, bind};
+use crate::{StartError, Transport};
+
+/// HTTP connections at once. One that becomes a WebSocket leaves this count for the API's own.
+const MAX_CONNECTIONS: usize = 16_384;
+
+/// Also how long an idle connection is kept: longer than clients' pools keep theirs, so that they hang up first.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bounds a request's head, and so a token with a long list of documents.
+const MAX_BUFFER: usize = 128 << 10;
+
+pub struct HttpServer {
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl HttpServer {
+    pub async fn bind(address: &str, transport: &Transport) -> Result<Self, StartError> {
+        let tls = match transport {
+            Transport::Tls { certificate, key } => Some(acceptor(certificate, key)?),
+            Transport::Loopback | Transport::Plain => None,
+        };
+        let server = Self { listener: bind(address).await?, tls };
+        if matches!(transport, Transport::Loopback) && !server.address().ip().is_loopback() {
+            return Err(StartError::Unencrypted(server.address()));
+        }
+        Ok(server)
+    }
+
+    pub fn address(&self) -> std::net::SocketAddr {
+        self.listener.local_addr().expect("the socket is bound")
+    }
+
+    pub fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
+    }
+
+    pub async fn serve(self, router: Router) {
+        accept_each(self.listener, MAX_CONNECTIONS, |socket, permit| {
+            let (tls, router) = (self.tls.clone(), router.clone());
+            async move {
+                socket.set_nodelay(true).ok();
+                match tls {
+                    None => converse(socket, router).await,
+                    Some(tls) => {
+                        if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
+                            converse(stream, router).await;
+                        }
+                    }
+                }
+                drop(permit);
+            }
+        })
+        .await;
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+    let served = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .with_upgrades();
+    if let Err(error) = served.await {
+        tracing::debug!(%error, "a client's connection ended");
+    }
+}
+
+fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, StartError> {
+    let unusable = |path: &Path, error: &dyn std::error::Error| StartError::Certificate(path.into(), error.to_string());
+    let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+    let chain = chain.map_err(|error| unusable(certificate, &error))?;
+    let private_key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
+    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, private_key)
+        .map_err(|error| unusable(certificate, &error))?;
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,188 @@
+//! Starts and stops a peer: one event-loop thread, the disk's threads, and workers on demand.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use axum::Router;
+use retract_store::{Completion, Folder, Recovered, Store};
+use retract_sync::{Node, PeerId, Profile};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{Notify, Semaphore, oneshot};
+
+use crate::access::{Claims, Credential};
+use crate::clock::{Clock, random};
+use crate::disk::Disk;
+use crate::handle::{Shared, State};
+use crate::metrics::{self, Metrics};
+use crate::net::forward::Forwarder;
+use crate::net::http::HttpServer;
+use crate::net::links::{Links, laptop_id};
+use crate::net::secure::Secure;
+use crate::{Config, Core, StartError, driver, net};
+
+/// The blob that keeps a server's name when its address or its machine's label changes.
+const ID_BLOB: &str = "peer-id";
+
+/// Two, so that a small document can open while a large one is being compacted.
+const WORKERS: usize = 2;
+
+/// A running peer. Dropping it stops it cleanly.
+pub struct Peer {
+    profile: Profile,
+    stop: Option<oneshot::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Peer {
+    /// Returns once the folder is recovered and both ports are open. Joining the cluster follows in the background.
+    ///
+    /// `pages` adds routes beside the API, such as the editor's. It is given this peer's URL.
+    pub fn start(config: Config, pages: impl FnOnce(&str) -> Router + Send + 'static) -> Result<Self, StartError> {
+        let (stop, stopped) = oneshot::channel();
+        let (report, started) = std::sync::mpsc::channel();
+        let thread = std::thread::Builder::new().name("peer".to_owned()).spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .thread_name("worker")
+                .on_thread_start(yield_to_typing)
+                .build();
+            runtime.expect("the system can start a runtime").block_on(async {
+                let (core, completions) = match assemble(config, pages).await {
+                    Ok(assembled) => assembled,
+                    Err(error) => return drop(report.send(Err(error))),
+                };
+                report.send(Ok(core.profile().clone())).ok();
+                tokio::select! {
+                    () = driver::run(&core, completions) => {}
+                    _ = stopped => {}
+                }
+                core.with(|node, now| node.prepare_to_stop(now));
+                core.flush();
+                core.0.disk.stop();
+                tracing::info!("stopped");
+            });
+        });
+        let thread = Some(thread.expect("the system can start a thread"));
+        let profile = started.recv().expect("the peer's thread panicked")?;
+        Ok(Self { profile, stop: Some(stop), thread })
+    }
+
+    /// Its name and its addresses, with the ports that it really has.
+    pub fn profile(&self) -> &Profile {
+        &self.profile
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.stop.take();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Lowers the calling thread's priority, so that on one core the event loop runs first. Only Linux sets it per thread.
+fn yield_to_typing() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
+}
+
+async fn assemble(
+    config: Config,
+    pages: impl FnOnce(&str) -> Router,
+) -> Result<(Core, UnboundedReceiver<Vec<Completion>>), StartError> {
+    let laptop = match &config.credential {
+        Credential::Laptop(key) => Some(key.token().to_owned()),
+        Credential::Cluster(_) => None,
+    };
+    let in_folder = |error| StartError::Store(config.dir.clone(), error);
+    let folder = Folder::lock(&config.dir).map_err(in_folder)?;
+    let http = HttpServer::bind(&config.http, &config.transport).await?;
+    let listener = match (&laptop, &config.listen) {
+        (Some(_), _) => None,
+        (None, Some(address)) => Some(net::listen::bind(address).await?),
+        (None, None) => return Err(StartError::NoListen),
+    };
+    let mut profile = profile(&config, &http, listener.as_ref())?;
+    let (mut store, recovered) = Store::open(folder.clone(), retract_store::Options::default()).map_err(in_folder)?;
+    if let Some(token) = &laptop {
+        let claims = Claims::unverified(token)?;
+        (profile.id, profile.owner) = (laptop_id(&claims), Some(claims.author));
+    } else if let Some(stored) = recovered.blobs.get(ID_BLOB).and_then(|bytes| bytes.as_slice().try_into().ok()) {
+        profile.id = PeerId(u64::from_be_bytes(stored));
+    } else {
+        store.put_blob_now(ID_BLOB, &profile.id.0.to_be_bytes()).map_err(in_folder)?;
+    }
+    profile.name = config.name.unwrap_or_else(|| format!("{}-{:.4}", profile.machine, profile.id.to_string()));
+    log_start(&profile, &recovered);
+
+    let (clock, metrics, secure) = (Clock::start(), Metrics::new(), Secure::new(config.credential.link_tls()?));
+    let seed = u64::from_le_bytes(random());
+    let settings = retract_sync::Config { me: profile.clone(), join: config.join, seed, tuning: config.tuning };
+    let node = Node::new(clock.now(), settings, recovered);
+    let gate = config.credential.gate();
+    gate.revoke_all(node.revocations());
+    let (disk, completions) = Disk::start(store, folder, metrics.commits.clone());
+    let core = Core(Arc::new(Shared {
+        state: Mutex::new(State { node, waiting: Default::default() }),
+        touched: Notify::new(),
+        rooms: Default::default(),
+        links: Links::new(secure.clone(), profile.id, laptop),
+        forwarder: Forwarder::new(secure.clone()),
+        workers: Semaphore::new(WORKERS),
+        profile,
+        clock,
+        gate,
+        disk,
+        metrics,
+    }));
+
+    let scrape = axum::routing::get(metrics::scrape).with_state(core.clone());
+    let api = crate::api::router(core.clone(), pages(&core.profile().url).route("/metrics", scrape));
+    if let Some(listener) = listener {
+        tokio::spawn(net::serve_peers(core.clone(), listener, secure, api.clone()));
+    }
+    tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(core.clone(), metrics::time_request))));
+    Ok((core, completions))
+}
+
+/// What a server with an empty folder would say about itself.
+fn profile(config: &Config, http: &HttpServer, listener: Option<&TcpListener>) -> Result<Profile, StartError> {
+    let address = match (listener.map(|open| open.local_addr().expect("the socket is bound")), &config.advertise) {
+        (None, _) => String::new(),
+        (Some(_), Some(advertised)) => advertised.clone(),
+        (Some(bound), None) if bound.ip().is_unspecified() => return Err(StartError::NotDiallable(bound)),
+        (Some(bound), None) => bound.to_string(),
+    };
+    let url = match &config.url {
+        Some(url) => url.trim_end_matches('/').to_owned(),
+        None => format!("{}://{}", http.scheme(), client_address(&config.http, http.address(), &address)),
+    };
+    Ok(Profile {
+        id: PeerId::derive(&config.machine, &address),
+        name: String::new(),
+        machine: config.machine.clone(),
+        office: config.office.clone(),
+        address,
+        url,
+        owner: None,
+    })
+}
+
+/// The host as the operator wrote it, since a certificate names that. For "every interface", the one that peers dial.
+fn client_address(asked: &str, bound: SocketAddr, link_address: &str) -> String {
+    let named = if bound.ip().is_unspecified() { link_address } else { asked };
+    format!("{}:{}", named.rsplit_once(':').map_or("localhost", |(host, _)| host), bound.port())
+}
+
+fn log_start(profile: &Profile, recovered: &Recovered) {
+    let Profile { id, name, machine, office, address, url, .. } = profile;
+    tracing::info!(%id, name, machine, office, address, url, documents = recovered.docs.len(), "started");
+    if recovered.torn_bytes > 0 {
+        tracing::info!(bytes = recovered.torn_bytes, "cut an unfinished write, never confirmed, from the log");
+    }
+    for damage in &recovered.damage {
+        tracing::warn!(damage, "found damage, which other replicas will mend");
+    }
+}
