@@ -1,8 +1,10 @@
 //! Starts and stops a peer: one event-loop thread, the disk's threads, and workers on demand.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use axum::Router;
 use retract_store::{Completion, Folder, Recovered, Store};
@@ -97,7 +99,7 @@ async fn assemble(
         Credential::Cluster(_) => None,
     };
     let in_folder = |error| StartError::Store(config.dir.clone(), error);
-    let folder = Folder::lock(&config.dir).map_err(in_folder)?;
+    let folder = lock(&config.dir).await.map_err(in_folder)?;
     let http = HttpServer::bind(&config.http, &config.transport).await?;
     let listener = match (&laptop, &config.listen) {
         (Some(_), _) => None,
@@ -145,6 +147,17 @@ async fn assemble(
     }
     tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(core.clone(), metrics::time_request))));
     Ok((core, completions))
+}
+
+/// Waits a moment for a predecessor that is still on its way out.
+async fn lock(dir: &Path) -> Result<Folder, retract_store::Error> {
+    for _ in 0..40 {
+        match Folder::lock(dir) {
+            Err(retract_store::Error::Locked(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
+            result => return result,
+        }
+    }
+    Folder::lock(dir)
 }
 
 /// What a server with an empty folder would say about itself.

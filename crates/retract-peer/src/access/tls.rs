@@ -53,6 +53,11 @@ fn laptop_name(token_id: &str) -> String {
     format!("t{token_id}.laptop.retract.invalid")
 }
 
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but it is small and builds everywhere")]
+pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 /// The name that a dialler expects of every server.
 pub fn server_name() -> ServerName<'static> {
     ServerName::try_from(SERVER_NAME).expect("the name is valid")
@@ -74,7 +79,7 @@ pub struct LinkTls {
 
 impl LinkTls {
     pub(super) fn new(identity: &Identity) -> Result<Self, rustls::Error> {
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let mut roots = RootCertStore::empty();
         roots.add(identity.authority.clone().into())?;
         let roots = Arc::new(roots);

@@ -89,7 +89,7 @@ fn acceptor(certificate: &Path, key: &Path) -> Result<TlsAcceptor, StartError> {
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain = chain.map_err(|error| unusable(certificate, &error))?;
     let private_key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
-    let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+    let config = rustls::ServerConfig::builder_with_provider(crate::access::tls::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, private_key)

@@ -1,9 +1,55 @@
 //! The operator's commands.
 
+mod archive;
+mod keys;
+mod local;
+mod peer;
+mod settings;
+mod signals;
+
+use std::path::PathBuf;
+
+pub use keys::mint;
+pub use local::{ClusterFile, LocalCluster, default_dir, editor_link};
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Start a cluster on this computer, and print a link to the editor
+    Up(local::Up),
+    /// Make a new cluster's secret
+    Init {
+        /// The file to create. Every server needs a copy, and whoever has one can do anything
+        #[arg(value_name = "KEYFILE")]
+        key: PathBuf,
+    },
+    /// Print a bearer token that every peer of the cluster accepts
+    Token(keys::Token),
+    /// Make the credential with which a laptop joins, and print its owner's token
+    Laptop(keys::Laptop),
+    /// Run one peer
+    Peer(Box<peer::Args>),
+    /// Copy the whole history of a peer's documents to a file, also while the peer runs
+    Backup(archive::Backup),
+    /// Add the documents of backups to a stopped peer's folder
+    Restore(archive::Restore),
+    /// Check every checksum in a peer's folder, and rehash and replay its history
+    Verify(archive::Verify),
+}
 
 /// Runs outside any async runtime, since a peer builds its own.
 pub fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Up(up) => up.run(),
+        Command::Init { key } => keys::init(&key),
+        Command::Token(token) => token.run(),
+        Command::Laptop(laptop) => laptop.run(),
+        Command::Peer(args) => args.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::Restore(restore) => restore.run(),
+        Command::Verify(verify) => verify.run(),
+    }
+}
+
+fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }

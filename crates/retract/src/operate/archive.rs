@@ -1,0 +1,86 @@
+//! `retract backup`, `restore` and `verify`. They work on a peer's folder, and need no token or key.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use retract_store::{Folder, Options, Store};
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The peer's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// The file to create. It holds every document's text and history unencrypted
+    file: PathBuf,
+}
+
+impl Backup {
+    pub fn run(self) -> Result<()> {
+        let path = self.file.display();
+        ensure!(!self.file.exists(), "{path} already exists");
+        let folder = Folder::read_only(&self.dir)?;
+        let parent = self.file.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+        // The file is private from the start, and gets its name only when it is whole.
+        let draft = tempfile::NamedTempFile::new_in(parent).with_context(|| format!("cannot write {path}"))?;
+        let copied = retract_store::backup(&folder, BufWriter::new(draft.as_file()))?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(&self.file).with_context(|| format!("cannot write {path}"))?;
+        File::open(parent)?.sync_all()?;
+        println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
+        report(&copied.problems).context("the backup holds only what could be read")
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The folder of a stopped peer, or a new one. Nothing in it is lost
+    #[arg(long)]
+    dir: PathBuf,
+    /// Backups of any peers. Copies of one document are merged
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let open = |path: &PathBuf| File::open(path).with_context(|| format!("cannot read {}", path.display()));
+        let files: Vec<File> = self.files.iter().map(open).collect::<Result<_>>()?;
+        let (mut store, _) = Store::open(Folder::lock(&self.dir)?, Options::default())?;
+        for (path, file) in self.files.iter().zip(files) {
+            let copied = retract_store::restore(BufReader::new(file), &mut store);
+            let copied = copied.with_context(|| format!("cannot restore {}", path.display()))?;
+            println!("Restored {} from {}.", amount(copied.documents, copied.operations), path.display());
+        }
+        println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Verify {
+    /// The peer's folder. The peer may be running
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Verify {
+    pub fn run(self) -> Result<()> {
+        let verified = retract_store::verify(&Folder::read_only(&self.dir)?)?;
+        println!("Checked {}.", amount(verified.documents, verified.operations));
+        report(&verified.problems)?;
+        println!("Every checksum and hash is right.");
+        Ok(())
+    }
+}
+
+fn amount(documents: u64, operations: u64) -> String {
+    format!("{documents} documents with {operations} operations")
+}
+
+fn report(problems: &[String]) -> Result<()> {
+    problems.iter().for_each(|problem| eprintln!("{problem}"));
+    ensure!(problems.is_empty(), "the folder is damaged");
+    Ok(())
+}

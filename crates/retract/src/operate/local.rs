@@ -1,0 +1,242 @@
+//! `retract up`: a cluster of separate processes on this computer.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use retract_client::Client;
+use retract_peer::Profile;
+use retract_peer::access::{ClusterKey, Kind};
+use serde::{Deserialize, Serialize};
+
+use super::mint;
+use super::signals::Signals;
+
+const CLUSTER_FILE: &str = "cluster.json";
+const READY_WITHIN: Duration = Duration::from_secs(120);
+const STOP_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// Holds the key and each peer's folder and log. A second start finds the same documents
+    #[arg(long, default_value_os_t = default_dir())]
+    dir: PathBuf,
+    /// How many peers to start
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    peers: u16,
+    /// Peer i serves HTTP on this port plus i. With 0, each takes a free port
+    #[arg(long, value_name = "P", default_value_t = 7400)]
+    port: u16,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let signals = Signals::catch()?;
+        let cluster = LocalCluster::start(&self.dir, self.peers.into(), Some(self.port))?;
+        let file = cluster.file();
+        for peer in &file.peers {
+            println!("{}  {}  process {}", peer.name, peer.url, peer.pid);
+        }
+        println!(
+            "\nEach peer counts as a machine of its own, but these \"machines\" share one disk: a saved edit survives \
+             a peer's crash,\nnot this computer's loss. Documents and logs are in {}.\n",
+            self.dir.display()
+        );
+        if self.peers == 1 {
+            println!("With one peer no edit can count as saved, since that takes two.\n");
+        }
+        let user = std::env::var("USER").ok().and_then(|user| super::keys::name(&user).ok());
+        let token = mint(&file.key_file, user.as_deref().unwrap_or("you"), Kind::Admin)?;
+        println!("Open the editor: {}\nCtrl-C stops the cluster.", editor_link(&file.peers[0].url, &token, None));
+        cluster.watch(signals);
+        Ok(())
+    }
+}
+
+/// Where `retract up` keeps its cluster, and where the client commands look for one.
+pub fn default_dir() -> PathBuf {
+    let data = std::env::var_os("XDG_DATA_HOME").filter(|data| !data.is_empty()).map(PathBuf::from);
+    data.or_else(|| Some(std::env::home_dir()?.join(".local/share"))).unwrap_or_default().join("retract")
+}
+
+/// Opens the editor signed in. A browser sends no server what follows the `#`.
+pub fn editor_link(url: &str, token: &str, doc: Option<&str>) -> String {
+    format!("{url}/#token={token}{}", doc.map(|doc| format!("&doc={doc}")).unwrap_or_default())
+}
+
+/// `cluster.json`, which exists while the cluster runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub key_file: PathBuf,
+    pub peers: Vec<LocalPeer>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalPeer {
+    pub name: String,
+    pub machine: String,
+    pub url: String,
+    pub pid: u32,
+    /// With the rest, all that `retract peer` needs to start this one again by hand.
+    pub listen: String,
+    pub dir: PathBuf,
+}
+
+impl ClusterFile {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(CLUSTER_FILE);
+        let json = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&json).with_context(|| format!("cannot understand {}", path.display()))
+    }
+
+    /// Appears whole, since scripts wait for it.
+    fn write(&self, dir: &Path) -> Result<()> {
+        let draft = dir.join("cluster.json.new");
+        fs::write(&draft, serde_json::to_vec_pretty(self)?)?;
+        Ok(fs::rename(draft, dir.join(CLUSTER_FILE))?)
+    }
+}
+
+/// Dropping it stops its peers. They also stop if this process is killed.
+pub struct LocalCluster {
+    dir: PathBuf,
+    file: ClusterFile,
+    children: Vec<Child>,
+    _lock: File,
+}
+
+impl LocalCluster {
+    /// Returns once every peer is ready and knows all the others. With no port, or 0, each takes a free one.
+    pub fn start(dir: &Path, peers: usize, port: Option<u16>) -> Result<Self> {
+        let port = port.unwrap_or(0);
+        ensure!(usize::from(port) + peers <= 1 << 16, "{peers} peers do not fit in the ports from {port} on");
+        let mut cluster = Self::claim(dir)?;
+        // The documents are spread over all the earlier peers, so with fewer some would be missing.
+        let earlier = (0..).take_while(|index| dir.join(format!("peer{index}")).exists()).count();
+        ensure!(
+            earlier <= peers,
+            "{} holds a cluster of {earlier} peers; use --peers {earlier} or another --dir",
+            dir.display()
+        );
+        let http_port = |index: usize| if port == 0 { 0 } else { port + index as u16 };
+        for batch in [0..1, 1..peers] {
+            batch.clone().try_for_each(|index| cluster.spawn(index, http_port(index)))?;
+            batch.into_iter().try_for_each(|index| cluster.await_profile(index))?;
+        }
+        super::block_on(cluster.await_ready())?;
+        cluster.file.write(&cluster.dir).context("cannot write cluster.json")?;
+        Ok(cluster)
+    }
+
+    pub fn file(&self) -> &ClusterFile {
+        &self.file
+    }
+
+    /// Returns at Ctrl-C or SIGTERM. A peer that ends meanwhile is reported, and the others go on.
+    pub fn wait_for_signal(self) -> Result<()> {
+        Signals::catch().map(|signals| self.watch(signals))
+    }
+
+    fn watch(mut self, mut signals: Signals) {
+        let mut running = vec![true; self.children.len()];
+        signals.interrupt(async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                for (index, child) in self.children.iter_mut().enumerate() {
+                    if let (true, Ok(Some(status))) = (running[index], child.try_wait()) {
+                        running[index] = false;
+                        eprintln!("peer{index} has ended ({status}); the others keep running.");
+                    }
+                }
+            }
+        });
+    }
+
+    fn claim(dir: &Path) -> Result<Self> {
+        let open = || {
+            std::os::unix::fs::DirBuilderExt::mode(&mut fs::DirBuilder::new(), 0o700).recursive(true).create(dir)?;
+            anyhow::Ok((dir.canonicalize()?, File::create(dir.join("lock"))?))
+        };
+        let (dir, lock) = open().with_context(|| format!("cannot use {}", dir.display()))?;
+        ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
+        fs::remove_file(dir.join(CLUSTER_FILE)).ok();
+        let key_file = dir.join("key");
+        if !key_file.exists() {
+            ClusterKey::create(&key_file)?;
+        }
+        Ok(Self { dir, file: ClusterFile { key_file, peers: Vec::new() }, children: Vec::new(), _lock: lock })
+    }
+
+    fn spawn(&mut self, index: usize, http_port: u16) -> Result<()> {
+        let log = File::options().create(true).append(true).open(self.log_path(index))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .args(["peer", "--supervised", "--listen", "127.0.0.1:0", "--http", &format!("127.0.0.1:{http_port}")])
+            .args(["--name", &format!("peer{index}"), "--machine", &format!("machine{index}")])
+            .args(self.file.peers.first().iter().flat_map(|first| ["--join", &first.listen]))
+            .args([
+                Path::new("--dir"),
+                &self.dir.join(format!("peer{index}")),
+                Path::new("--key"),
+                &self.file.key_file,
+            ]);
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn();
+        self.children.push(child.context("cannot start a peer")?);
+        Ok(())
+    }
+
+    fn await_profile(&mut self, index: usize) -> Result<()> {
+        let child = &mut self.children[index];
+        let (pid, mut line) = (child.id(), String::new());
+        BufReader::new(child.stdout.take().expect("it is piped")).read_line(&mut line)?;
+        let Ok(Profile { name, machine, url, address, .. }) = serde_json::from_str(&line) else {
+            return Err(self.failure(index));
+        };
+        self.file.peers.push(LocalPeer { dir: self.dir.join(&name), name, machine, url, pid, listen: address });
+        Ok(())
+    }
+
+    async fn await_ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + READY_WITHIN;
+        for (index, peer) in self.file.peers.iter().enumerate() {
+            let client = Client::new([&peer.url], "")?.fixed().patience(Duration::from_secs(1));
+            let expected = self.children.len();
+            while !client.health().await.is_ok_and(|health| health.ready && health.peers as usize >= expected) {
+                if self.children[index].try_wait()?.is_some() {
+                    return Err(self.failure(index));
+                } else if Instant::now() > deadline {
+                    bail!("{} did not become ready; see {}", peer.name, self.log_path(index).display());
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn failure(&self, index: usize) -> anyhow::Error {
+        let log = fs::read_to_string(self.log_path(index)).unwrap_or_default();
+        let last = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
+        anyhow::anyhow!("peer{index} did not start: {last}\nIts log is {}.", self.log_path(index).display())
+    }
+
+    fn log_path(&self, index: usize) -> PathBuf {
+        self.dir.join(format!("peer{index}.log"))
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        fs::remove_file(self.dir.join(CLUSTER_FILE)).ok();
+        self.children.iter_mut().for_each(|child| drop(child.stdin.take()));
+        let deadline = Instant::now() + STOP_WITHIN;
+        for child in &mut self.children {
+            while matches!(child.try_wait(), Ok(None)) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+    }
+}

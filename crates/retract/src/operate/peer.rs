@@ -1,0 +1,77 @@
+//! `retract peer`.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use retract_peer::Peer;
+use retract_peer::access::Credential;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use super::editor_link;
+use super::settings::Settings;
+use super::signals::Signals;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file with any of the settings below. Flags override it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+    /// For `retract up`: print the peer's profile as a line of JSON, and stop when standard input closes
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let settings = match &self.config {
+            Some(path) => self.settings.or_file(path)?,
+            None => self.settings,
+        };
+        log_to_stderr(settings.log_level()?);
+        allow_many_connections();
+        let config = settings.into_config()?;
+        let credential = config.credential.clone();
+        let mut signals = Signals::catch()?;
+        let peer = Peer::start(config, |_| axum::Router::new())?;
+        if self.supervised {
+            println!("{}", serde_json::to_string(peer.profile())?);
+            signals.interrupt(stdin_closed());
+        } else {
+            // Only to a terminal: a service's output ends up in a log, where a token does not belong.
+            if let (Credential::Laptop(key), true) = (credential, std::io::stdout().is_terminal()) {
+                println!("Open the editor: {}", editor_link(&peer.profile().url, key.token(), None));
+            }
+            signals.interrupt(std::future::pending::<()>());
+        }
+        Ok(())
+    }
+}
+
+/// One JSON object to a line. Libraries are held to warnings, since their detailed logs may quote requests.
+fn log_to_stderr(level: tracing::Level) {
+    let filter = Targets::new().with_target("retract_peer", level).with_default(level.min(tracing::Level::WARN));
+    // A full disk or a closed pipe must cost the log line, not the peer.
+    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).log_internal_errors(false);
+    tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(filter).init();
+}
+
+/// The usual soft limit of 1,024 open files is fewer than a busy peer's clients.
+fn allow_many_connections() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
+}
+
+/// Happens however the parent ends, SIGKILL included.
+async fn stdin_closed() {
+    let (closed, wait) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || {
+        std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+        drop(closed);
+    });
+    wait.await.ok();
+}

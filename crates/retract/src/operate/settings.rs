@@ -1,0 +1,145 @@
+//! A peer's settings, which come from flags and from a TOML file with the same names.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use retract_peer::access::Credential;
+use retract_peer::{Config, Transport, Tuning};
+use serde::Deserialize;
+
+use super::keys::name;
+
+#[derive(Default, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Settings {
+    /// This peer's own folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The cluster's key, or a laptop's credential
+    #[arg(long, value_name = "KEYFILE")]
+    key: Option<PathBuf>,
+    /// The same for all peers that would fail together. An edit is saved once two machines have it
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    /// The same for all machines that would be cut off together
+    #[arg(long, value_name = "NAME")]
+    office: Option<String>,
+    /// What to call this peer [default: the machine's name and the start of the peer's ID]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where other peers connect. A laptop needs none
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// The address that other peers should dial, if it is not --listen
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Any existing peers. One that is not up yet is tried again, and this peer's own address is ignored
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    join: Vec<String>,
+    /// Where clients connect. Off loopback it needs --tls-cert or --plain-http
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+    /// The address that clients should use, if it does not follow from --http
+    #[arg(long)]
+    url: Option<String>,
+    /// Serve HTTPS with this PEM certificate chain
+    #[arg(long, value_name = "FILE")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE")]
+    tls_key: Option<PathBuf>,
+    /// Allow unencrypted HTTP off loopback, as behind a proxy that does TLS
+    #[arg(long)]
+    plain_http: bool,
+    /// Idle documents leave memory while the open ones take more than this [default: 1024]
+    #[arg(long, value_name = "MIB")]
+    memory_mib: Option<u32>,
+    /// How long a machine may be down before its documents are copied elsewhere [default: 5m]
+    #[arg(long, value_name = "TIME")]
+    grace: Option<String>,
+    /// The least level to log: error, warn, info or debug [default: info]
+    #[arg(long, value_name = "LEVEL")]
+    log: Option<String>,
+}
+
+impl Settings {
+    /// Fills in whatever the flags left out. Paths in the file are relative to its folder.
+    pub fn or_file(self, path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file: Self = toml::from_str(&text).with_context(|| format!("cannot understand {}", path.display()))?;
+        let beside = |listed: Option<PathBuf>| listed.map(|listed| path.parent().unwrap_or(Path::new("")).join(listed));
+        Ok(Self {
+            dir: self.dir.or(beside(file.dir)),
+            key: self.key.or(beside(file.key)),
+            machine: self.machine.or(file.machine),
+            office: self.office.or(file.office),
+            name: self.name.or(file.name),
+            listen: self.listen.or(file.listen),
+            advertise: self.advertise.or(file.advertise),
+            join: if self.join.is_empty() { file.join } else { self.join },
+            http: self.http.or(file.http),
+            url: self.url.or(file.url),
+            tls_cert: self.tls_cert.or(beside(file.tls_cert)),
+            tls_key: self.tls_key.or(beside(file.tls_key)),
+            plain_http: self.plain_http || file.plain_http,
+            memory_mib: self.memory_mib.or(file.memory_mib),
+            grace: self.grace.or(file.grace),
+            log: self.log.or(file.log),
+        })
+    }
+
+    pub fn log_level(&self) -> Result<tracing::Level> {
+        self.log.as_deref().unwrap_or("info").parse().ok().context("--log is one of error, warn, info and debug")
+    }
+
+    pub fn into_config(self) -> Result<Config> {
+        let named = |flag, text: Option<String>| text.map(|text| name(&text).context(flag)).transpose();
+        let tuning = self.tuning()?;
+        let transport = match (self.tls_cert, self.tls_key, self.plain_http) {
+            (None, None, false) => Transport::Loopback,
+            (None, None, true) => Transport::Plain,
+            (Some(certificate), Some(key), false) => Transport::Tls { certificate, key },
+            (Some(_), Some(_), true) => bail!("--plain-http contradicts --tls-cert"),
+            _ => bail!("--tls-cert and --tls-key go together"),
+        };
+        for address in [&self.listen, &self.advertise, &self.http].into_iter().flatten().chain(&self.join) {
+            let well_formed =
+                |(host, port): (&str, &str)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok();
+            ensure!(address.rsplit_once(':').is_some_and(well_formed), "{address:?} is not of the form HOST:PORT");
+        }
+        if let Some(url) = &self.url {
+            ensure!(url.starts_with("https://") || url.starts_with("http://"), "--url starts with https:// or http://");
+        }
+        Ok(Config {
+            dir: required(self.dir, "dir")?,
+            credential: Credential::load(&required(self.key, "key")?)?,
+            name: named("--name", self.name)?,
+            machine: required(named("--machine", self.machine)?, "machine")?,
+            office: named("--office", self.office)?.unwrap_or_default(),
+            listen: self.listen,
+            advertise: self.advertise,
+            http: required(self.http, "http")?,
+            url: self.url,
+            transport,
+            join: self.join,
+            tuning,
+        })
+    }
+
+    fn tuning(&self) -> Result<Tuning> {
+        let mut tuning = Tuning::default();
+        if let Some(mib) = self.memory_mib {
+            tuning.memory_budget_bytes = (mib as usize) << 20;
+        }
+        if let Some(grace) = &self.grace {
+            let grace = humantime::parse_duration(grace).context("--grace is a time such as 90s or 5m")?;
+            ensure!((1..=366 * 24 * 3_600).contains(&grace.as_secs()), "--grace is from a second to a year");
+            tuning.grace_ms = grace.as_millis() as u64;
+        }
+        Ok(tuning)
+    }
+}
+
+fn required<T>(value: Option<T>, flag: &str) -> Result<T> {
+    value.with_context(|| format!("a peer needs --{flag}, or `{flag}` in its --config file"))
+}
