@@ -71,3 +71,64 @@ impl Secure {
 pub fn certificate(stream: &Stream) -> &CertificateDer<'static> {
     &stream.get_ref().1.peer_certificates().expect("both ends require a certificate")[0]
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::access::tls::belongs_to;
+    use crate::access::{Claims, ClusterKey, Credential, Kind};
+
+    fn settings(credential: Credential) -> LinkTls {
+        credential.link_tls().unwrap()
+    }
+
+    /// What the dialler and the acceptor each make of the other.
+    async fn meet(dialler: LinkTls, acceptor: LinkTls) -> (io::Result<Stream>, io::Result<Stream>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (dialler, acceptor) = (Secure::new(dialler), Secure::new(acceptor));
+        let accept = async { acceptor.accept(listener.accept().await?.0).await.map(|(stream, _)| stream) };
+        tokio::join!(dialler.dial(&address, Purpose::Replication), accept)
+    }
+
+    #[tokio::test]
+    async fn two_servers_of_one_cluster_know_each_other() {
+        let key = Credential::Cluster(ClusterKey::generate());
+        let (dialled, accepted) = meet(settings(key.clone()), settings(key)).await;
+        assert!(belongs_to(certificate(&dialled.unwrap()), None));
+        assert!(belongs_to(certificate(&accepted.unwrap()), None));
+    }
+
+    #[tokio::test]
+    async fn a_dialler_that_trusts_the_cluster_still_needs_its_certificate() {
+        let ours = settings(Credential::Cluster(ClusterKey::generate()));
+        let foreign = settings(Credential::Cluster(ClusterKey::generate())).client.client_auth_cert_resolver;
+        let anonymous = rustls::ClientConfig::builder_with_provider(crate::access::tls::provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(Arc::new(rustls::RootCertStore::empty()))
+            .with_no_client_auth();
+        for certificates in [foreign, anonymous.client_auth_cert_resolver] {
+            let mut stranger = ours.clone();
+            stranger.client.client_auth_cert_resolver = certificates;
+            let (_, accepted) = meet(stranger, ours.clone()).await;
+            assert_eq!(accepted.unwrap_err().kind(), io::ErrorKind::InvalidData);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_laptop_passes_only_as_itself_and_only_when_dialling() {
+        let (key, claims) = (ClusterKey::generate(), Claims::new("ada", Kind::Person));
+        let laptop = settings(Credential::Laptop(key.enrol_laptop(&claims)));
+        let server = settings(Credential::Cluster(key));
+        let accepted = meet(laptop.clone(), server.clone()).await.1.unwrap();
+        assert!(belongs_to(certificate(&accepted), Some(&claims.id)));
+        assert!(!belongs_to(certificate(&accepted), Some(&Claims::new("bo", Kind::Person).id)));
+        assert!(!belongs_to(certificate(&accepted), None));
+        assert_eq!(meet(server, laptop).await.0.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+}

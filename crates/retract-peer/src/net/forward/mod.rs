@@ -263,3 +263,6 @@ impl Upgrade {
         Response::from_parts(parts, Body::empty())
     }
 }
+
+#[cfg(test)]
+mod tests;
