@@ -1,0 +1,238 @@
+//! Who did what to each character, worked out from what the writers saw and did, and never from the engine's reports.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::words::{shared_ends, spell, touch, words};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hand {
+    Agent,
+    Lawyer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// With its offset in the original text.
+    Original(usize),
+    Written(Hand),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cell {
+    pub c: char,
+    pub origin: Origin,
+    pub deleted: Option<Hand>,
+}
+
+/// One replica's text, with what was deleted from it left in place.
+#[derive(Clone)]
+pub(crate) struct Page(pub Vec<Cell>);
+
+impl Cell {
+    fn is_agents(&self) -> bool {
+        self.origin == Origin::Written(Hand::Agent)
+    }
+
+    /// Whether it is original text that the agent left alone, which bounds the agent's places.
+    fn is_landmark(&self) -> bool {
+        matches!(self.origin, Origin::Original(_)) && self.deleted != Some(Hand::Agent)
+    }
+}
+
+impl Page {
+    pub fn shown(&self) -> impl Iterator<Item = &Cell> {
+        self.0.iter().filter(|cell| cell.deleted.is_none())
+    }
+
+    pub fn text(&self) -> Vec<char> {
+        self.shown().map(|cell| cell.c).collect()
+    }
+
+    /// Where each shown character is among the cells.
+    fn indexes(&self) -> Vec<usize> {
+        (0..self.0.len()).filter(|&index| self.0[index].deleted.is_none()).collect()
+    }
+
+    pub fn splice(&mut self, hand: Hand, range: Range<usize>, new: &[char]) {
+        let indexes = self.indexes();
+        indexes[range.clone()].iter().for_each(|&index| self.0[index].deleted = Some(hand));
+        let at = indexes[..range.end].last().map_or(0, |index| index + 1);
+        self.0.splice(at..at, new.iter().map(|&c| Cell { c, origin: Origin::Written(hand), deleted: None }));
+    }
+
+    /// The agent's places: stretches of cells between landmarks in which it wrote or deleted.
+    fn places(&self) -> Vec<Range<usize>> {
+        let mut start = 0;
+        let stretches = self.0.split(Cell::is_landmark).map(|stretch| {
+            start += stretch.len() + 1;
+            start - stretch.len() - 1..start - 1
+        });
+        let by_agent = |cell: &Cell| cell.is_agents() || cell.deleted == Some(Hand::Agent);
+        stretches.filter(|stretch| self.0[stretch.clone()].iter().any(by_agent)).collect()
+    }
+
+    /// The same, as offsets into the shown text.
+    pub fn shown_places(&self) -> Vec<Range<usize>> {
+        let indexes = self.indexes();
+        let offset = |cell| indexes.partition_point(|&index| index < cell);
+        self.places().into_iter().map(|place| offset(place.start)..offset(place.end)).collect()
+    }
+
+    /// Marks the cells of every word that a lawyer has cut into or typed into.
+    fn altered_words(&self) -> Vec<bool> {
+        let seen: Vec<usize> = (0..self.0.len()).filter(|&index| self.0[index].deleted != Some(Hand::Agent)).collect();
+        let mut altered = vec![false; self.0.len()];
+        for word in words(&seen.iter().map(|&index| self.0[index].c).collect::<Vec<_>>()) {
+            let cells = seen[word].iter().copied();
+            let by_lawyer = |cell: Cell| cell.deleted.is_some() || cell.origin == Origin::Written(Hand::Lawyer);
+            if cells.clone().any(|index| by_lawyer(self.0[index])) {
+                cells.for_each(|index| altered[index] = true);
+            }
+        }
+        altered
+    }
+}
+
+/// What the lawyers did, on any replica.
+pub(crate) struct Ledger {
+    pub original: Vec<char>,
+    /// For each original character: a lawyer erased it, even if only to type it again.
+    pub erased: Vec<bool>,
+    /// For each original character: a lawyer deleted it for good, or overwrote its place.
+    pub overwritten: Vec<bool>,
+    /// For each original character: a lawyer deleted some of what the agent put in its place.
+    disturbed: Vec<bool>,
+    /// The words that a writer had on their screen, at the spot, when they finished an edit.
+    pub written: BTreeSet<String>,
+}
+
+impl Ledger {
+    pub fn new(original: Vec<char>) -> (Self, Page) {
+        let cell = |(index, &c)| Cell { c, origin: Origin::Original(index), deleted: None };
+        let page = Page(original.iter().enumerate().map(cell).collect());
+        let none = vec![false; original.len()];
+        let written = BTreeSet::new();
+        (Self { original, erased: none.clone(), overwritten: none.clone(), disturbed: none, written }, page)
+    }
+
+    pub fn note_words(&mut self, text: &[char], spot: &Range<usize>) {
+        self.written.extend(words(text).into_iter().filter(|word| touch(word, spot)).map(|word| spell(&text[word])));
+    }
+
+    /// A lawyer's keys erased `erased` and added up to replacing `range` by `new`.
+    pub fn lawyer_edits(&mut self, page: &mut Page, erased: Range<usize>, range: Range<usize>, new: &[char]) {
+        let shown: Vec<Cell> = page.shown().copied().collect();
+        originals(&shown[erased]).for_each(|index| self.erased[index] = true);
+        let old = &page.text()[range.clone()];
+        if old == new {
+            return;
+        }
+        // Letters shared by chance, as in "fees" and "costs", were overwritten all the same. Whole words were not.
+        let (lead, trail) = shared_ends(old, new);
+        let lead = old[..lead].iter().rposition(|c| *c == ' ').map_or(0, |at| at + 1);
+        let trail = old[old.len() - trail..].iter().position(|c| *c == ' ').map_or(0, |at| trail - at);
+        let (range, new) = (range.start + lead..range.end - trail, &new[lead..new.len() - trail]);
+        originals(&shown[range.clone()]).for_each(|index| self.overwritten[index] = true);
+        page.splice(Hand::Lawyer, range, new);
+
+        let altered = page.altered_words();
+        for place in page.places() {
+            if self.is_overwritten(page, &place, &altered) {
+                originals(&page.0[place]).for_each(|index| self.overwritten[index] = true);
+            }
+        }
+    }
+
+    /// A place is overwritten once lawyers have altered every word that the agent put there and either wrote something
+    /// of their own or deleted more than the agent's text. Where it put nothing, they must have deleted both sides.
+    fn is_overwritten(&mut self, page: &Page, place: &Range<usize>, altered: &[bool]) -> bool {
+        let cells = &page.0[place.clone()];
+        if cells.iter().any(|cell| cell.is_agents() && cell.deleted == Some(Hand::Lawyer)) {
+            originals(cells).for_each(|index| self.disturbed[index] = true);
+        }
+        let sides = [place.start.checked_sub(1), Some(place.end)].map(|index| page.0.get(index?));
+        let deleted_sides = sides.iter().flatten().filter(|side| side.deleted.is_some()).count();
+        let stands = |(cell, altered): (&Cell, &bool)| {
+            cell.is_agents() && cell.deleted.is_none() && cell.c.is_alphanumeric() && !altered
+        };
+        if cells.iter().zip(&altered[place.clone()]).any(stands) {
+            return false;
+        }
+        let wrote = cells.iter().any(|cell| cell.origin == Origin::Written(Hand::Lawyer) && cell.deleted.is_none());
+        let disturbed = originals(cells).any(|index| self.disturbed[index]);
+        deleted_sides == sides.iter().flatten().count() || (disturbed && (wrote || deleted_sides > 0))
+    }
+
+    /// Whether the original character must be there after a revert.
+    pub fn is_owed(&self, index: usize) -> bool {
+        !self.erased[index] && !self.overwritten[index]
+    }
+
+    /// The page for a text that nobody saw being made: a merge, or the result of a revert. `None` stands for original
+    /// text, and the result is `None` unless those characters really are some of the original, in its order.
+    pub fn page_of(&self, text: &[(char, Option<Hand>)]) -> Option<Page> {
+        let claimed: Vec<char> = text.iter().filter(|(_, hand)| hand.is_none()).map(|(c, _)| *c).collect();
+        let mut offsets = self.embed(&claimed)?.into_iter().peekable();
+        let gone = |index: usize| Cell {
+            c: self.original[index],
+            origin: Origin::Original(index),
+            deleted: Some(if self.erased[index] { Hand::Lawyer } else { Hand::Agent }),
+        };
+        let (mut cells, mut next) = (Vec::new(), 0);
+        for &(c, hand) in text {
+            let until = offsets.peek().copied().unwrap_or(self.original.len());
+            cells.extend((next..until).map(gone));
+            next = until + usize::from(hand.is_none());
+            let origin = hand.map_or_else(|| Origin::Original(offsets.next().unwrap_or(until)), Origin::Written);
+            cells.push(Cell { c, origin, deleted: None });
+        }
+        cells.extend((next..self.original.len()).map(gone));
+        Some(Page(cells))
+    }
+
+    /// Which characters of the original `part` is: the reading that lacks the fewest that are owed, and then has the
+    /// fewest gaps, of which as few as possible cut a word.
+    fn embed(&self, part: &[char]) -> Option<Vec<usize>> {
+        const NEVER: u32 = u32::MAX / 2;
+        let original = &self.original;
+        let skips = original.len().checked_sub(part.len())?;
+        let edge = |at: usize| {
+            let cuts =
+                at > 0 && original[at - 1].is_alphanumeric() && original.get(at).is_some_and(|c| c.is_alphanumeric());
+            2 + u32::from(cuts)
+        };
+        // The least cost of the rest, after so many characters taken and skipped, by whether the last was skipped.
+        let mut cost = vec![[NEVER; 2]; (part.len() + 1) * (skips + 1)];
+        let cell = |taken: usize, skipped: usize| taken * (skips + 1) + skipped;
+        let moves = |cost: &[[u32; 2]], taken: usize, skipped: usize, in_gap: bool| {
+            let at = taken + skipped;
+            let take = (part.get(taken) == Some(&original[at])).then(|| cost[cell(taken + 1, skipped)][0]);
+            let skip =
+                (skipped < skips).then(|| cost[cell(taken, skipped + 1)][1] + 1000 * u32::from(self.is_owed(at)));
+            let (close, open) = if in_gap { (edge(at), 0) } else { (0, edge(at)) };
+            (take.map_or(NEVER, |rest| rest + close), skip.map_or(NEVER, |rest| rest + open))
+        };
+        cost[cell(part.len(), skips)] = [0; 2];
+        for index in (0..cost.len() - 1).rev() {
+            cost[index] = [false, true].map(|in_gap| {
+                let (take, skip) = moves(&cost, index / (skips + 1), index % (skips + 1), in_gap);
+                take.min(skip).min(NEVER)
+            });
+        }
+        if cost[0][0] >= NEVER {
+            return None;
+        }
+        let (mut offsets, mut in_gap) = (Vec::new(), false);
+        for at in 0..original.len() {
+            let (take, skip) = moves(&cost, offsets.len(), at - offsets.len(), in_gap);
+            in_gap = skip < take;
+            offsets.extend((!in_gap).then_some(at));
+        }
+        Some(offsets)
+    }
+}
+
+pub(crate) fn originals(cells: &[Cell]) -> impl Iterator<Item = usize> {
+    cells.iter().filter_map(|cell| if let Origin::Original(index) = cell.origin { Some(index) } else { None })
+}
