@@ -27,7 +27,7 @@ pub fn backup(disk: &impl Disk, mut out: impl Write) -> Result<Copied, Error> {
     let mut copied = Copied::default();
     out.write_all(&files::header(files::VERSION))?;
     let damage = view::for_each_document(disk, |doc, stored| {
-        let (document, problem) = history::rebuild(&stored);
+        let (document, problem) = stored.rebuild();
         copied.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
         if document.operations() > 0 {
             copied.documents += 1;
@@ -74,7 +74,7 @@ fn restore_document<D: Disk>(store: &mut Store<D>, doc: DocKey, bytes: &[u8]) ->
     let operations = document.operations();
     for answer in ask(store, Request::Load { doc })? {
         if let Completion::Loaded { stored, .. } = answer {
-            history::merge(&mut document, &history::rebuild(&stored).0).map_err(invalid)?;
+            history::merge(&mut document, &stored.rebuild().0).map_err(invalid)?;
         }
     }
     ask(store, Request::Snapshot { doc, through: 0, bytes: document.save(), summary: Vec::new() })?;

@@ -17,7 +17,7 @@ pub struct Verified {
 pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
     let mut verified = Verified::default();
     let damage = view::for_each_document(disk, |doc, stored| {
-        let (document, mut problem) = rebuild(&stored);
+        let (document, mut problem) = stored.rebuild();
         problem = problem.or_else(|| document.verify().err().map(|error| error.to_string()));
         verified.documents += 1;
         verified.operations += document.operations();
@@ -28,18 +28,20 @@ pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
     Ok(verified)
 }
 
-/// As much of the document as can be had, and the first reason why that is not all of it.
-pub(crate) fn rebuild(stored: &Stored) -> (Document, Option<String>) {
-    let mut problem = stored.damaged.then(|| "a part of it is missing or fails its checksum".to_string());
-    let mut note = |error: retract_text::Error| _ = problem.get_or_insert_with(|| error.to_string());
-    let loaded = stored.snapshot.as_deref().and_then(|bytes| Document::load(bytes).map_err(&mut note).ok());
-    let mut document = loaded.unwrap_or_default();
-    for bytes in &stored.changes {
-        if let Err(error) = Change::decode(bytes).and_then(|change| document.receive(&change)) {
-            note(error);
+impl Stored {
+    /// As much of the document as can be had, and the first reason why that is not all of it.
+    pub fn rebuild(&self) -> (Document, Option<String>) {
+        let mut problem = self.damaged.then(|| "a part of it is missing or fails its checksum".to_string());
+        let mut note = |error: retract_text::Error| _ = problem.get_or_insert_with(|| error.to_string());
+        let loaded = self.snapshot.as_deref().and_then(|bytes| Document::load(bytes).map_err(&mut note).ok());
+        let mut document = loaded.unwrap_or_default();
+        for bytes in &self.changes {
+            if let Err(error) = Change::decode(bytes).and_then(|change| document.receive(&change)) {
+                note(error);
+            }
         }
+        (document, problem)
     }
-    (document, problem)
 }
 
 /// Gives `document` every change that `other` holds.

@@ -27,6 +27,7 @@ pub use job::{Finished, Job};
 pub use memory::MemoryDisk;
 pub use messages::*;
 pub use store::{Options, Store};
+pub use view::for_each_document;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -14,7 +14,7 @@ const ATTEMPTS: usize = 8;
 
 /// Visits each document once, with at least all that was durable when the call began. Returns the damage found
 /// outside the documents.
-pub(crate) fn for_each_document(
+pub fn for_each_document(
     disk: &impl Disk,
     mut visit: impl FnMut(DocKey, Stored) -> Result<(), Error>,
 ) -> Result<Vec<String>, Error> {

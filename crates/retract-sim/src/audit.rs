@@ -1,0 +1,127 @@
+//! What no client can see: whether the disks really hold what the peers say.
+//!
+//! It reads only the bytes that are sure to survive a power loss, and rebuilds the documents from them. A document
+//! holds a change only with all its ancestors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_store::MemoryDisk;
+use retract_sync::DocId;
+use retract_text::{ChangeId, Document, Version};
+
+use crate::world::{World, trace};
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    /// Every change that a client was told is saved.
+    saved: BTreeMap<DocId, Vec<ChangeId>>,
+    /// Disks as they were just before a fault destroyed data on them, by peer. What they held was truly confirmed.
+    destroyed: Vec<(usize, MemoryDisk)>,
+    /// The peers whose files a fault has damaged.
+    pub tampered: BTreeSet<usize>,
+}
+
+pub(crate) fn durable_document(disk: &MemoryDisk, doc: DocId) -> Document {
+    let mut found = Document::new();
+    // A disk without a log holds nothing.
+    let _ = retract_store::for_each_document(&disk.durable_copy(), |key, stored| {
+        if key == doc.0 {
+            found = stored.rebuild().0;
+        }
+        Ok(())
+    });
+    found
+}
+
+impl World {
+    /// Every disk with its peer, present ones first.
+    fn disks(&self) -> impl Iterator<Item = (usize, &MemoryDisk)> {
+        let present = self.peers.iter().map(|peer| &peer.disk).enumerate();
+        present.chain(self.audit.destroyed.iter().map(|(peer, disk)| (*peer, disk)))
+    }
+
+    /// Whether `enough` machines hold or held the version, on the peers that `counts` accepts.
+    fn is_held(&self, doc: DocId, version: &Version, enough: usize, counts: impl Fn(usize) -> bool) -> bool {
+        let mut machines = BTreeSet::new();
+        self.disks().filter(|&(peer, _)| counts(peer)).any(|(peer, disk)| {
+            let machine = self.peers[peer].machine;
+            if !machines.contains(&machine) && durable_document(disk, doc).holds(version) {
+                machines.insert(machine);
+            }
+            machines.len() >= enough
+        })
+    }
+
+    /// A peer has just told a client that it has the change on disk, and perhaps that it is saved.
+    pub fn audit_answer(&mut self, origin: usize, doc: DocId, change: ChangeId, saved: bool) {
+        if saved {
+            self.audit.saved.entry(doc).or_default().push(change);
+        }
+        let (version, machine) = (change.into(), self.peers[origin].machine);
+        if !self.is_held(doc, &version, 1, |peer| peer == origin) {
+            self.fail(format!("p{origin} confirmed {change} of {doc}, which its own disk lacks"));
+        } else if saved && !self.is_held(doc, &version, 1, |peer| self.peers[peer].machine != machine) {
+            self.fail(format!("p{origin} said that {change} of {doc} is saved, but no other machine has it on disk"));
+        }
+        self.count("answers held against the disks", 1);
+    }
+
+    /// A peer is about to drop its copy.
+    pub fn audit_drop(&mut self, dropper: usize, doc: DocId) {
+        trace!(self, "p{dropper} drops {doc}");
+        let version = durable_document(&self.peers[dropper].disk, doc).version();
+        if !self.is_held(doc, &version, 2, |peer| peer != dropper) {
+            self.fail(format!("p{dropper} dropped {doc} before two other machines had all of it"));
+        }
+        self.count("drops held against the disks", 1);
+    }
+
+    /// A crash alone must never look like damage.
+    pub fn audit_start(&mut self, peer: usize, damage: &[String]) {
+        if !damage.is_empty() && !self.audit.tampered.contains(&peer) {
+            self.fail(format!("p{peer} found damage that no fault made: {damage:?}"));
+        }
+    }
+
+    /// Asks to destroy data on a machine. Only a single loss is promised to be survived, so the answer is no while
+    /// some saved change is on that machine alone. Otherwise anything goes, also right after another loss.
+    pub fn may_destroy(&mut self, machine: usize) -> bool {
+        let is_safe = |(&doc, saved): (&DocId, &Vec<ChangeId>)| {
+            let mut rest = saved.clone();
+            for peer in self.peers.iter().filter(|peer| peer.machine != machine && !peer.is_laptop()) {
+                let document = durable_document(&peer.disk, doc);
+                rest.retain(|&change| !document.holds(&change.into()));
+            }
+            rest.is_empty()
+        };
+        let allowed = self.audit.saved.iter().all(is_safe);
+        if allowed {
+            let on_machine = self.peers.iter().enumerate().filter(|(_, peer)| peer.machine == machine);
+            self.audit.destroyed.extend(on_machine.map(|(number, peer)| (number, peer.disk.durable_copy())));
+        }
+        allowed
+    }
+
+    /// The running peers that any running holder of the document takes for its replicas.
+    pub fn replicas(&self, doc: DocId) -> BTreeSet<usize> {
+        let holders = self.peers.iter().filter_map(|peer| peer.node()).filter(|node| node.summary(doc).is_some());
+        let named = holders.flat_map(|node| node.replicas(doc)).map(|replica| self.network.by_id[&replica.peer]);
+        named.filter(|&peer| self.peers[peer].process.is_some()).collect()
+    }
+
+    /// Looks at disks, because a read would make a lagging replica catch up.
+    pub fn find_divergence(&self) -> Option<String> {
+        self.audit.saved.iter().find_map(|(&doc, saved)| {
+            let copy = |peer: usize| (peer, durable_document(&self.peers[peer].disk, doc));
+            let copies: Vec<(usize, Document)> = self.replicas(doc).into_iter().map(copy).collect();
+            let Some((first, document)) = copies.first() else { return Some(format!("{doc} has no replica")) };
+            let differs = |other: &Document| other.version() != document.version() || other.text() != document.text();
+            if let Some((other, copy)) = copies.iter().find(|(_, other)| differs(other)) {
+                let (a, b) = (document.operations(), copy.operations());
+                return Some(format!("{doc} differs on p{first} ({a} operations) and p{other} ({b})"));
+            }
+            let lost = saved.iter().find(|&&change| !document.holds(&change.into()))?;
+            Some(format!("the replicas of {doc} lack the saved change {lost}"))
+        })
+    }
+}

@@ -1,0 +1,240 @@
+//! One request of a client to one peer, in the steps that the HTTP layer takes.
+
+use std::rc::Rc;
+
+use retract_check as check;
+use retract_sync::{DocId, EditRequest, Error, Need, NewDocument, Node, Outcome, Target, Time, Writer};
+use retract_text::{ChangeId, Document, KeptKind, Key, RunId, Splice, Unit, Version};
+
+use crate::tasks::Sim;
+use crate::world::{MS, trace};
+
+/// Why a call has no result.
+#[derive(Debug)]
+pub(crate) enum Failed {
+    /// The process is gone. What it was asked to do may have happened.
+    Died,
+    Refused(Error),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Write {
+    Create {
+        content: NewDocument,
+    },
+    OpenRun,
+    CloseRun(RunId),
+    Edit {
+        run: RunId,
+        base: Version,
+        splices: Vec<(usize, usize, String)>,
+    },
+    /// The peer first waits until it holds `after`.
+    Revert {
+        target: Target,
+        after: Option<Version>,
+    },
+    Undo(RunId),
+    Pin(bool),
+}
+
+/// A write with all that its retries repeat.
+#[derive(Clone, Debug)]
+pub(crate) struct Intent {
+    pub writer: Writer,
+    pub key: Option<Key>,
+    pub write: Write,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Accepted {
+    pub change: ChangeId,
+    pub saved: bool,
+}
+
+/// A connection to one process, for one document.
+#[derive(Clone)]
+pub(crate) struct Call {
+    sim: Sim,
+    pub peer: usize,
+    start: u32,
+    doc: DocId,
+    wait_ms: u64,
+    sent_us: u64,
+}
+
+impl Call {
+    /// To exactly this peer.
+    pub fn to(sim: &Sim, peer: usize, doc: DocId, wait_ms: u64) -> Call {
+        let start = sim.world().peers[peer].starts;
+        Call { sim: sim.clone(), peer, start, doc, wait_ms, sent_us: sim.now() }
+    }
+
+    /// To the peer that `entry` passes the request on to. Now and then it takes its last resort, and serves it itself.
+    pub fn through(sim: &Sim, entry: usize, doc: DocId, wait_ms: u64) -> Call {
+        let last_resort = sim.chance(0.05);
+        let world = sim.world();
+        let route = world.peers[entry].node().map(|node| node.route(doc)).filter(|route| !route.local && !last_resort);
+        let mut others = route.into_iter().flat_map(|route| route.peers).map(|id| world.network.by_id[&id]);
+        let peer = others.find(|&other| world.can_connect(entry, other)).unwrap_or(entry);
+        drop(world);
+        Call::to(sim, peer, doc, wait_ms)
+    }
+
+    /// The call as the checker's record has it, ending now.
+    pub fn ended(&self) -> check::Call {
+        let (doc, peer) = (self.doc.to_string(), format!("p{}", self.peer));
+        check::Call { doc, peer, sent_us: self.sent_us, ended_us: self.sim.now() }
+    }
+
+    async fn on_node<T>(&self, call: impl FnOnce(&mut Node, Time) -> Result<T, Error>) -> Result<T, Failed> {
+        let (peer, start) = (self.peer, self.start);
+        let is_gone = |it: &crate::peer::Peer| it.starts != start || it.process.is_none();
+        let is_ready = |it: &crate::peer::Peer| is_gone(it) || it.is_responsive();
+        self.sim.wait_for(u64::MAX, 20 * MS, |world| is_ready(&world.peers[peer])).await;
+        let mut world = self.sim.world();
+        if is_gone(&world.peers[peer]) {
+            return Err(Failed::Died);
+        }
+        world.with_node(peer, call).map_err(Failed::Refused)
+    }
+
+    async fn need(&self, need: Need) -> Result<Outcome, Failed> {
+        let ticket = self.on_node(|node, now| Ok(node.request(now, need, self.wait_ms))).await?;
+        let (reply, answer) = self.sim.reply(None);
+        self.sim.world().peers[self.peer].process_mut().waiting.insert(ticket, reply);
+        answer.await.flatten().ok_or(Failed::Died)?.map_err(Failed::Refused)
+    }
+
+    async fn written(&self, need: Need) -> Result<ChangeId, Failed> {
+        match self.need(need).await? {
+            Outcome::Written(change) => Ok(change),
+            other => panic!("a write ended in {other:?}"),
+        }
+    }
+
+    /// A laptop's editor accepts its own copy.
+    async fn open(&self) -> Result<Outcome, Failed> {
+        let stale = self.sim.world().peers[self.peer].is_laptop();
+        self.need(Need::Open { doc: self.doc, stale }).await
+    }
+
+    /// Only a refusal before the change is made counts as one.
+    pub async fn write(&self, intent: Rc<Intent>) -> Result<Accepted, Failed> {
+        let result = match self.make_change(&intent).await {
+            Ok(change) => match self.need(Need::Saved { doc: self.doc, change }).await {
+                Ok(outcome) => Ok(Accepted { change, saved: outcome == Outcome::Saved(true) }),
+                Err(_) => Err(Failed::Died),
+            },
+            Err(Failed::Refused(Error::DiskFailed(_))) => Err(Failed::Died),
+            Err(failed) => Err(failed),
+        };
+        let mut world = self.sim.world();
+        trace!(world, "p{} {} {:?} since {} ms: {result:?}", self.peer, self.doc, intent.write, self.sent_us / MS);
+        if let Ok(Accepted { change, saved }) = result {
+            world.audit_answer(self.peer, self.doc, change, saved);
+        }
+        result
+    }
+
+    async fn make_change(&self, intent: &Intent) -> Result<ChangeId, Failed> {
+        let (doc, writer, key) = (self.doc, intent.writer.clone(), intent.key);
+        match intent.write.clone() {
+            Write::Create { content } => self.written(Need::Create { doc, content, writer, key }).await,
+            Write::Pin(pinned) => self.written(Need::Pin { doc, pinned }).await,
+            Write::OpenRun => {
+                self.open().await?;
+                self.on_node(|node, now| node.open_run(now, doc, &writer, "work", key)).await
+            }
+            Write::CloseRun(run) => {
+                self.need(Need::Run { doc, run }).await?;
+                self.on_node(|node, now| node.close_run(now, doc, &writer, run)).await
+            }
+            Write::Edit { run, base, splices } => {
+                let splices: Vec<_> =
+                    splices.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect();
+                let edit =
+                    EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit: Unit::Scalar, key };
+                self.open().await?;
+                use retract_text::Error::{Missing, UnknownRun};
+                match self.on_node(|node, now| node.edit(now, doc, &writer, &edit)).await {
+                    Err(Failed::Refused(Error::Text(Missing(_) | UnknownRun(_)))) => {}
+                    result => return result,
+                }
+                self.need(Need::Run { doc, run }).await?;
+                self.need(Need::Version { doc, version: base.clone() }).await?;
+                self.on_node(|node, now| node.edit(now, doc, &writer, &edit)).await
+            }
+            Write::Revert { target, after } => {
+                if let Some(version) = after {
+                    self.need(Need::Version { doc, version }).await?;
+                }
+                self.written(Need::Revert { doc, target, writer, reason: String::new(), key }).await
+            }
+            Write::Undo(revert) => {
+                self.need(Need::Run { doc, run: revert }).await?;
+                self.on_node(|node, now| {
+                    let signature = node.sign(now, &writer, "");
+                    node.write(now, doc, |document| document.undo(revert, &signature, key))
+                })
+                .await
+            }
+        }
+    }
+
+    /// Reads the text, and lists the runs at the same moment. `after` is a write's key and its change.
+    pub async fn read(&self, after: Option<(String, ChangeId)>) -> Result<(Vec<char>, Version), Failed> {
+        let opened = match &after {
+            Some((_, change)) => self.need(Need::Version { doc: self.doc, version: (*change).into() }).await,
+            None => self.open().await,
+        };
+        if let Err(Failed::Refused(Error::NoSuchDocument)) = opened {
+            let denied = check::Event::Denied(self.ended());
+            self.sim.world().record.push(denied);
+        }
+        trace!(self.sim.world(), "p{} {} read since {} ms: {opened:?}", self.peer, self.doc, self.sent_us / MS);
+        opened?;
+        let look = |document: &mut Document| (document.text(), document.version(), list_runs(document));
+        let (text, version, runs) = self.on_node(|node, now| node.read(now, self.doc, look)).await?;
+        let (call, characters) = (self.ended(), text.chars().collect());
+        let read = check::Read { call: call.clone(), after: after.map(|it| it.0), version: version.to_string(), text };
+        self.sim
+            .world()
+            .record
+            .extend([check::Event::Read(read), check::Event::Listing(check::Listing { call, runs })]);
+        Ok((characters, version))
+    }
+
+    /// Records every report of an open document, and rehashes its history.
+    pub async fn read_reports(&self) -> Result<(), Failed> {
+        let call = self.ended();
+        let look = |document: &mut Document| {
+            document.verify()?;
+            document.reverts().map(|revert| report(document, revert, &call)).collect::<Result<Vec<_>, _>>()
+        };
+        let reports = self.on_node(|node, now| Ok(node.read(now, self.doc, look)??)).await?;
+        self.sim.world().record.extend(reports.into_iter().map(check::Event::Report));
+        Ok(())
+    }
+}
+
+fn list_runs(document: &Document) -> Vec<check::ListedRun> {
+    let runs = document.runs().filter_map(|(run, _)| document.run(run));
+    runs.map(|it| check::ListedRun { run: it.run.to_string(), edits: it.edits.into(), reverted: it.reverted }).collect()
+}
+
+fn report(document: &Document, revert: RunId, call: &check::Call) -> Result<check::Report, retract_text::Error> {
+    let kept = document.report(revert)?.into_iter().map(|kept| check::Kept {
+        kind: match kept.kind {
+            KeptKind::NotRestored => check::KeptKind::NotRestored,
+            KeptKind::AlreadyRemoved => check::KeptKind::AlreadyRemoved,
+            KeptKind::NotRemoved => check::KeptKind::NotRemoved,
+            KeptKind::Stranded => check::KeptKind::Stranded,
+        },
+        text: kept.text,
+        at: kept.at.chars as usize,
+        by: kept.by.into_iter().map(|(author, change)| (author, change.to_string())).collect(),
+    });
+    let reverted = document.revert_info(revert).is_some_and(|info| info.reverted);
+    Ok(check::Report { call: call.clone(), revert: revert.to_string(), reverted, kept: kept.collect() })
+}

@@ -1,0 +1,339 @@
+//! The faults. Each takes hold, lasts a while, and is ended; several can be in force at once.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use retract_check::{Event, FaultKind};
+use retract_store::{Disk, MemoryDisk};
+use retract_sync::MemberState;
+
+use crate::network::Weather;
+use crate::peer::machine_name;
+use crate::scenario::Scenario;
+use crate::tasks::Sim;
+use crate::world::{MS, SECOND, World, trace};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    BadWeather,
+    Partition,
+    OneWayPartition,
+    Flapping,
+    Kill,
+    PowerLoss,
+    /// Every machine at once.
+    Blackout,
+    Pause,
+    SlowDisk,
+    FailedFsync,
+    FullDisk,
+    Corruption,
+    OldDisk,
+    EmptyDisk,
+    Death,
+    ClockJump,
+    Join,
+    Drain,
+}
+
+use Fault::*;
+
+pub(crate) const FAULTS: [(Fault, &str); 18] = [
+    (BadWeather, "fault: lost, repeated and reordered frames"),
+    (Partition, "fault: partition"),
+    (OneWayPartition, "fault: one-way partition"),
+    (Flapping, "fault: flapping partition"),
+    (Kill, "fault: kill"),
+    (PowerLoss, "fault: power loss"),
+    (Blackout, "fault: power loss everywhere"),
+    (Pause, "fault: pause"),
+    (SlowDisk, "fault: slow disk"),
+    (FailedFsync, "fault: failed write or fsync"),
+    (FullDisk, "fault: full disk"),
+    (Corruption, "fault: corrupted or missing file"),
+    (OldDisk, "fault: old disk"),
+    (EmptyDisk, "fault: empty disk"),
+    (Death, "fault: machine gone for good"),
+    (ClockJump, "fault: clock jump"),
+    (Join, "fault: machines join"),
+    (Drain, "fault: machine drained"),
+];
+
+const MAX_MACHINES: usize = 10;
+/// Fewer could not give a document its three homes.
+const MIN_MACHINES: usize = 3;
+
+/// Shared by the faults in force. Once only one holder is left, all have ended.
+pub(crate) struct Nemesis {
+    sim: Sim,
+    scenario: Rc<Scenario>,
+    /// Machines that a fault has taken for itself, for a while or for good.
+    taken: RefCell<BTreeSet<usize>>,
+    has_killed_for_good: Cell<bool>,
+    /// Damage can lie unnoticed in an idle file, so it counts as one machine's loss for the whole run.
+    rotting: Cell<Option<usize>>,
+}
+
+impl World {
+    pub fn machines(&self) -> usize {
+        self.peers.last().map_or(0, |peer| peer.machine + 1)
+    }
+
+    fn peers_on(&self, machine: usize) -> Vec<usize> {
+        (0..self.peers.len()).filter(|&peer| self.peers[peer].machine == machine).collect()
+    }
+
+    fn block(&mut self, directions: &[(usize, usize)], change: i32) {
+        for direction in directions {
+            let partitions = self.network.blocked.entry(*direction).or_default();
+            *partitions = partitions.saturating_add_signed(change);
+        }
+    }
+
+    /// Flips a bit, zeroes a stretch, cuts a file short or removes it.
+    fn corrupt(&mut self, peer: usize) {
+        let disk = self.peers[peer].disk.clone();
+        let Some(name) = self.pick(disk.list().unwrap_or_default()) else { return };
+        let (kind, place, len) = (self.rng.u8(..8), self.rng.f64(), self.rng.usize(1..200));
+        trace!(self, "p{peer} has {name} damaged in way {kind}");
+        self.audit.tampered.insert(peer);
+        if kind == 0 {
+            return drop(disk.remove(&name).and_then(|()| disk.sync_names()));
+        }
+        disk.tamper(&name, |bytes| {
+            let at = (place * bytes.len() as f64) as usize;
+            match kind {
+                1 => bytes.truncate(at),
+                2 | 3 => bytes.iter_mut().skip(at).take(len).for_each(|byte| *byte = 0),
+                _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << (len % 8)),
+            }
+        });
+    }
+}
+
+impl Nemesis {
+    pub fn new(sim: &Sim, scenario: &Rc<Scenario>) -> Rc<Self> {
+        let (taken, has_killed_for_good, rotting) = Default::default();
+        Rc::new(Nemesis { sim: sim.clone(), scenario: scenario.clone(), taken, has_killed_for_good, rotting })
+    }
+
+    pub async fn run(self: Rc<Self>) {
+        loop {
+            self.sim.sleep(0..2 * self.scenario.fault_gap).await;
+            let fault = self.sim.world().pick(&self.scenario.faults);
+            match fault {
+                Some(&fault) if self.sim.now() < self.scenario.faults_until => {
+                    self.sim.spawn(self.clone().strike(fault))
+                }
+                _ => return,
+            }
+        }
+    }
+
+    async fn strike(self: Rc<Self>, fault: Fault) {
+        let from_us = self.sim.now();
+        let free = (0..self.sim.world().machines()).filter(|machine| !self.taken.borrow().contains(machine));
+        let free: Vec<usize> = free.collect();
+        let Some(one) = self.sim.world().pick(free.iter().copied()) else { return };
+        let machines = if fault == Blackout { free } else { vec![one] };
+        trace!(self.sim.world(), "{fault:?} begins, m{one}");
+        let struck = match fault {
+            Partition | OneWayPartition | Flapping => Some(self.partition(fault, one).await),
+            BadWeather => Some((self.bad_weather().await, machines)),
+            Join => self.join().map(|kind| (kind, machines)),
+            _ => {
+                self.taken.borrow_mut().extend(&machines);
+                let kind = self.strike_machines(fault, &machines).await;
+                if fault != Death || kind.is_none() {
+                    self.taken.borrow_mut().retain(|machine| !machines.contains(machine));
+                }
+                kind.map(|kind| (kind, machines))
+            }
+        };
+        let mut world = self.sim.world();
+        trace!(world, "{fault:?} {}, m{one}", if struck.is_some() { "ends" } else { "is called off" });
+        if let Some((kind, machines)) = struck {
+            let (machines, until_us) = (machines.into_iter().map(machine_name).collect(), world.now);
+            world.record.push(Event::Fault(retract_check::Fault { kind, machines, from_us, until_us }));
+            FAULTS.iter().filter(|(it, _)| *it == fault).for_each(|(_, name)| world.count(name, 1));
+        }
+    }
+
+    /// From a blink to longer than the shorter grace periods.
+    async fn last_a_while(&self) {
+        let longest = [50 * MS, SECOND, 4 * SECOND, 12 * SECOND][self.sim.draw(0..4) as usize];
+        let until = self.sim.now() + self.sim.draw(MS..longest);
+        self.sim.sleep_until(until.min(self.scenario.faults_until)).await;
+    }
+
+    async fn bad_weather(&self) -> FaultKind {
+        let [loss, duplication, straggling] = [(); 3].map(|()| [0.0, 0.02, 0.3][self.sim.draw(0..3) as usize]);
+        self.sim.world().network.weather = Weather { loss, duplication, straggling };
+        self.last_a_while().await;
+        self.sim.world().network.weather = Weather::default();
+        // Stragglers are still on their way.
+        self.sim.sleep_until(self.sim.now() + 2 * SECOND).await;
+        FaultKind::Other
+    }
+
+    async fn partition(&self, fault: Fault, one: usize) -> (FaultKind, Vec<usize>) {
+        let share = if self.sim.chance(0.5) { 0.0 } else { 0.4 };
+        // Machines that join later are on a side too.
+        let (side, rest): (Vec<_>, Vec<_>) = (0..MAX_MACHINES).partition(|&it| it == one || self.sim.chance(share));
+        let pairs = side.iter().flat_map(|&a| rest.iter().map(move |&b| (a, b)));
+        let outward = self.sim.chance(0.5);
+        let mut directions: Vec<_> = match fault {
+            OneWayPartition => pairs.map(|(a, b)| if outward { (a, b) } else { (b, a) }).collect(),
+            _ => pairs.flat_map(|(a, b)| [(a, b), (b, a)]).collect(),
+        };
+        if fault == Flapping {
+            // Some machines can still reach both sides.
+            directions.retain(|_| self.sim.chance(0.8));
+            for _ in 0..self.sim.draw(2..12) {
+                self.sim.world().block(&directions, 1);
+                self.sim.sleep(MS..600 * MS).await;
+                self.sim.world().block(&directions, -1);
+                self.sim.sleep(MS..300 * MS).await;
+            }
+            return (FaultKind::Other, side);
+        }
+        self.sim.world().block(&directions, 1);
+        self.last_a_while().await;
+        self.sim.world().block(&directions, -1);
+        (if fault == Partition { FaultKind::Partition } else { FaultKind::OneWayPartition }, side)
+    }
+
+    /// Sometimes so many at once that all of a document's new homes are empty.
+    fn join(&self) -> Option<FaultKind> {
+        let count = if self.sim.chance(0.3) { 5 } else { 1 };
+        let mut world = self.sim.world();
+        let machines = world.machines()..MAX_MACHINES.min(world.machines() + count);
+        let staying = world.peers.iter().enumerate().filter(|(_, peer)| peer.machine < MIN_MACHINES);
+        let join: Vec<usize> = staying.map(|(number, _)| number).collect();
+        machines.clone().for_each(|machine| self.scenario.start_machine(&mut world, machine, &join));
+        (!machines.is_empty()).then_some(FaultKind::Other)
+    }
+
+    fn each(&self, peers: &[usize], mut act: impl FnMut(&mut World, usize)) {
+        let mut world = self.sim.world();
+        peers.iter().for_each(|&peer| act(&mut world, peer));
+    }
+
+    async fn restart(&self, peers: &[usize], power_loss: bool) {
+        self.each(peers, |world, peer| world.stop(peer, power_loss));
+        self.last_a_while().await;
+        self.each(peers, World::start);
+    }
+
+    /// `None` if the fault would go beyond what the cluster promises to survive.
+    async fn strike_machines(&self, fault: Fault, machines: &[usize]) -> Option<FaultKind> {
+        let machine = machines[0];
+        let peers: Vec<usize> = machines.iter().flat_map(|&machine| self.sim.world().peers_on(machine)).collect();
+        let peers = peers.as_slice();
+        match fault {
+            Kill => {
+                self.restart(&peers[..self.sim.draw(1..peers.len() as u64 + 1) as usize], false).await;
+                Some(FaultKind::Kill)
+            }
+            PowerLoss | Blackout => {
+                self.restart(peers, true).await;
+                Some(FaultKind::PowerLoss)
+            }
+            Pause => {
+                self.each(peers, |world, peer| world.set_paused(peer, true));
+                self.last_a_while().await;
+                self.each(peers, |world, peer| world.set_paused(peer, false));
+                Some(FaultKind::Pause)
+            }
+            SlowDisk => {
+                self.each(peers, |world, peer| world.peers[peer].disk_latency = 10 * MS..400 * MS);
+                self.last_a_while().await;
+                self.each(peers, |world, peer| {
+                    world.peers[peer].disk_latency = self.scenario.setup.disk_latency.clone()
+                });
+                Some(FaultKind::SlowDisk)
+            }
+            FailedFsync | FullDisk => Some(self.fail_disks(fault, peers).await),
+            ClockJump => {
+                let skew_ms = self.sim.draw(0..7_200_000) as i64 - 3_600_000;
+                self.each(peers, |world, peer| world.peers[peer].skew_ms = skew_ms);
+                Some(FaultKind::Other)
+            }
+            Drain => self.drain(machine, peers),
+            _ => self.destroy(fault, machine, peers).await,
+        }
+    }
+
+    /// The operator frees the space or swaps the cable, and restarts the peers.
+    async fn fail_disks(&self, fault: Fault, peers: &[usize]) -> FaultKind {
+        self.each(peers, |world, peer| match fault {
+            FullDisk => world.peers[peer].disk.set_full(true),
+            _ => world.peers[peer].disk.fail_after(Some(world.rng.u64(..12))),
+        });
+        self.last_a_while().await;
+        // A passing failure: the disk works again, but the store must not trust it.
+        self.each(peers, |world, peer| {
+            world.peers[peer].disk.set_full(false);
+            world.peers[peer].disk.fail_after(None);
+        });
+        self.sim.sleep(0..SECOND).await;
+        self.restart(peers, self.sim.chance(0.5)).await;
+        FaultKind::FullDisk
+    }
+
+    /// The first machines are what new ones join through, so they stay.
+    fn may_leave(&self, machine: usize, peers: &[usize]) -> bool {
+        machine >= MIN_MACHINES && !self.sim.world().peers[peers[0]].is_laptop()
+    }
+
+    fn drain(&self, machine: usize, peers: &[usize]) -> Option<FaultKind> {
+        let is_known = |world: &World, asked: usize| {
+            let member = |peer: &usize| world.peers[asked].node()?.member(world.peers[*peer].id());
+            let is_active = |peer| member(peer).is_some_and(|it| it.state == MemberState::Active && !it.down);
+            world.peers[asked].is_responsive() && !world.peers[asked].is_laptop() && peers.iter().all(is_active)
+        };
+        if !self.may_leave(machine, peers) {
+            return None;
+        }
+        let mut world = self.sim.world();
+        let able: Vec<usize> = (0..world.peers.len()).filter(|&asked| is_known(&world, asked)).collect();
+        let asked = world.pick(able)?;
+        for &peer in peers {
+            let id = world.peers[peer].id();
+            world.with_node(asked, |node, now| node.drain(now, id)).ok()?;
+        }
+        Some(FaultKind::Other)
+    }
+
+    async fn destroy(&self, fault: Fault, machine: usize, peers: &[usize]) -> Option<FaultKind> {
+        let mut replacements: Vec<MemoryDisk> = peers.iter().map(|_| MemoryDisk::default()).collect();
+        if fault == OldDisk {
+            replacements = peers.iter().map(|&peer| self.sim.world().peers[peer].disk.durable_copy()).collect();
+            self.last_a_while().await;
+        }
+        let allowed = self.rotting.get().is_none_or(|rotting| rotting == machine)
+            && (fault != Death || (!self.has_killed_for_good.get() && self.may_leave(machine, peers)));
+        if !allowed || !self.sim.world().may_destroy(machine) {
+            return None;
+        }
+        if fault == Corruption {
+            self.rotting.set(Some(machine));
+            self.each(peers, World::corrupt);
+            self.last_a_while().await;
+            self.restart(peers, self.sim.chance(0.5)).await;
+            return Some(FaultKind::Other);
+        }
+        self.each(peers, |world, peer| {
+            world.stop(peer, true);
+            world.peers[peer].disk = replacements.remove(0);
+        });
+        if fault == Death {
+            self.has_killed_for_good.set(true);
+            self.sim.sleep_until(self.scenario.faults_until).await;
+        } else {
+            self.restart(peers, true).await;
+        }
+        Some(if fault == OldDisk { FaultKind::OldDisk } else { FaultKind::Replaced })
+    }
+}

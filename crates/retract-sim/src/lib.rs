@@ -1,0 +1,80 @@
+//! Whole Retract clusters in one thread: the real node, store and text engine on a simulated clock, network and disk.
+//!
+//! All chance comes from the seed, so a seed and a commit replay a run exactly. A run is judged twice: by `audit`,
+//! which looks at the disks while it goes on, and by `retract-check`, which sees only what the clients saw.
+
+mod audit;
+mod calls;
+mod clients;
+mod faults;
+mod network;
+mod peer;
+mod scenario;
+mod tasks;
+mod world;
+
+use std::collections::BTreeMap;
+use std::panic::catch_unwind;
+use std::rc::Rc;
+
+use fastrand::Rng;
+use retract_check::{Hazard, Promise, Status};
+
+use network::Network;
+use scenario::Scenario;
+use tasks::Sim;
+use world::{MS, SECOND, World};
+
+/// Far longer than any run needs, so reaching it means that something hangs.
+const TIME_LIMIT: u64 = 300 * SECOND;
+
+/// A run that passed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// A checksum of every frame and its time.
+    pub fingerprint: u32,
+    /// How often each kind of thing happened.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+/// Plays one seed. With `tracing` it prints what happens. A panic in the product is a failure like any other.
+pub fn run(seed: u64, tracing: bool) -> Result<Passed, String> {
+    catch_unwind(|| play(seed, tracing)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panic: {}", text.unwrap_or_default()))
+    })
+}
+
+fn play(seed: u64, tracing: bool) -> Result<Passed, String> {
+    let mut rng = Rng::with_seed(seed);
+    let scenario = Rc::new(Scenario::draw(&mut rng));
+    let latency = 100..[500, 5 * MS, 40 * MS][rng.usize(..3)];
+    let world = World::new(rng, Network::new(latency), tracing);
+    let mut world = Sim::run(world, TIME_LIMIT, |sim| scenario.play(sim));
+    for process in std::mem::take(&mut world.peers).into_iter().filter_map(|peer| peer.process) {
+        world.count_work(&process.node);
+    }
+    if let Some(failure) = world.failure {
+        return Err(failure);
+    }
+    let verdict = retract_check::check(&world.record);
+    if !verdict.passed() {
+        return Err(format!("the checker says:\n{verdict}"));
+    }
+    for (promise, name) in Promise::ALL.into_iter().zip(PROMISES) {
+        world.count(name, u64::from(verdict.status(promise) == Status::Passed));
+    }
+    world.count("reverts that raced", verdict.occurred(Hazard::Race));
+    world.count("reverts of a partly arrived run", verdict.occurred(Hazard::PartialRun));
+    world.count("simulated seconds", world.now / SECOND);
+    Ok(Passed { fingerprint: world.fingerprint.finalize(), counts: world.counts })
+}
+
+const PROMISES: [&str; Promise::ALL.len()] = [
+    "seeds that exercised promise 1",
+    "seeds that exercised promise 2",
+    "seeds that exercised promise 3",
+    "seeds that exercised promise 4",
+    "seeds that exercised promise 5",
+    "seeds that exercised retries",
+];

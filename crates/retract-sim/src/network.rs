@@ -1,0 +1,118 @@
+//! Links between peers, and all that can go wrong with them.
+//!
+//! It is harsher than TCP: a link that stays up may still lose, repeat and reorder frames.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use retract_sync::PeerId;
+
+use crate::peer::Input;
+use crate::world::{MS, World};
+
+/// How long a dial to a silent address takes to fail.
+const DIAL_TIMEOUT: u64 = 1_000 * MS;
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// One way, between machines.
+    pub latency: Range<u64>,
+    pub weather: Weather,
+    /// For each direction between two machines, how many partitions block it.
+    pub blocked: BTreeMap<(usize, usize), u32>,
+    pub by_address: BTreeMap<String, usize>,
+    pub by_id: BTreeMap<PeerId, usize>,
+    connections: u64,
+}
+
+/// Chances per frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// The frame takes up to two seconds longer, and others overtake it.
+    pub straggling: f64,
+}
+
+/// One end of a connection. The far end may already have forgotten it.
+pub(crate) struct Link {
+    pub connection: u64,
+    last_arrival: u64,
+}
+
+impl Network {
+    pub fn new(latency: Range<u64>) -> Self {
+        Network { latency, ..Network::default() }
+    }
+}
+
+impl World {
+    pub fn can_send(&self, from: usize, to: usize) -> bool {
+        let direction = (self.peers[from].machine, self.peers[to].machine);
+        self.network.blocked.get(&direction).is_none_or(|&partitions| partitions == 0)
+    }
+
+    /// A connection between them could be made now.
+    pub fn can_connect(&self, from: usize, to: usize) -> bool {
+        self.can_send(from, to) && self.can_send(to, from) && self.peers[to].is_responsive()
+    }
+
+    fn arrival(&mut self) -> u64 {
+        self.after(self.network.latency.clone())
+    }
+
+    pub fn dial(&mut self, from: usize, address: String) {
+        self.count("dials", 1);
+        // TCP and TLS take two round trips.
+        let at = self.now + 4 * (self.arrival() - self.now);
+        self.post(at, from, Input::Handshake { address });
+    }
+
+    pub fn finish_handshake(&mut self, from: usize, address: String) {
+        let Some(to) = self.network.by_address.get(&address).copied().filter(|&to| self.can_connect(from, to)) else {
+            let at = if self.chance(0.5) { self.now } else { self.now + DIAL_TIMEOUT };
+            return self.post(at, from, Input::DialFailed { address });
+        };
+        self.network.connections += 1;
+        let link = |world: &World| Link { connection: world.network.connections, last_arrival: world.now };
+        if from != to {
+            for (end, far) in [(from, to), (to, from)] {
+                let link = link(self);
+                self.peers[end].process_mut().links.insert(far, link);
+            }
+            self.deliver(to, Input::LinkUp { far: from, dialed: None });
+        }
+        self.deliver(from, Input::LinkUp { far: to, dialed: Some(address) });
+    }
+
+    pub fn send(&mut self, from: usize, to: PeerId, bytes: Vec<u8>) {
+        self.fingerprint.update(&self.now.to_le_bytes());
+        self.fingerprint.update(&bytes);
+        let Some(&to) = self.network.by_id.get(&to) else { return };
+        let (arrival, weather) = (self.arrival(), self.network.weather);
+        let Some(link) = self.peers[from].process_mut().links.get_mut(&to) else { return };
+        link.last_arrival = link.last_arrival.max(arrival);
+        let (connection, mut at) = (link.connection, link.last_arrival);
+        if !self.can_send(from, to) || self.chance(weather.loss) {
+            return self.count("frames lost", 1);
+        }
+        if self.chance(weather.duplication) {
+            self.count("frames repeated", 1);
+            let again = self.after(0..500 * MS);
+            self.post(again, to, Input::Frame { from, connection, bytes: bytes.clone() });
+        }
+        if self.chance(weather.straggling) {
+            self.count("frames overtaken", 1);
+            at = self.after(0..2_000 * MS);
+        }
+        self.post(at, to, Input::Frame { from, connection, bytes });
+    }
+
+    /// Tells the far end that a connection is gone, after the frames on their way, if the network lets it.
+    pub fn reset(&mut self, from: usize, to: usize, connection: u64) {
+        if self.can_send(from, to) {
+            let at = self.now + self.network.latency.end;
+            self.post(at, to, Input::Reset { from, connection });
+        }
+    }
+}

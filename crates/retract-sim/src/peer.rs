@@ -1,0 +1,362 @@
+//! One simulated peer: the real node and the real store, with the threads of a real peer turned into events.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use retract_store::{Completion, Finished, MemoryDisk, Options, Request, Store};
+use retract_sync::{Action, Config, Credential, DocId, Node, Outcome, PeerId, Profile, Ticket, Time, Tuning};
+
+use crate::network::Link;
+use crate::tasks::Reply;
+use crate::world::{MS, World, trace};
+
+/// What the wall clock reads when a run begins.
+const EPOCH_MS: u64 = 1_800_000_000_000;
+
+/// `None` if the process died first.
+pub(crate) type Answer = Option<Result<Outcome, retract_sync::Error>>;
+
+/// How every peer of a run is set up.
+#[derive(Clone, Debug)]
+pub(crate) struct Setup {
+    pub tuning: Tuning,
+    pub store: Options,
+    /// Of a commit, and of a job on either thread.
+    pub disk_latency: Range<u64>,
+}
+
+pub(crate) struct Peer {
+    pub config: Config,
+    pub machine: usize,
+    pub disk: MemoryDisk,
+    pub store: Options,
+    pub disk_latency: Range<u64>,
+    /// How far the wall clock is off, and how many ticks the steady one makes for each thousand.
+    pub skew_ms: i64,
+    pub clock_rate: u64,
+    pub starts: u32,
+    pub process: Option<Box<Process>>,
+}
+
+pub(crate) struct Process {
+    pub node: Node,
+    pub links: BTreeMap<usize, Link>,
+    pub waiting: BTreeMap<Ticket, Reply<Answer>>,
+    store: Store<MemoryDisk>,
+    started_at: u64,
+    /// When the next tick is due. Others in the queue are stale.
+    tick_at: u64,
+    drain_due: bool,
+    commit_due: bool,
+    /// The bulk lane. Its first job is running.
+    jobs: VecDeque<retract_store::Job>,
+    /// Set while the process is paused, with all that has arrived since.
+    held: Option<Vec<Input>>,
+}
+
+pub(crate) enum Input {
+    Tick,
+    /// Carry out the node's actions. It comes a moment after their cause, so that several inputs share it.
+    Drain,
+    Handshake {
+        address: String,
+    },
+    DialFailed {
+        address: String,
+    },
+    LinkUp {
+        far: usize,
+        dialed: Option<String>,
+    },
+    Frame {
+        from: usize,
+        connection: u64,
+        bytes: Vec<u8>,
+    },
+    Reset {
+        from: usize,
+        connection: u64,
+    },
+    Commit,
+    RunDiskJob,
+    Committed(Vec<Completion>),
+    RunNodeJob(Box<retract_sync::Job>),
+}
+
+impl Peer {
+    pub fn id(&self) -> PeerId {
+        self.config.me.id
+    }
+
+    pub fn name(&self) -> &str {
+        &self.config.me.name
+    }
+
+    pub fn is_laptop(&self) -> bool {
+        self.config.me.owner.is_some()
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.held.is_none())
+    }
+
+    pub fn process_mut(&mut self) -> &mut Process {
+        self.process.as_mut().expect("only a running peer acts")
+    }
+
+    fn time(&self, now: u64) -> Time {
+        let started_at = self.process.as_ref().map_or(now, |process| process.started_at);
+        let steady_ms = (now - started_at) * self.clock_rate / 1000 / MS;
+        Time { steady_ms, unix_ms: (EPOCH_MS + now / MS).saturating_add_signed(self.skew_ms) }
+    }
+
+    fn credential(&self) -> Credential {
+        let laptop = |owner| Credential::Laptop { owner, id: self.name().into() };
+        self.config.me.owner.clone().map_or(Credential::Server, laptop)
+    }
+}
+
+pub(crate) fn machine_name(machine: usize) -> String {
+    format!("m{machine}")
+}
+
+pub(crate) fn address(peer: usize) -> String {
+    format!("10.0.{}.{}:7700", peer / 250, peer % 250 + 1)
+}
+
+impl World {
+    /// Makes a peer with an empty disk. It does not run yet.
+    pub fn add_peer(&mut self, setup: &Setup, machine: usize, join: &[usize], profile: impl Fn(&mut Profile)) -> usize {
+        let number = self.peers.len();
+        let mut me = Profile {
+            id: PeerId::derive(&machine_name(machine), &address(number)),
+            name: format!("p{number}"),
+            machine: machine_name(machine),
+            office: String::new(),
+            address: address(number),
+            url: format!("https://{}", address(number)),
+            owner: None,
+        };
+        profile(&mut me);
+        trace!(self, "{} is {} on {}", me.name, me.id, me.machine);
+        self.record.push(retract_check::Event::Peer { peer: me.name.clone(), machine: me.machine.clone() });
+        self.network.by_address.insert(address(number), number);
+        self.network.by_id.insert(me.id, number);
+        let join = join.iter().copied().map(address).collect();
+        self.peers.push(Peer {
+            config: Config { me, join, seed: 0, tuning: setup.tuning.clone() },
+            machine,
+            disk: MemoryDisk::default(),
+            store: setup.store.clone(),
+            disk_latency: setup.disk_latency.clone(),
+            skew_ms: 0,
+            clock_rate: 1000,
+            starts: 0,
+            process: None,
+        });
+        number
+    }
+
+    pub fn start(&mut self, number: usize) {
+        let peer = &mut self.peers[number];
+        let (store, recovered) = match Store::open(peer.disk.clone(), peer.store.clone()) {
+            Ok(opened) => opened,
+            Err(error) => return self.fail(format!("p{number} cannot start: {error}")),
+        };
+        let (torn, damage) = (recovered.torn_bytes, recovered.damage.clone());
+        peer.config.seed = self.rng.u64(..);
+        peer.starts += 1;
+        peer.process = Some(Box::new(Process {
+            node: Node::new(peer.time(self.now), peer.config.clone(), recovered),
+            links: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            store,
+            started_at: self.now,
+            tick_at: u64::MAX,
+            drain_due: false,
+            commit_due: false,
+            jobs: VecDeque::new(),
+            held: None,
+        }));
+        trace!(self, "p{number} starts; {torn} bytes torn, damage {damage:?}");
+        self.count("starts that cut a torn tail", u64::from(torn > 0));
+        self.count("starts that found damage", u64::from(!damage.is_empty()));
+        self.audit_start(number, &damage);
+        self.with_node(number, |_, _| {});
+    }
+
+    /// Ends the process in the middle of whatever it was writing. A killed one's sockets are closed for it.
+    pub fn stop(&mut self, number: usize, power_loss: bool) {
+        let Some(mut process) = self.peers[number].process.take() else { return };
+        trace!(self, "p{number} {}", if power_loss { "loses power" } else { "is killed" });
+        self.count_work(&process.node);
+        let disk = self.peers[number].disk.clone();
+        disk.fail_after(Some(self.rng.u64(..3)));
+        process.store.commit();
+        disk.fail_after(Some(self.rng.u64(..8)));
+        process.jobs.pop_front().map(|job| job.run(&disk));
+        disk.fail_after(None);
+        if power_loss {
+            self.peers[number].disk = disk.after_power_loss(&mut self.rng);
+        } else {
+            process.links.iter().for_each(|(&far, link)| self.reset(number, far, link.connection));
+        }
+        self.peers[number].starts += 1;
+        process.waiting.into_values().for_each(|reply| reply.send(self, None));
+    }
+
+    pub fn count_work(&mut self, node: &Node) {
+        let counters = node.counters();
+        self.count("snapshots", counters.snapshots);
+        self.count("evictions", counters.evictions);
+        self.count("handoffs", counters.handoffs);
+        self.count("frames", counters.frames_sent);
+        if counters.bad_frames > 0 {
+            self.fail(format!("{} took a frame from another peer for a bad one", node.id()));
+        }
+    }
+
+    pub fn set_paused(&mut self, number: usize, paused: bool) {
+        let Some(process) = &mut self.peers[number].process else { return };
+        let held = std::mem::replace(&mut process.held, paused.then(Vec::new));
+        held.into_iter().flatten().for_each(|input| self.deliver(number, input));
+    }
+
+    /// Calls into a running node, and sees to it that its actions are carried out.
+    pub fn with_node<T>(&mut self, number: usize, call: impl FnOnce(&mut Node, Time) -> T) -> T {
+        let time = self.peers[number].time(self.now);
+        let process = self.peers[number].process_mut();
+        let result = call(&mut process.node, time);
+        if !std::mem::replace(&mut process.drain_due, true) {
+            let at = self.after(0..100);
+            self.post(at, number, Input::Drain);
+        }
+        result
+    }
+
+    pub fn deliver(&mut self, number: usize, input: Input) {
+        let Some(process) = &mut self.peers[number].process else { return };
+        if let Some(held) = &mut process.held {
+            return held.push(input);
+        }
+        let is_linked = |from, connection| process.links.get(&from).is_some_and(|link| link.connection == connection);
+        match input {
+            Input::Tick if process.tick_at <= self.now => {
+                process.tick_at = u64::MAX;
+                self.with_node(number, Node::handle_tick);
+            }
+            Input::Drain => self.drain(number),
+            Input::Handshake { address } => self.finish_handshake(number, address),
+            Input::DialFailed { address } => self.with_node(number, |node, now| node.handle_dial_failed(now, &address)),
+            Input::LinkUp { far, dialed } => {
+                trace!(self, "p{number} has a link to p{far}");
+                let (id, credential) = (self.peers[far].id(), self.peers[far].credential());
+                self.with_node(number, |node, now| node.handle_link_up(now, id, credential, dialed.as_deref()));
+            }
+            Input::Frame { from, connection, bytes } if is_linked(from, connection) => {
+                let id = self.peers[from].id();
+                self.with_node(number, |node, now| node.handle_message(now, id, &bytes));
+            }
+            Input::Frame { from, connection, .. } => self.reset(number, from, connection),
+            Input::Reset { from, connection } if is_linked(from, connection) => {
+                process.links.remove(&from);
+                trace!(self, "p{number} hears that its link to p{from} is gone");
+                let id = self.peers[from].id();
+                self.with_node(number, |node, now| node.handle_link_down(now, id));
+            }
+            Input::Tick | Input::Reset { .. } => {}
+            Input::Commit => self.commit(number),
+            Input::RunDiskJob => self.run_disk_job(number),
+            Input::Committed(answers) => {
+                self.with_node(number, |node, now| answers.into_iter().for_each(|it| node.handle_disk(now, it)));
+            }
+            Input::RunNodeJob(job) => self.with_node(number, |node, now| node.handle_job(now, job.run())),
+        }
+    }
+
+    fn drain(&mut self, number: usize) {
+        self.peers[number].process_mut().drain_due = false;
+        while let Some(action) = self.peers[number].process_mut().node.poll_action() {
+            self.act(number, action);
+        }
+        let rate = self.peers[number].clock_rate;
+        let process = self.peers[number].process_mut();
+        let elapsed = process.node.next_deadline().saturating_mul(MS * 1000).div_ceil(rate);
+        let at = process.started_at.saturating_add(elapsed).max(self.now + MS);
+        if at < process.tick_at {
+            process.tick_at = at;
+            self.post(at, number, Input::Tick);
+        }
+    }
+
+    fn act(&mut self, number: usize, action: Action) {
+        match action {
+            Action::Dial { address } => self.dial(number, address),
+            Action::Send { peer, bytes } => self.send(number, peer, bytes),
+            Action::Close { peer } => {
+                let Some(&far) = self.network.by_id.get(&peer) else { return };
+                if let Some(link) = self.peers[number].process_mut().links.remove(&far) {
+                    trace!(self, "p{number} closes its link to p{far}");
+                    self.reset(number, far, link.connection);
+                }
+            }
+            Action::Disk(request) => {
+                if let Request::Drop { doc } = request {
+                    self.audit_drop(number, DocId(doc));
+                }
+                self.peers[number].process_mut().store.submit(request);
+                self.wake_commit_lane(number);
+            }
+            Action::Work(job) => {
+                let at = self.after_disk(number);
+                self.post(at, number, Input::RunNodeJob(Box::new(job)));
+            }
+            Action::Done { ticket, result } => match self.peers[number].process_mut().waiting.remove(&ticket) {
+                Some(reply) => reply.send(self, Some(result)),
+                None => self.fail(format!("p{number} ended {ticket:?} twice")),
+            },
+            Action::Changed(_) | Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
+        }
+    }
+
+    fn after_disk(&mut self, number: usize) -> u64 {
+        self.after(self.peers[number].disk_latency.clone())
+    }
+
+    fn wake_commit_lane(&mut self, number: usize) {
+        if !std::mem::replace(&mut self.peers[number].process_mut().commit_due, true) {
+            let at = self.after_disk(number);
+            self.post(at, number, Input::Commit);
+        }
+    }
+
+    fn commit(&mut self, number: usize) {
+        let job_done_at = self.after_disk(number);
+        let process = self.peers[number].process_mut();
+        process.commit_due = false;
+        let answers = process.store.commit();
+        let was_idle = process.jobs.is_empty();
+        process.jobs.extend(std::iter::from_fn(|| process.store.poll_job()));
+        if was_idle && !process.jobs.is_empty() {
+            self.post(job_done_at, number, Input::RunDiskJob);
+        }
+        let failed = answers.iter().any(|answer| matches!(answer, Completion::Failed { .. }));
+        self.count("stores that stopped confirming", failed.into());
+        self.post(self.now, number, Input::Committed(answers));
+    }
+
+    fn run_disk_job(&mut self, number: usize) {
+        let (next_done_at, disk) = (self.after_disk(number), self.peers[number].disk.clone());
+        let process = self.peers[number].process_mut();
+        let finished: Finished = process.jobs.pop_front().expect("a job was running").run(&disk);
+        process.store.finish(finished);
+        if !process.jobs.is_empty() {
+            self.post(next_done_at, number, Input::RunDiskJob);
+        }
+        self.wake_commit_lane(number);
+    }
+}

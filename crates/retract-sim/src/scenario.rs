@@ -1,0 +1,173 @@
+//! One seed's run: the cluster and the faults that it draws, the busy time, the heal, and the final checks.
+
+use std::rc::Rc;
+
+use fastrand::Rng;
+use retract_check::Event;
+use retract_store::Options;
+use retract_sync::{DocId, MemberState, Tuning};
+
+use crate::calls::Call;
+use crate::clients::{Desk, LAPTOP_OWNER};
+use crate::faults::{FAULTS, Fault, Nemesis};
+use crate::peer::Setup;
+use crate::tasks::Sim;
+use crate::world::{MS, SECOND, World, trace};
+
+/// Promise 2.
+const CONVERGENCE: u64 = 5 * SECOND;
+/// After the grace period, how long repair and handoffs may take.
+const REPAIR: u64 = 60 * SECOND;
+
+/// Each seed turns only some faults on, since a rare bug hides when everything breaks at once.
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub setup: Setup,
+    machines: usize,
+    peers_per_machine: usize,
+    offices: usize,
+    laptop: bool,
+    documents: usize,
+    pub writers: usize,
+    /// A writer's mean time between edits.
+    pub pace: u64,
+    pub faults: Vec<Fault>,
+    pub fault_gap: u64,
+    pub faults_until: u64,
+    pub busy_until: u64,
+}
+
+fn one_of<T: Clone>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())].clone()
+}
+
+impl Scenario {
+    /// Tiny thresholds make compaction, eviction and sliced catch-up happen within seconds.
+    pub fn draw(rng: &mut Rng) -> Self {
+        let usual = Tuning::default();
+        let tuning = Tuning {
+            grace_ms: one_of(rng, &[3_000, 6_000, 20_000]),
+            memory_budget_bytes: one_of(rng, &[0, usual.memory_budget_bytes]),
+            idle_ms: one_of(rng, &[1_000, usual.idle_ms]),
+            snapshot_after_bytes: one_of(rng, &[300, 2_000, usual.snapshot_after_bytes]),
+            slice_bytes: one_of(rng, &[1_000, 4_000, usual.slice_bytes]),
+            background_pulls: one_of(rng, &[2, usual.background_pulls]),
+            orphan_bytes: one_of(rng, &[300, usual.orphan_bytes]),
+            ..usual
+        };
+        let store = Options { segment_bytes: one_of(rng, &[500, 3_000]), log_segments: rng.u64(1..5) };
+        let share = one_of(rng, &[0.15, 0.4, 1.0]);
+        let faults_until = rng.u64(5 * SECOND..20 * SECOND);
+        Scenario {
+            setup: Setup { tuning, store, disk_latency: 100..one_of(rng, &[300, 3 * MS, 20 * MS]) },
+            machines: rng.usize(3..7),
+            peers_per_machine: one_of(rng, &[1, 1, 2, 3]),
+            offices: one_of(rng, &[0, 0, 0, 2, 3]),
+            laptop: rng.u8(..4) == 0,
+            documents: rng.usize(1..4),
+            writers: rng.usize(1..4),
+            pace: one_of(rng, &[150 * MS, 300 * MS, 800 * MS]),
+            faults: FAULTS.iter().map(|&(fault, _)| fault).filter(|_| rng.f64() < share).collect(),
+            fault_gap: one_of(rng, &[300 * MS, SECOND, 2 * SECOND]),
+            faults_until,
+            busy_until: faults_until + one_of(rng, &[0, 0, 0, 7 * SECOND]),
+        }
+    }
+
+    pub fn start_machine(&self, world: &mut World, machine: usize, join: &[usize]) {
+        let office = machine.checked_rem(self.offices).map_or(String::new(), |office| format!("office{office}"));
+        let (skew_ms, clock_rate) = (world.rng.i64(-2_000..2_000), world.rng.u64(980..1020));
+        for _ in 0..world.rng.usize(1..=self.peers_per_machine) {
+            let peer = world.add_peer(&self.setup, machine, join, |profile| profile.office = office.clone());
+            (world.peers[peer].skew_ms, world.peers[peer].clock_rate) = (skew_ms, clock_rate);
+            world.start(peer);
+        }
+    }
+
+    pub async fn play(self: Rc<Self>, sim: Sim) {
+        trace!(sim.world(), "{self:?}");
+        self.form_cluster(&sim).await;
+        let desks: Vec<Rc<Desk>> = (0..self.documents).map(|_| Desk::new(&sim, &self)).collect();
+        desks.iter().for_each(|desk| sim.spawn(desk.clone().open()));
+        let nemesis = Nemesis::new(&sim, &self);
+        sim.spawn(nemesis.clone().run());
+
+        sim.sleep_until(self.faults_until).await;
+        sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;
+        let healed = sim.now();
+        trace!(sim.world(), "all faults have ended");
+        sim.wait_for(u64::MAX, 50 * MS, |_| desks.iter().all(|desk| Rc::strong_count(desk) == 1)).await;
+
+        // The last write gets a moment to spread, if it came long after the heal.
+        sim.sleep_until((healed + CONVERGENCE).max(sim.now() + 2 * SECOND)).await;
+        let divergence = sim.world().find_divergence();
+        divergence.into_iter().for_each(|why| sim.world().fail(format!("5 s after the heal, {why}")));
+
+        let docs: Vec<DocId> = desks.iter().map(|desk| desk.doc).collect();
+        let deadline = sim.now() + self.setup.tuning.grace_ms * MS + REPAIR;
+        if !sim.wait_for(deadline, 500 * MS, |world| find_unrepaired(world, &docs).is_none()).await {
+            let why = find_unrepaired(&sim.world(), &docs).unwrap_or_default();
+            sim.world().fail(format!("long after the heal, {why}"));
+        }
+        read_final_state(&sim, &docs).await;
+    }
+
+    async fn form_cluster(&self, sim: &Sim) {
+        // The first peer either founds the cluster, or is given the same list as all the others.
+        for machine in 0..self.machines {
+            self.start_machine(&mut sim.world(), machine, &[0, 1, 2]);
+        }
+        if self.laptop {
+            let mut world = sim.world();
+            let owner = |profile: &mut retract_sync::Profile| profile.owner = Some(LAPTOP_OWNER.into());
+            let laptop = world.add_peer(&self.setup, self.machines, &[0, 1, 2], owner);
+            world.start(laptop);
+        }
+        let is_formed = |world: &mut World| {
+            world.peers.iter().filter_map(|peer| peer.node()).all(|node| node.members().count() == world.peers.len())
+        };
+        if !sim.wait_for(10 * SECOND, 20 * MS, is_formed).await {
+            sim.world().fail("the cluster did not form".into());
+        }
+    }
+}
+
+/// Anything that an operator would still have to worry about.
+fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
+    for (peer, node) in world.peers.iter().filter_map(|peer| Some((peer, peer.node()?))) {
+        let status = node.status();
+        let left = node.member(node.id()).is_none_or(|me| me.state == MemberState::Left);
+        let worries = status.unsaved_changes + status.behind + status.handing_off + status.damaged;
+        if worries > 0 || (left && status.documents > 0) {
+            return Some(format!("{} has {status:?}", peer.name()));
+        }
+        let is_running = |id| world.peers[world.network.by_id[&id]].process.is_some();
+        let is_stale = |it: &&retract_sync::Member| {
+            !it.is_laptop() && (it.state == MemberState::Draining && !it.down || it.down == is_running(it.id()))
+        };
+        if let Some(member) = node.members().find(is_stale).filter(|_| !left && !peer.is_laptop()) {
+            return Some(format!("{} still has {member:?}", peer.name()));
+        }
+    }
+    let is_short = |&&doc: &&DocId| {
+        let homes = world.replicas(doc).into_iter().map(|peer| &world.peers[peer]).filter(|peer| !peer.is_laptop());
+        homes.map(|peer| peer.machine).collect::<std::collections::BTreeSet<_>>().len() < 3
+    };
+    let short = docs.iter().find(is_short).map(|doc| format!("{doc} is on fewer than three machines"));
+    short.or_else(|| world.find_divergence())
+}
+
+async fn read_final_state(sim: &Sim, docs: &[DocId]) {
+    let at_us = sim.now() + 1;
+    sim.sleep_until(at_us).await;
+    sim.world().record.push(Event::Settled { at_us });
+    for &doc in docs {
+        let replicas = sim.world().replicas(doc);
+        for peer in replicas {
+            let call = Call::to(sim, peer, doc, 5_000);
+            if let Err(why) = async { call.read(None).await.and(call.read_reports().await) }.await {
+                sim.world().fail(format!("p{peer} cannot give the final state of {doc}: {why:?}"));
+            }
+        }
+    }
+}
