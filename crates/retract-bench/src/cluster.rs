@@ -1,0 +1,128 @@
+//! The cluster under test: its addresses, its tokens, and single attempts at HTTP calls.
+//!
+//! `retract-client` retries and fails over unseen, which is what a tester must do in the open.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use retract_api::{AuthorKind, Code, ErrorReply};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Target {
+    /// The plain HTTP addresses of some peers.
+    #[arg(long, required = true, value_delimiter = ',', env = "RETRACT_URL")]
+    pub url: Vec<String>,
+    /// The cluster's key file, from which each author gets a token of their own.
+    #[arg(long, required_unless_present = "token")]
+    pub key: Option<PathBuf>,
+    /// Tokens for the authors to share, in place of --key. A peer's rate limit then holds for each token's authors together.
+    #[arg(long, value_delimiter = ',', conflicts_with = "key")]
+    pub token: Vec<String>,
+    /// The program that makes tokens from --key. By default, the `retract` beside this one.
+    #[arg(long)]
+    pub retract: Option<PathBuf>,
+}
+
+impl Target {
+    pub(crate) fn token_for(&self, author: &str, kind: AuthorKind) -> Result<String> {
+        let Some(key) = &self.key else {
+            return Ok(fastrand::choice(&self.token).context("give --key or --token")?.clone());
+        };
+        let program =
+            self.retract.clone().map_or_else(|| std::env::current_exe().map(|it| it.with_file_name("retract")), Ok)?;
+        let kind = if kind == AuthorKind::Agent { "agent" } else { "person" };
+        let output = Command::new(&program)
+            .args(["token", "--author", author, "--kind", kind, "--key"])
+            .arg(key)
+            .output()
+            .with_context(|| format!("cannot run {}", program.display()))?;
+        ensure!(output.status.success(), "no token: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+
+    pub(crate) fn any_url(&self) -> &str {
+        &self.url[fastrand::usize(..self.url.len())]
+    }
+}
+
+/// Why an attempt gave no result.
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// A 4xx answer, after which nothing has changed.
+    Refused(Box<retract_api::Error>),
+    /// No answer or a 5xx one. A write may have taken effect.
+    Unknown(String),
+}
+
+impl Failure {
+    pub fn code(&self) -> Option<Code> {
+        if let Self::Refused(error) = self { Some(error.code) } else { None }
+    }
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Refused(error) => write!(f, "{:?}: {error}", error.code),
+            Self::Unknown(why) => f.write_str(why),
+        }
+    }
+}
+
+impl std::error::Error for Failure {}
+
+/// One author's HTTP client. Clones share their connections.
+#[derive(Clone)]
+pub(crate) struct Http {
+    client: reqwest::Client,
+    token: String,
+    timeout: Duration,
+}
+
+impl Http {
+    pub fn new(token: String, timeout: Duration) -> Result<Self> {
+        // reqwest wants a TLS provider even for plain HTTP. This fails only if the program has already chosen one.
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        Ok(Self { client: builder.pool_max_idle_per_host(16).build()?, token, timeout })
+    }
+
+    pub fn with_token(&self, token: String) -> Self {
+        Self { token, ..self.clone() }
+    }
+
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, peer: &str, path: &str) -> Result<T, Failure> {
+        self.send(self.client.get(format!("{peer}/v1/{path}"))).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, peer: &str, path: &str, body: &impl Serialize) -> Result<T, Failure> {
+        let body = serde_json::to_vec(body).expect("requests are plain data");
+        let request = self.client.post(format!("{peer}/v1/{path}")).header("content-type", "application/json");
+        self.send(request.body(body)).await
+    }
+
+    async fn send<T: DeserializeOwned>(&self, request: reqwest::RequestBuilder) -> Result<T, Failure> {
+        let unknown =
+            |error: reqwest::Error| Failure::Unknown(format!("{:#}", anyhow::Error::new(error.without_url())));
+        let reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await.map_err(unknown)?;
+        let status = reply.status();
+        let body = reply.bytes().await.map_err(unknown)?;
+        if status.is_success() {
+            return serde_json::from_slice(&body).map_err(|error| Failure::Unknown(format!("a bad reply: {error}")));
+        }
+        Err(match serde_json::from_slice::<ErrorReply>(&body) {
+            Ok(ErrorReply { error }) if status.is_client_error() => Failure::Refused(Box::new(error)),
+            Ok(ErrorReply { error }) => Failure::Unknown(format!("{:?}: {error}", error.code)),
+            Err(_) => Failure::Unknown(format!("status {status} without an error body")),
+        })
+    }
+}

@@ -1,0 +1,249 @@
+//! One author on a live connection: sends each edit when it is due, and keeps it until it is saved.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use retract_api::AuthorKind;
+use retract_api::live::{ClientMessage, LiveEdit, Open, PeerMessage};
+
+use super::corpus::clauses;
+use super::results::Wait;
+use super::reviewer::take_back;
+use super::script::{Pen, Script, Step};
+use super::socket::{Notice, Socket};
+use super::visit::Visit;
+use crate::clock::{instant, now_us, sleep_ms};
+
+struct Unsaved {
+    edit: LiveEdit,
+    due_us: u64,
+    sent_us: u64,
+    answered_us: Option<u64>,
+    /// The change's name, once any peer has given it.
+    id: Option<String>,
+}
+
+pub(super) struct Author {
+    visit: Arc<Visit>,
+    token: Arc<str>,
+    script: Script,
+    /// The step that has been taken from the script and not yet sent.
+    upcoming: Option<(u64, Step)>,
+    clause: usize,
+    pen: Pen,
+    /// The clause as the present run found it.
+    original: String,
+    socket: Option<Socket>,
+    replica: usize,
+    witness: bool,
+    /// The number of the last request.
+    n: u64,
+    run: Option<String>,
+    /// When a run was asked for, and its name once known. It takes no edits until it is saved.
+    opening: Option<(u64, Option<String>)>,
+    /// Where the clause starts in the text that the unanswered edits build on.
+    start: usize,
+    unsaved: VecDeque<Unsaved>,
+    last_saved: Option<String>,
+}
+
+/// What an author leaves behind.
+pub(super) struct Done {
+    pub clause: usize,
+    /// Nothing if the author ran out of time.
+    pub text: Option<String>,
+    pub socket: Option<Socket>,
+    pub replica: usize,
+    pub witness: bool,
+}
+
+impl Author {
+    pub fn new(visit: Arc<Visit>, token: Arc<str>, script: Script, clause: usize, text: &str) -> Self {
+        Self {
+            visit,
+            token,
+            script,
+            upcoming: None,
+            clause,
+            pen: Pen::new(text.to_owned()),
+            original: text.to_owned(),
+            socket: None,
+            replica: 0,
+            witness: false,
+            n: 0,
+            run: None,
+            opening: None,
+            start: 0,
+            unsaved: VecDeque::new(),
+            last_saved: None,
+        }
+    }
+
+    pub fn seat(&mut self, replica: usize, witness: bool, connection: Option<(Socket, String)>) {
+        (self.replica, self.witness) = (replica, witness && connection.is_some());
+        if let Some(Err(why)) = connection.map(|connection| self.adopt(connection)) {
+            self.lose(&why);
+        }
+    }
+
+    /// Takes a new connection, unless its replica lacks edits that the next one would build on.
+    fn adopt(&mut self, (mut socket, text): (Socket, String)) -> Result<()> {
+        socket.clause = clauses(&text).get(self.clause).context("the clause is gone")?.clone();
+        let current = self.run.is_none() || !self.unsaved.is_empty() || text[socket.clause.clone()] == self.pen.text;
+        ensure!(current, "the replica is behind");
+        self.socket = Some(socket);
+        Ok(())
+    }
+
+    fn lose(&mut self, why: &anyhow::Error) {
+        self.visit.lose(self.replica, self.witness, why);
+        (self.socket, self.witness, self.opening) = (None, false, None);
+    }
+
+    pub async fn work(mut self) -> Done {
+        let finished = tokio::time::timeout_at(instant(self.visit.deadline_us), self.play()).await.is_ok();
+        let mut results = self.visit.bench.results();
+        if let Some((due_us, step)) = self.upcoming {
+            results.fail(self.script.kind, due_us, step);
+        }
+        results.fail_all(self.script);
+        let Self { clause, socket, replica, witness, .. } = self;
+        Done { clause, text: finished.then_some(self.pen.text), socket, replica, witness }
+    }
+
+    async fn play(&mut self) {
+        self.upcoming = self.script.next();
+        while self.upcoming.is_some() || !self.unsaved.is_empty() {
+            if self.socket.is_none() {
+                self.reconnect().await;
+            } else if let Err(why) = self.turn().await {
+                self.lose(&why);
+            }
+        }
+    }
+
+    /// Sends one request if one is due and can go, or else reads until one is due.
+    async fn turn(&mut self) -> Result<()> {
+        let Some((due_us, step)) = self.upcoming.filter(|_| self.opening.is_none()) else {
+            return self.listen(u64::MAX).await;
+        };
+        match (self.run.clone(), step) {
+            // A run's text is longer than what it replaced, so the length tells whether its revert has arrived.
+            (None, _) if self.socket().clause.len() != self.pen.text.len() => self.listen(u64::MAX).await,
+            (None, _) => {
+                self.n += 1;
+                self.opening = Some((now_us(), None));
+                let open = Open { n: self.n, label: "load".into(), automatic: self.script.kind != AuthorKind::Agent };
+                self.socket().send(&ClientMessage::Open(open)).await
+            }
+            (Some(_), Step::Revert | Step::NewRun) if !self.unsaved.is_empty() => self.listen(u64::MAX).await,
+            (Some(run), Step::Revert | Step::NewRun) => {
+                (self.run, self.upcoming) = (None, self.script.next());
+                if step == Step::Revert {
+                    self.pen = Pen::new(self.original.clone());
+                    self.visit.waits().revert_due(&run, due_us);
+                    tokio::spawn(take_back(self.visit.clone(), self.token.clone(), self.replica, run, due_us));
+                }
+                Ok(())
+            }
+            (Some(_), Step::Edit(_)) if now_us() < due_us => self.listen(due_us).await,
+            (Some(run), Step::Edit(splices)) => {
+                self.upcoming = self.script.next();
+                self.edit(&run, due_us, splices).await
+            }
+        }
+    }
+
+    fn socket(&mut self) -> &mut Socket {
+        self.socket.as_mut().expect("a turn is taken only with a connection")
+    }
+
+    async fn edit(&mut self, run: &str, due_us: u64, splices: u32) -> Result<()> {
+        let mut base = None;
+        if self.unsaved.back().is_none_or(|last| last.answered_us.is_some()) {
+            self.start = self.socket().clause.start;
+            base = Some(self.socket().version.clone());
+        }
+        let mut splices: Vec<_> = (0..splices).map(|_| self.pen.edit(self.script.kind)).collect();
+        splices.iter_mut().for_each(|splice| splice.at += self.start as u32);
+        self.n += 1;
+        let edit = LiveEdit { n: self.n, run: base.as_ref().map(|_| run.to_owned()), base, merge: false, splices };
+        self.visit.waits().edit_due(run, due_us);
+        self.unsaved.push_back(Unsaved { edit: edit.clone(), due_us, sent_us: now_us(), answered_us: None, id: None });
+        self.socket().send(&ClientMessage::Edit(edit)).await
+    }
+
+    /// Takes in one frame, or nothing by `deadline_us`. Fails if the peer has owed an answer for too long.
+    async fn listen(&mut self, deadline_us: u64) -> Result<()> {
+        let answered = self.unsaved.partition_point(|edit| edit.answered_us.is_some());
+        let opening = self.opening.as_ref().filter(|(_, run)| run.is_none()).map(|(sent_us, _)| *sent_us);
+        let asked_us = self.unsaved.get(answered).map(|edit| edit.sent_us).or(opening);
+        let patience_us = asked_us.map_or(u64::MAX, |asked_us| asked_us + self.visit.bench.patience_us());
+        let Some((frame, at_us)) = self.socket().receive(deadline_us.min(patience_us)).await? else {
+            ensure!(deadline_us < patience_us, "no answer in time");
+            return Ok(());
+        };
+        frame.lines().try_for_each(|line| self.take(Notice::parse(line)?, at_us))
+    }
+
+    fn take(&mut self, notice: Notice, at_us: u64) -> Result<()> {
+        if self.witness {
+            self.visit.witness(self.replica, &notice, at_us);
+        }
+        match notice {
+            Notice::Change(change) => {
+                self.socket().mirror(&change);
+                let place = change.n.and_then(|n| self.unsaved.binary_search_by_key(&n, |it| it.edit.n).ok());
+                if let Some(edit) = place.map(|place| &mut self.unsaved[place]) {
+                    (edit.answered_us, edit.id) = (Some(at_us), change.id.map(str::to_owned));
+                }
+            }
+            Notice::Other(PeerMessage::Opened(opened)) => self.opening = Some((at_us, Some(opened.run))),
+            Notice::Other(PeerMessage::Saved(saved)) => self.saved(saved.n, at_us),
+            Notice::Other(PeerMessage::Error(failure)) => bail!("{:?}: {}", failure.error.code, failure.error),
+            Notice::Other(_) => {}
+        }
+        Ok(())
+    }
+
+    fn saved(&mut self, n: u64, at_us: u64) {
+        if let Some((_, Some(run))) = self.opening.take_if(|(_, run)| run.is_some() && n >= self.n) {
+            self.visit.waits().begin_run(run.clone(), Wait::of_edit(self.script.kind));
+            self.run = Some(run);
+            self.original.clone_from(&self.pen.text);
+        }
+        while let Some(edit) = self.unsaved.pop_front_if(|unsaved| unsaved.edit.n <= n) {
+            self.last_saved = edit.id;
+            let run = self.run.as_ref().expect("a run ends only when its edits are saved");
+            self.visit.waits().edit_saved(run, self.replica, at_us);
+            let mut results = self.visit.bench.results();
+            results.record(Wait::EditSent, edit.due_us, Some(edit.sent_us));
+            results.record(Wait::EditAnswered, edit.due_us, edit.answered_us);
+            results.record(Wait::EditSaved, edit.due_us, Some(at_us));
+        }
+    }
+
+    /// Moves to the next replica, and sends the unsaved edits again as they were.
+    async fn reconnect(&mut self) {
+        self.replica = (self.replica + 1) % self.visit.replicas.len();
+        let attempt = async {
+            let connection = self.visit.connect(self.replica, &self.token).await?;
+            self.adopt(connection)?;
+            if let Some(first) = self.unsaved.front_mut() {
+                first.edit.run.clone_from(&self.run);
+                first.edit.base = first.edit.base.take().or_else(|| self.last_saved.clone());
+            }
+            for place in 0..self.unsaved.len() {
+                (self.unsaved[place].answered_us, self.unsaved[place].sent_us) = (None, now_us());
+                let edit = self.unsaved[place].edit.clone();
+                self.socket().send(&ClientMessage::Edit(edit)).await?;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(why) = attempt.await {
+            self.lose(&why);
+            sleep_ms(20).await;
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The firm's documents: their text, their creation, and the file that lists them.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use retract_api::{AuthorKind, DocCreated};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::clock::{now_us, sleep_ms};
+use crate::cluster::{Http, Target};
+
+/// Starts each clause's heading. Nobody types it or edits a heading, so clauses can always be found again.
+const HEADING: &str = "\n## ";
+/// One clause in this many is long, and is for an agent.
+pub(super) const CLAUSES_PER_PART: usize = 8;
+const LONG_CLAUSE: usize = 4_000;
+const SHORT_CLAUSE: usize = 250;
+const PART_CHARS: f64 = (LONG_CLAUSE + (CLAUSES_PER_PART - 1) * SHORT_CLAUSE) as f64;
+const LONGEST_CHARS: f64 = 1e6;
+/// Room for the 100 authors of the busiest document.
+const BUSY_PARTS: usize = 15;
+
+const WORDS: &str = "the the the of of to to and and or a any in by with under such this that shall may not be is \
+    party parties agreement customer provider services fees days notice written prior consent term termination \
+    liability damages confidential information obligations rights law reasonable material breach invoice payment \
+    within including without limitation applicable pursuant warranty indemnify 10 30 60 90 hereunder, thereof. data";
+
+pub(super) fn word(rng: &mut Rng) -> &'static str {
+    static LIST: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| WORDS.split(' ').collect());
+    LIST[rng.usize(..LIST.len())]
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CreateOptions {
+    #[command(flatten)]
+    pub target: Target,
+    /// The file in which to list this generator's documents.
+    #[arg(long)]
+    pub docs: PathBuf,
+    /// Documents over all generators.
+    #[arg(long, default_value_t = 60_000)]
+    pub count: usize,
+    /// Their mean length in characters.
+    #[arg(long, default_value_t = 50_000.0)]
+    pub mean_chars: f64,
+    /// Replicas of each. By default 80% have 3, 15% have 5 and 5% have 7.
+    #[arg(long)]
+    pub replicas: Option<u8>,
+    /// This generator's number, from 0.
+    #[arg(long, default_value_t = 0)]
+    pub shard: usize,
+    /// How many generators there are.
+    #[arg(long, default_value_t = 1)]
+    pub shards: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Corpus {
+    /// Over all generators.
+    pub count: usize,
+    pub shard: usize,
+    pub shards: usize,
+    pub documents: Vec<Document>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Document {
+    /// 0 for the busiest.
+    pub rank: usize,
+    pub id: String,
+    pub replicas: Vec<String>,
+    /// What the text must be, from the first visit until an edit fails.
+    #[serde(skip)]
+    pub text: Option<String>,
+}
+
+impl Corpus {
+    pub fn read(path: &Path) -> Result<Self> {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}; run `create`", path.display()))?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+}
+
+/// The busiest 1% of the documents.
+pub(super) fn busy_count(count: usize) -> usize {
+    count.div_ceil(100)
+}
+
+pub async fn create(options: CreateOptions) -> Result<()> {
+    let CreateOptions { count, shard, shards, .. } = options;
+    ensure!(shard < shards, "--shard counts from 0 and must be below --shards");
+    let token = options.target.token_for(&format!("import-{shard}"), AuthorKind::Person)?;
+    let (http, began_us) = (Http::new(token, Duration::from_secs(20))?, now_us());
+    let creations =
+        stream::iter((shard..count).step_by(shards)).map(|rank| create_one(&options, &http, rank, began_us));
+    let documents: Vec<_> = creations.buffer_unordered(32).try_collect().await?;
+    println!("created {} documents in {} ms", documents.len(), (now_us() - began_us) / 1000);
+    Ok(std::fs::write(&options.docs, serde_json::to_vec(&Corpus { count, shard, shards, documents })?)?)
+}
+
+async fn create_one(options: &CreateOptions, http: &Http, rank: usize, batch: u64) -> Result<Document> {
+    let mut rng = Rng::with_seed(rank as u64);
+    // Log-normal with a spread of 1, by Box and Muller's method.
+    let normal = (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos();
+    let chars = (options.mean_chars * (normal - 0.5).exp()).min(LONGEST_CHARS);
+    let parts = if rank < busy_count(options.count) { BUSY_PARTS } else { (chars / PART_CHARS).round() as usize };
+    let replicas = options.replicas.unwrap_or(match rng.u8(..100) {
+        0..80 => 3,
+        80..95 => 5,
+        _ => 7,
+    });
+    let (text, key) = (contract(parts.max(1), &mut rng), format!("{batch}-{rank}"));
+    let request = json!({"title": format!("Contract {rank}"), "text": text, "replicas": replicas, "key": key});
+    let mut why = String::new();
+    for _ in 0..20 {
+        match http.post::<DocCreated>(options.target.any_url(), "docs", &request).await {
+            Ok(DocCreated { id, saved: true, replicas, .. }) => {
+                let replicas = replicas.into_iter().map(|replica| replica.url).collect();
+                return Ok(Document { rank, id, replicas, text: None });
+            }
+            Ok(_) => why = "it was not saved".into(),
+            Err(failure) => why = failure.to_string(),
+        }
+        sleep_ms(500).await;
+    }
+    bail!("cannot create document {rank}: {why}")
+}
+
+fn contract(parts: usize, rng: &mut Rng) -> String {
+    let mut text = String::from("# Agreement\n");
+    for clause in 0..parts * CLAUSES_PER_PART {
+        text += &format!("{HEADING}{}\n", clause + 1);
+        let end = text.len() + if clause.is_multiple_of(CLAUSES_PER_PART) { LONG_CLAUSE } else { SHORT_CLAUSE };
+        while text.len() < end {
+            text.extend([word(rng), " "]);
+        }
+    }
+    text
+}
+
+/// Where each clause's body is. The text is ASCII, so these are also the API's offsets.
+pub(super) fn clauses(text: &str) -> Vec<Range<usize>> {
+    let headings: Vec<usize> = text.match_indices('#').map(|(at, _)| at.saturating_sub(1)).collect();
+    let headings: Vec<usize> = headings.into_iter().filter(|&at| text[at..].starts_with(HEADING)).collect();
+    let ends = headings.iter().skip(1).copied().chain([text.len()]);
+    let body = |(&at, end): (&usize, usize)| text[at + 1..end].find('\n').map_or(end, |line| at + line + 2)..end;
+    headings.iter().zip(ends).map(body).collect()
+}
+
+pub(super) fn first_difference(expected: &str, found: &str) -> String {
+    let at = expected.chars().zip(found.chars()).take_while(|(a, b)| a == b).count();
+    let near = |text: &str| text.chars().skip(at.saturating_sub(20)).take(60).collect::<String>();
+    format!("at {at}, expected {:?} and found {:?}", near(expected), near(found))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clauses_are_found_without_their_headings_even_when_empty() {
+        let text = "# Agreement\n\n## 1\none two \n## 2\n\n## 3\nthree";
+        assert_eq!(clauses(text).into_iter().map(|body| &text[body]).collect::<Vec<_>>(), ["one two ", "", "three"]);
+        assert_eq!(clauses(&contract(3, &mut Rng::with_seed(1))).len(), 3 * CLAUSES_PER_PART);
+    }
+}

@@ -1,0 +1,144 @@
+//! The load generator. It is open loop: every request has a due time that no answer moves, and is timed from then.
+//!
+//! Each document belongs to one generator, so all its waits are read off one clock. Each author writes in a clause of
+//! their own, so the generator knows the final text without merging anything.
+
+mod author;
+mod corpus;
+mod firm;
+mod results;
+mod reviewer;
+mod script;
+mod socket;
+mod sweep;
+mod visit;
+mod waits;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
+use retract_api::{AuthorKind, Doc};
+
+pub use corpus::{CreateOptions, create};
+pub use results::Results;
+pub use sweep::{SweepOptions, sweep};
+
+use crate::clock::{SECOND_US, micros, now_us, sleep_ms};
+use crate::cluster::{Http, Target};
+use corpus::{Corpus, Document};
+use results::Count;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub target: Target,
+    /// The file that `create` wrote on this machine.
+    #[arg(long)]
+    pub docs: PathBuf,
+    /// Edits a second, over all generators.
+    #[arg(long, default_value_t = 10_000.0)]
+    pub rate: f64,
+    /// Authors connected, over all generators. Seven in a hundred are agents.
+    #[arg(long, default_value_t = 4_300)]
+    pub authors: usize,
+    /// The agents' share of the edits.
+    #[arg(long, default_value_t = 0.3)]
+    pub agent_share: f64,
+    /// The edits in each run that an agent writes and a reviewer takes back.
+    #[arg(long, default_value_t = 2_000)]
+    pub run_edits: u32,
+    /// Seconds that a person spends in one of the less busy documents before opening another.
+    #[arg(long, default_value_t = 60.0)]
+    pub stay: f64,
+    /// Seconds to measure.
+    #[arg(long, default_value_t = 60.0)]
+    pub seconds: f64,
+    /// Seconds over which the authors connect. They then type for as long again before measuring starts.
+    #[arg(long, default_value_t = 5.0)]
+    pub ramp: f64,
+    /// When to begin, in seconds since 1970, so that several generators keep step.
+    #[arg(long)]
+    pub start_at: Option<f64>,
+    /// How long a client waits for an answer before it moves to another replica.
+    #[arg(long, default_value_t = 5_000)]
+    pub patience_ms: u64,
+    /// Where to write the histograms, for `merge`.
+    #[arg(long)]
+    pub out: Option<PathBuf>,
+}
+
+/// What all tasks of one generator share.
+struct Bench {
+    options: Options,
+    /// The reviewer's client.
+    http: Http,
+    typing_from_us: u64,
+    until_us: u64,
+    results: Mutex<Results>,
+}
+
+impl Bench {
+    fn results(&self) -> MutexGuard<'_, Results> {
+        self.results.lock().expect("no task panics")
+    }
+
+    fn patience_us(&self) -> u64 {
+        self.options.patience_ms * 1000
+    }
+}
+
+pub async fn run(options: Options) -> Result<Results> {
+    ensure!(options.rate > 0.0 && options.stay > 0.0 && options.run_edits > 0, "the rates must be above 0");
+    ensure!(0.0 < options.agent_share && options.agent_share < 1.0, "--agent-share must be between 0 and 1");
+    let corpus = Corpus::read(&options.docs)?;
+    let reviewer = options.target.token_for(&format!("reviewer-{}", corpus.shard), AuthorKind::Person)?;
+    let firm = firm::Firm::new(&options, corpus)?;
+    let begin_us = options.start_at.map_or_else(now_us, micros);
+    ensure!(begin_us + SECOND_US > now_us(), "--start-at passed while the tokens were being made");
+    let typing_from_us = begin_us + micros(options.ramp) + visit::LEAD_US;
+    let from_us = typing_from_us + micros(options.ramp);
+    let until_us = from_us + micros(options.seconds);
+    let http = Http::new(reviewer, Duration::from_secs(10))?;
+    let results = Mutex::new(Results::measuring(from_us, until_us));
+    let bench = Arc::new(Bench { options, http, typing_from_us, until_us, results });
+
+    let documents = firm.work(&bench).await;
+    stream::iter(documents).for_each_concurrent(16, |document| check_text(&bench, document)).await;
+    let results = std::mem::take(&mut *bench.results());
+    if let Some(path) = &bench.options.out {
+        std::fs::write(path, serde_json::to_vec(&results)?)?;
+    }
+    Ok(results)
+}
+
+/// Compares every replica with what the authors wrote. Replicas that only agree with each other might all be wrong.
+async fn check_text(bench: &Bench, document: Document) {
+    let Some(expected) = &document.text else { return };
+    let path = format!("docs/{}", document.id);
+    let mut replicas = document.replicas.clone();
+    for url in &document.replicas {
+        if let Ok(doc) = bench.http.get::<Doc>(url, &format!("{path}?brief=true")).await {
+            replicas = doc.replicas.into_iter().map(|replica| replica.url).collect();
+            break;
+        }
+    }
+    for url in &replicas {
+        let deadline = now_us() + 5 * SECOND_US;
+        let outcome = loop {
+            let (outcome, why) = match bench.http.get::<Doc>(url, &path).await {
+                Ok(doc) if doc.text == *expected => break Count::TextRight,
+                Ok(doc) => (Count::TextWrong, corpus::first_difference(expected, &doc.text)),
+                Err(failure) => (Count::TextUnread, failure.to_string()),
+            };
+            if now_us() > deadline {
+                bench.results().note(format!("{} on {url}: {why}", document.id));
+                break outcome;
+            }
+            sleep_ms(500).await;
+        };
+        bench.results().count(outcome);
+    }
+}

@@ -1,0 +1,53 @@
+//! The end of an agent's run: the agent closes it, and a reviewer on any replica takes it back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use retract_api::{RevertReply, RevertRequest, RunClosed, State, Write};
+
+use super::results::{Count, Wait};
+use super::visit::Visit;
+use crate::clock::{now_us, sleep_ms, sleep_until};
+
+pub(super) async fn take_back(visit: Arc<Visit>, agent: Arc<str>, mut replica: usize, run: String, due_us: u64) {
+    let Visit { bench, id, replicas, .. } = &*visit;
+    let reviewer = bench.http.with_timeout(Duration::from_micros(bench.patience_us()));
+    let agent = reviewer.with_token(agent.to_string());
+    let path = format!("docs/{id}/runs/{run}/close");
+    while now_us() < visit.deadline_us {
+        match agent.post::<RunClosed>(&replicas[replica], &path, &Write::default()).await {
+            Ok(_) => break,
+            Err(failure) => visit.lose(replica, false, &failure.into()),
+        }
+        replica = (replica + 1) % replicas.len();
+        sleep_ms(20).await;
+    }
+
+    sleep_until(due_us).await;
+    let request = RevertRequest { run: Some(run.clone()), key: Some(run.clone()), ..RevertRequest::default() };
+    replica = fastrand::usize(..replicas.len());
+    while now_us() < visit.deadline_us {
+        match reviewer.post::<RevertReply>(&replicas[replica], &format!("docs/{id}/reverts"), &request).await {
+            Ok(reply) if reply.saved => {
+                let at_us = now_us();
+                visit.waits().revert_heard(&run, None, at_us);
+                let mut results = bench.results();
+                results.record(Wait::RevertSaved, due_us, Some(at_us));
+                // Nobody else has touched the agent's clause.
+                if reply.state != State::Reverted || !reply.kept.is_empty() {
+                    results.count(Count::TextWrong);
+                    results.note(format!(
+                        "{id}: the revert of {run} says {:?}, {:.300?}",
+                        reply.state,
+                        reply.kept.first()
+                    ));
+                }
+                return;
+            }
+            Ok(_) => {}
+            Err(failure) => visit.lose(replica, false, &failure.into()),
+        }
+        replica = (replica + 1) % replicas.len();
+        sleep_ms(20).await;
+    }
+}

@@ -1,0 +1,138 @@
+//! One live connection. It mirrors only where one clause is, which is all that an author needs for their offsets.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{SinkExt, StreamExt};
+use retract_api::live::{ClientMessage, Hello, PeerMessage, Welcome};
+use serde::Deserialize;
+use tokio::net::TcpStream;
+use tokio::time::{timeout, timeout_at};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+
+use crate::clock::{SECOND_US, instant, now_us};
+
+/// A peer speaks at least every 5 s.
+const SILENCE_US: u64 = 8 * SECOND_US;
+const WELCOME: Duration = Duration::from_secs(10);
+
+/// [`retract_api::live::Change`] without its allocations: a generator reads hundreds of thousands a second.
+#[derive(Deserialize)]
+pub(super) struct Change<'a> {
+    pub n: Option<u64>,
+    pub id: Option<&'a str>,
+    pub version: &'a str,
+    pub run: &'a str,
+    #[serde(borrow)]
+    pub patches: Vec<Patch<'a>>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Patch<'a> {
+    at: usize,
+    #[serde(default)]
+    delete: usize,
+    #[serde(default, borrow)]
+    insert: Cow<'a, str>,
+}
+
+pub(super) enum Notice<'a> {
+    Change(Change<'a>),
+    Other(PeerMessage),
+}
+
+impl<'a> Notice<'a> {
+    pub fn parse(line: &'a str) -> Result<Self> {
+        Ok(match line.strip_prefix(r#"{"change":"#).and_then(|rest| rest.strip_suffix('}')) {
+            Some(change) => Self::Change(serde_json::from_str(change)?),
+            None => Self::Other(serde_json::from_str(line)?),
+        })
+    }
+}
+
+pub(super) struct Socket {
+    stream: WebSocketStream<TcpStream>,
+    /// What came in the welcome's frame after it.
+    early: Option<Utf8Bytes>,
+    heard_us: u64,
+    /// The peer's version, and where the clause is in its text.
+    pub version: String,
+    pub clause: Range<usize>,
+}
+
+impl Socket {
+    /// `patience` is for reaching the peer. Loading the document may take longer.
+    pub async fn open(url: &str, doc: &str, token: &str, patience: Duration) -> Result<(Self, Welcome)> {
+        let address = url.strip_prefix("http://").context("the generator speaks only plain HTTP")?;
+        let connect = async {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            // The library clears its whole buffer for each read, and 128 KiB of that outweighs parsing a keystroke.
+            let config = Some(WebSocketConfig::default().read_buffer_size(4096));
+            let request = format!("ws://{address}/v1/docs/{doc}/live");
+            anyhow::Ok(tokio_tungstenite::client_async_with_config(request, stream, config).await?.0)
+        };
+        let stream = timeout(patience, connect).await.context("no connection")??;
+        let mut this = Self { stream, early: None, heard_us: now_us(), version: String::new(), clause: 0..0 };
+        this.send(&ClientMessage::Hello(Hello { token: token.into(), ..Hello::default() })).await?;
+        let welcome = timeout(WELCOME, this.welcome()).await.context("no welcome")??;
+        this.version.clone_from(&welcome.version);
+        Ok((this, welcome))
+    }
+
+    async fn welcome(&mut self) -> Result<Welcome> {
+        loop {
+            let frame = self.frame().await?;
+            let (line, rest) = frame.split_once('\n').unwrap_or((&frame, ""));
+            self.early = Some(rest.into()).filter(|_| !rest.is_empty());
+            match serde_json::from_str(line)? {
+                PeerMessage::Welcome(welcome) => return Ok(*welcome),
+                PeerMessage::Pong {} => {}
+                _ => bail!("in place of a welcome: {line:.200}"),
+            }
+        }
+    }
+
+    pub async fn send(&mut self, message: &ClientMessage) -> Result<()> {
+        Ok(self.stream.send(Message::text(serde_json::to_string(message)?)).await?)
+    }
+
+    /// The next frame and when it came, or nothing by `deadline_us`.
+    pub async fn receive(&mut self, deadline_us: u64) -> Result<Option<(Utf8Bytes, u64)>> {
+        let silent_us = self.heard_us + SILENCE_US;
+        let Ok(frame) = timeout_at(instant(deadline_us.min(silent_us)), self.frame()).await else {
+            ensure!(deadline_us < silent_us, "the peer is silent");
+            return Ok(None);
+        };
+        self.heard_us = now_us();
+        Ok(Some((frame?, self.heard_us)))
+    }
+
+    async fn frame(&mut self) -> Result<Utf8Bytes> {
+        if let Some(early) = self.early.take() {
+            return Ok(early);
+        }
+        loop {
+            if let Message::Text(text) = self.stream.next().await.context("the peer closed the connection")?? {
+                return Ok(text);
+            }
+        }
+    }
+
+    /// Headings part the clauses, so a patch is wholly before this one, in it, or after it.
+    pub fn mirror(&mut self, change: &Change) {
+        change.version.clone_into(&mut self.version);
+        for patch in &change.patches {
+            let shift = |offset: usize| (offset + patch.insert.len()).saturating_sub(patch.delete);
+            if patch.at < self.clause.start {
+                self.clause = shift(self.clause.start)..shift(self.clause.end);
+            } else if patch.at <= self.clause.end {
+                self.clause.end = shift(self.clause.end);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Times taking one agent back in many documents at once.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use retract_api::{AuthorKind, Doc, EditReply, Me, RunClosed, RunOpened, Sweep, SweptState};
+use serde_json::json;
+
+use super::corpus::{Corpus, Document, clauses, first_difference};
+use super::script::Pen;
+use crate::clock::{now_us, sleep_ms};
+use crate::cluster::{Http, Target};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct SweepOptions {
+    #[command(flatten)]
+    pub target: Target,
+    /// A file that `create` wrote, of documents that no other load is using.
+    #[arg(long)]
+    pub docs: PathBuf,
+    /// The edits in the agent's run in each document.
+    #[arg(long, default_value_t = 2_000)]
+    pub run_edits: u32,
+}
+
+pub async fn sweep(options: SweepOptions) -> Result<()> {
+    let SweepOptions { target, docs, run_edits } = options;
+    let documents = Corpus::read(&docs)?.documents;
+    let since = now_us() / 1000;
+    let agent = Http::new(target.token_for(&format!("agent-{since}"), AuthorKind::Agent)?, Duration::from_secs(70))?;
+    let reviewer = agent.with_token(target.token_for("reviewer", AuthorKind::Person)?);
+    let author = agent.get::<Me>(target.any_url(), "me").await?.author;
+    let writes = stream::iter(&documents).map(|document| write_run(&agent, document, run_edits));
+    let originals: Vec<String> = writes.buffered(4).try_collect().await?;
+    sleep_ms(2_000).await;
+
+    let began_us = now_us();
+    let request = json!({"author": author, "since": since - 1_000, "wait_ms": 60_000});
+    let sweep: Sweep = reviewer.post(target.any_url(), "sweeps", &request).await?;
+    let reverted = sweep.docs.iter().filter(|doc| doc.saved && doc.state == SweptState::Reverted).count();
+    println!(
+        "{reverted} documents taken back and saved in {} ms, at {}",
+        (now_us() - began_us) / 1000,
+        began_us / 1_000_000
+    );
+    ensure!(sweep.complete && reverted == documents.len(), "the sweep is incomplete: {:?}", sweep.unreachable);
+
+    sleep_ms(1_000).await;
+    for (document, original) in documents.iter().zip(&originals) {
+        for url in &document.replicas {
+            let text = reviewer.get::<Doc>(url, &format!("docs/{}", document.id)).await?.text;
+            ensure!(text == *original, "{} on {url}: {}", document.id, first_difference(original, &text));
+        }
+    }
+    println!("every replica has its original text");
+    Ok(())
+}
+
+/// Rewrites the first clause, and returns the text from before.
+async fn write_run(agent: &Http, document: &Document, edits: u32) -> Result<String> {
+    let (url, path) = (&document.replicas[0], format!("docs/{}", document.id));
+    let Doc { text, version, .. } = agent.get(url, &path).await?;
+    let clause = clauses(&text).into_iter().next().context("the document has no clauses")?;
+    let mut pen = Pen::new(text[clause.clone()].to_owned());
+    let mut splices: Vec<_> = (0..edits).map(|_| pen.edit(AuthorKind::Agent)).collect();
+    splices.iter_mut().for_each(|splice| splice.at += clause.start as u32);
+    let RunOpened { run, .. } = agent.post(url, &format!("{path}/runs"), &json!({"label": "sweep"})).await?;
+    let request = json!({"run": run, "base": version, "edits": splices});
+    ensure!(agent.post::<EditReply>(url, &format!("{path}/edits"), &request).await?.changed, "nothing changed");
+    agent.post::<RunClosed>(url, &format!("{path}/runs/{run}/close"), &json!({})).await?;
+    Ok(text)
+}

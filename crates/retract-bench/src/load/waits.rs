@@ -1,0 +1,151 @@
+//! Follows each edit and revert of one visit until it is saved and every connected replica has shown it.
+//!
+//! One live connection to each replica is its *witness*. A witness that loses its connection is no longer waited for,
+//! and the document's waits around that time are kept apart.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use super::Bench;
+use super::results::{Count, Wait};
+use crate::clock::{SECOND_US, now_us};
+
+pub(super) const MOST_REPLICAS: usize = 7;
+/// The bit of `owed` that stands for the saved notice. Lower bits stand for witnesses.
+const SAVED: u8 = 1 << MOST_REPLICAS;
+const AFTER_LOSS_US: u64 = 10 * SECOND_US;
+const KEYSTROKE_TARGET_US: u64 = 20_000;
+
+struct Pending {
+    due_us: u64,
+    owed: u8,
+    /// When the latest word came, and from which replica.
+    latest: (u64, usize),
+}
+
+impl Pending {
+    fn hear(&mut self, bit: u8, replica: usize, at_us: u64) {
+        if self.owed & bit != 0 {
+            self.owed &= !bit;
+            self.latest = self.latest.max((at_us, replica));
+        }
+    }
+}
+
+/// A run's edits reach every replica in order, so counting them tells which one a witness has shown.
+struct Run {
+    wait: Wait,
+    pending: VecDeque<Pending>,
+    finished: usize,
+    heard: [usize; MOST_REPLICAS + 1],
+    revert: Option<Pending>,
+}
+
+pub(super) struct Waits {
+    bench: Arc<Bench>,
+    rank: usize,
+    replicas: Vec<String>,
+    witnesses: u8,
+    lost_us: Option<u64>,
+    runs: HashMap<String, Run>,
+}
+
+impl Waits {
+    pub fn new(bench: Arc<Bench>, rank: usize, replicas: Vec<String>) -> Self {
+        Self { bench, rank, witnesses: (1 << replicas.len()) - 1, replicas, lost_us: None, runs: HashMap::new() }
+    }
+
+    pub fn begin_run(&mut self, run: String, wait: Wait) {
+        let heard = [0; MOST_REPLICAS + 1];
+        self.runs.insert(run, Run { wait, pending: VecDeque::new(), finished: 0, heard, revert: None });
+    }
+
+    fn pending(&self, due_us: u64) -> Pending {
+        Pending { due_us, owed: self.witnesses | SAVED, latest: (0, 0) }
+    }
+
+    pub fn edit_due(&mut self, run: &str, due_us: u64) {
+        let pending = self.pending(due_us);
+        self.runs.get_mut(run).expect("a run begins before its edits").pending.push_back(pending);
+    }
+
+    pub fn revert_due(&mut self, run: &str, due_us: u64) {
+        self.runs.get_mut(run).expect("a run begins before its revert").revert = Some(self.pending(due_us));
+    }
+
+    pub fn edit_shown(&mut self, run: &str, witness: usize, at_us: u64) {
+        self.hear(run, witness, witness, at_us);
+    }
+
+    pub fn edit_saved(&mut self, run: &str, replica: usize, at_us: u64) {
+        self.hear(run, MOST_REPLICAS, replica, at_us);
+    }
+
+    fn hear(&mut self, name: &str, source: usize, replica: usize, at_us: u64) {
+        let Some(run) = self.runs.get_mut(name) else { return };
+        if let Some(pending) = run.heard[source].checked_sub(run.finished).and_then(|it| run.pending.get_mut(it)) {
+            pending.hear(1 << source, replica, at_us);
+        }
+        run.heard[source] += 1;
+        if run.pending.front().is_some_and(|pending| pending.owed == 0) {
+            self.finish(name, false);
+        }
+    }
+
+    /// `witness` is `None` for the news that the revert is saved.
+    pub fn revert_heard(&mut self, run: &str, witness: Option<usize>, at_us: u64) {
+        if let Some(revert) = self.runs.get_mut(run).and_then(|run| run.revert.as_mut()) {
+            revert.hear(witness.map_or(SAVED, |witness| 1 << witness), 0, at_us);
+            self.finish(run, false);
+        }
+    }
+
+    pub fn lose(&mut self, witness: Option<usize>, why: String) {
+        self.lost_us = Some(now_us());
+        let mut results = self.bench.results();
+        results.count(Count::ConnectionsLost);
+        results.note(why);
+        drop(results);
+        if let Some(witness) = witness {
+            self.witnesses &= !(1 << witness);
+            for run in self.runs.values_mut() {
+                run.pending.iter_mut().chain(&mut run.revert).for_each(|pending| pending.owed &= !(1 << witness));
+            }
+            self.finish_all(false);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.runs.values().all(|run| run.pending.is_empty() && run.revert.is_none())
+    }
+
+    /// Whether every write so far is saved, so that the text can be foretold.
+    pub fn all_saved(&self) -> bool {
+        self.runs.values().flat_map(|run| run.pending.iter().chain(&run.revert)).all(|it| it.owed & SAVED == 0)
+    }
+
+    pub fn finish_all(&mut self, give_up: bool) {
+        for name in self.runs.keys().cloned().collect::<Vec<_>>() {
+            self.finish(&name, give_up);
+        }
+    }
+
+    fn finish(&mut self, name: &str, give_up: bool) {
+        let run = self.runs.get_mut(name).expect("the caller has just seen this run");
+        let over = |pending: &mut Pending| give_up || pending.owed == 0;
+        let near_loss = |pending: &Pending| self.lost_us.is_some_and(|lost| pending.due_us < lost + AFTER_LOSS_US);
+        let done_us = |pending: &Pending| (pending.owed == 0).then_some(pending.latest.0);
+        let mut results = self.bench.results();
+        while let Some(edit) = run.pending.pop_front_if(over) {
+            run.finished += 1;
+            results.record(if near_loss(&edit) { Wait::EditAfterLoss } else { run.wait }, edit.due_us, done_us(&edit));
+            if edit.latest.0 > edit.due_us + KEYSTROKE_TARGET_US {
+                results.blame(edit.due_us, &self.replicas[edit.latest.1], self.rank);
+            }
+        }
+        if let Some(revert) = run.revert.take_if(over) {
+            let wait = if near_loss(&revert) { Wait::RevertAfterLoss } else { Wait::Revert };
+            results.record(wait, revert.due_us, done_us(&revert));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The command line of the load generator and the recorder.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use retract_bench::{load, record};
+
+/// Puts a Retract cluster under load, and checks its answers.
+#[derive(Parser)]
+enum Command {
+    /// Creates a firm's documents, and lists them in a file.
+    Create(load::CreateOptions),
+    /// Types into those documents, reverts agents' runs, times both, and checks the text on every replica.
+    Load(load::Options),
+    /// Adds up the results of several generators.
+    Merge { results: Vec<PathBuf> },
+    /// Has one agent edit many documents, and times taking all of it back at once.
+    Sweep(load::SweepOptions),
+    /// Edits, retries, reverts and undoes while you cause faults, and records every answer.
+    Record(record::Options),
+    /// Judges records, and files of faults in the same form, against the promises.
+    Check { records: Vec<PathBuf> },
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    let right = match Command::parse() {
+        Command::Create(options) => load::create(options).await.map(|()| true)?,
+        Command::Load(options) => show(&load::run(options).await?),
+        Command::Merge { results } => {
+            let mut total = load::Results::default();
+            for path in results {
+                let text = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                total.add(serde_json::from_slice(&text)?);
+            }
+            show(&total)
+        }
+        Command::Sweep(options) => load::sweep(options).await.map(|()| true)?,
+        Command::Record(options) => record::run(options).await.map(|()| true)?,
+        Command::Check { records } => {
+            let verdict = retract_check::check(&record::read(&records)?);
+            print!("{verdict}");
+            verdict.passed()
+        }
+    };
+    Ok(if right { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn show(results: &load::Results) -> bool {
+    print!("{results}");
+    results.text_is_right()
+}

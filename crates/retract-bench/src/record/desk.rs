@@ -1,0 +1,205 @@
+//! One document of the recorded workload, and the calls that read it.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use retract_api::{self as api, Code};
+use retract_check::{Call, Event, Kept, KeptKind, ListedRun, Listing, Outcome, Read, Report, mark};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use super::{Client, Recorder};
+use crate::clock::{now_us, sleep_ms};
+use crate::cluster::{Failure, Http};
+
+/// Nobody deletes these marks of the first text, so the checker can tell which edits were near each other.
+const ANCHOR_EVERY: u32 = 6;
+
+pub(super) struct Desk {
+    pub recorder: Arc<Recorder>,
+    pub id: String,
+    pub first_text: String,
+    pub first_version: String,
+    first_marks: u32,
+    marks: AtomicU32,
+    writes: AtomicU32,
+    most_writes: u32,
+    replicas: Mutex<Vec<String>>,
+    /// The names of all reverts and undos that a peer accepted.
+    pub reverts: Mutex<Vec<String>>,
+}
+
+/// A write that a peer accepted.
+#[derive(Clone)]
+pub(super) struct Receipt {
+    pub key: String,
+    pub name: String,
+    pub version: String,
+    pub saved: bool,
+}
+
+impl Receipt {
+    pub fn outcome(attempt: &Result<Self, Failure>) -> Outcome {
+        match attempt {
+            Ok(Self { name, saved: true, .. }) => Outcome::Saved(name.clone()),
+            Ok(Self { name, .. }) => Outcome::Durable(name.clone()),
+            Err(Failure::Refused(error)) => Outcome::Refused(json!(error.code).as_str().unwrap_or_default().into()),
+            Err(Failure::Unknown(_)) => Outcome::Unknown,
+        }
+    }
+}
+
+impl Desk {
+    /// Tries until the document is saved or the recording stops.
+    pub async fn create(recorder: &Arc<Recorder>, first_marks: u32, most_writes: u32) -> Option<Arc<Self>> {
+        let first_text: String = (0..first_marks).map(mark).collect();
+        let (replicas, key) = (fastrand::choice([3, 3, 3, 4, 5]), fastrand::u64(..).to_string());
+        let request = json!({"title": "Marks", "text": first_text, "replicas": replicas, "key": key, "wait_ms": 1_000});
+        while !recorder.stopped() {
+            let reply = recorder.reviewer.http.post(recorder.target.any_url(), "docs", &request).await;
+            if let Ok(api::DocCreated { id, version, saved: true, replicas }) = reply {
+                return Some(Arc::new(Self {
+                    recorder: recorder.clone(),
+                    id,
+                    first_text,
+                    first_version: version,
+                    first_marks,
+                    marks: first_marks.into(),
+                    writes: 0.into(),
+                    most_writes,
+                    replicas: Mutex::new(replicas.into_iter().map(|replica| replica.url).collect()),
+                    reverts: Mutex::default(),
+                }));
+            }
+            sleep_ms(200).await;
+        }
+        None
+    }
+
+    /// Puts the document on the record, as it is after `history` operations.
+    pub fn enter(self: &Arc<Self>, text: String, history: u64) {
+        self.recorder.note(Event::Created { doc: self.id.clone(), text, history });
+        self.recorder.desks().push(self.clone());
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.recorder.stopped() || self.writes.load(Ordering::Relaxed) >= self.most_writes
+    }
+
+    pub fn new_key(&self) -> String {
+        format!("w{}", self.writes.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn new_marks(&self, count: u32) -> String {
+        let first = self.marks.fetch_add(count, Ordering::Relaxed);
+        (first..first + count).map(mark).collect()
+    }
+
+    pub fn is_anchor(&self, character: char) -> bool {
+        let number = u32::from(character).wrapping_sub(mark(0).into());
+        number < self.first_marks && number.is_multiple_of(ANCHOR_EVERY)
+    }
+
+    pub fn replica(&self) -> String {
+        let replicas = self.replicas.lock().expect("no task panics");
+        fastrand::choice(replicas.iter()).map_or(self.recorder.target.any_url(), String::as_str).to_owned()
+    }
+
+    /// Mostly a replica, and sometimes any peer, which then has to pass the request on.
+    pub fn peer(&self) -> String {
+        if fastrand::u8(..5) == 0 { self.recorder.target.any_url().to_owned() } else { self.replica() }
+    }
+
+    pub fn call(&self, peer: &str, sent_us: u64) -> Call {
+        Call { doc: self.id.clone(), peer: peer.to_owned(), sent_us, ended_us: now_us() }
+    }
+
+    pub fn path(&self, rest: &str) -> String {
+        format!("docs/{}{rest}", self.id)
+    }
+
+    async fn get<T: DeserializeOwned>(&self, http: &Http, peer: &str, rest: &str) -> Result<(Call, T), Failure> {
+        let sent_us = now_us();
+        let reply = http.get(peer, &self.path(rest)).await?;
+        Ok((self.call(peer, sent_us), reply))
+    }
+
+    /// Reads without putting the text on the record.
+    pub async fn look(&self, http: &Http, peer: &str, after: Option<&Receipt>) -> Result<(Call, api::Doc), Failure> {
+        let query = after.map_or(String::new(), |after| format!("?after={}&wait_ms=1000", after.version));
+        let sent_us = now_us();
+        let reply = self.get::<api::Doc>(http, peer, &query).await;
+        match &reply {
+            Ok((_, doc)) => {
+                *self.replicas.lock().expect("no task panics") = doc.replicas.iter().map(|it| it.url.clone()).collect();
+            }
+            Err(failure) if failure.code() == Some(Code::NotFound) => {
+                self.recorder.note(Event::Denied(self.call(peer, sent_us)));
+            }
+            Err(_) => {}
+        }
+        reply
+    }
+
+    pub async fn read(&self, client: &Client, peer: &str, after: Option<&Receipt>) -> Option<api::Doc> {
+        self.read_with(&client.http, peer, after).await.ok()
+    }
+
+    async fn read_with(&self, http: &Http, peer: &str, after: Option<&Receipt>) -> Result<api::Doc, Failure> {
+        let (call, doc) = self.look(http, peer, after).await?;
+        let (after, version) = (after.map(|after| after.key.clone()), doc.version.clone());
+        self.recorder.note(Event::Read(Read { call, after, version, text: doc.text.clone() }));
+        Ok(doc)
+    }
+
+    /// Records how a peer lists one run, or all of them.
+    pub async fn list(&self, http: &Http, peer: &str, run: Option<&str>) -> Result<(), Failure> {
+        let (call, runs) = match run {
+            Some(run) => self.get(http, peer, &format!("/runs/{run}")).await.map(|(call, run)| (call, vec![run]))?,
+            None => self.get::<api::RunList>(http, peer, "/runs?limit=1000").await.map(|(it, list)| (it, list.runs))?,
+        };
+        let listed = |api::Run { run, edits, reverted, .. }| ListedRun { run, edits: edits.into(), reverted };
+        self.recorder.note(Event::Listing(Listing { call, runs: runs.into_iter().map(listed).collect() }));
+        Ok(())
+    }
+
+    /// The text, the runs and every report, from every replica.
+    pub async fn read_everything(&self) -> Result<()> {
+        let http = self.recorder.reviewer.http.with_timeout(Duration::from_secs(30));
+        let failed = |peer: &str| format!("cannot read {} on {peer} after all faults ended", self.id);
+        let peer = self.replica();
+        let (_, doc) = self.look(&http, &peer, None).await.with_context(|| failed(&peer))?;
+        let reverts = self.reverts.lock().expect("no task panics").clone();
+        for api::Replica { url, .. } in &doc.replicas {
+            self.read_with(&http, url, None).await.with_context(|| failed(url))?;
+            self.list(&http, url, None).await.with_context(|| failed(url))?;
+            for revert in &reverts {
+                match self.get::<api::Report>(&http, url, &format!("/reverts/{revert}?wait_ms=0")).await {
+                    Ok((call, report)) => self.recorder.note(Event::Report(recorded(call, revert, report))),
+                    // An unsaved revert may have been lost. If a saved one was, the checker finds the run's text.
+                    Err(failure) if failure.code() == Some(Code::NotFound) => {}
+                    Err(failure) => return Err(failure).with_context(|| failed(url)),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn recorded(call: Call, revert: &str, report: api::Report) -> Report {
+    let kept = report.kept.into_iter().map(|kept| Kept {
+        kind: match kept.kind {
+            api::KeptKind::NotRestored => KeptKind::NotRestored,
+            api::KeptKind::AlreadyRemoved => KeptKind::AlreadyRemoved,
+            api::KeptKind::NotRemoved => KeptKind::NotRemoved,
+            api::KeptKind::Stranded => KeptKind::Stranded,
+        },
+        text: kept.text,
+        at: kept.at as usize,
+        by: kept.by.into_iter().map(|by| (by.author, by.change)).collect(),
+    });
+    let reverted = report.revert.state == api::State::Reverted;
+    Report { call, revert: revert.to_owned(), reverted, kept: kept.collect() }
+}

@@ -1,0 +1,182 @@
+//! A workload that hunts for races, and writes down every request and answer for `retract-check`.
+//!
+//! Agents and people write marks into the same few places from different peers, and send again elsewhere whatever
+//! gets no answer. Reviewers revert and undo in pairs, and revert runs that are still being written.
+
+mod desk;
+mod long;
+mod review;
+mod write;
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use retract_api::{AuthorKind, Me};
+use retract_check::Event;
+use tokio::task::JoinSet;
+
+use crate::clock::{micros, now_us, sleep_ms};
+use crate::cluster::{Http, Target};
+use desk::Desk;
+
+/// A document is left after this many writes, which keeps its texts short enough to record.
+const WRITES_PER_DOCUMENT: u32 = 1_200;
+const FIRST_MARKS: u32 = 120;
+/// The 5 s in which replicas must agree, and time for the requests that clients gave up on to end.
+const SETTLE_MS: u64 = 7_000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub target: Target,
+    /// Where to write the record, as a line of JSON for each event.
+    #[arg(long)]
+    pub out: PathBuf,
+    /// How many documents are being edited at a time.
+    #[arg(long, default_value_t = 8)]
+    pub documents: usize,
+    /// Seconds to go on for. End all faults before then.
+    #[arg(long, default_value_t = 60.0)]
+    pub seconds: f64,
+    /// Stops sooner, as soon as this file exists.
+    #[arg(long)]
+    pub stop_file: Option<PathBuf>,
+    /// Also builds a document of 3 million operations, and reverts a long, interleaved run in it.
+    #[arg(long)]
+    pub long: bool,
+}
+
+#[derive(Clone)]
+struct Client {
+    author: String,
+    http: Http,
+}
+
+struct Recorder {
+    target: Target,
+    agents: Vec<Client>,
+    people: Vec<Client>,
+    reviewer: Client,
+    stopped: AtomicBool,
+    out: Mutex<BufWriter<File>>,
+    desks: Mutex<Vec<Arc<Desk>>>,
+}
+
+impl Recorder {
+    fn note(&self, event: Event) {
+        let line = serde_json::to_string(&event).expect("events are plain data");
+        writeln!(self.out.lock().expect("no task panics"), "{line}").expect("the record's disk has room");
+    }
+
+    fn stopped(&self) -> bool {
+        self.stopped.load(Ordering::Relaxed)
+    }
+
+    fn desks(&self) -> std::sync::MutexGuard<'_, Vec<Arc<Desk>>> {
+        self.desks.lock().expect("no task panics")
+    }
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    let recorder = Arc::new(Recorder::new(&options).await?);
+    let mut tasks = JoinSet::new();
+    for _ in 0..options.documents {
+        tasks.spawn(work_through_documents(recorder.clone()));
+        tasks.spawn(audit(recorder.clone()));
+    }
+    if options.long {
+        tasks.spawn(long::play(recorder.clone()));
+    }
+    let until_us = now_us() + micros(options.seconds);
+    while now_us() < until_us && !options.stop_file.as_ref().is_some_and(|file| file.exists()) {
+        sleep_ms(100).await;
+    }
+    recorder.stopped.store(true, Ordering::Relaxed);
+    tasks.join_all().await;
+    sleep_ms(SETTLE_MS).await;
+    recorder.note(Event::Settled { at_us: now_us() });
+    let desks = recorder.desks().clone();
+    let reads = stream::iter(desks).map(|desk| async move { desk.read_everything().await });
+    let read = reads.buffer_unordered(16).try_collect().await;
+    recorder.desks().clear();
+    recorder.out.lock().expect("no task panics").flush()?;
+    read
+}
+
+impl Recorder {
+    async fn new(options: &Options) -> Result<Self> {
+        let target = &options.target;
+        let http = Http::new(String::new(), Duration::from_millis(1_500))?;
+        let hire = async |name: &str, kind| {
+            let http = http.with_token(target.token_for(name, kind)?);
+            anyhow::Ok(Client { author: http.get::<Me>(target.any_url(), "me").await?.author, http })
+        };
+        let (mut agents, mut people) = (Vec::new(), Vec::new());
+        for number in 0..4 * options.documents.max(2) {
+            agents.push(hire(&format!("agent-{number}"), AuthorKind::Agent).await?);
+            people.push(hire(&format!("lawyer-{number}"), AuthorKind::Person).await?);
+        }
+        let recorder = Self {
+            target: target.clone(),
+            agents,
+            people,
+            reviewer: hire("reviewer", AuthorKind::Person).await?,
+            stopped: AtomicBool::new(false),
+            out: Mutex::new(BufWriter::new(File::create(&options.out)?)),
+            desks: Mutex::default(),
+        };
+        for url in &target.url {
+            let Me { machine, .. } = recorder.reviewer.http.get(url, "me").await?;
+            recorder.note(Event::Peer { peer: url.clone(), machine });
+        }
+        Ok(recorder)
+    }
+}
+
+async fn work_through_documents(recorder: Arc<Recorder>) {
+    while let Some(desk) = Desk::create(&recorder, FIRST_MARKS, WRITES_PER_DOCUMENT).await {
+        desk.enter(desk.first_text.clone(), 0);
+        let mut tasks = JoinSet::new();
+        for _ in 0..2 {
+            let agent = recorder.agents[fastrand::usize(..recorder.agents.len())].clone();
+            let person = recorder.people[fastrand::usize(..recorder.people.len())].clone();
+            tasks.spawn(write::as_agent(desk.clone(), agent));
+            tasks.spawn(write::as_person(desk.clone(), person));
+        }
+        while !desk.is_over() {
+            desk.read(&recorder.reviewer, &desk.replica(), None).await;
+            sleep_ms(300).await;
+        }
+        tasks.join_all().await;
+    }
+}
+
+/// Reads documents that nobody writes in any more, which only anti-entropy and repair can bring up to date.
+async fn audit(recorder: Arc<Recorder>) {
+    while !recorder.stopped() {
+        let desk = fastrand::choice(recorder.desks().iter()).cloned();
+        if let Some(desk) = desk.filter(|desk| desk.first_text.chars().count() == FIRST_MARKS as usize) {
+            desk.read(&recorder.reviewer, &desk.peer(), None).await;
+        }
+        sleep_ms(250).await;
+    }
+}
+
+/// Reads records, and files of faults in the same form.
+pub fn read(paths: &[PathBuf]) -> Result<Vec<Event>> {
+    let mut events = Vec::new();
+    for path in paths {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for (number, line) in BufReader::new(file).lines().enumerate() {
+            let event = serde_json::from_str(&line?);
+            events.push(event.with_context(|| format!("{}, line {}", path.display(), number + 1))?);
+        }
+    }
+    Ok(events)
+}

@@ -1,0 +1,146 @@
+//! Reviewers: reverts and undos, alone and in races.
+
+use std::sync::Arc;
+
+use retract_api::{Code, RevertReply};
+use retract_check::{Action, Event, Revert};
+use serde_json::{Value, json};
+
+use super::desk::{Desk, Receipt};
+use super::write::WAIT_MS;
+use crate::clock::{now_us, sleep_ms};
+use crate::cluster::Failure;
+
+/// What to ask for, as the record and the API each put it.
+#[derive(Clone)]
+pub(super) struct Request {
+    action: Action,
+    path: String,
+    body: Value,
+}
+
+impl Request {
+    pub fn through(run: &str, last: &Receipt) -> Self {
+        Self::revert(Action::Through(last.key.clone()), json!({"run": run, "through": last.name}))
+    }
+
+    fn revert(action: Action, body: Value) -> Self {
+        Self { action, path: "/reverts".into(), body }
+    }
+
+    fn whole(run: &str, last: &Receipt) -> Self {
+        match fastrand::u8(..4) {
+            0 => Self::revert(Action::Run, json!({"run": run})),
+            1 => Self::revert(Action::Unseen, json!({"run": run, "include_unseen": true})),
+            _ => Self::through(run, last),
+        }
+    }
+
+    fn span(first: &Receipt, last: &Receipt) -> Self {
+        let action = Action::Span { first: first.key.clone(), last: last.key.clone() };
+        Self::revert(action, json!({"first": first.name, "last": last.name}))
+    }
+
+    pub fn undo(of: &Receipt) -> Self {
+        Self { action: Action::Undo(of.key.clone()), path: format!("/reverts/{}/undo", of.name), body: json!({}) }
+    }
+}
+
+pub(super) struct Review<'a> {
+    pub desk: &'a Desk,
+    pub run: &'a str,
+}
+
+/// Plays one of several stories on a run, of which `written` is all or a beginning.
+pub(super) async fn at_random(desk: Arc<Desk>, run: String, written: Vec<Receipt>, finished: bool) -> Option<()> {
+    let (review, last) = (Review { desk: &desk, run: &run }, written.last()?);
+    // One span or the whole run, never both: their levels are separate, and the checker follows one.
+    let span = (finished && written.len() > 3 && fastrand::u8(..5) == 0).then(|| &written[1..written.len() - 1]);
+    let revert = || span.map_or_else(|| Request::whole(&run, last), |it| Request::span(&it[0], &it[it.len() - 1]));
+    let pause = || sleep_ms(if fastrand::bool() { 0 } else { fastrand::u64(..2_000) });
+    if finished {
+        pause().await;
+    }
+    let first = match fastrand::u8(..8) {
+        0 => return None,
+        1..=4 => review.race(revert(), revert(), None).await?,
+        _ => review.ask(revert(), None).await?,
+    };
+    pause().await;
+    let undo = match fastrand::u8(..6) {
+        0 | 1 => return None,
+        2 => review.race(Request::undo(&first), Request::undo(&first), Some(&first)).await?,
+        3 => return review.race(Request::undo(&first), revert(), Some(&first)).await.map(drop),
+        _ => review.ask(Request::undo(&first), Some(&first)).await?,
+    };
+    pause().await;
+    match fastrand::u8(..4) {
+        0 => review.ask(Request::undo(&undo), Some(&undo)).await.map(drop),
+        1 => review.ask(revert(), Some(&undo)).await.map(drop),
+        _ => None,
+    }
+}
+
+impl Review<'_> {
+    pub async fn race(&self, one: Request, other: Request, after: Option<&Receipt>) -> Option<Receipt> {
+        let (one, other) = tokio::join!(self.ask(one, after), self.ask(other, after));
+        one.or(other)
+    }
+
+    /// Asks a peer, and others if it gives no answer. With `after`, only a replica that shows that write is asked.
+    pub async fn ask(&self, mut request: Request, after: Option<&Receipt>) -> Option<Receipt> {
+        let Self { desk, run } = *self;
+        let reviewer = &desk.recorder.reviewer;
+        let key = desk.new_key();
+        request.body["key"] = json!(key);
+        // With no time to wait, a replica that is only a moment behind also has to refuse.
+        request.body["wait_ms"] = json!(if fastrand::u8(..6) == 0 { 0 } else { WAIT_MS });
+        for _ in 0..6 {
+            if desk.recorder.stopped() {
+                break;
+            }
+            let peer = if after.is_some() { desk.replica() } else { desk.peer() };
+            if after.is_some() && desk.read(reviewer, &peer, after).await.is_none() {
+                continue;
+            }
+            match self.attempt(&peer, &key, &request, after).await {
+                Ok(receipt) => {
+                    desk.reverts.lock().expect("no task panics").push(receipt.name.clone());
+                    // What a peer holds just after it agreed shows whether it had the right to.
+                    let _ = desk.list(&reviewer.http, &peer, Some(run)).await;
+                    desk.read(reviewer, &desk.peer(), Some(&receipt)).await;
+                    return Some(receipt);
+                }
+                // Half the refusals are left at that, to see that they have no effect later.
+                Err(failure) if failure.code() == Some(Code::MissingChanges) && fastrand::bool() => break,
+                Err(_) => sleep_ms(100).await,
+            }
+        }
+        None
+    }
+
+    async fn attempt(
+        &self,
+        peer: &str,
+        key: &str,
+        request: &Request,
+        after: Option<&Receipt>,
+    ) -> Result<Receipt, Failure> {
+        let (desk, sent_us) = (self.desk, now_us());
+        let reply = desk.recorder.reviewer.http.post(peer, &desk.path(&request.path), &request.body).await;
+        let attempt = reply.and_then(|RevertReply { revert, version, saved, .. }| {
+            let name = revert.ok_or_else(|| Failure::Unknown("the reply names no revert".into()))?;
+            Ok(Receipt { key: key.to_owned(), name, version, saved })
+        });
+        desk.recorder.note(Event::Revert(Revert {
+            call: desk.call(peer, sent_us),
+            key: key.to_owned(),
+            run: self.run.to_owned(),
+            action: request.action.clone(),
+            // A peer can lose an unsaved write between the read and this request.
+            after: after.iter().filter(|after| after.saved).map(|after| after.key.clone()).collect(),
+            outcome: Receipt::outcome(&attempt),
+        }));
+        attempt
+    }
+}
