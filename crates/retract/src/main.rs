@@ -1,14 +1,22 @@
 //! The `retract` command: peers, the client commands, the demo and the MCP server.
 
+mod commands;
+mod connect;
+mod demo;
+mod editor;
+mod mcp;
 mod operate;
+mod terminal;
 
 use std::process::ExitCode;
 
+use anyhow::Result;
 use clap::{Parser, Subcommand};
+use retract_client::api;
 
 /// A shared editor for people and agents in which any run of edits can be taken back.
 #[derive(Parser)]
-#[command(name = "retract", version)]
+#[command(name = "retract", version, after_help = "To see it work, run `retract demo`.")]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -16,19 +24,45 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Have an agent rewrite a clause while lawyers type, take it back, and check every replica
+    Demo(demo::Demo),
+    #[command(flatten)]
+    Client(Box<commands::Command>),
+    /// Serve the tools for agents over MCP, on standard input and output
+    Mcp(mcp::Serve),
     #[command(flatten)]
     Operate(operate::Command),
 }
 
 fn main() -> ExitCode {
+    let done = |()| ExitCode::SUCCESS;
     let result = match Cli::parse().command {
-        Command::Operate(command) => operate::run(command),
+        Command::Demo(demo) => demo::run(demo).map(done),
+        Command::Client(command) => block_on(commands::run(*command)),
+        Command::Mcp(serve) => block_on(serve.run()).map(done),
+        Command::Operate(command) => operate::run(command).map(done),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    result.unwrap_or_else(|error| {
+        commands::render::error(&as_api_error(&error));
+        ExitCode::FAILURE
+    })
+}
+
+fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
+
+/// Any failure in the API's form, so that people, scripts and agents see one kind of error.
+fn as_api_error(error: &anyhow::Error) -> api::Error {
+    let message = format!("{error:#}");
+    match error.downcast_ref() {
+        Some(retract_client::Error::Peer(answer)) => api::Error { message, ..(**answer).clone() },
+        Some(retract_client::Error::Unreachable { .. }) => api::Error::new(api::Code::Unavailable, message),
+        _ => api::Error::new(api::Code::BadRequest, message),
     }
+}
+
+/// What a peer serves beside the API: the editor and MCP.
+fn extra_routes(own_url: &str) -> axum::Router {
+    editor::routes().merge(mcp::routes(own_url))
 }

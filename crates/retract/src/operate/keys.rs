@@ -23,6 +23,11 @@ pub fn mint(key_file: &Path, author: &str, kind: Kind) -> Result<String> {
     Ok(ClusterKey::load(key_file)?.sign(&Claims::new(author, kind)))
 }
 
+/// The author that a local cluster takes its user for.
+pub fn login_name() -> String {
+    std::env::var("USER").ok().and_then(|user| name(&user).ok()).unwrap_or("you".into())
+}
+
 /// What tokens and laptop credentials have in common.
 #[derive(clap::Args)]
 struct Grant {

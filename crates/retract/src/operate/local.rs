@@ -48,8 +48,7 @@ impl Up {
         if self.peers == 1 {
             println!("With one peer no edit can count as saved, since that takes two.\n");
         }
-        let user = std::env::var("USER").ok().and_then(|user| super::keys::name(&user).ok());
-        let token = mint(&file.key_file, user.as_deref().unwrap_or("you"), Kind::Admin)?;
+        let token = mint(&file.key_file, &super::login_name(), Kind::Admin)?;
         println!("Open the editor: {}\nCtrl-C stops the cluster.", editor_link(&file.peers[0].url, &token, None));
         cluster.watch(signals);
         Ok(())
@@ -126,7 +125,7 @@ impl LocalCluster {
             batch.clone().try_for_each(|index| cluster.spawn(index, http_port(index)))?;
             batch.into_iter().try_for_each(|index| cluster.await_profile(index))?;
         }
-        super::block_on(cluster.await_ready())?;
+        crate::block_on(cluster.await_ready())?;
         cluster.file.write(&cluster.dir).context("cannot write cluster.json")?;
         Ok(cluster)
     }

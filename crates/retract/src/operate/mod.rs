@@ -9,7 +9,7 @@ mod signals;
 
 use std::path::PathBuf;
 
-pub use keys::mint;
+pub use keys::{login_name, mint, name};
 pub use local::{ClusterFile, LocalCluster, default_dir, editor_link};
 
 #[derive(clap::Subcommand)]
@@ -48,8 +48,4 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Restore(restore) => restore.run(),
         Command::Verify(verify) => verify.run(),
     }
-}
-
-fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }

@@ -37,7 +37,7 @@ impl Args {
         let config = settings.into_config()?;
         let credential = config.credential.clone();
         let mut signals = Signals::catch()?;
-        let peer = Peer::start(config, |_| axum::Router::new())?;
+        let peer = Peer::start(config, crate::extra_routes)?;
         if self.supervised {
             println!("{}", serde_json::to_string(peer.profile())?);
             signals.interrupt(stdin_closed());

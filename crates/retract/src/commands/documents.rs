@@ -1,0 +1,307 @@
+//! The commands that make, find, read and change documents.
+
+use std::fs::File;
+use std::io::{IsTerminal, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context as _, Result, ensure};
+use retract_client::api;
+
+use super::{Action, Context, DocName, render};
+use crate::connect::short;
+use crate::terminal::{self, brief, count, line, say};
+
+/// A file's text, unchanged, so that exporting it gives the same bytes. `-` is standard input.
+pub fn read_text(path: &Path) -> Result<String> {
+    let read = || {
+        let file: Box<dyn Read> = if path == "-" { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
+        let mut bytes = Vec::new();
+        file.take(api::limits::REQUEST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        ensure!(bytes.len() <= api::limits::REQUEST_BYTES, "it is over {} MiB", api::limits::REQUEST_BYTES >> 20);
+        const REMEDY: &str = "save it as plain text or Markdown in UTF-8";
+        let text =
+            String::from_utf8(bytes).map_err(|error| anyhow::anyhow!("it is not UTF-8 text ({error}); {REMEDY}"))?;
+        ensure!(!text.contains('\0'), "it holds NUL bytes, as UTF-16 and binary files do; {REMEDY}");
+        Ok(text)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The heading that the text starts with, or else the file's name.
+pub fn title_of(text: &str, path: &Path) -> String {
+    let first = text.trim_start_matches('\u{feff}').trim_start().split(['\n', '\r']).next().unwrap_or_default();
+    let heading = first.strip_prefix("# ").map(|heading| heading.trim_matches(|c: char| c == '*' || c.is_whitespace()));
+    match heading.filter(|heading| !heading.is_empty() && heading.chars().count() <= api::limits::NAME_CHARS) {
+        Some(heading) => heading.into(),
+        None if path == "-" => "Untitled".into(),
+        None => path.file_stem().unwrap_or_default().to_string_lossy().into(),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Import {
+    /// A UTF-8 file, or - for standard input
+    file: PathBuf,
+    /// [default: the heading that the file starts with, or else its name]
+    #[arg(long)]
+    title: Option<String>,
+    /// How many peers hold it, from 3 to 7 [default: 3]
+    #[arg(long)]
+    replicas: Option<u8>,
+    /// Restrict it to you and these authors
+    #[arg(long, value_name = "AUTHORS", value_delimiter = ',')]
+    only: Option<Vec<String>>,
+}
+
+impl Action for Import {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let text = read_text(&self.file)?;
+        let title = self.title.unwrap_or_else(|| title_of(&text, &self.file));
+        let summary = format!("“{}” ({})", line(&title), count(text.chars().count(), "character"));
+        let request = api::CreateDoc { title, text, replicas: self.replicas, authors: self.only, ..Default::default() };
+        let (_, created) = context.client.create(request).await?;
+        context.receipt(&created, created.saved, |created| say!("Imported {summary} as {}", short(&created.id)))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct List {
+    /// Only documents with all these words in their title
+    words: Vec<String>,
+    #[arg(long, default_value_t = 50)]
+    limit: u32,
+}
+
+impl Action for List {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let q = (!self.words.is_empty()).then(|| self.words.join(" "));
+        let mut query = api::ListDocs { q, ..Default::default() };
+        let mut list = api::DocList::default();
+        loop {
+            query.limit = Some((self.limit - list.docs.len() as u32).min(api::limits::PAGE));
+            let page = context.client.docs(&query).await?;
+            list = api::DocList { docs: [list.docs, page.docs].concat(), ..page };
+            if list.next.is_none() || list.docs.len() as u32 >= self.limit {
+                break;
+            }
+            query.cursor.clone_from(&list.next);
+        }
+        if !list.unreachable.is_empty() {
+            render::warn(&format!("no answer from {}, so the list may be short", list.unreachable.join(", ")));
+        }
+        context.print(&list, |list| {
+            if list.docs.is_empty() {
+                return say!("No documents. Make one with `retract import FILE`.");
+            }
+            let row = |doc: &api::DocSummary| {
+                let title = brief(&doc.title, 80) + if doc.restricted { " (restricted)" } else { "" };
+                [short(&doc.id), terminal::time(doc.updated_ms), title]
+            };
+            terminal::table(["ID", "CHANGED", "TITLE"], list.docs.iter().map(row));
+            render::more(&list.next);
+        })
+    }
+}
+
+/// Which state of a document to read.
+#[derive(clap::Args)]
+struct Source {
+    #[command(flatten)]
+    doc: DocName,
+    /// The text as it was at this version or change
+    #[arg(long, value_name = "VERSION")]
+    at: Option<String>,
+    /// Accept a peer's own copy while it cannot reach the others, as on a laptop that is offline
+    #[arg(long)]
+    stale: bool,
+}
+
+impl Source {
+    async fn find(&self, context: &Context) -> Result<retract_client::Doc> {
+        Ok(context.find_with(&self.doc, api::Read { stale: self.stale, ..Default::default() }).await?.0)
+    }
+
+    async fn read(self, context: &Context) -> Result<api::Doc> {
+        Ok(self.find(context).await?.read_with(&api::ReadDoc { at: self.at, brief: false }).await?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Print {
+    #[command(flatten)]
+    source: Source,
+    /// Only this clause, by its number or heading
+    #[arg(long, conflicts_with = "at")]
+    clause: Option<String>,
+}
+
+impl Action for Print {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        if let Some(clause) = &self.clause {
+            let clause = self.source.find(context).await?.clause(clause).await?;
+            return context.print(&clause, |clause| say!("{}", terminal::block(&clause.text)));
+        }
+        context.print(&self.source.read(context).await?, |doc| {
+            let unfinished = std::io::stdout().is_terminal() && !doc.text.ends_with('\n');
+            anstream::print!("{}{}", terminal::block(&doc.text), if unfinished { "\n" } else { "" });
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    #[command(flatten)]
+    source: Source,
+    /// Where to write it, or - for standard output
+    file: PathBuf,
+    /// Overwrite the file if it exists
+    #[arg(long)]
+    force: bool,
+}
+
+impl Action for Export {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let mut doc = self.source.read(context).await?;
+        let text = std::mem::take(&mut doc.text);
+        if self.file == Path::new("-") {
+            ensure!(!std::io::stdout().is_terminal(), "exact bytes could upset the terminal; use `retract print`");
+            std::io::stdout().write_all(text.as_bytes())?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        let name = self.file.display().to_string();
+        let file = if self.force { File::create(&self.file) } else { File::create_new(&self.file) };
+        ensure!(self.force || file.is_ok() || !self.file.exists(), "{name} exists; pass --force to overwrite it");
+        file.and_then(|mut file| file.write_all(text.as_bytes())).with_context(|| format!("cannot write {name}"))?;
+        context.print(&doc, |_| say!("Wrote {} to {}", count(text.len(), "byte"), line(&name)))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Outline {
+    #[command(flatten)]
+    doc: DocName,
+}
+
+impl Action for Outline {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, _) = context.find(&self.doc).await?;
+        context.print(&doc.outline().await?, |outline| {
+            if outline.clauses.is_empty() {
+                say!("This document has no headings or numbered clauses.");
+            }
+            for clause in &outline.clauses {
+                let number = if clause.name == clause.title { String::new() } else { line(&clause.name) + " " };
+                say!("{}{number}{}", "  ".repeat(clause.level.saturating_sub(1) as usize), brief(&clause.title, 80));
+            }
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Search {
+    #[command(flatten)]
+    doc: DocName,
+    /// Found in any case, and with any style of quotation marks and spaces
+    phrase: String,
+    #[arg(long, default_value_t = 50)]
+    limit: u32,
+}
+
+impl Action for Search {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, _) = context.find(&self.doc).await?;
+        let found = doc.search(&api::Search { q: self.phrase, limit: Some(self.limit) }).await?;
+        context.print(&found, |found| {
+            found.matches.iter().for_each(|each| say!("{}", render::excerpt(each)));
+            say!("Showing {} of {}.", found.matches.len(), count(found.total, "place"));
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Edit {
+    #[command(flatten)]
+    doc: DocName,
+    /// The passage as it stands, which must match once
+    #[arg(allow_hyphen_values = true)]
+    find: String,
+    /// What it should say
+    #[arg(allow_hyphen_values = true)]
+    replace: String,
+    /// Look only in this clause
+    #[arg(long)]
+    clause: Option<String>,
+    /// What to call the run that holds this edit
+    #[arg(long, default_value = "")]
+    label: String,
+}
+
+impl Action for Edit {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, _) = context.find(&self.doc).await?;
+        let mut run = doc.start_run(&self.label).await?;
+        let quote = api::Quote { find: self.find, replace: self.replace, clause: self.clause };
+        let (edited, closed) = (run.edit(vec![api::Edit::Quote(quote)]).await, run.close().await);
+        let edited = edited?;
+        // The edit stands whatever happens from here on, so a later failure must not hide its receipt.
+        if let Err(error) = closed {
+            render::warn(&format!("the run is still open: {error}"));
+        }
+        let passages = doc.after(&edited.version).redline(&edited.run).await.map(|redline| redline.passages);
+        context.receipt(&edited, edited.saved, |edited| {
+            if !edited.changed {
+                return say!("Nothing changed: the text already says that.");
+            }
+            for passage in passages.unwrap_or_default() {
+                let marked = terminal::redline(&passage.original, &passage.written);
+                say!("  {}", render::in_context(&passage.before, &marked, &passage.after));
+            }
+            say!("Edited in run {}.", short(&edited.run));
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Rename {
+    #[command(flatten)]
+    doc: DocName,
+    title: String,
+}
+
+impl Action for Rename {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, about) = context.find(&self.doc).await?;
+        let receipt = doc.rename(api::Rename { title: self.title.clone(), ..Default::default() }).await?;
+        context
+            .receipt(&receipt, receipt.saved, |_| say!("Renamed “{}” to “{}”.", line(&about.title), line(&self.title)))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Share {
+    #[command(flatten)]
+    doc: DocName,
+    /// Restrict it to you and these authors
+    #[arg(long, value_name = "AUTHORS", value_delimiter = ',', conflicts_with = "everyone")]
+    only: Option<Vec<String>>,
+    /// Open it to everyone with a token
+    #[arg(long)]
+    everyone: bool,
+}
+
+impl Action for Share {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (doc, mut about) = context.find(&self.doc).await?;
+        let mut saved = true;
+        if self.everyone || self.only.is_some() {
+            let receipt = doc.share(api::Share { authors: self.only, ..Default::default() }).await?;
+            (about, saved) = (doc.after(&receipt.version).brief().await?, receipt.saved);
+        }
+        context.receipt(&about, saved, |about| {
+            let who = about.authors.as_ref().map_or("everyone with a token".into(), |names| line(&names.join(", ")));
+            say!("“{}” is open to {who}.", line(&about.title));
+            say!("{}", line(&crate::editor::link(&context.client.url(), &about.id, None)));
+        })
+    }
+}

@@ -1,0 +1,160 @@
+//! The client commands. Each makes its calls, then prints the reply for people or as JSON.
+
+mod documents;
+pub mod render;
+mod review;
+mod status;
+mod sweep;
+mod when;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use retract_client::{Client, Doc, api};
+
+use crate::connect::{Connection, find_doc};
+use crate::terminal::{self, say};
+pub use documents::{read_text, title_of};
+
+/// The exit code of a command that did its work, but found something unsaved, unsafe or unfinished.
+const NOT_SAFE: u8 = 3;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a document from a text or Markdown file
+    Import(Call<documents::Import>),
+    /// List documents, the latest changed first
+    #[command(visible_alias = "ls")]
+    List(Call<documents::List>),
+    /// Print a document or one clause
+    #[command(visible_alias = "cat")]
+    Print(Call<documents::Print>),
+    /// Write a document's exact bytes to a file
+    Export(Call<documents::Export>),
+    /// List a document's headings and numbered clauses
+    Outline(Call<documents::Outline>),
+    /// Find a phrase in a document
+    Search(Call<documents::Search>),
+    /// Replace a quoted passage
+    Edit(Call<documents::Edit>),
+    /// Change a document's title
+    Rename(Call<documents::Rename>),
+    /// Show or change who can open a document
+    Share(Call<documents::Share>),
+    /// List a document's runs, the newest first
+    Runs(Call<review::Runs>),
+    /// Show what a run changed, as a redline
+    #[command(visible_alias = "redline")]
+    Show(Call<review::Show>),
+    /// Take back a run, a part of one, or an author's runs in one document
+    Revert(Call<review::Revert>),
+    /// Undo a revert, or an undo
+    Undo(Call<review::Undo>),
+    /// List a document's reverts, or show what one removed, restored and kept
+    History(Call<review::History>),
+    /// Take back what one author did across all documents
+    #[command(subcommand)]
+    Sweep(sweep::Command),
+    /// Say whether every edit is safe
+    Status(Call<status::Status>),
+}
+
+/// A command's own arguments, and those that every client command takes.
+#[derive(clap::Args)]
+pub struct Call<T: clap::Args> {
+    #[command(flatten)]
+    arguments: T,
+    /// Print the reply as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+trait Action: clap::Args {
+    async fn run(self, context: &Context) -> Result<ExitCode>;
+}
+
+struct Context {
+    client: Client,
+    json: bool,
+}
+
+/// The argument that names a document.
+#[derive(clap::Args)]
+struct DocName {
+    /// The document's ID, the start of it, or its whole title
+    doc: String,
+}
+
+pub async fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Import(call) => call.run().await,
+        Command::List(call) => call.run().await,
+        Command::Print(call) => call.run().await,
+        Command::Export(call) => call.run().await,
+        Command::Outline(call) => call.run().await,
+        Command::Search(call) => call.run().await,
+        Command::Edit(call) => call.run().await,
+        Command::Rename(call) => call.run().await,
+        Command::Share(call) => call.run().await,
+        Command::Runs(call) => call.run().await,
+        Command::Show(call) => call.run().await,
+        Command::Revert(call) => call.run().await,
+        Command::Undo(call) => call.run().await,
+        Command::History(call) => call.run().await,
+        Command::Sweep(command) => command.run().await,
+        Command::Status(call) => call.run().await,
+    }
+}
+
+#[expect(private_bounds, reason = "only this module runs a call")]
+impl<T: Action> Call<T> {
+    async fn run(self) -> Result<ExitCode> {
+        let result = match self.connection.client(retract_peer::access::Kind::Person) {
+            Ok(client) => self.arguments.run(&Context { client, json: self.json }).await,
+            Err(error) => Err(error),
+        };
+        match result {
+            Err(error) if self.json => {
+                say!("{}", terminal::json(&api::ErrorReply { error: crate::as_api_error(&error) }));
+                Ok(ExitCode::FAILURE)
+            }
+            result => result,
+        }
+    }
+}
+
+impl Context {
+    async fn find(&self, name: &DocName) -> Result<(Doc, api::Doc)> {
+        self.find_with(name, api::Read::default()).await
+    }
+
+    async fn find_with(&self, name: &DocName, read: api::Read) -> Result<(Doc, api::Doc)> {
+        let (doc, about) = find_doc(&self.client, &name.doc, read).await?;
+        let silent: Vec<_> = about.replicas.iter().filter(|peer| !peer.in_touch).map(|peer| &*peer.machine).collect();
+        if !silent.is_empty() {
+            render::warn(&format!("out of touch with {}, so edits made there may be missing", silent.join(", ")));
+        }
+        Ok((doc, about))
+    }
+
+    fn print<T: serde::Serialize>(&self, reply: &T, for_people: impl FnOnce(&T)) -> Result<ExitCode> {
+        if self.json {
+            say!("{}", terminal::json(reply));
+        } else {
+            for_people(reply);
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Prints the reply to a write, and says so if it is not yet on two machines.
+    fn receipt<T: serde::Serialize>(&self, reply: &T, saved: bool, for_people: impl FnOnce(&T)) -> Result<ExitCode> {
+        let done = self.print(reply, for_people)?;
+        if saved {
+            return Ok(done);
+        }
+        render::warn("this is on one machine only so far; it will spread when another replica is reachable");
+        Ok(ExitCode::from(NOT_SAFE))
+    }
+}

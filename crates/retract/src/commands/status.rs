@@ -1,0 +1,109 @@
+//! `retract status`: is everything safe?
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use retract_client::api;
+
+use super::{Action, Context, NOT_SAFE};
+use crate::connect::short;
+use crate::terminal::{self, BAD, GOOD, NOTICE, brief, count, grouped, line, paint, say};
+
+/// In a larger cluster, only the peers that need attention are listed.
+const MOST_PEERS: usize = 30;
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// Keep watching, for at most this long, until every document has all its copies
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u64>,
+    /// List every peer, also in a large cluster
+    #[arg(long)]
+    all: bool,
+}
+
+impl Action for Status {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let (began, mut shown) = (Instant::now(), String::new());
+        let mut status = context.client.status().await?;
+        while status.unsaved + status.short_of_copies > 0
+            && self.wait.is_some_and(|wait| began.elapsed().as_secs() < wait)
+        {
+            if shown != verdict(&status) {
+                shown = verdict(&status);
+                anstream::eprintln!("{shown}");
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            status = context.client.status().await?;
+        }
+        let done = context.print(&status, |status| {
+            say!("{}\n", verdict(status));
+            peers(status, self.all);
+            at_risk(&status.at_risk);
+        })?;
+        Ok(if status.safe { done } else { ExitCode::from(NOT_SAFE) })
+    }
+}
+
+fn verdict(status: &api::ClusterStatus) -> String {
+    let servers = || status.peers.iter().filter(|peer| !peer.laptop);
+    if status.safe {
+        let (documents, peers) =
+            (count(status.documents, "document"), count(servers().filter(|peer| peer.up).count(), "peer"));
+        return format!(
+            "{} {documents} on {peers}, with every edit saved and every copy in place.",
+            paint(GOOD, "Safe.")
+        );
+    }
+    let troubles = [
+        (servers().filter(|peer| !peer.up).count() as u64, "peer", "down"),
+        (status.unsaved, "document", "with edits on one machine only"),
+        (status.short_of_copies, "document", "short of copies"),
+    ];
+    let troubles =
+        troubles.iter().filter(|(n, ..)| *n > 0).map(|(n, noun, what)| format!("{} {what}", count(*n, noun)));
+    format!("{} {}.", paint(BAD, "Needs attention:"), troubles.collect::<Vec<_>>().join(", "))
+}
+
+fn peers(status: &api::ClusterStatus, all: bool) {
+    let troubled = |peer: &api::PeerStatus| !peer.up || peer.draining || peer.unsaved + peer.short_of_copies > 0;
+    let all = all || status.peers.len() <= MOST_PEERS;
+    let mut listed: Vec<_> = status.peers.iter().filter(|peer| all || troubled(peer)).collect();
+    listed.sort_by_key(|peer| (&peer.office, &peer.machine, &peer.url));
+    let row = |peer: &&api::PeerStatus| {
+        let state = match peer {
+            api::PeerStatus { up: false, laptop: true, .. } => "laptop, away".into(),
+            api::PeerStatus { up: false, .. } => paint(BAD, "down"),
+            api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),
+            api::PeerStatus { laptop: true, .. } => "laptop".into(),
+            _ => "up".into(),
+        };
+        let figure = |n| if peer.up { grouped(n) } else { "-".into() };
+        let [documents, unsaved, short, lag] =
+            [peer.documents, peer.unsaved, peer.short_of_copies, peer.lag_ms].map(figure);
+        let place = if peer.office.is_empty() {
+            line(&peer.machine)
+        } else {
+            line(&format!("{} ({})", peer.machine, peer.office))
+        };
+        [place, line(&peer.url), state, documents, unsaved, short, lag]
+    };
+    if !listed.is_empty() {
+        terminal::table(["MACHINE", "URL", "STATE", "DOCUMENTS", "UNSAVED", "SHORT", "LAG MS"], listed.iter().map(row));
+    }
+    if listed.len() < status.peers.len() {
+        say!("{} in order; --all lists them.", count(status.peers.len() - listed.len(), "other peer"));
+    }
+}
+
+fn at_risk(docs: &[api::DocAtRisk]) {
+    if !docs.is_empty() {
+        say!();
+        let row = |doc: &api::DocAtRisk| {
+            let edits = if doc.unsaved { paint(BAD, "unsaved") } else { "saved".into() };
+            [short(&doc.id), format!("{} of {}", doc.copies, doc.wanted), edits, brief(&doc.title, 60)]
+        };
+        terminal::table(["AT RISK", "COPIES", "EDITS", "TITLE"], docs.iter().map(row));
+    }
+}

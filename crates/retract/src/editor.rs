@@ -1,0 +1,46 @@
+//! Serves the browser editor, which is built into the binary from `web/dist`.
+
+use axum::Router;
+use axum::extract::Path;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+
+#[derive(rust_embed::Embed)]
+#[folder = "../../web/dist"]
+struct Files;
+
+/// Only our own scripts run, so a document's text cannot. The page connects to other peers when its own one dies.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self' 'unsafe-inline'; font-src 'self'; \
+    img-src 'self' data:; connect-src http: https: ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+pub fn routes() -> Router {
+    Router::new()
+        .route("/", get(async |headers: HeaderMap| serve("index.html", &headers)))
+        .route("/{*path}", get(async |Path(path): Path<String>, headers: HeaderMap| serve(&path, &headers)))
+}
+
+/// Opens a document, and selects a run, for someone who is signed in. It holds no token, so it is safe to pass on.
+pub fn link(peer_url: &str, doc: &str, run: Option<&str>) -> String {
+    format!("{peer_url}/#/d/{doc}{}", run.map(|run| format!("?run={run}")).unwrap_or_default())
+}
+
+fn serve(path: &str, request: &HeaderMap) -> Response {
+    let Some(file) = Files::get(path) else {
+        return StatusCode::NOT_FOUND.into_response();
+    };
+    let hash = file.metadata.sha256_hash();
+    let tag = format!("\"{:x}\"", u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes")));
+    let headers = [
+        (header::CONTENT_TYPE, file.metadata.mimetype()),
+        (header::ETAG, &tag),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+    ];
+    if request.get(header::IF_NONE_MATCH).is_some_and(|known| *known == *tag) {
+        return (StatusCode::NOT_MODIFIED, headers).into_response();
+    }
+    (headers, file.data.clone()).into_response()
+}

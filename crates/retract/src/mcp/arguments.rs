@@ -1,0 +1,178 @@
+//! The tools' arguments. Agents read these comments, as the descriptions in each tool's schema.
+//!
+//! An unknown field is refused, so that a misspelt `clause` cannot widen an edit or a revert.
+
+use rmcp::schemars::{self, JsonSchema};
+use serde::{Deserialize, Serialize};
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListDocuments {
+    /// Only documents with all these words in their title.
+    pub title: Option<String>,
+    /// The `cursor` of the reply before.
+    pub cursor: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Outline {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// Only this many levels; 1 is the outermost.
+    pub depth: Option<u32>,
+    /// The `next_from` of the reply before.
+    pub from: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Read {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// A clause's number, such as "14" or "14.2(a)", or its heading. Without it, the whole document.
+    pub clause: Option<String>,
+    /// How many characters to skip: the `next_from` of the reply before.
+    pub from: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// Found in any case, and with any style of quotation marks and spaces.
+    pub phrase: String,
+    /// The `next_from` of the reply before.
+    pub from: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangesSince {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// The `version` of an earlier reply.
+    pub version: String,
+    /// The `next_from` of the reply before.
+    pub from: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StartRun {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// What you are about to do, in a few words. The reviewer sees it.
+    pub label: String,
+    /// Any text of your choice. A repeat with the same key gives the same run.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, Serialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(inline)]
+pub struct Replacement {
+    /// Words as they stand in the text, enough of them to match once. To insert, quote the words beside the place.
+    pub find: String,
+    /// What those words become. Empty deletes them.
+    pub replace: String,
+    /// Look only in this clause.
+    pub clause: Option<String>,
+}
+
+#[derive(Deserialize, Serialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From start_run.
+    pub run: String,
+    /// Applied in order, and all or none.
+    pub edits: Vec<Replacement>,
+    /// Needed only to make an edit that is identical to an earlier one in this run. Any new text will do.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, Serialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RewriteClause {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From start_run.
+    pub run: String,
+    /// The clause's number or heading.
+    pub clause: String,
+    /// The whole new clause, with its number, its heading and its sub-clauses.
+    pub text: String,
+    /// The `version` of the reply in which you read this clause.
+    pub version: String,
+    /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishRun {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From start_run.
+    pub run: String,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListRuns {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// Only this author's runs.
+    pub author: Option<String>,
+    /// The `cursor` of the reply before.
+    pub cursor: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ShowRun {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From list_runs or start_run.
+    pub run: String,
+    /// The `next_from` of the reply before.
+    pub from: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revert {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From list_runs or start_run.
+    pub run: String,
+    /// Only the run's changes in this clause.
+    pub clause: Option<String>,
+    /// Only these changes, by their `id` from show_run.
+    pub changes: Option<Vec<String>>,
+    /// Do not wait for a writer that is cut off or gone. Its later edits arrive taken back.
+    #[serde(default)]
+    pub include_unseen: bool,
+    /// Why. History shows it, and the run's writer is told.
+    #[serde(default)]
+    pub reason: String,
+    /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndoRevert {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From revert, or from a run's `reverts` in list_runs.
+    pub revert: String,
+    /// Why. History shows it.
+    #[serde(default)]
+    pub reason: String,
+    /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+}

@@ -1,0 +1,111 @@
+//! The tools that show runs, take them back, and undo that.
+
+use retract_client::api;
+use rmcp::handler::server::wrapper::Parameters;
+use rmcp::model::CallToolResult;
+use rmcp::{tool, tool_router};
+use serde_json::{Value, json};
+
+use super::{Tools, arguments, clipped, hunk, page};
+use crate::connect::{find_revert, find_run};
+
+#[tool_router(router = reviewing, vis = "pub(super)")]
+impl Tools {
+    /// List who has worked on a document, one run at a time, the newest first.
+    #[tool(annotations(read_only_hint = true))]
+    async fn list_runs(&self, Parameters(call): Parameters<arguments::ListRuns>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, _| {
+            let list = doc.runs(&api::Page { limit: Some(30), cursor: call.cursor, author: call.author }).await?;
+            Ok(json!({ "runs": list.runs.iter().map(run).collect::<Vec<_>>(), "cursor": list.next }))
+        })
+        .await
+    }
+
+    /// Show what a run changed, passage by passage.
+    #[tool(annotations(read_only_hint = true))]
+    async fn show_run(&self, Parameters(call): Parameters<arguments::ShowRun>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, _| {
+            let redline = doc.redline(&find_run(&doc, &call.run).await?).await?;
+            Ok(json!({ "run": run(&redline.run), "changes": page(redline.passages.iter().map(passage), call.from) }))
+        })
+        .await
+    }
+
+    /// See what `revert` with these arguments would remove, restore and keep. Changes nothing.
+    #[tool(annotations(read_only_hint = true))]
+    async fn preview_revert(&self, Parameters(call): Parameters<arguments::Revert>) -> CallToolResult {
+        self.take_back(call, true).await
+    }
+
+    /// Take back a run, or a part of it. Other authors' text stays, and `kept` lists where they had changed the run's.
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
+    async fn revert(&self, Parameters(call): Parameters<arguments::Revert>) -> CallToolResult {
+        self.take_back(call, false).await
+    }
+
+    /// Undo a revert, which brings the run's edits back. The reply's `revert` names the undo, which can be undone too.
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
+    async fn undo_revert(&self, Parameters(call): Parameters<arguments::UndoRevert>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, _| {
+            let request = api::UndoRevert { reason: call.reason, key: call.key, ..Default::default() };
+            Ok(receipt(&doc.undo(&find_revert(&doc, &call.revert).await?, request).await?))
+        })
+        .await
+    }
+
+    async fn take_back(&self, call: arguments::Revert, dry_run: bool) -> CallToolResult {
+        let arguments::Revert { doc, run, clause, changes: passages, include_unseen, reason, key } = call;
+        self.on_doc(&doc, async |doc, _| {
+            let run = Some(find_run(&doc, &run).await?);
+            let request = api::RevertRequest { run, clause, passages, include_unseen, ..Default::default() };
+            Ok(receipt(&doc.revert(api::RevertRequest { dry_run, reason, key, ..request }).await?))
+        })
+        .await
+    }
+}
+
+fn run(run: &api::Run) -> Value {
+    let revert = |by: &api::Signed| json!({ "revert": by.revert, "by": by.author, "reason": by.reason });
+    json!({
+        "run": run.run,
+        "author": run.author,
+        "kind": run.kind,
+        "label": run.label,
+        "began": jiff::Timestamp::from_second((run.started_ms / 1000) as i64).ok().map(|time| time.to_string()),
+        "edits": run.edits,
+        "open": run.open,
+        "reverted": run.reverted,
+        "reverts": (!run.reverted_by.is_empty()).then(|| run.reverted_by.iter().map(revert).collect::<Vec<_>>()),
+    })
+}
+
+pub(super) fn passage(passage: &api::Passage) -> Value {
+    json!({
+        "id": passage.id,
+        "clause": passage.clause,
+        "before": passage.before,
+        "original": clipped(&passage.original),
+        "written": clipped(&passage.written),
+        "now": (passage.present != passage.written).then(|| clipped(&passage.present)),
+        "after": passage.after,
+        "reverted": passage.reverted.then_some(true),
+    })
+}
+
+fn receipt(reply: &api::RevertReply) -> Value {
+    let kept = |place: &api::Kept| {
+        let by: Vec<_> = place.by.iter().map(|by| &by.author).collect();
+        json!({ "kind": place.kind, "text": clipped(&place.text), "by": by })
+    };
+    json!({
+        "revert": reply.revert,
+        "state": reply.state,
+        "changed": reply.changed,
+        "saved": reply.revert.as_ref().map(|_| reply.saved),
+        "version": reply.version,
+        "changes": reply.hunks.as_ref().map(|hunks| page(hunks.iter().map(hunk), None)),
+        "kept": page(reply.kept.iter().map(kept), None),
+        "undone_by": reply.undone_by.as_ref().map(|by| &by.author),
+        "note": (!reply.changed).then_some("No text changes: those edits already stand that way."),
+    })
+}

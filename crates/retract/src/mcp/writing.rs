@@ -1,0 +1,96 @@
+//! The tools that write: a run, and the edits in it.
+
+use anyhow::Result;
+use retract_client::{Doc, api};
+use rmcp::handler::server::wrapper::Parameters;
+use rmcp::model::CallToolResult;
+use rmcp::{tool, tool_router};
+use serde_json::{Value, json};
+
+use super::{Tools, arguments, page, reviewing};
+use crate::connect::find_run;
+
+#[tool_router(router = writing, vis = "pub(super)")]
+impl Tools {
+    /// Begin a task in a document. Your edits go into this run, which a reviewer reads and can take back as one.
+    #[tool(annotations(destructive_hint = false))]
+    async fn start_run(&self, Parameters(call): Parameters<arguments::StartRun>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, _| {
+            let opened = doc.open_run(api::OpenRun { label: call.label, key: call.key, ..Default::default() }).await?;
+            Ok(json!({ "run": opened.run, "version": opened.version }))
+        })
+        .await
+    }
+
+    /// Change the text by quoting it. Quotation marks and spaces match in any style; words and digits must be exact.
+    /// Others' edits elsewhere do not matter. If a quote fails, the reply has the passages to quote instead.
+    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    async fn edit(&self, Parameters(call): Parameters<arguments::Edit>) -> CallToolResult {
+        let key = call.key.clone().unwrap_or_else(|| key_of(&(&call.run, &call.edits)));
+        self.on_doc(&call.doc, async |doc, about| {
+            let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
+            let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
+            self.write(&doc, &call.run, edits, about.version, key).await
+        })
+        .await
+    }
+
+    /// Replace a whole clause. Only the words that differ are changed, so the others keep their authors.
+    /// It is refused if someone has edited the clause since you read it, and the reply has the clause as it is now.
+    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    async fn rewrite_clause(&self, Parameters(call): Parameters<arguments::RewriteClause>) -> CallToolResult {
+        let key = call.key.clone().unwrap_or_else(|| key_of(&(&call.run, &call.clause, &call.text, &call.version)));
+        self.on_doc(&call.doc, async |doc, _| {
+            let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause) })];
+            self.write(&doc, &call.run, edits, call.version, key).await
+        })
+        .await
+    }
+
+    /// End your run. The reply has what the run changed, and the link to give to the reviewer.
+    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    async fn finish_run(&self, Parameters(call): Parameters<arguments::FinishRun>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, about| {
+            let closed = doc.close_run(&find_run(&doc, &call.run).await?, &api::Write::default()).await?;
+            let passages = doc.redline(&closed.run).await?.passages;
+            let peer =
+                about.replicas.iter().find(|peer| peer.in_touch).map_or(self.client.url(), |peer| peer.url.clone());
+            Ok(json!({
+                "review_link": crate::editor::link(&peer, doc.id(), Some(&closed.run)),
+                "saved": closed.saved,
+                "changes": page(passages.iter().map(reviewing::passage), None),
+                "note": passages.is_empty().then_some("This run changed nothing."),
+                "taken_back": self.taken_back(&closed.run, &closed.reverted_by),
+            }))
+        })
+        .await
+    }
+
+    async fn write(&self, doc: &Doc, run: &str, edits: Vec<api::Edit>, base: String, key: String) -> Result<Value> {
+        let (run, base, key) = (Some(find_run(doc, run).await?), Some(base), Some(key));
+        let reply = doc.edit(api::EditRequest { edits, run, base, key, ..Default::default() }).await?;
+        let note = match reply {
+            api::EditReply { repeated: true, .. } => Some(
+                "This is the receipt of an earlier, identical call. Nothing was applied again; to do that, pass a new key.",
+            ),
+            api::EditReply { changed: false, .. } => Some("Nothing changed: the text already says that."),
+            api::EditReply { saved: false, .. } => {
+                Some("The edit is on one machine so far, and will spread. Do not redo it.")
+            }
+            _ => None,
+        };
+        Ok(json!({
+            "changed": reply.changed,
+            "repeated": reply.repeated,
+            "saved": reply.saved,
+            "version": reply.version,
+            "note": note,
+            "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
+        }))
+    }
+}
+
+/// Agents seldom choose keys, and they repeat calls that timed out. So equal arguments count as one call.
+fn key_of(arguments: &impl serde::Serialize) -> String {
+    blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
+}
