@@ -33,7 +33,7 @@ pub struct ClusterStatus {
     /// Every peer is up, nothing is unsaved, and no document lacks a copy.
     pub safe: bool,
     pub documents: u64,
-    /// How many documents have edits that are on one machine only.
+    /// How many changes are on one machine only. A busy cluster always has some for a moment.
     pub unsaved: u64,
     /// How many documents have fewer reachable copies than they should.
     pub short_of_copies: u64,
@@ -57,6 +57,10 @@ pub struct PeerStatus {
     pub short_of_copies: u64,
     /// How long its oldest unsaved edit has waited.
     pub lag_ms: u64,
+    /// Documents whose stored copy is damaged and not yet mended.
+    pub damaged: u64,
+    /// Why it can no longer write.
+    pub disk_failure: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -82,14 +86,17 @@ pub struct Draining {
 
 /// Stops one token or laptop credential from working on any peer, open live connections included.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Revoke {
     /// The token itself, or its ID.
     pub token: String,
+    /// In place of `token`: all that were issued to this author until now.
+    pub author: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Revoked {
+    /// Empty where an author was named.
     pub token_id: String,
 }
 

@@ -1,7 +1,7 @@
 //! The JSON of every HTTP call and live message. Peers and clients share these types, and the OpenAPI spec is made
 //! from them. `docs/api.md` and `docs/live.md` are the manual.
 //!
-//! Every call but health and the spec takes `Authorization: Bearer TOKEN`. A failure is an [`ErrorReply`]. A request
+//! Every call but health takes `Authorization: Bearer TOKEN`. A failure is an [`ErrorReply`]. A request
 //! with an unknown field is refused, so that a misspelt `dry_run` cannot revert anything.
 //!
 //! Every write takes `wait_ms` (default 5,000) and `key`. It answers 200 or 201 once saved on two machines, and 202
@@ -43,6 +43,7 @@
 //! | `GET /v1/sweeps/{sweep}` | | [`Sweep`] |
 //! | `POST /v1/sweeps/{sweep}/resume` | [`Wait`] | [`Sweep`] |
 //! | `POST /v1/sweeps/{sweep}/undo` | [`Wait`] | [`Sweep`] |
+//! | `POST /v1/docs/{doc}/sweeps/{sweep}` | [`SweepStep`] | [`SweptDoc`] |
 //! | `GET /v1/pins` | | [`Pins`] |
 //! | `PUT /v1/pins/{doc}`, `DELETE /v1/pins/{doc}` | | [`Pins`] |
 //! | `GET /v1/cluster` | | [`ClusterStatus`] |

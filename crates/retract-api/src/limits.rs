@@ -14,3 +14,11 @@ pub const READERS: usize = 5_000;
 pub const PAGE: u32 = 1_000;
 /// A longer `wait_ms` counts as this.
 pub const WAIT_MS: u64 = 60_000;
+/// The edits in one request that has a quote or a whole text among them.
+pub const QUOTES_PER_REQUEST: usize = 10_000;
+/// For such a request, its edits times the document's bytes, since each edit searches the text.
+pub const QUOTE_WORK: usize = 1 << 30;
+/// What one author's open requests and sockets may hold on one peer. Each counts 32 KiB besides its body.
+pub const BYTES_IN_FLIGHT: usize = 256 << 20;
+/// The bytes that may wait for a live client before it is dropped.
+pub const LIVE_BACKLOG_BYTES: usize = 4 << 20;

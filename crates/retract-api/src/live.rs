@@ -17,7 +17,7 @@
 //! no patches, so leave the screen alone until all are answered.
 //!
 //! A client that falls 4 MiB behind is disconnected, and comes back with `since`. The peer sends `pong` for `ping`,
-//! and also after 5 s of silence, so that a client can tell a dead peer from a quiet document.
+//! and also every 5 s, so that a client can tell a dead peer from a quiet document.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -83,7 +83,7 @@ pub struct Welcome {
     pub read_only: bool,
 }
 
-/// This peer holds no copy of the document. Connect to one that does.
+/// This peer has stopped holding the document. Connect again, to any peer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Elsewhere {
     pub replicas: Vec<Replica>,

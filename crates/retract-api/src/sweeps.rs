@@ -69,3 +69,19 @@ pub enum SweptState {
     /// Unchanged. Resuming the sweep tries again.
     Failed,
 }
+
+/// One document's part of a sweep. The peer that takes a sweep sends this to a replica of each document.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SweepStep {
+    pub action: SweepAction,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SweepAction {
+    Look,
+    Revert,
+    Undo,
+}

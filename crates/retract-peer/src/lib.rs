@@ -14,6 +14,7 @@ mod metrics;
 mod net;
 mod peer;
 
+pub use api::openapi;
 pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
 pub use handle::{Core, Pending};

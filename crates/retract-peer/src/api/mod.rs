@@ -1,22 +1,57 @@
-//! The HTTP API.
+//! The HTTP API and the live socket: who may call, where a call runs, and its JSON.
+//!
+//! A request passes [`guard`] (token, pace, size), then [`relay`] if another peer holds its document, and then a
+//! handler, which reaches the document only through a [`handle::Handle`] that checks access each time.
 
-pub fn router(core: crate::Core, extra: axum::Router) -> axum::Router {
-    let health = async move || {
-        axum::Json(
-            core.peek(|node| retract_api::Health { ready: node.is_ready(), peers: node.members().count() as u32 }),
-        )
-    };
-    extra.route("/v1/health", axum::routing::get(health))
+mod cluster;
+mod docs;
+mod edits;
+mod extract;
+mod failure;
+mod guard;
+mod handle;
+mod headers;
+mod live;
+mod pace;
+mod places;
+mod reading;
+mod relay;
+mod resolve;
+mod reverts;
+mod routes;
+mod runs;
+mod spec;
+mod sweeps;
+mod views;
+
+use std::sync::Arc;
+
+use axum::{Router, middleware};
+use retract_api::Code;
+
+use self::failure::Failure;
+pub use self::live::Rooms;
+use self::pace::Pace;
+pub use self::routes::openapi;
+use crate::Core;
+
+/// What every handler shares.
+#[derive(Clone)]
+struct Api {
+    core: Core,
+    pace: Arc<Pace>,
 }
 
-/// The live connections, by document.
-#[derive(Default)]
-pub struct Rooms;
-
-impl Rooms {
-    pub fn changed(&self, _: &mut retract_sync::Node, _: retract_sync::Time, _: retract_sync::Changed) {}
-    pub fn moved(&self, _: &mut retract_sync::Node, _: retract_sync::DocId) {}
-    pub fn presence(&self, _: retract_sync::DocId, _: &[u8]) {}
-    pub fn revoked(&self, _: &crate::access::Gate) {}
-    pub fn flush(&self, _: &mut retract_sync::Node, _: retract_sync::Time) {}
+/// Every route under `/v1`, and `extra` beside them, all with the security headers.
+pub fn router(core: Core, extra: Router) -> Router {
+    let api = Api { core, pace: Arc::default() };
+    let (open, guarded) = routes::table().into_routers();
+    guarded
+        .route_layer(middleware::from_fn_with_state(api.clone(), guard::guard))
+        .merge(open)
+        .method_not_allowed_fallback(async || Failure::new(Code::MethodNotAllowed, "this route takes another method"))
+        .with_state(api)
+        .merge(extra)
+        .fallback(async || Failure::new(Code::NotFound, "no such route; GET /v1/openapi.json lists them"))
+        .layer(middleware::from_fn(headers::secure))
 }

@@ -1,0 +1,114 @@
+//! The lines that wait to be written to one client.
+
+use std::future::poll_fn;
+use std::sync::{Mutex, MutexGuard};
+use std::task::{Poll, Waker};
+
+use retract_api::live::{self, PeerMessage};
+use retract_api::{Code, limits};
+
+use super::lines;
+use crate::api::failure::Failure;
+
+#[derive(Default)]
+pub struct Outbox(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    lines: String,
+    closed: bool,
+    /// The connection's one task, while it has nothing to write.
+    idle: Option<Waker>,
+    /// The same task, at any time. It may be stuck in a write to a client that does not read.
+    task: Option<Waker>,
+}
+
+impl Outbox {
+    /// Adds one message, given in pieces. One of any size is taken unless the client is already too far behind.
+    pub fn push(&self, pieces: &[&str]) {
+        let mut state = self.state();
+        if state.closed {
+            return;
+        }
+        if state.lines.len() > limits::LIVE_BACKLOG_BYTES {
+            state.lines = String::new();
+            drop(state);
+            return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
+        }
+        if !state.lines.is_empty() {
+            state.lines.push('\n');
+        }
+        pieces.iter().for_each(|piece| state.lines.push_str(piece));
+        if let Some(task) = state.idle.take() {
+            task.wake();
+        }
+    }
+
+    pub fn send(&self, message: &PeerMessage) {
+        self.push(&[&lines::line(message)]);
+    }
+
+    /// Says why, and ends the connection.
+    pub fn fail(&self, failure: Failure) {
+        self.close(&PeerMessage::Error(Box::new(live::Failure { n: None, error: *failure.0 })));
+    }
+
+    /// Nothing is sent after `last`.
+    pub fn close(&self, last: &PeerMessage) {
+        self.send(last);
+        let mut state = self.state();
+        state.closed = true;
+        if let Some(task) = state.task.take() {
+            task.wake();
+        }
+    }
+
+    pub fn take(&self) -> Option<String> {
+        Some(std::mem::take(&mut self.state().lines)).filter(|lines| !lines.is_empty())
+    }
+
+    pub async fn lines(&self) -> String {
+        poll_fn(|context| {
+            let mut state = self.state();
+            if state.lines.is_empty() {
+                state.idle = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            Poll::Ready(std::mem::take(&mut state.lines))
+        })
+        .await
+    }
+
+    pub async fn closed(&self) {
+        poll_fn(|context| {
+            let mut state = self.state();
+            if state.closed {
+                return Poll::Ready(());
+            }
+            state.task.get_or_insert_with(|| context.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stalled_reader_is_dropped_with_its_backlog_and_told_why() {
+        let outbox = Outbox::default();
+        let line = "x".repeat(1 << 20);
+        for _ in 0..100 {
+            outbox.push(&[&line]);
+        }
+        let last = serde_json::from_str(&outbox.take().unwrap()).unwrap();
+        assert!(matches!(last, PeerMessage::Error(failure) if failure.error.code == Code::Unavailable));
+        assert!(outbox.state().closed);
+    }
+}

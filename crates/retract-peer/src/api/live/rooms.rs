@@ -1,0 +1,223 @@
+//! Who is connected to each document, and what each is sent when the node applies a change.
+//!
+//! The node reports changes in order, but only when its driver next drains it. So the answer to a request waits here
+//! for its change to come by, and whatever is still waiting after a drain had no change of its own.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use retract_api::live::{Attributes, Elsewhere, PeerMessage};
+use retract_sync::{Changed, DocId, Node, Time};
+use retract_text::{ChangeId, Document, RunId, Unit};
+
+use super::lines;
+use super::outbox::Outbox;
+use crate::access::Gate;
+use crate::api::extract::Caller;
+use crate::api::handle::check_access;
+use crate::api::views;
+
+/// Locked only while the node is, or alone.
+#[derive(Default)]
+pub struct Rooms(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    clients: HashMap<DocId, Vec<Client>>,
+    /// Documents on which an answer has been queued since the last flush.
+    answering: Vec<DocId>,
+}
+
+pub(super) struct Client {
+    outbox: Arc<Outbox>,
+    caller: Caller,
+    unit: Unit,
+
+    answers: VecDeque<Answer>,
+    /// Its latest presence message, for those who join later.
+    presence: Option<String>,
+}
+
+pub(super) enum Answer {
+    Change { n: u64, id: ChangeId },
+    Line(String),
+}
+
+impl Client {
+    pub fn new(outbox: Arc<Outbox>, caller: Caller, unit: Unit) -> Self {
+        Self { outbox, caller, unit, answers: VecDeque::new(), presence: None }
+    }
+
+    /// Sends the first `count` answers, none of which has a change still to come.
+    fn send_answers(&mut self, count: usize, version: &dyn Fn() -> String) {
+        for answer in self.answers.drain(..count) {
+            match answer {
+                Answer::Line(line) => self.outbox.push(&[&line]),
+                Answer::Change { n, id } => {
+                    let rest = lines::change_fields(&version(), id.run, self.caller.author(), &[], self.unit);
+                    self.outbox.push(&[lines::CHANGE, &lines::own_fields(n, id, true), &rest]);
+                }
+            }
+        }
+    }
+}
+
+impl Rooms {
+    /// Tells everyone on the document of a change.
+    pub fn changed(&self, node: &mut Node, now: Time, changed: Changed) {
+        let mut state = self.state();
+        let Some(clients) = state.clients.get_mut(&changed.doc) else { return };
+        // Only a change without patches can restrict the document, and nothing after it may reach those shut out.
+        if changed.patches.is_empty() {
+            check_all(node, changed.doc, clients);
+        }
+        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, clients)) {
+            clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
+        }
+    }
+
+    /// Sends the answers that are still waiting. Call it after each drain of the node.
+    pub fn flush(&self, node: &mut Node, now: Time) {
+        let State { clients, answering } = &mut *self.state();
+        for doc in answering.drain(..) {
+            for client in clients.get_mut(&doc).into_iter().flatten().filter(|client| !client.answers.is_empty()) {
+                match node.read(now, doc, |document| document.version()) {
+                    Ok(version) => client.send_answers(client.answers.len(), &|| version.to_string()),
+                    Err(error) => client.outbox.fail(error.into()),
+                }
+            }
+        }
+    }
+
+    /// The document's access list has changed, or this peer is no longer one of its replicas.
+    pub fn moved(&self, node: &Node, doc: DocId) {
+        let state = self.state();
+        let Some(clients) = state.clients.get(&doc) else { return };
+        check_all(node, doc, clients);
+        if !node.route(doc).local {
+            let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::replicas(node, doc) });
+            clients.iter().for_each(|client| client.outbox.close(&elsewhere));
+        }
+    }
+
+    /// Passes on a line that another replica broadcast, if it is what it should be.
+    pub fn presence(&self, doc: DocId, bytes: &[u8]) {
+        if let Ok(message @ PeerMessage::Presence(_)) = serde_json::from_slice(bytes) {
+            let line = lines::line(&message);
+            self.state().clients.get(&doc).into_iter().flatten().for_each(|client| client.outbox.push(&[&line]));
+        }
+    }
+
+    /// Ends the connections whose tokens the gate no longer accepts.
+    pub fn revoked(&self, gate: &Gate) {
+        let now_ms = crate::now_ms();
+        for client in self.state().clients.values().flatten() {
+            if let Err(denied) = gate.recheck(&client.caller.0, now_ms) {
+                client.outbox.fail(denied.into());
+            }
+        }
+    }
+
+    /// How many clients are connected.
+    pub fn connections(&self) -> usize {
+        self.state().clients.values().map(Vec::len).sum()
+    }
+
+    pub(super) fn join(&self, doc: DocId, client: Client) {
+        let mut state = self.state();
+        let clients = state.clients.entry(doc).or_default();
+        clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.outbox.push(&[line]));
+        clients.push(client);
+    }
+
+    pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {
+        let mut state = self.state();
+        let Some(clients) = state.clients.get_mut(&doc) else { return };
+        clients.retain(|client| !Arc::ptr_eq(&client.outbox, outbox));
+        if clients.is_empty() {
+            state.clients.remove(&doc);
+        }
+    }
+
+    /// Queues an answer. One with a change must be queued while the node is still locked from making it.
+    pub(super) fn answer(&self, doc: DocId, outbox: &Arc<Outbox>, answer: Answer) {
+        let State { clients, answering } = &mut *self.state();
+        let mut clients = clients.get_mut(&doc).into_iter().flatten();
+        let Some(client) = clients.find(|client| Arc::ptr_eq(&client.outbox, outbox)) else { return };
+        match answer {
+            Answer::Line(line) if client.answers.is_empty() => outbox.push(&[&line]),
+            answer => {
+                if client.answers.is_empty() {
+                    answering.push(doc);
+                }
+                client.answers.push_back(answer);
+            }
+        }
+    }
+
+    /// Shows one client's cursor to the others on this peer.
+    pub(super) fn show(&self, doc: DocId, outbox: &Arc<Outbox>, line: &str) {
+        for client in self.state().clients.get_mut(&doc).into_iter().flatten() {
+            if Arc::ptr_eq(&client.outbox, outbox) {
+                client.presence = Some(line.to_owned());
+            } else {
+                client.outbox.push(&[line]);
+            }
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}
+
+fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
+    for client in clients {
+        if let Err(failure) = check_access(node, doc, &client.caller) {
+            client.outbox.fail(failure);
+        }
+    }
+}
+
+fn announce(document: &Document, changed: &Changed, clients: &mut [Client]) {
+    let Changed { id, patches, .. } = changed;
+    let version = changed.version.to_string();
+    let author = document.signature(id.run).map_or("", |signature| &signature.author);
+    let notices = notices(document, id.run, patches.is_empty());
+    let mut by_unit = [None, None];
+    for client in clients {
+        let unit = client.unit;
+        let fields =
+            by_unit[unit as usize].get_or_insert_with(|| lines::change_fields(&version, id.run, author, patches, unit));
+        let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
+            Answer::Change { n, id: asked } if asked == id => Some((index, *n)),
+            _ => None,
+        });
+        match own {
+            // Earlier answers go first. If one is a repeat, it must name a version that the client's mirror has, so
+            // the change is sent as anyone's and all are answered after it.
+            Some((index, n)) if client.answers.iter().take(index).all(|answer| matches!(answer, Answer::Line(_))) => {
+                client.send_answers(index, &String::new);
+                client.answers.pop_front();
+                client.outbox.push(&[lines::CHANGE, &lines::own_fields(n, *id, false), fields]);
+            }
+            _ => client.outbox.push(&[lines::CHANGE, fields]),
+        }
+        notices.iter().for_each(|notice| client.outbox.push(&[notice]));
+    }
+}
+
+/// What a change means besides its patches.
+fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String> {
+    let run_notice = |run| views::run(document, run).ok().map(|run| PeerMessage::Run(Box::new(run)));
+    let messages = if let Some(info) = document.revert_info(run) {
+        let revert = views::revert(document, run).ok().map(|revert| PeerMessage::Revert(Box::new(revert)));
+        revert.into_iter().chain(info.runs.into_iter().filter_map(run_notice)).collect()
+    } else if without_patches {
+        let attributes = || Attributes { title: views::title(document), authors: views::authors(document) };
+        vec![run_notice(run).unwrap_or_else(|| PeerMessage::Attributes(attributes()))]
+    } else {
+        Vec::new()
+    };
+    messages.iter().map(lines::line).collect()
+}

@@ -1,0 +1,301 @@
+//! One client's requests, from its welcome until it leaves.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::ws::{Message, Utf8Bytes, WebSocket};
+use futures_util::StreamExt;
+use futures_util::stream::SplitStream;
+use retract_api::live::{
+    self, ClientMessage, Cursor, Hello, LiveEdit, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
+};
+use retract_api::{Code, limits};
+use retract_sync::{EditRequest, Node, Time, Writer};
+use retract_text::{ChangeId, OwnUndo, RunId, Version};
+use tokio::sync::mpsc;
+
+use super::lines;
+use super::outbox::Outbox;
+use super::rooms::{Answer, Client};
+use crate::access::Denied;
+
+use crate::api::extract::{parse_change, parse_run, parse_version, wait_ms};
+use crate::api::failure::{Failure, Result};
+use crate::api::handle::{Handle, saved};
+use crate::api::{edits, runs, views};
+use crate::clock::{now_ms, random};
+
+/// Confirmations that one connection may be waiting for. Past this its socket is not read.
+const MAX_UNSAVED: usize = 100_000;
+/// Messages taken in one turn of the event loop.
+const TURN: usize = 64;
+/// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
+const OPEN_WAIT_MS: u64 = 300;
+
+type Frames = SplitStream<WebSocket>;
+type Saving = Pin<Box<dyn Future<Output = Result<bool>> + Send + Sync>>;
+
+/// A request that is not yet saved, with those before it on which its change builds.
+struct Unsaved {
+    n: u64,
+    change: ChangeId,
+    saving: Saving,
+}
+
+pub struct Session {
+    handle: Handle,
+    outbox: Arc<Outbox>,
+    writer: Writer,
+    /// Names this connection in presence messages.
+    name: String,
+    shows_cursor: bool,
+    run: Option<RunId>,
+    /// The last edit, unless it failed.
+    previous: Option<ChangeId>,
+    /// The newest requests of this turn, whose saving nobody has asked for yet.
+    written: Vec<(u64, ChangeId)>,
+}
+
+/// The next text frame, or `None` once the client has gone.
+pub async fn next_frame(frames: &mut Frames) -> Result<Option<Utf8Bytes>> {
+    loop {
+        match frames.next().await {
+            Some(Ok(Message::Text(text))) => return Ok(Some(text)),
+            Some(Ok(Message::Ping(_) | Message::Pong(_))) => {}
+            Some(Ok(Message::Binary(_))) => return Err(Failure::bad("frames must be text")),
+            Some(Ok(Message::Close(_))) | None => return Ok(None),
+            Some(Err(error)) => {
+                let too_large = matches!(error.into_inner().downcast_ref(), Some(tungstenite::Error::Capacity(_)));
+                let message = format!("a frame may be {} MiB", limits::REQUEST_BYTES >> 20);
+                return if too_large { Err(Failure::new(Code::TooLarge, message)) } else { Ok(None) };
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Sends the welcome and enters the room in one step, so that no change falls between them.
+    pub async fn join(handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
+        let since = hello.since.map(|since| parse_version("since", &since)).transpose()?;
+        let (doc, unit) = (handle.doc, handle.unit);
+        let enter = |node: &mut Node, now| {
+            let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
+            let welcome = node.read(now, doc, |document| {
+                let hunks = since.and_then(|since| document.hunks_since(&since).ok());
+                Welcome {
+                    version: document.version().to_string(),
+                    text: hunks.is_none().then(|| document.text()),
+                    patches: lines::patches(hunks.unwrap_or_default(), unit),
+                    title: views::title(document),
+                    authors: views::authors(document),
+                    replicas,
+                    peer,
+                    read_only: handle.caller.0.read_only,
+                }
+            })?;
+            node.watch(doc)?;
+            outbox.send(&PeerMessage::Welcome(Box::new(welcome)));
+            handle.api.core.rooms().join(doc, Client::new(outbox.clone(), handle.caller.clone(), unit));
+            Ok(())
+        };
+        // Changes that the node has yet to report will be in the welcome, so they must not follow it.
+        handle.api.core.flush();
+        handle.api.pace.account(&handle.caller).meter(handle.with(enter)).await?;
+        let (writer, name) = (handle.caller.writer(), format!("{:016x}", u64::from_le_bytes(random())));
+        Ok(Self { handle, outbox, writer, name, shows_cursor: false, run: None, previous: None, written: Vec::new() })
+    }
+
+    /// Takes requests, starting with those that shared the hello's frame, until the client leaves or must.
+    pub async fn run(mut self, first: &str, frames: &mut Frames) -> Result<()> {
+        let (handle, outbox) = (self.handle.clone(), self.outbox.clone());
+        let account = handle.api.pace.account(&handle.caller);
+        let _held = account.hold()?;
+        // A revocation that came during the welcome found nobody in the room.
+        handle.api.core.gate().recheck(&handle.caller.0, now_ms())?;
+        let (to_confirm, unsaved) = mpsc::channel(MAX_UNSAVED);
+        let read = async {
+            let mut frame = Utf8Bytes::from(first);
+            loop {
+                let mut messages = frame.lines().peekable();
+                while messages.peek().is_some() {
+                    account.wait_turn().await;
+                    account.meter(self.take_turn(&mut messages, &to_confirm)).await?;
+                    if messages.peek().is_some() {
+                        tokio::task::yield_now().await;
+                    }
+                }
+
+                let Some(next) = next_frame(frames).await? else { return Ok(()) };
+                frame = next;
+            }
+        };
+        let life = Duration::from_millis(handle.caller.0.expires_ms.saturating_sub(now_ms()));
+        tokio::select! {
+            biased;
+            () = tokio::time::sleep(life) => Err(Denied::Expired.into()),
+            result = confirm(&handle, &outbox, unsaved) => result,
+            result = read => result,
+        }
+    }
+
+    async fn take_turn(
+        &mut self,
+        messages: &mut std::iter::Peekable<std::str::Lines<'_>>,
+        to_confirm: &mpsc::Sender<Unsaved>,
+    ) -> Result<()> {
+        for line in messages.take(TURN) {
+            if line.trim().is_empty() {
+                continue;
+            }
+            let message =
+                serde_json::from_str(line).map_err(|error| Failure::bad(format!("a message is not valid: {error}")));
+            self.take(message?).await?;
+        }
+        for (n, change) in self.written.drain(..) {
+            let saving = Box::pin(saved(&self.handle.api, self.handle.doc, change, limits::WAIT_MS));
+            to_confirm.send(Unsaved { n, change, saving }).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn take(&mut self, message: ClientMessage) -> Result<()> {
+        let (n, result) = match message {
+            ClientMessage::Edit(edit) => (edit.n, self.edit(&edit).await),
+            ClientMessage::Undo(undo) => (undo.n, Box::pin(self.undo(&undo)).await),
+            ClientMessage::Open(open) => (open.n, Box::pin(self.open(&open)).await),
+            ClientMessage::Cursor(cursor) => {
+                self.show(cursor);
+                return Ok(());
+            }
+            ClientMessage::Ping {} => {
+                self.outbox.send(&PeerMessage::Pong {});
+                return Ok(());
+            }
+            ClientMessage::Hello(_) => return Err(Failure::bad("a connection takes one hello")),
+        };
+        match result {
+            // The request may be fine on another peer, so the client must go there with it and all that follow.
+            Err(failure) if failure.code().status() >= 500 => return Err(failure),
+            Err(failure) => self.say(&PeerMessage::Error(Box::new(live::Failure { n: Some(n), error: *failure.0 }))),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    /// A run that dies with this peer would have its edits sent again in another, and shown twice if the peer came
+    /// back. So its name is held until a second machine has it.
+    async fn open(&mut self, open: &Open) -> Result<()> {
+        let (handle, label) = (&self.handle, (!open.automatic).then_some(open.label.as_str()));
+        handle.caller.require_writer()?;
+        let opening = handle.with(|node, now| runs::begin(node, now, handle.doc, &self.writer, label, None)).await?;
+        handle.saved(opening, OPEN_WAIT_MS).await?;
+        self.run = Some(opening.run);
+        self.say(&PeerMessage::Opened(Opened { n: open.n, run: opening.run.to_string() }));
+        self.written.push((open.n, opening));
+        Ok(())
+    }
+
+    async fn edit(&mut self, edit: &LiveEdit) -> Result<()> {
+        let previous = self.previous.take();
+        edits::check_count(edit.splices.len())?;
+        let (run, base) = self.place(edit.run.as_deref(), edit.base.as_deref(), edit.merge, previous)?;
+        let splices: Vec<_> = edit.splices.iter().map(edits::splice).collect();
+        let (doc, unit) = (self.handle.doc, self.handle.unit);
+        let request = EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit, key: None };
+        let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
+        self.write(edit.n, run, &base, builds_on, |node, now, writer| edits::apply(node, now, doc, writer, &request))
+            .await
+    }
+
+    async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
+        let previous = self.previous.take();
+        let (run, base) = self.place(undo.run.as_deref(), undo.base.as_deref(), false, previous)?;
+        let (first, last) = (parse_change("first", &undo.first)?, parse_change("last", &undo.last)?);
+        let (doc, request) =
+            (self.handle.doc, OwnUndo { run, base: Some(&base), first, last, redo: undo.redo, key: None });
+        self.write(undo.n, run, &base, None, |node, now, writer| edits::apply_undo(node, now, doc, writer, &request))
+            .await
+    }
+
+    /// The run and the base of a request, from what it names and what came before it.
+    fn place(
+        &mut self,
+        run: Option<&str>,
+        base: Option<&str>,
+        merge: bool,
+        previous: Option<ChangeId>,
+    ) -> Result<(RunId, Version)> {
+        self.handle.caller.require_writer()?;
+        if let Some(run) = run {
+            self.run = Some(parse_run(run)?);
+        }
+        let run = self.run.ok_or_else(|| Failure::bad("open a run first, or name one"))?;
+        let broken =
+            || Failure::new(Code::Conflict, "there is no previous edit to build on, or it failed; name a `base`");
+        let base = match base.map(|base| parse_version("base", base)).transpose()? {
+            Some(base) if merge => base.heads().iter().copied().chain([previous.ok_or_else(broken)?.head()]).collect(),
+            Some(base) => base,
+            None => previous.ok_or_else(broken)?.into(),
+        };
+        Ok((run, base))
+    }
+
+    async fn write(
+        &mut self,
+        n: u64,
+        run: RunId,
+        base: &Version,
+        builds_on: Option<ChangeId>,
+        make: impl Fn(&mut Node, Time, &Writer) -> Result<ChangeId>,
+    ) -> Result<()> {
+        let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
+        let make = |node: &mut Node, now| {
+            let id = make(node, now, writer)?;
+            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change { n, id });
+            Ok(id)
+        };
+        let change = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;
+        self.previous = Some(change);
+        // A change is saved only with all its ancestors, so one confirmation covers a chain.
+        self.written.pop_if(|(_, last)| Some(*last) == builds_on);
+        self.written.push((n, change));
+        Ok(())
+    }
+
+    fn say(&self, message: &PeerMessage) {
+        self.handle.api.core.rooms().answer(self.handle.doc, &self.outbox, Answer::Line(lines::line(message)));
+    }
+
+    fn show(&mut self, cursor: Option<Cursor>) {
+        self.shows_cursor = cursor.is_some();
+        let (author, kind) = (self.writer.author.clone(), views::author_kind(self.writer.kind));
+        let line = lines::line(&PeerMessage::Presence(Presence { client: self.name.clone(), author, kind, cursor }));
+        let (core, doc) = (&self.handle.api.core, self.handle.doc);
+        core.rooms().show(doc, &self.outbox, &line);
+        core.with(|node, _| node.broadcast(doc, line.into_bytes()));
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if self.shows_cursor {
+            self.show(None);
+        }
+        let (core, doc) = (&self.handle.api.core, self.handle.doc);
+        core.rooms().leave(doc, &self.outbox);
+        core.with(|node, _| node.unwatch(doc));
+    }
+}
+
+/// Tells the client, in order, as its requests become saved. That may take as long as a laptop is offline.
+async fn confirm(handle: &Handle, outbox: &Arc<Outbox>, mut unsaved: mpsc::Receiver<Unsaved>) -> Result<()> {
+    while let Some(Unsaved { n, change, saving }) = unsaved.recv().await {
+        let mut is_saved = saving.await?;
+        while !is_saved {
+            is_saved = handle.saved(change, limits::WAIT_MS).await?;
+        }
+        handle.api.core.rooms().answer(handle.doc, outbox, Answer::Line(format!(r#"{{"saved":{{"n":{n}}}}}"#)));
+    }
+    Ok(())
+}

@@ -1,0 +1,215 @@
+//! Keeps one author from taking a peer's time or memory from the others.
+//!
+//! Counting requests is not enough, since one can cost a thousand times another. So each author pays for the time that
+//! their requests keep the event loop busy, and one who is over their share is first slowed and then refused.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use retract_api::{Code, limits};
+use tokio::sync::Semaphore;
+
+use super::extract::Caller;
+use super::failure::{Failure, Result};
+use crate::access::Kind;
+
+/// Paid in advance for each request or live frame, which allows 10,000 a second.
+const ENTRY_COST: Duration = Duration::from_micros(100);
+/// What an idle author may spend at once.
+const BURST: Duration = Duration::from_secs(4);
+/// The most that one request is charged, so that a large import or a stall of the machine does not lock anyone out.
+const MAX_CHARGE: Duration = Duration::from_secs(1);
+/// A request that would have to wait longer is refused.
+const MAX_DELAY: Duration = Duration::from_millis(250);
+/// What a request is taken to hold besides its body.
+const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
+/// Idle accounts are forgotten whenever their number has doubled, and not before this many.
+const MIN_SWEEP_AT: usize = 1_024;
+
+pub struct Pace {
+    accounts: Mutex<Accounts>,
+    /// Work off the event loop still shares the peer's core. Agents queue apart, so that they never hold up a person.
+    agents_lane: Arc<Semaphore>,
+    peoples_lane: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Accounts {
+    by_author: HashMap<String, Arc<Account>>,
+    sweep_at: usize,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        let lane = |width| Arc::new(Semaphore::new(width));
+        Self { accounts: Mutex::default(), agents_lane: lane(1), peoples_lane: lane(2) }
+    }
+}
+
+impl Pace {
+    pub fn account(&self, caller: &Caller) -> Arc<Account> {
+        let mut accounts = self.accounts.lock().expect("no holder of the lock panics");
+        if let Some(account) = accounts.by_author.get(caller.author()) {
+            return account.clone();
+        }
+        let now = Instant::now();
+        if accounts.by_author.len() >= accounts.sweep_at {
+            accounts.by_author.retain(|_, account| Arc::strong_count(account) > 1 || account.state().paid_until > now);
+            accounts.sweep_at = MIN_SWEEP_AT.max(2 * accounts.by_author.len());
+        }
+        let account = Arc::new(Account::new(caller.0.kind, now));
+        accounts.by_author.insert(caller.author().to_owned(), account.clone());
+        account
+    }
+
+    /// Runs work whose cost grows with a document's size on another thread.
+    pub async fn off_loop<T: Send + 'static>(&self, caller: &Caller, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let lane = if caller.0.kind == Kind::Agent { &self.agents_lane } else { &self.peoples_lane };
+        // The thread holds the turn, since it goes on even if the client hangs up.
+        let turn = lane.clone().acquire_owned().await;
+        let done = tokio::task::spawn_blocking(move || (work(), turn).0).await;
+        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+/// What one author has used of this peer.
+pub struct Account {
+    /// What a moment of the event loop costs: an agent may have a quarter of its time, and a person half.
+    price: u32,
+    state: Mutex<AccountState>,
+}
+
+struct AccountState {
+    /// When the author's debt will have run out.
+    paid_until: Instant,
+    bytes_held: usize,
+}
+
+impl Account {
+    fn new(kind: Kind, now: Instant) -> Self {
+        let price = if kind == Kind::Agent { 4 } else { 2 };
+        Self { price, state: Mutex::new(AccountState { paid_until: now, bytes_held: 0 }) }
+    }
+
+    /// Waits for the author's turn, or refuses if that is too far off.
+    pub async fn admit(&self) -> Result<()> {
+        let delay = self.book(Instant::now(), MAX_DELAY).map_err(|delay| {
+            let message = "this author is over their share of the peer's time; slow down";
+            too_much(message, delay)
+        })?;
+        sleep(delay).await;
+        Ok(())
+    }
+
+    /// Waits for the author's turn, however long. A live socket is slowed by not being read, which loses nothing.
+    pub async fn wait_turn(&self) {
+        let (Ok(delay) | Err(delay)) = self.book(Instant::now(), Duration::MAX);
+        sleep(delay).await;
+    }
+
+    /// Runs `work`, and charges the time that it spent running as opposed to waiting.
+    pub async fn meter<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        let mut prepaid = ENTRY_COST;
+        poll_fn(|context| {
+            let start = Instant::now();
+            let poll = work.as_mut().poll(context);
+            let cost = start.elapsed() * self.price;
+            self.state().charge(start, cost.saturating_sub(prepaid).min(MAX_CHARGE));
+            prepaid = prepaid.saturating_sub(cost);
+            poll
+        })
+        .await
+    }
+
+    /// Counts a request or a socket against the author's memory until the result is dropped.
+    pub fn hold(self: &Arc<Self>) -> Result<Held> {
+        let mut held = Held { account: self.clone(), bytes: 0 };
+        held.grow(REQUEST_OVERHEAD_BYTES).map(|()| held)
+    }
+
+    /// How long a new request must wait. Past `patience` it is not booked, so refusals add no debt.
+    fn book(&self, now: Instant, patience: Duration) -> Result<Duration, Duration> {
+        let mut state = self.state();
+        let delay = state.paid_until.saturating_duration_since(now + BURST);
+        if delay > patience {
+            return Err(delay);
+        }
+        state.charge(now, ENTRY_COST);
+        Ok(delay)
+    }
+
+    fn state(&self) -> MutexGuard<'_, AccountState> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl AccountState {
+    fn charge(&mut self, now: Instant, cost: Duration) {
+        self.paid_until = self.paid_until.max(now) + cost;
+    }
+}
+
+pub struct Held {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+impl Held {
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        let mut state = self.account.state();
+        if state.bytes_held + bytes > limits::BYTES_IN_FLIGHT {
+            return Err(too_much("this author has too many requests open on this peer", MAX_DELAY));
+        }
+        state.bytes_held += bytes;
+        self.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.account.state().bytes_held -= self.bytes;
+    }
+}
+
+fn too_much(message: &str, retry_after: Duration) -> Failure {
+    Failure::new(Code::RateLimited, message).with(|error| error.retry_after_ms = Some(retry_after.as_millis() as u32))
+}
+
+/// Even a sleep of no length waits for the timer's next millisecond.
+async fn sleep(delay: Duration) {
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_let_in_then_slowed_then_refused_and_recovers() {
+        let now = Instant::now();
+        let account = Account::new(Kind::Agent, now);
+        let delays: Vec<_> = std::iter::from_fn(|| account.book(now, MAX_DELAY).ok()).collect();
+        assert_eq!(delays.iter().filter(|delay| delay.is_zero()).count(), 40_001);
+        assert_eq!(delays.last(), Some(&MAX_DELAY));
+        let refused = account.book(now, MAX_DELAY).unwrap_err();
+        assert_eq!(account.book(now, MAX_DELAY), Err(refused), "a refusal adds no debt");
+        assert_eq!(account.book(now + refused, MAX_DELAY), Ok(Duration::ZERO));
+    }
+
+    #[test]
+    fn memory_comes_back_when_a_request_ends() {
+        let account = Arc::new(Account::new(Kind::Agent, Instant::now()));
+        let mut first = account.hold().unwrap();
+        first.grow(limits::BYTES_IN_FLIGHT - REQUEST_OVERHEAD_BYTES).unwrap();
+        assert_eq!(account.hold().err().map(|failure| failure.code()), Some(Code::RateLimited));
+        drop(first);
+        assert!(account.hold().is_ok());
+    }
+}

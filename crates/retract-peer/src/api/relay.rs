@@ -1,0 +1,54 @@
+//! Decides which peer answers a request about one document.
+
+use axum::http::request::Parts;
+use axum::http::{Method, Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use retract_sync::DocId;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::Api;
+use super::extract::parse_doc;
+use super::failure::Result;
+use crate::{ForwardError, Forwarded, Repeat};
+
+/// The document that a path is about, and the rest of the path.
+pub fn split_path(path: &str) -> Option<(Result<DocId>, &str)> {
+    let rest = path.strip_prefix("/v1/docs/")?;
+    let (doc, rest) = rest.split_once('/').unwrap_or((rest, ""));
+    Some((parse_doc(doc), rest))
+}
+
+/// A replica's answer, or `None` if this peer should answer: it is a replica, or must try to fetch a copy itself.
+pub async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
+    let Some((doc, call)) = split_path(parts.uri.path()) else { return Ok(None) };
+    let doc = doc?;
+    let route = api.core.peek(|node| node.route(doc));
+    if route.local {
+        return Ok(None);
+    }
+    if parts.extensions.get::<Forwarded>().is_some() {
+        return Ok(Some(StatusCode::MISDIRECTED_REQUEST.into_response()));
+    }
+    let request = Request::from_parts(parts.clone(), body.clone());
+    match api.core.forward(&route.peers, request, repeat(&parts.method, call, body)).await {
+        Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
+        Ok(response) => Ok(Some(response)),
+        Err(ForwardError::Unreachable) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Whether a second replica may get the request if the first dies with it. Reverts merge by level, attributes by
+/// time, and a spare run is empty. Only text can double, unless the edit names its run and base.
+fn repeat(method: &Method, call: &str, body: &[u8]) -> Repeat {
+    #[derive(Deserialize)]
+    struct Anchors {
+        run: Option<IgnoredAny>,
+        base: Option<IgnoredAny>,
+    }
+    let writes_text = method == Method::POST && (call.starts_with("edits") || call.starts_with("places"));
+    let anchored = || matches!(serde_json::from_slice(body), Ok(Anchors { run: Some(_), base: Some(_) }));
+    if !writes_text || anchored() { Repeat::Safe } else { Repeat::Never }
+}

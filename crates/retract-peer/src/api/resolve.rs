@@ -1,0 +1,157 @@
+//! Turns quotes and whole texts into splices.
+//!
+//! The splices are a function of the request and of the text at its base, so a retry builds the same change on any
+//! peer. What others have done since decides only whether the request is refused.
+
+use std::ops::Range;
+
+use retract_api::{Code, Edit, Quote, Rewrite};
+use retract_prose::{QuoteError, Span, Splice};
+use retract_text::{Hunk, Unit};
+
+use super::failure::{Failure, Result};
+use super::reading::find_clause;
+use super::views::Text;
+
+#[derive(Default)]
+pub struct Resolved {
+    /// In scalar values. Each sees the text as those before it left it.
+    pub splices: Vec<Splice>,
+    /// For each quote and clause: its edit's index, and the stretch of the base that the writer relied on.
+    relied_on: Vec<(usize, Range<usize>)>,
+}
+
+impl Resolved {
+    /// The first edit whose passage `since_base` touches. Text added at either end of a passage leaves it whole.
+    pub fn first_stale(&self, since_base: &[Hunk]) -> Option<usize> {
+        let ends: Vec<usize> =
+            since_base.iter().map(|hunk| hunk.at.chars as usize + hunk.removed.chars().count()).collect();
+        let touched = |passage: &Range<usize>| {
+            let next = ends.partition_point(|&end| end <= passage.start);
+            since_base.get(next).is_some_and(|hunk| (hunk.at.chars as usize) < passage.end)
+        };
+        self.relied_on.iter().find(|(_, passage)| touched(passage)).map(|(edit, _)| *edit)
+    }
+
+    pub fn relies_on_passages(&self) -> bool {
+        !self.relied_on.is_empty()
+    }
+
+    /// Notes a stretch of the text as the splices so far have left it.
+    fn rely_on(&mut self, edit: usize, span: &Span) {
+        let Range { mut start, mut end } = span.chars;
+        for splice in self.splices.iter().rev() {
+            let inserted_end = splice.at + splice.insert.chars().count();
+            let before = |offset: usize, if_inside| match offset {
+                _ if offset <= splice.at => offset,
+                _ if offset >= inserted_end => offset - inserted_end + splice.at + splice.delete,
+                _ => if_inside,
+            };
+            (start, end) = (before(start, splice.at), before(end, splice.at + splice.delete));
+        }
+        self.relied_on.push((edit, start..end));
+    }
+}
+
+pub fn resolve(mut text: String, edits: &[Edit], unit: Unit) -> Result<Resolved> {
+    let mut resolved = Resolved::default();
+    for (index, edit) in edits.iter().enumerate() {
+        let step = match edit {
+            Edit::Splice(splice) => scalar_splice(&text, splice, unit, index).map(|splice| (vec![splice], None)),
+            Edit::Quote(quote) => replace_quote(&text, quote, unit),
+            Edit::Rewrite(rewrite) => replace_whole(&text, rewrite, unit),
+        };
+        let (splices, passage) = step.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+        if let Some(passage) = passage {
+            resolved.rely_on(index, &passage);
+        }
+        if index + 1 < edits.len() {
+            text = retract_prose::apply(&text, &splices);
+        }
+        resolved.splices.extend(splices);
+    }
+    Ok(resolved)
+}
+
+type Step = (Vec<Splice>, Option<Span>);
+
+fn clause_span(text: &str, name: Option<&str>, unit: Unit) -> Result<Option<Span>> {
+    name.map(|name| Ok(find_clause(text, &retract_prose::outline(text), name, unit)?.span.clone())).transpose()
+}
+
+fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Step> {
+    let within = clause_span(text, quote.clause.as_deref(), unit)?;
+    let refuse = |error| quote_failure(text, error, unit);
+    let passage = retract_prose::find_quote(text, &quote.find, within.as_ref()).map_err(refuse)?;
+    let splices = retract_prose::replace_quote(text, &quote.find, &quote.replace, Some(&passage)).map_err(refuse)?;
+    Ok((splices, Some(passage)))
+}
+
+fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Step> {
+    Ok(match clause_span(text, rewrite.clause.as_deref(), unit)? {
+        Some(clause) => (retract_prose::rewrite(text, &clause, &rewrite.text), Some(clause)),
+        None => (retract_prose::diff(text, &rewrite.text), None),
+    })
+}
+
+fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
+    let (code, advice, excerpts) = match &error {
+        QuoteError::Empty => return Failure::bad("`find` is empty"),
+        QuoteError::NoMatch { nearest } => (Code::NoMatch, "`passages` has the nearest as they are now", nearest),
+        QuoteError::Ambiguous { candidates, .. } => {
+            (Code::Ambiguous, "quote more of one of `passages`, or name its clause", candidates)
+        }
+    };
+    let (outline, text) = (retract_prose::outline(text), Text::new(text.to_owned()));
+    let passages = excerpts.iter().map(|excerpt| text.excerpt(excerpt.clone(), &outline, unit)).collect();
+    Failure::new(code, format!("{error}; {advice}")).with(|error| error.passages = passages)
+}
+
+fn scalar_splice(text: &str, splice: &retract_api::Splice, unit: Unit, edit: usize) -> Result<Splice> {
+    let (start, end) = (splice.at as usize, splice.at as usize + splice.delete as usize);
+    let scalars = |offset: usize| {
+        let (mut chars, mut units, mut rest) = (0, 0, text.chars());
+        while units < offset {
+            let c = rest.next().ok_or(retract_text::Error::OutOfRange { edit, end, len: units })?;
+            chars += 1;
+            units += if unit == Unit::Utf16 { c.len_utf16() } else { 1 };
+        }
+        if units == offset { Ok(chars) } else { Err(retract_text::Error::SplitsCharacter { edit }) }
+    };
+    let at = scalars(start)?;
+    Ok(Splice { at, delete: scalars(end)? - at, insert: splice.insert.clone() })
+}
+
+#[cfg(test)]
+mod tests {
+    use retract_text::Size;
+
+    use super::*;
+
+    fn quote(find: &str, replace: &str) -> Edit {
+        Edit::Quote(Quote { find: find.into(), replace: replace.into(), clause: None })
+    }
+
+    fn hunk(at: u32, removed: &str, inserted: &str) -> Hunk {
+        Hunk { at: Size { chars: at, utf16: at }, removed: removed.into(), inserted: inserted.into() }
+    }
+
+    #[test]
+    fn only_a_change_inside_a_quoted_passage_makes_it_stale() {
+        let edits = [quote("Pay", "The Customer shall pay"), quote("30 days", "60 days")];
+        let resolved = resolve("Pay within 30 days of notice.".into(), &edits, Unit::Scalar).unwrap();
+        assert_eq!(resolved.first_stale(&[hunk(4, "within", "in"), hunk(18, "", " net")]), None);
+        assert_eq!(resolved.first_stale(&[hunk(11, "", "a full ")]), None);
+        assert_eq!(resolved.first_stale(&[hunk(14, "", "business ")]), Some(1));
+        assert_eq!(resolved.first_stale(&[hunk(2, "y w", "")]), Some(0));
+    }
+
+    #[test]
+    fn offsets_beside_quotes_count_the_unit_asked_for() {
+        let splice = |at| Edit::Splice(retract_api::Splice { at, delete: 1, insert: "!".into() });
+        let resolved = resolve("\u{1f600} one.".into(), &[quote("one", "three"), splice(8)], Unit::Utf16).unwrap();
+        assert_eq!(resolved.splices.last(), Some(&Splice { at: 7, delete: 1, insert: "!".into() }));
+        let failure = resolve("\u{1f600} one.".into(), &[quote("one", "two"), splice(1)], Unit::Utf16).err().unwrap();
+        assert_eq!((failure.code(), failure.0.edit), (Code::BadRequest, Some(1)));
+    }
+}

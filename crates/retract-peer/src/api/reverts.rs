@@ -1,0 +1,229 @@
+//! Reverts, their previews and undos, and the reports on them.
+
+use retract_api::{Code, Effect, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
+use retract_sync::{Need, Outcome, Target};
+use retract_text::{ChangeId, Document, Hunk, Key, RunId, Selection, Unit, Version};
+
+use super::extract::{
+    Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
+};
+use super::failure::{Failure, Result};
+use super::handle::{Handle, written};
+use super::reading::{Outlined, find_clause};
+use super::runs;
+use super::views::{self, Side, Text};
+
+pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
+    check_name("reason", &request.reason)?;
+    let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
+    if !request.dry_run {
+        handle.caller.require_writer()?;
+    }
+    let target = target(&handle, &request).await?;
+    if request.dry_run {
+        return Reply::ok(preview(&handle, target, unit, wait).await?);
+    }
+    let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
+    let content =
+        RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
+    let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
+    let need = Need::Revert { doc: handle.doc, target, writer: handle.caller.writer(), reason: request.reason, key };
+    match handle.api.core.request(need, wait).await {
+        Err(retract_sync::Error::NothingSelected) => Reply::ok(nothing_selected(&handle).await?),
+        outcome => receipt(&handle, written(outcome?), previewed, unit, wait).await,
+    }
+}
+
+/// The request's one selection.
+async fn target(handle: &Handle, request: &RevertRequest) -> Result<Target> {
+    let RevertRequest { run, through, include_unseen, passages, clause, first, last, author, since, until, .. } =
+        request;
+    let narrowings = [through.is_some(), *include_unseen, passages.is_some(), clause.is_some()];
+    let narrowings = narrowings.into_iter().filter(|&given| given).count();
+    let timed = since.is_some() || until.is_some();
+    match (run, first, last, author) {
+        (Some(run), None, None, None) if narrowings <= 1 && !timed => {
+            let run = parse_run(run)?;
+            Ok(match (through, passages, clause) {
+                (Some(through), ..) => Target::Through(run, parse_change("through", through)?),
+                (_, Some(ids), _) => Target::Passages { run, ids: ids.clone() },
+                (.., Some(clause)) => {
+                    handle.await_run(run, wait_ms(request.wait_ms)).await?;
+                    Target::Passages { run, ids: passages_in(handle, run, clause.clone()).await? }
+                }
+                _ if *include_unseen => Target::IncludeUnseen(run),
+                _ => Target::Run(run),
+            })
+        }
+        (None, Some(first), Some(last), None) if narrowings == 0 && !timed => {
+            Ok(Target::Span { first: parse_change("first", first)?, last: parse_change("last", last)? })
+        }
+        (None, None, None, Some(author)) if narrowings == 0 => {
+            let (since_ms, until_ms) = parse_period(since.as_ref(), until.as_ref())?;
+            Ok(Target::Author { author: author.clone(), since_ms, until_ms })
+        }
+        _ => Err(Failure::bad(
+            "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \
+             {first, last} or {author, since?, until?}",
+        )),
+    }
+}
+
+async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<String>> {
+    let unit = handle.unit;
+    let redline = |document: &mut Document| Ok(document.redline(run)?);
+    Outlined::read(handle, redline, move |Outlined { text, outline, .. }, passages| {
+        let span = &find_clause(&text.string, &outline, &clause, unit)?.span.chars;
+        let inside =
+            passages.into_iter().filter(|passage| (span.start..=span.end).contains(&(passage.at.chars as usize)));
+        let ids: Vec<String> = inside.map(|passage| passage.id).collect();
+        if ids.is_empty() {
+            Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause"))
+        } else {
+            Ok(ids)
+        }
+    })
+    .await
+}
+
+/// What a revert would name, once this peer holds all that it needs. `None` if the author has no such run.
+pub async fn select(handle: &Handle, target: Target, wait: u64) -> Result<Option<Selection>> {
+    match handle.api.core.request(Need::Select { doc: handle.doc, target }, wait).await {
+        Err(retract_sync::Error::NothingSelected) => Ok(None),
+        outcome => match outcome? {
+            Outcome::Selected(selection) => Ok(Some(selection)),
+            other => unreachable!("a selection ended in {other:?}"),
+        },
+    }
+}
+
+async fn preview(handle: &Handle, target: Target, unit: Unit, wait: u64) -> Result<RevertReply> {
+    let Some(selection) = select(handle, target, wait).await? else {
+        return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
+    };
+    let runs = match &selection {
+        Selection::Runs(runs) => runs.iter().map(RunId::to_string).collect(),
+        Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![run.to_string()],
+    };
+    let preview = |document: &mut Document| {
+        let preview = document.preview(&selection)?;
+        Ok(RevertReply {
+            saved: false,
+            kept: preview.kept.into_iter().map(|kept| views::kept(document, kept, unit)).collect(),
+            runs,
+            changed: !preview.hunks.is_empty(),
+            hunks: Some(views::hunks(preview.hunks, unit, Side::Older, &|range| document.slice(range))),
+            ..no_revert(document)
+        })
+    };
+    handle.read(preview).await
+}
+
+async fn nothing_selected(handle: &Handle) -> Result<RevertReply> {
+    handle.read(|document| Ok(no_revert(document))).await
+}
+
+fn no_revert(document: &Document) -> RevertReply {
+    RevertReply {
+        revert: None,
+        state: State::Reverted,
+        version: document.version().to_string(),
+        saved: true,
+        kept: Vec::new(),
+        runs: Vec::new(),
+        changed: false,
+        hunks: None,
+        moved: false,
+        undone_by: None,
+    }
+}
+
+/// The report is made after the wait, so that the change is on its way meanwhile and the reply shows a lost race.
+async fn receipt(
+    handle: &Handle,
+    change: ChangeId,
+    previewed: Option<Version>,
+    unit: Unit,
+    wait: u64,
+) -> Result<Reply<RevertReply>> {
+    let saved = handle.saved(change, wait).await?;
+    let receipt = |document: &mut Document| {
+        let retract_api::Revert { revert, state, runs, undone_by, .. } = views::revert(document, change.run)?;
+        let effect = document.effect(change.run)?;
+        let moved = match previewed {
+            Some(previewed) => !document.holds(&previewed) || moved(&effect, &document.hunks_since(&previewed)?),
+            None => false,
+        };
+        let (kept, changed) = (views::report(document, change.run, unit)?, !effect.is_empty());
+        Ok(RevertReply {
+            revert: Some(revert),
+            state,
+            saved,
+            kept,
+            runs,
+            changed,
+            moved,
+            undone_by,
+            ..no_revert(document)
+        })
+    };
+    Reply::written(saved, handle.read(receipt).await?)
+}
+
+/// Whether the revert removed or restored something other than it would have in the previewed text. If nobody
+/// touched its passages, each of its hunks is among the differences from that text, in order.
+fn moved(effect: &[Hunk], since_preview: &[Hunk]) -> bool {
+    let mut seen = since_preview.iter();
+    !effect.iter().all(|hunk| seen.any(|other| (&other.removed, &other.inserted) == (&hunk.removed, &hunk.inserted)))
+}
+
+pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -> Result<Reply<RevertReply>> {
+    check_name("reason", &request.reason)?;
+    let (revert, wait) = (name.run()?, wait_ms(request.wait_ms));
+    let key = handle.caller.key(request.key.as_deref(), &("undo", revert, &request.reason))?;
+    let change = write_undo(&handle, revert, &request.reason, key, wait).await?;
+    receipt(&handle, change, None, views::unit(request.unit), wait).await
+}
+
+pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
+    let undo = |node: &mut retract_sync::Node, now| {
+        let signature = node.sign(now, &handle.caller.writer(), reason);
+        Ok(node.write(now, handle.doc, |document| document.undo(revert, &signature, key))?)
+    };
+    handle.write((Some(revert), None), wait, undo).await
+}
+
+pub async fn report(handle: Handle, name: Name) -> Result<Reply<Report>> {
+    let id = name.run()?;
+    handle.await_run(id, wait_ms(None)).await?;
+    let report = handle.read(|document| {
+        let (revert, kept) = (views::revert(document, id)?, views::report(document, id, handle.unit)?);
+        Ok(Report { revert, version: document.version().to_string(), kept })
+    });
+    Reply::ok(report.await?)
+}
+
+pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RevertList>> {
+    let list = handle.read(|document| {
+        let (reverts, next) = runs::page(document, document.reverts().rev(), &query)?;
+        let reverts = reverts.into_iter().map(|revert| views::revert(document, revert)).collect::<Result<_>>()?;
+        Ok(RevertList { reverts, next })
+    });
+    Reply::ok(list.await?)
+}
+
+pub async fn effect(handle: Handle, name: Name) -> Result<Reply<Effect>> {
+    let (revert, unit) = (name.run()?, handle.unit);
+    handle.await_run(revert, wait_ms(None)).await?;
+    let (hunks, afterwards) = handle
+        .read(|document| {
+            let info = document.revert_info(revert).ok_or(retract_text::Error::UnknownRun(revert))?;
+            Ok((document.effect(revert)?, document.text_at(&info.change.into())?))
+        })
+        .await?;
+    let hunks = handle.compute(afterwards.len(), move || {
+        let text = Text::new(afterwards);
+        views::hunks(hunks, unit, Side::Newer, &|range| text.slice(range))
+    });
+    Reply::ok(Effect { hunks: hunks.await })
+}

@@ -1,0 +1,103 @@
+//! Opening, closing and reading runs.
+
+use retract_api::{OpenRun, Page, Redline, Run, RunClosed, RunList, RunOpened, Write};
+use retract_sync::{DocId, Node, Time, Writer};
+use retract_text::{ChangeId, Document, Key, RunId};
+
+use super::extract::{Body, Name, Params, Reply, check_name, page_size, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+use super::reading::Outlined;
+use super::views;
+
+/// The change that opened the run. For typing, that may be a run that the author already has on this peer.
+pub fn begin(
+    node: &mut Node,
+    now: Time,
+    doc: DocId,
+    writer: &Writer,
+    label: Option<&str>,
+    key: Option<Key>,
+) -> Result<ChangeId> {
+    Ok(match label {
+        Some(label) => {
+            check_name("label", label)?;
+            node.open_run(now, doc, writer, label, key)?
+        }
+        None => {
+            let signature = retract_text::Signature { automatic: true, ..node.sign(now, writer, "") };
+            node.write(now, doc, |document| document.open_run(&signature, key))?
+        }
+    })
+}
+
+pub async fn open(handle: Handle, Body(request): Body<OpenRun>) -> Result<Reply<RunOpened>> {
+    handle.caller.require_writer()?;
+    let key = handle.caller.key(request.key.as_deref(), &("open", &request.label))?;
+    let label = (!request.automatic).then_some(request.label.as_str());
+    let opening = handle.with(|node, now| begin(node, now, handle.doc, &handle.caller.writer(), label, key)).await?;
+    let saved = handle.saved(opening, wait_ms(request.wait_ms)).await?;
+    let version = handle.read(|document| Ok(document.version().to_string())).await?;
+    Reply::created(saved, RunOpened { run: opening.run.to_string(), version, saved })
+}
+
+/// Closing twice is harmless, so the key is not needed.
+pub async fn close(handle: Handle, name: Name, Body(request): Body<Write>) -> Result<Reply<RunClosed>> {
+    let (run, writer, wait) = (name.run()?, handle.caller.writer(), wait_ms(request.wait_ms));
+    let close = |node: &mut Node, now| Ok(node.close_run(now, handle.doc, &writer, run)?);
+    let saved = handle.saved(handle.write((Some(run), None), wait, close).await?, wait).await?;
+    let Run { run, first, last, reverted_by, .. } = handle.read(|document| views::run(document, run)).await?;
+    Reply::written(saved, RunClosed { run, first, last, saved, reverted_by })
+}
+
+/// One page of names, newest first, and the cursor of the next. The cursor is a time and a name, which every replica
+/// orders alike even if it does not hold that entry yet.
+pub fn page(
+    document: &Document,
+    newest_first: impl Iterator<Item = RunId>,
+    page: &Page,
+) -> Result<(Vec<RunId>, Option<String>)> {
+    let limit = page_size(page.limit)?;
+    let parse = |cursor: &str| -> Option<(u64, RunId)> {
+        let (time, run) = cursor.split_once('-')?;
+        Some((time.parse().ok()?, run.parse().ok()?))
+    };
+    let bad_cursor = || Failure::bad("`cursor` must be the `next` of an earlier page");
+    let cursor = page.cursor.as_deref().map(|cursor| parse(cursor).ok_or_else(bad_cursor)).transpose()?;
+    let mut entries: Vec<(u64, RunId)> = newest_first
+        .filter_map(|run| Some((document.signature(run)?, run)))
+        .filter(|(signature, _)| page.author.as_ref().is_none_or(|author| *author == signature.author))
+        .map(|(signature, run)| (signature.time_ms, run))
+        .skip_while(|entry| cursor.is_some_and(|cursor| *entry >= cursor))
+        .take(limit + 1)
+        .collect();
+    let more = entries.len() > limit;
+    entries.truncate(limit);
+    let next = entries.last().filter(|_| more).map(|(time, run)| format!("{time}-{run}"));
+    Ok((entries.into_iter().map(|(_, run)| run).collect(), next))
+}
+
+pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RunList>> {
+    let list = handle.read(|document| {
+        let (runs, next) = page(document, document.runs().rev().map(|(run, _)| run), &query)?;
+        Ok(RunList { runs: runs.into_iter().map(|run| views::run(document, run)).collect::<Result<_>>()?, next })
+    });
+    Reply::ok(list.await?)
+}
+
+pub async fn read(handle: Handle, name: Name) -> Result<Reply<Run>> {
+    let run = name.run()?;
+    handle.await_run(run, wait_ms(None)).await?;
+    Reply::ok(handle.read(|document| views::run(document, run)).await?)
+}
+
+pub async fn passages(handle: Handle, name: Name) -> Result<Reply<Redline>> {
+    let (run, unit) = (name.run()?, handle.unit);
+    handle.await_run(run, wait_ms(None)).await?;
+    let redline = |document: &mut Document| Ok((views::run(document, run)?, document.redline(run)?));
+    Outlined::read(&handle, redline, move |Outlined { version, text, outline }, (run, passages)| {
+        let passages = passages.into_iter().map(|passage| text.passage(passage, &outline, unit)).collect();
+        Reply::ok(Redline { version, run, passages })
+    })
+    .await
+}

@@ -1,0 +1,260 @@
+//! The engine's and the node's answers in the API's types.
+
+use retract_api as api;
+use retract_prose::{Clause, Span};
+use retract_sync::{DocId, Node, attribute};
+use retract_text::{AuthorKind, Document, Hunk, Kept, KeptKind, Passage, RevertInfo, RunId, Size, Unit};
+
+use super::failure::Result;
+
+/// Followed by a place's ID. Its value is the author who settled the place.
+pub const SETTLED: &str = "settled/";
+
+/// How much text is given on each side of a hunk or a passage, before it is cut to whole words.
+const CONTEXT_CHARS: usize = 48;
+
+pub fn unit(unit: api::Unit) -> Unit {
+    match unit {
+        api::Unit::Scalar => Unit::Scalar,
+        api::Unit::Utf16 => Unit::Utf16,
+    }
+}
+
+pub fn author_kind(kind: AuthorKind) -> api::AuthorKind {
+    match kind {
+        AuthorKind::Person => api::AuthorKind::Person,
+        AuthorKind::Agent => api::AuthorKind::Agent,
+        AuthorKind::Admin => api::AuthorKind::Admin,
+    }
+}
+
+pub fn replicas(node: &Node, doc: DocId) -> Vec<api::Replica> {
+    let view = |replica: retract_sync::Replica| {
+        let profile = &node.member(replica.peer)?.profile;
+        let (peer, machine, url) = (profile.name.clone(), profile.machine.clone(), profile.url.clone());
+        Some(api::Replica { peer, machine, url, in_touch: replica.in_touch })
+    };
+    node.replicas(doc).into_iter().filter_map(view).collect()
+}
+
+pub fn title(document: &Document) -> String {
+    document.attribute(attribute::TITLE).unwrap_or_default().to_owned()
+}
+
+pub fn authors(document: &Document) -> Option<Vec<String>> {
+    let list = document.attribute(attribute::ACCESS).filter(|list| !list.is_empty())?;
+    Some(list.split('\n').map(str::to_owned).collect())
+}
+
+pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
+    let info = document.run(run).ok_or(retract_text::Error::UnknownRun(run))?;
+    Ok(api::Run {
+        run: run.to_string(),
+        author: info.signature.author,
+        kind: author_kind(info.signature.kind),
+        label: info.signature.label,
+        first: info.first.map(|change| change.to_string()),
+        last: info.last.map(|change| change.to_string()),
+        edits: info.edits,
+        inserted: info.inserted,
+        deleted: info.deleted,
+        open: info.closed_ms.is_none(),
+        reverted: info.reverted,
+        reverted_by: standing(document, &info.reverts),
+        automatic: info.signature.automatic,
+        started_ms: info.signature.time_ms,
+        closed_ms: info.closed_ms,
+    })
+}
+
+/// The reverts that hold some or all of a run now.
+pub fn reverted_by(document: &Document, run: RunId) -> Vec<api::Signed> {
+    document.run(run).map_or_else(Vec::new, |info| standing(document, &info.reverts))
+}
+
+fn standing(document: &Document, reverts: &[RunId]) -> Vec<api::Signed> {
+    let stands = |revert: &&RunId| document.revert_info(**revert).is_some_and(|info| is_standing(&info));
+    reverts.iter().filter(stands).filter_map(|&revert| signed(document, revert)).collect()
+}
+
+/// Whether this revert, or undo of an undo, is one of those that hold its edits now.
+pub fn is_standing(info: &RevertInfo) -> bool {
+    info.reverted && info.undone_by.is_none()
+}
+
+pub fn signed(document: &Document, revert: RunId) -> Option<api::Signed> {
+    let signature = document.signature(revert)?;
+    Some(api::Signed {
+        revert: revert.to_string(),
+        author: signature.author.clone(),
+        kind: author_kind(signature.kind),
+        reason: signature.label.clone(),
+        time_ms: signature.time_ms,
+    })
+}
+
+pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
+    let info = document.revert_info(revert).ok_or(retract_text::Error::UnknownRun(revert))?;
+    Ok(api::Revert {
+        revert: revert.to_string(),
+        change: info.change.to_string(),
+        author: info.signature.author,
+        kind: author_kind(info.signature.kind),
+        reason: info.signature.label,
+        time_ms: info.signature.time_ms,
+        state: if info.reverted { api::State::Reverted } else { api::State::Restored },
+        runs: info.runs.iter().map(RunId::to_string).collect(),
+        whole: info.whole,
+        undoes: info.undoes.map(|undone| undone.to_string()),
+        undone_by: info.undone_by.and_then(|undo| signed(document, undo)),
+    })
+}
+
+pub fn report(document: &Document, revert: RunId, unit: Unit) -> Result<Vec<api::Kept>> {
+    Ok(document.report(revert)?.into_iter().map(|entry| kept(document, entry, unit)).collect())
+}
+
+pub fn kept(document: &Document, kept: Kept, unit: Unit) -> api::Kept {
+    let (kind, shows) = match kept.kind {
+        KeptKind::NotRestored => (api::KeptKind::NotRestored, false),
+        KeptKind::AlreadyRemoved => (api::KeptKind::AlreadyRemoved, false),
+        KeptKind::NotRemoved => (api::KeptKind::NotRemoved, true),
+        KeptKind::Stranded => (api::KeptKind::Stranded, true),
+    };
+    let responsible = |(author, change)| api::Responsible { author, change: ToString::to_string(&change) };
+    api::Kept {
+        settled_by: document.attribute(&format!("{SETTLED}{}", kept.id)).map(str::to_owned),
+        id: kept.id,
+        kind,
+        at: kept.at.get(unit),
+        len: if shows { Size::of(&kept.text).get(unit) } else { 0 },
+        text: kept.text,
+        by: kept.by.into_iter().map(responsible).collect(),
+    }
+}
+
+/// A whole text, with what it takes to turn scalar offsets into bytes and UTF-16 units without passing over it.
+pub struct Text {
+    pub string: String,
+    /// For each character outside ASCII: its scalar offset, and the bytes and UTF-16 units up to its end.
+    wide: Vec<[u32; 3]>,
+}
+
+impl Text {
+    pub fn new(string: String) -> Self {
+        let mut wide = Vec::new();
+        if !string.is_ascii() {
+            let mut utf16 = 0;
+            for (chars, (byte, c)) in string.char_indices().enumerate() {
+                utf16 += c.len_utf16();
+                if !c.is_ascii() {
+                    wide.push([chars as u32, (byte + c.len_utf8()) as u32, utf16 as u32]);
+                }
+            }
+        }
+        Self { string, wide }
+    }
+
+    fn convert(&self, chars: usize, column: usize) -> usize {
+        match self.wide[..self.wide.partition_point(|entry| (entry[0] as usize) < chars)].last() {
+            Some(entry) => entry[column] as usize + (chars - entry[0] as usize - 1),
+            None => chars,
+        }
+    }
+
+    pub fn offset(&self, chars: usize, unit: Unit) -> u32 {
+        match unit {
+            Unit::Scalar => chars as u32,
+            Unit::Utf16 => self.convert(chars, 2) as u32,
+        }
+    }
+
+    /// Clamped to the text's end.
+    pub fn slice(&self, chars: std::ops::Range<usize>) -> String {
+        let byte = |chars| self.convert(chars, 1).min(self.string.len());
+        self.string[byte(chars.start)..byte(chars.end)].to_owned()
+    }
+
+    pub fn excerpt(&self, excerpt: retract_prose::Excerpt, outline: &[Clause], unit: Unit) -> api::Excerpt {
+        let at = excerpt.span.chars.start;
+        let retract_prose::Excerpt { text, before, after, .. } = excerpt;
+        api::Excerpt { at: self.offset(at, unit), text, before, after, clause: clause_name_at(outline, at) }
+    }
+
+    pub fn clause(&self, clause: &Clause, unit: Unit) -> api::Clause {
+        let Span { chars, .. } = &clause.span;
+        let at = self.offset(chars.start, unit);
+        let (title, level) = (clause.title.clone(), clause.depth as u32 + 1);
+        api::Clause { name: clause_name(clause), title, level, at, len: self.offset(chars.end, unit) - at }
+    }
+
+    pub fn passage(&self, passage: Passage, outline: &[Clause], unit: Unit) -> api::Passage {
+        let at = passage.at.chars as usize;
+        let (before, after) = context(at..at + passage.len.chars as usize, &|range| self.slice(range));
+        let Passage { id, original, written, present, reverted, .. } = passage;
+        let (clause, at, len) = (clause_name_at(outline, at), passage.at.get(unit), passage.len.get(unit));
+        api::Passage { id, at, len, original, written, present, before, after, clause, reverted }
+    }
+}
+
+pub fn clause_name(clause: &Clause) -> String {
+    clause.number.clone().unwrap_or_else(|| clause.title.clone())
+}
+
+fn clause_name_at(outline: &[Clause], at: usize) -> Option<String> {
+    retract_prose::clause_at(outline, at).map(clause_name)
+}
+
+/// Which of the two texts that hunks lie between is at hand.
+#[derive(Clone, Copy)]
+pub enum Side {
+    Older,
+    Newer,
+}
+
+pub type Slice<'a> = &'a dyn Fn(std::ops::Range<usize>) -> String;
+
+pub fn hunks(hunks: Vec<Hunk>, unit: Unit, side: Side, slice: Slice) -> Vec<api::Hunk> {
+    let mut growth = 0;
+    let view = |Hunk { at, removed, inserted }| {
+        let (old_len, new_len) = (removed.chars().count(), inserted.chars().count());
+        let (start, len) = match side {
+            Side::Older => (at.chars as usize, old_len),
+            Side::Newer => ((at.chars as usize).wrapping_add_signed(growth), new_len),
+        };
+        growth += new_len as isize - old_len as isize;
+        let (before, after) = context(start..start + len, slice);
+        api::Hunk { at: at.get(unit), removed, inserted, before, after }
+    };
+    hunks.into_iter().map(view).collect()
+}
+
+/// A few words on each side of a stretch.
+fn context(stretch: std::ops::Range<usize>, slice: Slice) -> (String, String) {
+    let mut before = slice(stretch.start.saturating_sub(CONTEXT_CHARS)..stretch.start);
+    let mut after = slice(stretch.end..stretch.end + CONTEXT_CHARS);
+    if stretch.start > CONTEXT_CHARS {
+        before.drain(..before.find([' ', '\n']).map_or(0, |space| space + 1));
+    }
+    if after.chars().count() == CONTEXT_CHARS {
+        after.truncate(after.rfind([' ', '\n']).unwrap_or(after.len()));
+    }
+    (before, after)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offsets_convert_as_a_pass_over_the_text_would() {
+        let string = "a\u{e9}b\u{1f600}\u{1f600}c\u{6f22}\u{5b57} end";
+        let text = Text::new(string.to_owned());
+        for chars in 0..=string.chars().count() {
+            let prefix: String = string.chars().take(chars).collect();
+            assert_eq!(text.slice(0..chars), prefix);
+            assert_eq!(text.offset(chars, Unit::Utf16) as usize, prefix.encode_utf16().count());
+        }
+        assert_eq!(text.slice(9..99), "end");
+    }
+}
