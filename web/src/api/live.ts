@@ -1,0 +1,66 @@
+// The messages of the live WebSocket. `docs/live.md` describes the protocol.
+
+import type { AuthorKind, Failure, Replica, Run, Splice } from "./types";
+
+export interface Cursor {
+  anchor: number;
+  head: number;
+}
+
+/** Consecutive changes of one run. */
+export interface Span {
+  first: string;
+  last: string;
+}
+
+export type ClientMessage =
+  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean } }
+  | { open: { n: number; automatic: true } }
+  | { edit: { n: number; run: string; base: string; splices: Splice[] } }
+  | { undo: Span & { n: number; run: string; base: string; redo: boolean } }
+  | { cursor: Cursor | null }
+  | { ping: object };
+
+export interface Attributes {
+  title: string;
+  authors: string[] | null;
+}
+
+export interface Welcome extends Attributes {
+  version: string;
+  text: string | null;
+  patches: Splice[];
+  replicas: Replica[];
+  peer: string;
+  read_only: boolean;
+}
+
+export interface Change {
+  n?: number;
+  id?: string;
+  version: string;
+  run: string;
+  author: string;
+  patches: Splice[];
+}
+
+export interface Presence {
+  client: string;
+  author: string;
+  kind: AuthorKind;
+  cursor: Cursor | null;
+}
+
+/** Exactly one field is set. */
+export interface PeerMessage {
+  welcome?: Welcome;
+  elsewhere?: { replicas: Replica[] };
+  opened?: { n: number; run: string };
+  change?: Change;
+  saved?: { n: number };
+  error?: Failure & { n: number | null };
+  run?: Run;
+  revert?: object;
+  attributes?: Attributes;
+  presence?: Presence;
+}

@@ -1,0 +1,51 @@
+// Windows line ends. The editor splits lines at "\n" alone, so that its offsets equal the peer's and no byte of an
+// imported file changes. A "\r" before a break is thus a character of its line: hidden, and moved with the break.
+
+import { EditorSelection, EditorState, type Extension, type Text, type Transaction } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+
+/** The first line decides which break new lines get. */
+function breakOf(doc: Text): string {
+  return doc.lines > 1 && doc.line(1).text.endsWith("\r") ? "\r\n" : "\n";
+}
+
+function insideBreak(doc: Text, at: number): boolean {
+  return at > 0 && doc.sliceString(at - 1, at + 1) === "\r\n";
+}
+
+/** Rewrites a user's edit so that it never splits a break, and so that the breaks it inserts are the document's. */
+function wholeBreaks(tr: Transaction) {
+  const doc = tr.startState.doc;
+  const edits: { from: number; to: number; insert: string }[] = [];
+  let rewritten = false;
+  tr.changes.iterChanges((from, to, _from, _to, inserted) => {
+    const text = inserted.toString();
+    const start = insideBreak(doc, from) ? from - 1 : from;
+    const end = !insideBreak(doc, to) ? to : !text && from === to - 1 ? to + 1 : to - 1;
+    const insert = text.replace(/\r?\n/g, breakOf(doc));
+    rewritten ||= start !== from || end !== to || insert !== text;
+    edits.push({ from: start, to: end, insert });
+  });
+  if (!rewritten) return tr;
+  const changes = tr.startState.changes(edits);
+  const selection = { anchor: changes.mapPos(edits.at(-1)!.to, 1) };
+  return { changes, selection, scrollIntoView: true, userEvent: "input" };
+}
+
+/** A caret that lands between "\r" and "\n" goes on to the next line if it came from just before, else back. */
+function outsideBreaks(tr: Transaction) {
+  const { anchor, head } = tr.newSelection.main;
+  if (!insideBreak(tr.newDoc, anchor) && !insideBreak(tr.newDoc, head)) return tr;
+  const stepped = tr.isUserEvent("select") && !tr.isUserEvent("select.pointer");
+  const forward = stepped && tr.startState.selection.main.head === head - 1;
+  const move = (at: number) => (!insideBreak(tr.newDoc, at) ? at : forward && at === head ? at + 1 : at - 1);
+  return [tr, { selection: EditorSelection.single(move(anchor), move(head)), sequential: true }];
+}
+
+export const lineEnds: Extension = [
+  EditorState.lineSeparator.of("\n"),
+  EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
+  // Filters run from the last to the first.
+  EditorState.transactionFilter.of(outsideBreaks),
+  EditorState.transactionFilter.of((tr) => (tr.docChanged ? wholeBreaks(tr) : tr)),
+];

@@ -1,0 +1,120 @@
+// The page: CodeMirror set up for contracts, and bound to a live document.
+
+import { standardKeymap } from "@codemirror/commands";
+import { search, searchKeymap } from "@codemirror/search";
+import { Annotation, type ChangeSet, EditorSelection, EditorState, type Extension, type Text } from "@codemirror/state";
+import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
+import type { LiveDocument } from "../sync/document";
+import { notify } from "../ui/notices";
+import { lineEnds } from "./lineEnds";
+import { markdown } from "./markdown";
+
+const fromPeer = Annotation.define<boolean>();
+
+/** What the live page and a past version have in common. */
+export function page(label: string): Extension {
+  return [
+    lineEnds,
+    markdown,
+    search({ top: true, scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }) }),
+    keymap.of([...searchKeymap.filter(({ key }) => key !== "Mod-d" && key !== "Mod-Shift-l"), ...standardKeymap]),
+    EditorView.lineWrapping,
+    EditorView.contentAttributes.of({ "aria-label": label, spellcheck: "true", tabindex: "0" }),
+  ];
+}
+
+/** Puts a marker on both sides of the selection, or takes it off. */
+function wrap(marker: string): Command {
+  return (view) => {
+    const { state } = view;
+    if (state.readOnly) return true;
+    const { from, to } = state.selection.main;
+    const size = marker.length;
+    const wrapped =
+      from >= size && state.sliceDoc(from - size, from) + state.sliceDoc(to, to + size) === marker + marker;
+    const changes = wrapped
+      ? [
+          { from: from - size, to: from },
+          { from: to, to: to + size },
+        ]
+      : [
+          { from, insert: marker },
+          { from: to, insert: marker },
+        ];
+    const shift = wrapped ? -size : size;
+    view.dispatch({ changes, selection: EditorSelection.range(from + shift, to + shift), userEvent: "format" });
+    return true;
+  };
+}
+
+/** Plain breaks only: the stock command also trims spaces and indents, which would be edits that nobody made. */
+const newLine: Command = (view) => {
+  if (!view.state.readOnly)
+    view.dispatch(view.state.replaceSelection("\n"), { scrollIntoView: true, userEvent: "input" });
+  return true;
+};
+
+function ownUndo(doc: LiveDocument): Extension {
+  const undo = (redo: boolean) => (view: EditorView) => {
+    if (!view.state.readOnly && doc.session.undo(redo) === "offline") {
+      notify(`That typing is already with the peers, so ${redo ? "redoing" : "undoing"} it needs a connection.`);
+    }
+    return true;
+  };
+  return [
+    keymap.of([
+      { key: "Mod-z", run: undo(false) },
+      { key: "Mod-Shift-z", run: undo(true) },
+      { key: "Mod-y", run: undo(true) },
+    ]),
+    EditorView.domEventHandlers({
+      beforeinput: ({ inputType }, view) => inputType.startsWith("history") && undo(inputType === "historyRedo")(view),
+    }),
+  ];
+}
+
+function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
+  for (const tr of update.transactions) {
+    if (!tr.docChanged || tr.annotation(fromPeer)) continue;
+    const alone = ["input.paste", "input.drop", "input.replace", "delete.cut", "move", "format"].some((kind) =>
+      tr.isUserEvent(kind),
+    );
+    doc.session.type(tr.changes, alone);
+  }
+}
+
+/** Others' changes leave the caret and the scroll position alone. Ctrl-Z goes to the place that it changed. */
+function showChanges(view: EditorView, changes: ChangeSet, own: boolean): void {
+  let selection: { anchor: number } | undefined;
+  if (own) changes.iterChangedRanges((_from, _to, _start, anchor) => (selection = { anchor }));
+  view.dispatch({ changes, selection, scrollIntoView: own, annotations: fromPeer.of(true), filter: false });
+}
+
+export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
+  const view = new EditorView({
+    doc: doc.session.text,
+    extensions: [
+      keymap.of([
+        { key: "Enter", run: newLine, shift: newLine },
+        { key: "Mod-b", run: wrap("**") },
+        { key: "Mod-i", run: wrap("_") },
+      ]),
+      ownUndo(doc),
+      page("Document text"),
+      placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
+      EditorView.updateListener.of((update) => sendTyping(doc, update)),
+      extensions,
+    ],
+  });
+  doc.onChange.add((changes, own) => showChanges(view, changes, own));
+  return view;
+}
+
+export function pastView(text: Text, parent: Element): EditorView {
+  return new EditorView({ doc: text, parent, extensions: [page("Earlier text"), EditorState.readOnly.of(true)] });
+}
+
+export function reveal(view: EditorView, at: number, y: "start" | "center"): void {
+  const anchor = Math.min(at, view.state.doc.length);
+  view.dispatch({ selection: { anchor }, effects: EditorView.scrollIntoView(anchor, { y, yMargin: 24 }) });
+}

@@ -1,0 +1,54 @@
+import { effect, signal, untracked } from "@preact/signals";
+import { render } from "preact";
+import { account, resume, signIn } from "./account";
+import { ClusterPage } from "./pages/cluster";
+import { DocumentPage } from "./pages/document";
+import { HomePage } from "./pages/home";
+import { SignInPage } from "./pages/signIn";
+import { SweepPage } from "./pages/sweep";
+import { replace, route } from "./route";
+import "./styles/index.css";
+import { LiveDocument } from "./sync/document";
+import { attempt, Notices } from "./ui/notices";
+
+const signingIn = signal(false);
+
+function Page() {
+  const { doc, page } = route.value;
+  const who = account.value;
+  if (signingIn.value) return null;
+  if (!who) return <SignInPage />;
+  if (doc) return <DocumentPage key={doc + who.client.token} account={who} id={doc} />;
+  if (page === "cluster") return <ClusterPage account={who} />;
+  if (page === "sweep") return <SweepPage account={who} />;
+  return <HomePage key={who.client.token} account={who} />;
+}
+
+if (!route.value.token) resume();
+
+effect(() => {
+  const { token, ...rest } = route.value;
+  if (!token) return;
+  untracked(() => {
+    signingIn.value = true;
+    // The token leaves the address bar at once, so that copying the address shares the document and nothing more.
+    replace(rest);
+    void signIn(token).finally(() => (signingIn.value = false));
+  });
+});
+
+effect(() => {
+  const who = account.value;
+  if (who) attempt(LiveDocument.sendAbandoned(who.client, who.me.author, route.peek().doc));
+});
+
+render(
+  <>
+    <Page />
+    <Notices />
+  </>,
+  document.body.appendChild(Object.assign(document.createElement("div"), { id: "app" })),
+);
+
+// Without it the editor still works, but cannot be reloaded while its peer is down.
+navigator.serviceWorker?.register("/sw.js").catch(() => undefined);

@@ -1,0 +1,144 @@
+// For the operator: is everything safe?
+
+import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import type { Account } from "../account";
+import { messageOf } from "../api/client";
+import type { ClusterStatus, PeerStatus } from "../api/types";
+import { href } from "../route";
+import { count, list } from "../ui/format";
+import { Icon, Problem, Table } from "../ui/parts";
+import { Refresher } from "../ui/refresher";
+import { Frame } from "./frame";
+
+const MOST_ROWS = 200;
+
+function trouble(peer: PeerStatus): number {
+  return !peer.up ? 2 : peer.unsaved || peer.short_of_copies || peer.draining ? 1 : 0;
+}
+
+function verdict({ safe, unsaved, short_of_copies, peers }: ClusterStatus): string {
+  if (safe) return "Everything is safe. Every edit is on two machines, and every document has all its copies.";
+  const down = peers.filter((peer) => !peer.up && !peer.laptop).length;
+  const reasons = [
+    down && `${count(down, "peer is", "peers are")} down`,
+    short_of_copies && `${count(short_of_copies, "document is", "documents are")} short of copies`,
+    unsaved && `${count(unsaved, "document has", "documents have")} edits on one machine only`,
+  ].filter((reason) => reason !== 0);
+  return reasons.length ? `Needs attention: ${list(reasons)}.` : "Needs attention.";
+}
+
+function Peers({ peers }: { peers: PeerStatus[] }) {
+  const sorted = peers.toSorted(
+    (a, b) => trouble(b) - trouble(a) || a.machine.localeCompare(b.machine, "en", { numeric: true }),
+  );
+  const columns = ["Machine", "State", "Address", "Documents", "Short of copies", "Unsaved", "Lag"];
+  return (
+    <>
+      <Table label="Machines" columns={columns}>
+        {sorted.slice(0, MOST_ROWS).map((peer) => (
+          <tr key={peer.peer}>
+            <th scope="row">
+              {peer.machine} {peer.laptop && <span class="badge">Laptop</span>} <span class="muted">{peer.office}</span>
+            </th>
+            <td>
+              <span class={`badge ${!peer.up ? "bad" : peer.draining ? "amber" : "good"}`}>
+                {!peer.up ? "Down" : peer.draining ? "Draining" : "Up"}
+              </span>
+            </td>
+            <td class="muted">{peer.url.replace(/^\w+:\/\//, "")}</td>
+            {[peer.documents, peer.short_of_copies, peer.unsaved, `${peer.lag_ms.toLocaleString("en")} ms`].map(
+              (figure) => (
+                <td>{peer.up ? figure.toLocaleString("en") : "–"}</td>
+              ),
+            )}
+          </tr>
+        ))}
+      </Table>
+      {peers.length > MOST_ROWS && (
+        <p class="muted">And {count(peers.length - MOST_ROWS, "more peer")}. Those in trouble come first.</p>
+      )}
+    </>
+  );
+}
+
+function Status({ status }: { status: ClusterStatus }) {
+  const machines = (peers: PeerStatus[]) => new Set(peers.map((peer) => peer.machine)).size;
+  const figures = {
+    "Machines up": `${machines(status.peers.filter((peer) => peer.up))} of ${machines(status.peers)}`,
+    Documents: status.documents,
+    "Short of copies": status.short_of_copies,
+    "With unsaved edits": status.unsaved,
+  };
+  return (
+    <>
+      <p class={status.safe ? "reassurance" : "caution"} role="status">
+        <Icon name={status.safe ? "check" : "warning"} /> {verdict(status)}
+      </p>
+      <dl class="figures">
+        {Object.entries(figures).map(([name, figure]) => (
+          <div key={name} class="card">
+            <dt>{name}</dt>
+            <dd>{figure.toLocaleString("en")}</dd>
+          </div>
+        ))}
+      </dl>
+      <h2 class="label">Machines</h2>
+      <Peers peers={status.peers} />
+      {status.at_risk.length > 0 && <AtRisk docs={status.at_risk} />}
+    </>
+  );
+}
+
+function AtRisk({ docs }: { docs: ClusterStatus["at_risk"] }) {
+  return (
+    <>
+      <h2 class="label">Documents at risk</h2>
+      <Table label="Documents at risk" columns={["Document", "Copies", "Edits"]}>
+        {docs.map((doc) => (
+          <tr key={doc.id}>
+            <th scope="row">
+              <a href={href({ doc: doc.id })}>{doc.title || "Untitled"}</a>
+            </th>
+            <td>
+              {doc.copies} of {doc.wanted}
+            </td>
+            <td>{doc.unsaved ? <span class="badge amber">On one machine only</span> : "Saved"}</td>
+          </tr>
+        ))}
+      </Table>
+      <p class="muted">
+        A dead machine's documents are copied elsewhere after a grace period. To add a machine, run{" "}
+        <code>retract peer --join</code> on it.
+      </p>
+    </>
+  );
+}
+
+export function ClusterPage({ account }: { account: Account }) {
+  const status = useSignal<ClusterStatus | undefined>(undefined);
+  const problem = useSignal("");
+  useEffect(() => {
+    const refresher = new Refresher(2000, async () => {
+      refresher.poke();
+      if (document.hidden) return;
+      // A stale "everything is safe" would be worse than none.
+      status.value = await account.client
+        .get<ClusterStatus>("/cluster")
+        .catch((error) => void (problem.value = messageOf(error)));
+      if (!status.value) return;
+      problem.value = "";
+      const up = status.value.peers.filter((peer) => peer.up && !peer.laptop).map((peer) => peer.url);
+      account.client.prefer([account.client.peers[0]!, ...up.slice(0, 3)]);
+    });
+    refresher.poke();
+    return () => refresher.stop();
+  }, [account]);
+  return (
+    <Frame account={account} title="Cluster">
+      <h1 class="heading">Cluster</h1>
+      <Problem text={problem.value} />
+      {status.value ? <Status status={status.value} /> : !problem.value && <p class="empty">Asking every peer…</p>}
+    </Frame>
+  );
+}

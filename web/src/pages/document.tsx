@@ -1,0 +1,126 @@
+// An open document: the outline on the left, the page in the middle, the review on the right.
+
+import { openSearchPanel } from "@codemirror/search";
+import { useSignal, useSignalEffect } from "@preact/signals";
+import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
+import type { Account } from "../account";
+import { pastView, reveal } from "../editor/view";
+import { ReviewPanel } from "../review/panel";
+import { replace, route } from "../route";
+import { LiveDocument } from "../sync/document";
+import { count, hueOf } from "../ui/format";
+import { attempt } from "../ui/notices";
+import { useTitle } from "./frame";
+import { Outline } from "./outline";
+import { Obstacles } from "./saving";
+import { Toolbar } from "./toolbar";
+import { Workspace } from "./workspace";
+
+function Past({ space }: { space: Workspace }) {
+  const { text, moment } = space.past.value!;
+  const [holder, back] = [useRef<HTMLDivElement>(null), useRef<HTMLButtonElement>(null)];
+  useLayoutEffect(() => {
+    const view = pastView(text, holder.current!);
+    reveal(view, space.sections.peek()[space.reading.peek()]?.at ?? 0, "start");
+    back.current!.focus();
+    return () => view.destroy();
+  }, [text]);
+  const close = () => {
+    space.past.value = undefined;
+    requestAnimationFrame(() => space.view.focus());
+  };
+  return (
+    <div class="past">
+      <div class="banner">
+        <p class="grow">This is the document {moment}. It cannot be edited.</p>
+        <button class="primary" ref={back} onClick={close}>
+          Back to the present
+        </button>
+      </div>
+      <div class="paper" ref={holder} />
+    </div>
+  );
+}
+
+function Page({ space }: { space: Workspace }) {
+  const { view, review, authors, doc, past } = space;
+  const holder = useRef<HTMLDivElement>(null);
+  useLayoutEffect(() => {
+    holder.current!.append(view.dom);
+    view.focus();
+    // The browser's own search sees only the lines that are drawn.
+    const find = (event: KeyboardEvent) => {
+      if (event.key !== "f" || !(event.ctrlKey || event.metaKey) || event.defaultPrevented || past.value) return;
+      event.preventDefault();
+      openSearchPanel(view);
+    };
+    addEventListener("keydown", find);
+    return () => removeEventListener("keydown", find);
+  }, [view]);
+  return (
+    <main class="page">
+      <Obstacles doc={doc} />
+      <div class="paper" ref={holder} inert={past.value !== undefined} />
+      {review.mode.value === "after" && <p class="pill">Preview only. Switch to Now or Redline to type.</p>}
+      {authors.coloured.value && (
+        <ul class="legend" aria-label="Authors">
+          {authors.legend.value.map((author) => (
+            <li key={author} class={`by-author ${hueOf(author)}`}>
+              {author}
+            </li>
+          ))}
+        </ul>
+      )}
+      {past.value && <Past space={space} />}
+    </main>
+  );
+}
+
+function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
+  const space = useMemo(() => new Workspace(doc, account.me.author), [doc]);
+  const [outline, panel] = [useSignal(innerWidth >= 1150), useSignal(innerWidth >= 850)];
+  const { review } = space;
+  useTitle(doc.title.value);
+  useEffect(() => () => space.stop(), [space]);
+  // The address names the run under review, so that it can be sent to a colleague.
+  useEffect(() => review.select(route.value.run), [route.value.run]);
+  useSignalEffect(() => {
+    const run = review.selected.value;
+    if (run) panel.value = true;
+    if (route.peek().doc === doc.id && route.peek().run !== run) replace({ doc: doc.id, run });
+  });
+  return (
+    <>
+      <Toolbar account={account} space={space} outline={outline} review={panel} />
+      <div class="workspace">
+        {outline.value && <Outline space={space} />}
+        <Page space={space} />
+        {panel.value && <ReviewPanel space={space} />}
+      </div>
+    </>
+  );
+}
+
+function Opening({ doc }: { doc?: LiveDocument }) {
+  const [state, waiting] = [doc?.state.value, doc?.waiting.value ?? 0];
+  const failed = state === "stuck" || state === "offline";
+  return (
+    <main class="centred stack">
+      <h1 class={failed ? "" : "patient"}>{failed ? "This document cannot be opened right now" : "Opening…"}</h1>
+      {doc && <Obstacles doc={doc} />}
+      {state === "offline" && <p>No peer can be reached. It opens as soon as one answers.</p>}
+      {waiting > 0 && <p>This browser is keeping {count(waiting, "edit")} of yours until then.</p>}
+      {failed && <a href="#">All documents</a>}
+    </main>
+  );
+}
+
+export function DocumentPage({ account, id }: { account: Account; id: string }) {
+  const doc = useSignal<LiveDocument | undefined>(undefined);
+  useEffect(() => {
+    const opening = LiveDocument.open(account.client, account.me.author, id);
+    attempt(opening.then((opened) => (doc.value = opened)));
+    return () => void opening.then((opened) => opened.leave());
+  }, []);
+  return doc.value?.ready.value ? <Screen account={account} doc={doc.value} /> : <Opening doc={doc.value} />;
+}

@@ -1,0 +1,94 @@
+// The left of the review screen: the document's clauses, with the chosen run's changes counted in each.
+
+import { useComputed } from "@preact/signals";
+import { useMemo } from "preact/hooks";
+import { sectionIndex } from "../editor/outline";
+import { reveal } from "../editor/view";
+import { count } from "../ui/format";
+import type { Workspace } from "./workspace";
+
+interface Row {
+  index: number;
+  depth: number;
+  number: string;
+  title: string;
+  changes: number;
+  places: number;
+}
+
+/** Headings and whole clauses. A clause's parts are counted in it. */
+function rowsOf({ sections: signal, review }: Workspace): Row[] {
+  const sections = signal.value;
+  const rows: Row[] = [];
+  const rowOf = sections.map(({ depth, number, title }, index) => {
+    if (depth < 2 || rows.at(-1)?.depth !== 1) rows.push({ index, depth, number, title, changes: 0, places: 0 });
+    return rows.at(-1)!;
+  });
+  const at = (item: { at: number }) => rowOf[sectionIndex(sections, item.at)] ?? { changes: 0, places: 0 };
+  const study = review.study.value;
+  for (const passage of study?.passages ?? []) if (!passage.reverted) at(passage).changes++;
+  const places = new Map([...review.places.value, ...(study?.kept ?? [])].map((place) => [place.id, place]));
+  for (const place of places.values()) at(place).places++;
+  return rows;
+}
+
+function Entry({ space, row, next }: { space: Workspace; row: Row; next: number }) {
+  const current = useComputed(() =>
+    space.reading.value >= row.index && space.reading.value < next ? "location" : undefined,
+  );
+  const go = () => {
+    reveal(space.view, space.outline()[row.index]?.at ?? 0, "start");
+    space.view.focus();
+  };
+  return (
+    <li>
+      <button
+        class={`plain depth-${row.depth}`}
+        tabIndex={row.index ? -1 : 0}
+        aria-current={current}
+        title={row.title}
+        onClick={go}
+      >
+        {row.number && <span class="number">{row.number}</span>} <span class="title">{row.title}</span>
+        {row.places > 0 && (
+          <span class="badge amber" title={count(row.places, "kept place")}>
+            {row.places} kept
+          </span>
+        )}
+        {row.changes > 0 && (
+          <span class="badge blue">
+            {row.changes}
+            <span class="unseen"> changed</span>
+          </span>
+        )}
+      </button>
+    </li>
+  );
+}
+
+/** The list is one stop for Tab, and the arrow keys move within it. */
+function step(event: KeyboardEvent): void {
+  const item = (event.target as Element).closest("li");
+  const next = { ArrowDown: item?.nextElementSibling, ArrowUp: item?.previousElementSibling }[event.key];
+  if (!next) return;
+  event.preventDefault();
+  next.querySelector("button")!.focus();
+}
+
+export function Outline({ space }: { space: Workspace }) {
+  // As text, so that typing which changes no row redraws none of what may be thousands.
+  const text = useComputed(() => JSON.stringify(rowsOf(space))).value;
+  const rows = useMemo(() => JSON.parse(text) as Row[], [text]);
+  return (
+    <nav class="outline" aria-label="Outline">
+      <h2 class="label">Outline</h2>
+      {!rows.length && <p class="muted">Headings and numbered clauses appear here.</p>}
+      <ul onKeyDown={step}>
+        {rows.map((row, index) => {
+          const next = rows[index + 1]?.index ?? Infinity;
+          return <Entry key={`${row.index}-${next}`} space={space} row={row} next={next} />;
+        })}
+      </ul>
+    </nav>
+  );
+}

@@ -1,0 +1,31 @@
+import { signIn, signInProblem } from "../account";
+import { Problem } from "../ui/parts";
+import { useTitle } from "./frame";
+
+export function SignInPage() {
+  useTitle("Sign in");
+  const submit = (event: Event) => {
+    event.preventDefault();
+    const pasted = (new FormData(event.target as HTMLFormElement).get("token") as string).trim();
+    void signIn(/[#&]token=([^&]+)/.exec(pasted)?.[1] ?? pasted);
+  };
+  return (
+    <main class="centred">
+      <form class="card stack" onSubmit={submit}>
+        <h1 class="brand">
+          <img src="/icon.svg" alt="" /> Sign in to Retract
+        </h1>
+        <label>
+          Token or sign-in link
+          <input name="token" type="password" autocomplete="off" required />
+        </label>
+        <Problem text={signInProblem.value} />
+        <button class="primary">Sign in</button>
+        <p class="muted">
+          Whoever runs your cluster can make you one with <code>retract token</code>. On your own machine,{" "}
+          <code>retract up</code> prints a link.
+        </p>
+      </form>
+    </main>
+  );
+}

@@ -1,0 +1,175 @@
+// Takes back all that one author did in a stretch of time, in every document.
+
+import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import type { Account } from "../account";
+import { messageOf, path } from "../api/client";
+import type { Sweep, SweptDoc } from "../api/types";
+import { href, replace, route } from "../route";
+import { count } from "../ui/format";
+import { Problem, Table } from "../ui/parts";
+import { Frame } from "./frame";
+
+/** The peer answers after this long with its progress, and the work goes on. */
+const PROGRESS_MS = 500;
+
+interface Scope {
+  author: string;
+  since: number;
+  until?: number;
+}
+
+const STATES = {
+  pending: ["", "Not yet"],
+  reverted: ["good", "Taken back"],
+  restored: ["", "Restored"],
+  failed: ["bad", "Failed"],
+};
+
+function localTime(ms: number): string {
+  return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+}
+
+function ScopeForm({ preview, changed }: { preview: (scope: Scope) => void; changed: () => void }) {
+  const { author, since } = route.value;
+  const submit = (event: Event) => {
+    event.preventDefault();
+    const form = new FormData(event.target as HTMLFormElement);
+    const time = (name: string) => (form.get(name) ? new Date(form.get(name) as string).getTime() : undefined);
+    preview({ author: (form.get("author") as string).trim(), since: time("since")!, until: time("until") });
+  };
+  return (
+    <form class="card row" onSubmit={submit} onInput={changed}>
+      <label class="grow">
+        Author
+        <input name="author" defaultValue={author} required maxLength={1000} />
+      </label>
+      <label>
+        Since
+        <input
+          name="since"
+          type="datetime-local"
+          defaultValue={localTime(Number(since) || Date.now() - 3_600_000)}
+          required
+        />
+      </label>
+      <label>
+        Until (optional)
+        <input name="until" type="datetime-local" />
+      </label>
+      <button>Preview</button>
+    </form>
+  );
+}
+
+function Documents({ docs }: { docs: SweptDoc[] }) {
+  return (
+    <Table label="Documents" columns={["Document", "Runs", "Edits", "Kept places", "State"]}>
+      {docs.map((doc) => (
+        <tr key={doc.doc}>
+          <th scope="row">
+            <a href={href({ doc: doc.doc, run: doc.runs[0] })}>{doc.title || "Untitled"}</a>
+          </th>
+          <td>{doc.runs.length}</td>
+          <td>{doc.edits.toLocaleString("en")}</td>
+          <td>{doc.kept.length ? <span class="badge amber">{doc.kept.length} kept</span> : "None"}</td>
+          <td>
+            <span class={`badge ${STATES[doc.state][0]}`}>{STATES[doc.state][1]}</span>{" "}
+            {doc.error && messageOf(doc.error)}
+            {doc.state === "reverted" && !doc.saved && <span class="badge amber">On one machine only</span>}
+          </td>
+        </tr>
+      ))}
+    </Table>
+  );
+}
+
+function Confirm({ docs, start }: { docs: SweptDoc[]; start: (reason: string) => void }) {
+  const reason = useSignal("");
+  if (!docs.length) return <p class="empty">That author has nothing to take back in that time.</p>;
+  const total = (figure: (doc: SweptDoc) => number) => docs.reduce((sum, doc) => sum + figure(doc), 0);
+  const kept = total((doc) => doc.kept.length);
+  return (
+    <div class="row">
+      <label class="grow">
+        Reason (optional)
+        <input maxLength={1000} onInput={(event) => (reason.value = event.currentTarget.value)} />
+      </label>
+      <button class="primary" onClick={() => start(reason.value)}>
+        Take back{" "}
+        {count(
+          total((doc) => doc.runs.length),
+          "run",
+        )}{" "}
+        in {count(docs.length, "document")}
+        {kept > 0 && `, keep ${count(kept, "place")}`}
+      </button>
+    </div>
+  );
+}
+
+function Progress({ sweep: { docs, complete }, act }: { sweep: Sweep; act: (action: "resume" | "undo") => void }) {
+  const having = (state: SweptDoc["state"]) => docs.filter((doc) => doc.state === state).length;
+  const [reverted, restored] = [having("reverted"), having("restored")];
+  const all = count(docs.length, "document");
+  return (
+    <div class="card row">
+      <div class="grow stack">
+        <strong role="status">
+          {restored && !reverted ? `Restored in ${restored} of ${all}` : `Taken back in ${reverted} of ${all}`}
+        </strong>
+        {!complete && <progress aria-label="Progress" value={reverted + restored} max={docs.length} />}
+      </div>
+      {!complete && <button onClick={() => act("resume")}>Resume</button>}
+      {reverted > 0 && <button onClick={() => act("undo")}>Undo in all documents</button>}
+      <a href={href({ page: "sweep" })}>Start another</a>
+    </div>
+  );
+}
+
+export function SweepPage({ account }: { account: Account }) {
+  const { client } = account;
+  const id = route.value.sweep;
+  const [problem, busy] = [useSignal(""), useSignal(false)];
+  const sweep = useSignal<Sweep | undefined>(undefined);
+  const scope = useSignal<Scope | undefined>(undefined);
+  const ask = (call: () => Promise<Sweep>) => {
+    if (busy.value) return;
+    [busy.value, problem.value] = [true, ""];
+    call()
+      .then((reply) => {
+        sweep.value = reply;
+        if (reply.sweep && route.value.page === "sweep") replace({ page: "sweep", sweep: reply.sweep });
+      })
+      .catch((error: unknown) => (problem.value = messageOf(error)))
+      .finally(() => (busy.value = false));
+  };
+  const shown = (sweep.value?.sweep ?? undefined) === id ? sweep.value : undefined;
+  useEffect(() => {
+    if (!id || shown?.complete) return undefined;
+    const timer = setTimeout(() => ask(() => client.get(path`/sweeps/${id}`)), shown ? PROGRESS_MS : 0);
+    return () => clearTimeout(timer);
+  }, [id, shown]);
+  const preview = (chosen: Scope) => ask(() => client.post("/sweeps", { ...(scope.value = chosen), dry_run: true }));
+  const start = (reason: string) =>
+    ask(() => client.write("/sweeps", { ...scope.value, reason, wait_ms: PROGRESS_MS }));
+  const act = (action: string) => ask(() => client.post(path`/sweeps/${id!}/${action}`, {}));
+  return (
+    <Frame account={account} title="Take back an author">
+      <h1 class="heading">Take back an author</h1>
+      <p class="muted">
+        Takes back every run that a person or an agent began in a stretch of time, in all the documents that you can
+        open. Everyone else's text stays. You see a preview first, and can undo it afterwards.
+      </p>
+      {!id && <ScopeForm preview={preview} changed={() => (sweep.value = undefined)} />}
+      <Problem text={problem.value} />
+      {shown && (id ? <Progress sweep={shown} act={act} /> : <Confirm docs={shown.docs} start={start} />)}
+      {!!shown?.unreachable.length && (
+        <p class="caution">
+          {count(shown.unreachable.length, "peer")} did not answer. A document held only there is not covered.
+        </p>
+      )}
+      {!!shown?.docs.length && <Documents docs={shown.docs} />}
+    </Frame>
+  );
+}

@@ -1,0 +1,123 @@
+// The bar above an open document.
+
+import { openSearchPanel } from "@codemirror/search";
+import { type Signal, useSignal } from "@preact/signals";
+import type { Account } from "../account";
+import { reveal } from "../editor/view";
+import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
+import { download, RenameDialog, ShareDialog } from "./files";
+import { AccountMenu } from "./frame";
+import { SaveStatus } from "./saving";
+import type { Workspace } from "./workspace";
+
+const MOST_FACES = 7;
+const MOD = /Mac|iPhone|iPad/.test(navigator.userAgent) ? "⌘" : "Ctrl";
+const SHORTCUTS = {
+  [`${MOD} Z`]: "Undo your own typing",
+  [`${MOD} Shift Z`]: "Redo",
+  [`${MOD} B, ${MOD} I`]: "Bold, italic",
+  [`${MOD} F`]: "Find and replace",
+  [`${MOD} Alt R`]: "Review the run that wrote the text at the caret",
+  "Tab, Shift Tab": "Move between the outline, the page and the review",
+  "↑ ↓": "Move within the outline",
+  Esc: "Close the run under review",
+};
+
+function Faces({ space: { company, view } }: { space: Workspace }) {
+  const present = company.present.value;
+  return (
+    <ul class="faces" aria-label="Also here">
+      {present.slice(0, MOST_FACES).map((guest) => {
+        const name = guest.kind === "agent" ? `${guest.author} (agent)` : guest.author;
+        return (
+          <li key={guest.author}>
+            <button
+              class="plain"
+              title={name}
+              aria-label={`Go to ${name}`}
+              onClick={() => reveal(view, company.whereIs(guest.author) ?? 0, "center")}
+            >
+              <Avatar {...guest} />
+            </button>
+          </li>
+        );
+      })}
+      {present.length > MOST_FACES && <li class="muted">+{present.length - MOST_FACES}</li>}
+    </ul>
+  );
+}
+
+function Shortcuts({ onClose }: { onClose: () => void }) {
+  return (
+    <Dialog title="Keyboard" onClose={onClose}>
+      <dl class="shortcuts">
+        {Object.entries(SHORTCUTS).map(([keys, effect]) => (
+          <div key={keys}>
+            <dt>
+              <kbd>{keys}</kbd>
+            </dt>
+            <dd>{effect}</dd>
+          </div>
+        ))}
+      </dl>
+    </Dialog>
+  );
+}
+
+export function Toolbar(props: {
+  account: Account;
+  space: Workspace;
+  outline: Signal<boolean>;
+  review: Signal<boolean>;
+}) {
+  const { account, space, outline, review } = props;
+  const { doc, view, authors } = space;
+  const dialog = useSignal<"rename" | "share" | "keys" | undefined>(undefined);
+  const common = { client: doc.client, id: doc.id, title: doc.title.value, onClose: () => (dialog.value = undefined) };
+  const [title, editable] = [doc.title.value || "Untitled", !doc.readOnly.value];
+  return (
+    <header class="bar">
+      <a class="brand" href="#" title="All documents">
+        <img src="/icon.svg" alt="All documents" />
+      </a>
+      <IconButton
+        icon="outline"
+        label="Outline"
+        pressed={outline.value}
+        onClick={() => (outline.value = !outline.value)}
+      />
+      <h1>
+        {editable ? (
+          <button class="quiet" title="Rename" onClick={() => (dialog.value = "rename")}>
+            {title}
+          </button>
+        ) : (
+          title
+        )}
+      </h1>
+      {editable ? <SaveStatus doc={doc} /> : <span class="badge">Read only</span>}
+      <Faces space={space} />
+      <label class="toggle">
+        <input type="checkbox" role="switch" checked={authors.coloured.value} onChange={() => authors.toggle()} />
+        <span>Colour by author</span>
+      </label>
+      <IconButton icon="search" label="Find" onClick={() => openSearchPanel(view)} />
+      {editable && <button onClick={() => (dialog.value = "share")}>Share</button>}
+      <Menu label="More" face={<Icon name="more" />}>
+        {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}
+        <button onClick={() => download(title, view.state.doc.toString())}>Export</button>
+        <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>
+      </Menu>
+      <IconButton
+        icon="panel"
+        label="Review panel"
+        pressed={review.value}
+        onClick={() => (review.value = !review.value)}
+      />
+      <AccountMenu account={account} />
+      {dialog.value === "rename" && <RenameDialog {...common} />}
+      {dialog.value === "share" && <ShareDialog {...common} authors={doc.authors.value} />}
+      {dialog.value === "keys" && <Shortcuts onClose={common.onClose} />}
+    </header>
+  );
+}

@@ -1,0 +1,93 @@
+// Joins the parts of an open document: the page, the company, the runs and the review.
+
+import type { Text } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+import { signal } from "@preact/signals";
+import type { Doc, Writer } from "../api/types";
+import { Authors } from "../editor/authors";
+import { Company } from "../editor/company";
+import { outlineOf, type Section, sectionIndex } from "../editor/outline";
+import { liveView } from "../editor/view";
+import { labelOf } from "../review/cards";
+import { Review } from "../review/review";
+import { Runs } from "../review/runs";
+import { textOf } from "../sync/changes";
+import type { LiveDocument } from "../sync/document";
+import { shorten } from "../ui/format";
+import { attempt } from "../ui/notices";
+
+/** Reading the outline takes time in proportion to the document, so it is done this seldom. */
+const OUTLINE_MS = 1000;
+
+export class Workspace {
+  readonly view: EditorView;
+  readonly runs: Runs;
+  readonly review: Review;
+  readonly company: Company;
+  readonly authors: Authors;
+  readonly sections = signal<Section[]>([]);
+  /** The index of the section at the top of the window. */
+  readonly reading = signal(-1);
+  readonly past = signal<{ text: Text; moment: string } | undefined>(undefined);
+  private outlined?: Text;
+  private readonly outlining = setInterval(() => this.outline(), OUTLINE_MS);
+
+  constructor(
+    readonly doc: LiveDocument,
+    me: string,
+  ) {
+    this.runs = new Runs(doc, me);
+    this.review = new Review(doc);
+    this.company = new Company(doc, (run) => this.runs.kindOf(run));
+    this.authors = new Authors(doc, {
+      offer: (writer) => this.offer(writer),
+      select: (run) => this.review.select(run),
+    });
+    const parts = [this.review, this.company, this.authors];
+    const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
+    this.view = liveView(doc, [parts.map((part) => part.extension), scrolling]);
+    for (const part of parts) part.start(this.view);
+    this.review.study.subscribe(() => this.outline());
+  }
+
+  stop(): void {
+    for (const part of [this.runs, this.review, this.company, this.authors]) part.stop();
+    clearInterval(this.outlining);
+    this.doc.onChange.clear();
+    this.doc.onMessage.clear();
+    this.view.destroy();
+  }
+
+  /** The sections of the text as it is at this instant. */
+  outline(): Section[] {
+    const { doc } = this.view.state;
+    if (doc !== this.outlined) this.sections.value = outlineOf((this.outlined = doc));
+    return this.sections.peek();
+  }
+
+  private noteReading(): void {
+    const { view } = this;
+    const top = view.lineBlockAtHeight(view.scrollDOM.getBoundingClientRect().top - view.documentTop + 60);
+    this.reading.value = sectionIndex(this.sections.peek(), top.to);
+  }
+
+  /** A button over every click would be in a typist's way, so people's text gets one only while it is coloured. */
+  private offer({ run, author, kind }: Writer): string | undefined {
+    if (run === this.review.selected.value || (kind !== "agent" && !this.authors.coloured.value)) return undefined;
+    const known = this.runs.find(run);
+    return `Review ${known ? `“${shorten(labelOf(known), 50)}”` : "the run"} by ${author}`;
+  }
+
+  /** Goes back to the list, with the focus on the card that was open. */
+  closeRun(): void {
+    const run = this.review.selected.value;
+    if (!run) return;
+    this.review.select(undefined);
+    requestAnimationFrame(() => document.querySelector<HTMLElement>(`[data-run="${CSS.escape(run)}"]`)?.focus());
+  }
+
+  showPast(at: string, moment: string): void {
+    const { client, route } = this.doc;
+    attempt(client.get<Doc>(route, { at }).then(({ text }) => (this.past.value = { text: textOf(text), moment })));
+  }
+}

@@ -1,0 +1,112 @@
+// The right of the review screen. Places to settle come first, then the runs.
+
+import { useSignal } from "@preact/signals";
+import type { Workspace } from "../pages/workspace";
+import { count } from "../ui/format";
+import { Switch } from "../ui/parts";
+import { KeptCard, ReceiptCard, RunSummary } from "./cards";
+import { History } from "./history";
+import { StudyPanel } from "./study";
+
+const MOST_PLACES = 50;
+const TABS = { runs: "Runs", history: "History" };
+
+function Places({ space: { review, doc } }: { space: Workspace }) {
+  const places = review.places.value;
+  if (!places.length) return null;
+  return (
+    <section aria-label="Places to settle">
+      <h3 class="label">{count(places.length, "place")} to settle</h3>
+      <ul class="stack">
+        {places.slice(0, MOST_PLACES).map((place) => (
+          <KeptCard
+            key={place.revert + place.id}
+            place={place}
+            passage={place.passage}
+            goTo={() => review.goTo(place.at)}
+          >
+            {!doc.readOnly.value && (
+              <div class="row">
+                <button onClick={() => review.settle(place, "leave")}>Leave it</button>
+                {place.len > 0 && <button onClick={() => review.settle(place, "remove")}>Remove it</button>}
+                {place.passage && (
+                  <button onClick={() => review.settle(place, "restore")}>Put the original back</button>
+                )}
+              </div>
+            )}
+          </KeptCard>
+        ))}
+      </ul>
+    </section>
+  );
+}
+
+function RunCards({ space }: { space: Workspace }) {
+  const { runs: feed, clauses } = space.runs;
+  const runs = feed.entries.value;
+  // People's typing makes a card a minute, and would soon bury the runs that a reviewer comes for.
+  const groups = {
+    "Agents' runs": runs?.filter((run) => run.kind === "agent"),
+    "People's runs": runs?.filter((run) => run.kind !== "agent"),
+  };
+  return (
+    <>
+      {runs?.length === 0 && <p class="empty">Each stretch of someone's work appears here, to review or take back.</p>}
+      {Object.entries(groups).map(
+        ([name, members]) =>
+          !!members?.length && (
+            <section key={name}>
+              <h3 class="label">{name}</h3>
+              <ul class="stack">
+                {members.map((run) => (
+                  <li key={run.run}>
+                    <button class="card run" data-run={run.run} onClick={() => space.review.select(run.run)}>
+                      <RunSummary run={run} clauses={clauses.value.get(run.run)?.names} />
+                    </button>
+                  </li>
+                ))}
+              </ul>
+            </section>
+          ),
+      )}
+      {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}
+    </>
+  );
+}
+
+export function ReviewPanel({ space }: { space: Workspace }) {
+  const { review } = space;
+  const tab = useSignal<keyof typeof TABS>("runs");
+  const [selected, receipt, refusal] = [review.selected.value, review.receipt.value, review.refusal.value];
+  return (
+    <aside class="review" aria-label="Review" onKeyDown={({ key }) => key === "Escape" && space.closeRun()}>
+      <h2 class="unseen">Review</h2>
+      {receipt && <ReceiptCard review={review} receipt={receipt} />}
+      {selected ? (
+        <StudyPanel key={selected} space={space} />
+      ) : (
+        <>
+          <div class="panel-head">
+            <Switch label="List" options={TABS} value={tab.value} onChange={(value) => (tab.value = value)} />
+          </div>
+          <div class="panel-body">
+            {tab.value === "history" ? (
+              <History space={space} />
+            ) : (
+              <>
+                <Places space={space} />
+                <RunCards space={space} />
+              </>
+            )}
+          </div>
+        </>
+      )}
+      {refusal && (
+        <div class="refusal stack" role="alert">
+          <p>{refusal.message}</p>
+          {refusal.insist && <button onClick={refusal.insist}>Take it back now, with any edits not seen here</button>}
+        </div>
+      )}
+    </aside>
+  );
+}

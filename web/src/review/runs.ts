@@ -1,0 +1,104 @@
+// A document's runs and reverts, kept current.
+
+import { signal } from "@preact/signals";
+import { path } from "../api/client";
+import type { PeerMessage } from "../api/live";
+import type { AuthorKind, Redline, Revert, Run } from "../api/types";
+import type { LiveDocument } from "../sync/document";
+import { notify } from "../ui/notices";
+import { Refresher } from "../ui/refresher";
+
+const PAGE = 30;
+/** Reading the passages of a larger run, such as an import, only to name its clauses is not worth the transfer. */
+const MOST_CHARACTERS = 100_000;
+
+/** The newest entries of a list, as many as the user has asked for. */
+export class Feed<Entry> {
+  readonly entries = signal<Entry[] | undefined>(undefined);
+  readonly hasMore = signal(false);
+  readonly refresher = new Refresher(1000, () => this.load());
+  private wanted = PAGE;
+
+  constructor(
+    private readonly doc: LiveDocument,
+    private readonly name: "runs" | "reverts",
+    private readonly keep: (entry: Entry) => boolean = () => true,
+  ) {}
+
+  showMore(): void {
+    this.wanted *= 2;
+    this.refresher.poke(true);
+  }
+
+  private async load(): Promise<void> {
+    const entries: Entry[] = [];
+    let cursor: string | undefined;
+    do {
+      const query = { limit: Math.min(this.wanted, 1000), cursor };
+      const page = await this.doc.client.get<Record<typeof this.name, Entry[]> & { next: string | null }>(
+        `${this.doc.route}/${this.name}`,
+        query,
+      );
+      entries.push(...page[this.name].filter(this.keep));
+      cursor = page.next ?? undefined;
+    } while (cursor && entries.length < this.wanted);
+    [this.entries.value, this.hasMore.value] = [entries, cursor !== undefined];
+  }
+}
+
+export class Runs {
+  readonly runs: Feed<Run>;
+  readonly reverts: Feed<Revert>;
+  /** The clauses that each run touches, for its card. */
+  readonly clauses = signal(new Map<string, { edits: number; names: string[] }>());
+  private readonly kinds = new Map<string, AuthorKind>();
+  private readonly naming = new Refresher(2000, () => this.nameClauses());
+
+  constructor(
+    private readonly doc: LiveDocument,
+    private readonly me: string,
+  ) {
+    this.runs = new Feed(doc, "runs", (run) => run.edits > 0);
+    this.reverts = new Feed(doc, "reverts");
+    this.runs.entries.subscribe((runs) => runs && this.naming.poke());
+    doc.onMessage.add((message) => this.hear(message));
+    this.runs.refresher.poke();
+    this.reverts.refresher.poke();
+  }
+
+  stop(): void {
+    for (const refresher of [this.runs.refresher, this.reverts.refresher, this.naming]) refresher.stop();
+  }
+
+  find(id: string): Run | undefined {
+    return this.runs.entries.value?.find(({ run }) => run === id);
+  }
+
+  kindOf(run: string): AuthorKind | undefined {
+    return this.kinds.get(run) ?? this.find(run)?.kind;
+  }
+
+  private hear({ welcome, change, run, revert }: PeerMessage): void {
+    if (welcome ?? change ?? run) this.runs.refresher.poke();
+    if (welcome ?? revert) this.reverts.refresher.poke(true);
+    if (revert) this.runs.refresher.poke(true);
+    if (!run) return;
+    if (run.open) this.kinds.set(run.run, run.kind);
+    else this.kinds.delete(run.run);
+    const reviewer = run.reverted_by.at(-1)?.author;
+    if (run.author === this.me && run.reverted && reviewer !== this.me && !this.find(run.run)?.reverted) {
+      notify(`${reviewer} took back some of your typing. History has the details, and Undo.`);
+    }
+  }
+
+  private async nameClauses(): Promise<void> {
+    for (const { run, edits, inserted, deleted } of this.runs.entries.value ?? []) {
+      if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
+      const { passages } = await this.doc.client.get<Redline>(this.doc.route + path`/runs/${run}/passages`);
+      const names = [
+        ...new Set(passages.flatMap(({ clause }) => (clause ? [clause.replace(/^(\d+)\.[\d.]+$/, "$1")] : []))),
+      ];
+      this.clauses.value = new Map(this.clauses.value).set(run, { edits, names });
+    }
+  }
+}

@@ -1,0 +1,211 @@
+// One run under review: what it changed, what a revert would keep, and the buttons that take it back.
+
+import { useSignal } from "@preact/signals";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import type { Passage, Run } from "../api/types";
+import { clauseAt, nameOf, type Section, sectionIndex } from "../editor/outline";
+import type { Workspace } from "../pages/workspace";
+import { href } from "../route";
+import { count, when } from "../ui/format";
+import { Icon, IconButton, Switch } from "../ui/parts";
+import { Difference, KeptCard, RunSummary } from "./cards";
+import { MODES, type Review, type Study } from "./review";
+
+const FIRST_ROWS = 100;
+
+interface Group {
+  name: string;
+  passages: Passage[];
+}
+
+/** By whole clause, or by its parts if the run stays within one. */
+function groupsOf(passages: Passage[], sections: Section[]): Group[] {
+  const by = (section: (at: number) => Section | undefined) => {
+    const groups = new Map<Section | undefined, Passage[]>();
+    for (const passage of passages) {
+      const key = section(passage.at);
+      if (!groups.get(key)?.push(passage)) groups.set(key, [passage]);
+    }
+    return [...groups].map(([key, members]) => ({ name: nameOf(key), passages: members }));
+  };
+  const clauses = by((at) => clauseAt(sections, at));
+  return clauses.length > 1 ? clauses : by((at) => sections[sectionIndex(sections, at)]);
+}
+
+function Changes({
+  review,
+  run,
+  group,
+  rows,
+  editable,
+}: {
+  review: Review;
+  run: Run;
+  group: Group;
+  rows: number;
+  editable: boolean;
+}) {
+  const takeBack = (passages: Passage[]) =>
+    review.takeBack(
+      { run: run.run, passages: passages.map(({ id }) => id) },
+      `${count(passages.length, "change")} by ${run.author} in ${group.name}`,
+    );
+  const standing = group.passages.filter((passage) => !passage.reverted);
+  return (
+    <section class="changes">
+      <div class="row">
+        <h4 class="grow">{group.name}</h4>
+        {editable && standing.length > 0 && (
+          <button class="link" aria-label={`Take back clause ${group.name}`} onClick={() => takeBack(standing)}>
+            Take back clause
+          </button>
+        )}
+      </div>
+      <ul>
+        {group.passages.slice(0, rows).map((passage) => (
+          <li key={passage.id} class={passage.reverted ? "row reverted" : "row"}>
+            <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
+              <Difference {...passage} removed={passage.original} inserted={passage.written} />
+            </button>
+            {passage.reverted ? (
+              <span class="badge">Taken back</span>
+            ) : (
+              editable && <IconButton icon="undo" label="Take back this change" onClick={() => takeBack([passage])} />
+            )}
+          </li>
+        ))}
+      </ul>
+    </section>
+  );
+}
+
+function Confirm({ review, study: { run, passages, kept } }: { review: Review; study: Study }) {
+  const reason = useSignal("");
+  const holder = run.reverted ? run.reverted_by.at(-1) : undefined;
+  if (holder) {
+    return (
+      <div class="confirm">
+        <p>
+          {holder.author} took this run back. {when(holder.time_ms)}
+          {holder.reason && `: “${holder.reason}”`}
+        </p>
+        <button onClick={() => review.undo(holder.revert, `the run by ${run.author}`, false)}>
+          <Icon name="undo" /> Undo the revert
+        </button>
+      </div>
+    );
+  }
+  const changes = count(passages.filter((passage) => !passage.reverted).length, "change");
+  const submit = (event: Event) => {
+    event.preventDefault();
+    review.takeBack({ run: run.run }, `${changes} by ${run.author}`, reason.value);
+  };
+  return (
+    <form class="confirm" onSubmit={submit}>
+      {run.open && !run.automatic && (
+        <p>{run.author} is still working. Taking the run back stops it, and tells it why.</p>
+      )}
+      <input
+        aria-label="Reason (optional)"
+        placeholder="Reason (optional)"
+        maxLength={1000}
+        onInput={(event) => (reason.value = event.currentTarget.value)}
+      />
+      <button class="primary" aria-disabled={review.busy.value}>
+        {review.busy.value ? "Taking back…" : `Take back ${changes}${kept.length ? `, keep ${kept.length}` : ""}`}
+      </button>
+    </form>
+  );
+}
+
+function Details({ space, run }: { space: Workspace; run: Run }) {
+  const { last } = run;
+  return (
+    <details>
+      <summary>More about this run</summary>
+      <div class="stack">
+        {last && (
+          <button class="link" onClick={() => space.showPast(last, `as ${run.author} left it`)}>
+            Show the document as this run left it
+          </button>
+        )}
+        <a href={href({ page: "sweep", author: run.author, since: String(run.started_ms) })}>
+          Take back {run.author} in all documents…
+        </a>
+        <p class="muted">
+          Run <code>{run.run}</code>
+        </p>
+      </div>
+    </details>
+  );
+}
+
+function Preview({ space, study }: { space: Workspace; study: Study }) {
+  const { review, doc } = space;
+  const { run, passages, kept } = study;
+  const limit = useSignal(FIRST_ROWS);
+  let rows = limit.value;
+  return (
+    <>
+      {kept.length > 0 && <h3 class="label">A revert would keep {count(kept.length, "place")}</h3>}
+      <ul class="stack">
+        {kept.slice(0, limit.value).map((place) => (
+          <KeptCard
+            key={place.id}
+            place={place}
+            passage={passages.find(({ at, len }) => place.at >= at && place.at <= at + len)}
+            goTo={() => review.goTo(place.at)}
+          />
+        ))}
+      </ul>
+      <h3 class="label">{count(passages.length, "change")}</h3>
+      {groupsOf(passages, space.sections.value).map((group) => {
+        const left = rows;
+        rows -= group.passages.length;
+        return (
+          left > 0 && (
+            <Changes
+              key={group.passages[0]!.id}
+              review={review}
+              run={run}
+              group={group}
+              rows={left}
+              editable={!doc.readOnly.value}
+            />
+          )
+        );
+      })}
+      {Math.max(passages.length, kept.length) > limit.value && (
+        <button onClick={() => (limit.value *= 3)}>Show more</button>
+      )}
+      <Details space={space} run={run} />
+    </>
+  );
+}
+
+export function StudyPanel({ space }: { space: Workspace }) {
+  const { review, runs } = space;
+  const [id, study] = [review.selected.value!, review.study.value];
+  const run = study?.run ?? runs.find(id);
+  const back = useRef<HTMLButtonElement>(null);
+  useLayoutEffect(() => back.current!.focus(), []);
+  return (
+    <>
+      <div class="panel-head stack">
+        <button class="link" ref={back} onClick={() => space.closeRun()}>
+          <Icon name="back" /> All runs
+        </button>
+        {run && (
+          <div class="run">
+            <RunSummary run={run} clauses={runs.clauses.value.get(id)?.names} />
+          </div>
+        )}
+        <Switch label="View" options={MODES} value={review.mode.value} onChange={(mode) => review.show(mode)} />
+      </div>
+      <div class="panel-body">
+        {study ? <Preview space={space} study={study} /> : <p class="empty">Loading the preview…</p>}
+      </div>
+      {study && !space.doc.readOnly.value && <Confirm review={review} study={study} />}
+    </>
+  );
+}

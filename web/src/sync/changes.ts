@@ -1,0 +1,58 @@
+// Between the peer's splices and CodeMirror's change sets.
+
+import { diff } from "@codemirror/merge";
+import { ChangeSet, type ChangeSpec, Text } from "@codemirror/state";
+import type { Splice } from "../api/types";
+
+export function textOf(text: string): Text {
+  return Text.of(text.split("\n"));
+}
+
+/** Unlike CodeMirror's default, this leaves "\r" alone. */
+export function changeSet(spec: ChangeSpec, length: number): ChangeSet {
+  return ChangeSet.of(spec, length, "\n");
+}
+
+/** Pairwise, so that thousands of sets cost n log n. */
+export function composeAll(sets: readonly ChangeSet[], length: number): ChangeSet {
+  if (sets.length <= 1) return sets[0] ?? ChangeSet.empty(length);
+  const half = sets.length >> 1;
+  return composeAll(sets.slice(0, half), length).compose(composeAll(sets.slice(half), length));
+}
+
+export function fromSplices(splices: readonly Splice[], length: number): ChangeSet {
+  let present = length;
+  const sets = splices.map(({ at, delete: count = 0, insert }) => {
+    const set = changeSet({ from: at, to: at + count, insert }, present);
+    present = set.newLength;
+    return set;
+  });
+  return composeAll(sets, length);
+}
+
+export function toSplices(changes: ChangeSet): Splice[] {
+  const splices: Splice[] = [];
+  changes.iterChanges((from, to, at, _end, text) => splices.push({ at, delete: to - from, insert: text.toString() }));
+  return splices;
+}
+
+/** The differing stretches of two texts. Past its budget the search gives coarser stretches, never wrong ones. */
+export function differences(old: string, fresh: string) {
+  return diff(old, fresh, { timeout: 300 });
+}
+
+/** The same result as `changes`, without rewriting characters that it deletes and inserts again. */
+export function narrowed(changes: ChangeSet, text: Text): ChangeSet {
+  const edits: ChangeSpec[] = [];
+  changes.iterChanges((from, to, _from, _to, inserted) => {
+    const fresh = inserted.toString();
+    for (const { fromA, toA, fromB, toB } of differences(text.sliceString(from, to), fresh)) {
+      edits.push({ from: from + fromA, to: from + toA, insert: fresh.slice(fromB, toB) });
+    }
+  });
+  return changeSet(edits, text.length);
+}
+
+export function replacement(old: Text, fresh: Text): ChangeSet {
+  return changeSet({ from: 0, to: old.length, insert: fresh }, old.length);
+}

@@ -1,0 +1,129 @@
+// A WebSocket to one replica at a time, which notices silence and moves on to the next.
+
+import type { Client } from "../api/client";
+import type { ClientMessage, PeerMessage } from "../api/live";
+import type { Replica } from "../api/types";
+
+const TICK_MS = 500;
+/** Silence is counted in ticks, not by the clock, so that a busy or sleeping tab blames no peer. */
+const PING_TICKS = 2;
+const DEAD_TICKS = 5;
+/** A peer may have to load or fetch a document before it can answer. */
+const SLOW_TICKS = 20;
+const MOST_BACKOFF_MS = 2000;
+
+export interface LinkEvents {
+  opened(): void;
+  received(messages: PeerMessage[]): void;
+  lost(): void;
+}
+
+/** What a session needs of its connection. */
+export interface Wire {
+  send(message: ClientMessage): void;
+  /** The peer has answered all that it was sent again, so silence now means that it is gone. */
+  settle(): void;
+  /** Hangs up and tries the next replica. */
+  drop(): void;
+  close(): void;
+  /** Every known peer has been tried in vain since the last good connection. */
+  readonly exhausted: boolean;
+}
+
+export class Link implements Wire {
+  private socket?: WebSocket;
+  private peers: string[];
+  private failures = 0;
+  private quiet = 0;
+  private retry?: ReturnType<typeof setTimeout>;
+  private patience = DEAD_TICKS;
+  private readonly watch = setInterval(() => this.tick(), TICK_MS);
+
+  constructor(
+    private readonly client: Client,
+    private readonly route: string,
+    private readonly events: LinkEvents,
+  ) {
+    this.peers = [...client.peers];
+    this.dial();
+  }
+
+  get exhausted(): boolean {
+    return this.failures >= this.peers.length;
+  }
+
+  private dial(): void {
+    const socket = new WebSocket(`${this.peers[0]!.replace(/^http/, "ws")}/v1${this.route}`);
+    this.socket = socket;
+    this.quiet = 0;
+    this.patience = DEAD_TICKS;
+    socket.onopen = () => {
+      this.patience = SLOW_TICKS;
+      this.events.opened();
+    };
+    socket.onclose = () => this.drop();
+    socket.onmessage = ({ data }: MessageEvent<string>) => this.read(data);
+  }
+
+  private read(frame: string): void {
+    this.quiet = 0;
+    const messages = frame.split("\n").flatMap((line) => (line ? [JSON.parse(line) as PeerMessage] : []));
+    const { welcome, elsewhere } = messages[0] ?? {};
+    if (elsewhere) {
+      this.learn(elsewhere.replicas);
+      return this.drop();
+    }
+    if (welcome) {
+      this.learn(welcome.replicas);
+      // Offsets in HTTP replies can be mapped to the screen only if they come from the peer that the screen follows.
+      this.client.prefer(this.peers.slice(0, welcome.replicas.length + 1));
+    }
+    this.events.received(messages);
+  }
+
+  private learn(replicas: Replica[]): void {
+    // A browser refuses plain connections from a secure page, by throwing.
+    const usable = location.protocol === "https:" ? /^https:/ : /^https?:/;
+    const urls = replicas.map((replica) => replica.url).filter((url) => usable.test(url));
+    this.peers = [...new Set([this.peers[0]!, ...urls, ...this.peers])];
+  }
+
+  private tick(): void {
+    if (!this.socket) return;
+    if (++this.quiet > this.patience) this.drop();
+    else if (this.quiet === PING_TICKS) this.send({ ping: {} });
+  }
+
+  send(message: ClientMessage): void {
+    if (this.socket?.readyState === WebSocket.OPEN) this.socket.send(JSON.stringify(message));
+  }
+
+  settle(): void {
+    this.failures = 0;
+    this.patience = DEAD_TICKS;
+  }
+
+  drop(): void {
+    if (!this.socket) return;
+    this.hangUp();
+    this.peers.push(this.peers.shift()!);
+    const rounds = Math.floor(++this.failures / this.peers.length);
+    // The jitter keeps a dead peer's clients from all arriving at the next one in the same instant.
+    const wait = Math.min(rounds * 200, MOST_BACKOFF_MS) + Math.random() * 30;
+    this.retry = setTimeout(() => this.dial(), wait);
+    this.events.lost();
+  }
+
+  private hangUp(): void {
+    if (!this.socket) return;
+    this.socket.onopen = this.socket.onclose = this.socket.onmessage = null;
+    this.socket.close();
+    this.socket = undefined;
+  }
+
+  close(): void {
+    this.hangUp();
+    clearTimeout(this.retry);
+    clearInterval(this.watch);
+  }
+}

@@ -1,0 +1,100 @@
+// The peer's text, and how the screen differs from it.
+//
+//            behind                    `shown` is the peer's text when the screen last caught up.
+//   shown ------------> latest         `behind` is what the peer has applied since, this tab's edits included.
+//     | ahead                          `ahead` is what this tab has sent since.
+//   sent                               The screen is `sent` with the unsent drafts on top.
+
+import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
+import type { Splice } from "../api/types";
+import { composeAll, fromSplices, narrowed, replacement, textOf } from "./changes";
+
+/** How many versions back an offset from an HTTP reply can be mapped: a few seconds of the busiest document. */
+const TRAIL = 4000;
+
+interface Step {
+  version: string;
+  changes: ChangeSet;
+  own: boolean;
+}
+
+export class Mirror {
+  private shown: Text;
+  private latest: Text;
+  private ahead: ChangeSet;
+  private behind: Step[] = [];
+  private trail: Step[] = [];
+  sent: Text;
+
+  /** `version` is that of `latest`. A copy from storage has none. */
+  constructor(
+    text: Text,
+    public version?: string,
+  ) {
+    this.shown = this.latest = this.sent = text;
+    this.ahead = ChangeSet.empty(text.length);
+    if (version) this.trail.push({ version, changes: this.ahead, own: false });
+  }
+
+  get isBehind(): boolean {
+    return this.behind.length > 0;
+  }
+
+  patch(patches: readonly Splice[], version: string, own = false): void {
+    this.advance({ version, changes: fromSplices(patches, this.latest.length), own });
+  }
+
+  /** For a peer that cannot say how its text came from the mirror's. Catching up will compare the two. */
+  replace(text: string, version: string): void {
+    this.advance({ version, changes: replacement(this.latest, textOf(text)), own: true });
+    this.trail = [];
+  }
+
+  private advance(step: Step): void {
+    this.latest = step.changes.apply(this.latest);
+    this.version = step.version;
+    if (this.behind.push(step) >= TRAIL) this.behind = [{ ...step, changes: this.compose(this.behind), own: true }];
+  }
+
+  /** Records a change to `sent` that the peer has not answered. */
+  predict(changes: ChangeSet): void {
+    this.ahead = this.ahead.compose(changes);
+    this.sent = changes.apply(this.sent);
+  }
+
+  /** Replaces every prediction with what the peer did. Returns the way from the old `sent` to the new. */
+  catchUp(): ChangeSet {
+    const correction = this.correction();
+    this.trail.push(...this.behind);
+    if (this.trail.length > 2 * TRAIL) this.trail = this.trail.slice(-TRAIL);
+    this.behind = [];
+    this.shown = this.sent = this.latest;
+    this.ahead = ChangeSet.empty(this.latest.length);
+    return correction;
+  }
+
+  private correction(): ChangeSet {
+    const firstOwn = this.behind.findIndex((step) => step.own);
+    if (firstOwn < 0 && this.ahead.empty) return this.compose(this.behind);
+    // Usually one edit crossed a few by others, and the peer's result is one of the two ways to break their ties.
+    if (firstOwn === this.behind.length - 1) {
+      const others = this.compose(this.behind.slice(0, -1));
+      for (const othersFirst of [false, true]) {
+        const guess = others.map(this.ahead, othersFirst);
+        if (guess.apply(this.sent).eq(this.latest)) return guess;
+      }
+    }
+    return narrowed(this.ahead.invert(this.shown).compose(this.compose(this.behind)), this.sent);
+  }
+
+  private compose(steps: readonly Step[]): ChangeSet {
+    const sets = steps.map((step) => step.changes);
+    return composeAll(sets, this.shown.length);
+  }
+
+  /** The way from the text at `version` to `sent`, if the screen has passed through that version lately. */
+  since(version: string): ChangeDesc | undefined {
+    const index = this.trail.findLastIndex((step) => step.version === version);
+    return index < 0 ? undefined : this.compose(this.trail.slice(index + 1)).composeDesc(this.ahead);
+  }
+}

@@ -1,0 +1,182 @@
+// Everything that this tab has typed and that is not yet on two machines.
+//
+// Requests are frozen: a change is a function of its run, base and splices, so one that is sent again, to any peer,
+// shows once. Drafts have never left the tab and may be merged and rebased at will. The whole is one chain, each link
+// relative to the text that the one before it left, so it can be replayed without the document's text.
+
+import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
+import type { Span } from "../api/live";
+import type { Splice } from "../api/types";
+import { composeAll, toSplices } from "./changes";
+
+/** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
+const MOST_REQUESTS = 500;
+
+/** What one Ctrl-Z takes back. It has a span for each run that it was sent in. */
+export interface UndoStep {
+  spans: (Span & { run: string })[];
+  /** Some of it has left the tab. */
+  sent: boolean;
+}
+
+export type Draft =
+  | { changes: ChangeSet; count: number; step?: UndoStep }
+  | { undo: UndoStep; redo: boolean; done: number; count: number };
+
+export interface Request {
+  run: string;
+  base: string;
+  body: { splices: Splice[] } | (Span & { redo: boolean });
+  /** How many keystrokes it stands for. */
+  count: number;
+  /** A peer has applied it. */
+  answered: boolean;
+  /** It was sent on an earlier connection too, so a peer that cannot be reached may hold it. */
+  resent: boolean;
+  /** The peer that last answered could not take it. */
+  refused?: boolean;
+  /** Its number on the present connection. */
+  n?: number;
+  step?: UndoStep;
+  /** With `later`, what others did before the next request, this is enough to lift the request out of the text. */
+  inverse?: ChangeSet;
+  later?: ChangeDesc;
+}
+
+interface Stored {
+  base?: string;
+  run?: string;
+  epoch: number;
+  requests: (Omit<Request, "inverse" | "later"> & { inverse?: unknown; later?: unknown })[];
+  drafts: { changes: unknown; count: number }[];
+}
+
+export class Outbox {
+  /** Sent and not saved, oldest first. Only the last can be unanswered. */
+  requests: Request[] = [];
+  drafts: Draft[] = [];
+  /** Names the text that the last answered request left, or that the screen last caught up with. */
+  base?: string;
+  run?: string;
+  /** Counts changes of the text that the drafts apply to, so that a stored copy of it can be told from a stale one. */
+  epoch = 0;
+
+  get isEmpty(): boolean {
+    return !this.requests.length && !this.drafts.length;
+  }
+
+  get flight(): Request | undefined {
+    const last = this.requests.at(-1);
+    return last?.answered ? undefined : last;
+  }
+
+  /** Keystrokes that are not known to be saved. */
+  get waiting(): number {
+    return [...this.requests, ...this.drafts].reduce((sum, entry) => sum + entry.count, 0);
+  }
+
+  private get typing() {
+    return this.drafts.filter((draft) => "changes" in draft);
+  }
+
+  add(changes: ChangeSet, step: UndoStep): void {
+    const last = this.drafts.at(-1);
+    if (last && "changes" in last && last.step === step) {
+      last.changes = last.changes.compose(changes);
+      last.count++;
+    } else this.drafts.push({ changes, count: 1, step });
+  }
+
+  /** All the drafts as one change to a text of this length. */
+  unsent(length: number): ChangeSet {
+    const sets = this.typing.map((draft) => draft.changes);
+    return composeAll(sets, length);
+  }
+
+  /** Turns the first draft into a request, unless it adds up to nothing. `text` is what it applies to, if known. */
+  freeze(run: string, text?: Text): { request: Request; changes?: ChangeSet } | undefined {
+    const draft = this.drafts[0]!;
+    const common = { run, base: this.base!, count: draft.count, answered: false, resent: false };
+    if ("undo" in draft) {
+      const { undo, redo } = draft;
+      const span = undo.spans.at(redo ? draft.done : -1 - draft.done);
+      if (++draft.done >= undo.spans.length) this.drafts.shift();
+      return span && { request: this.push({ ...common, body: { first: span.first, last: span.last, redo } }) };
+    }
+    this.drafts.shift();
+    const { changes, step } = draft;
+    if (changes.empty) return undefined;
+    if (step) step.sent = true;
+    this.epoch++;
+    const body = { splices: toSplices(changes) };
+    return { request: this.push({ ...common, body, step, inverse: text && changes.invert(text) }), changes };
+  }
+
+  private push(request: Request): Request {
+    if (this.requests.push(request) > MOST_REQUESTS) this.requests.shift();
+    return request;
+  }
+
+  answer(request: Request, id: string): void {
+    request.refused = undefined;
+    if (request.answered) return;
+    request.answered = true;
+    // The drafts do not know what an undo did to the text, so they go on from the base that it had.
+    if (!("splices" in request.body)) return;
+    this.base = id;
+    const span = request.step?.spans.at(-1);
+    if (span?.run === request.run) span.last = id;
+    else request.step?.spans.push({ run: request.run, first: id, last: id });
+  }
+
+  saved(n: number): void {
+    while (this.requests[0]?.answered && (this.requests[0].n ?? Infinity) <= n) this.requests.shift();
+  }
+
+  /** Moves the drafts past a change to the text under them. Returns that change as it applies on top of them. */
+  rebase(changes: ChangeSet, base: string): ChangeSet {
+    this.base = base;
+    if (changes.empty) return changes;
+    this.epoch++;
+    const last = this.requests.at(-1);
+    if (last) last.later = last.later?.composeDesc(changes) ?? changes.desc;
+    for (const draft of this.typing) {
+      // Own typing goes first at a tie, so that it continues the word that it belongs to.
+      [draft.changes, changes] = [draft.changes.map(changes, true), changes.map(draft.changes)];
+    }
+    return changes;
+  }
+
+  /** Makes the requests from `index` on into a draft again. Returns the change that lifts them out of `text`. */
+  thaw(index: number, text: Text): ChangeSet {
+    let lift: ChangeSet | undefined;
+    let count = 0;
+    for (const request of this.requests.splice(index)) {
+      if (request.inverse) lift = lift ? request.inverse.compose(lift) : request.inverse;
+      if (request.later) lift = lift?.map(request.later);
+      count += request.count;
+    }
+    this.run = this.base = undefined;
+    this.epoch++;
+    if (lift) this.drafts.unshift({ changes: lift.invert(text), count });
+    return lift ?? ChangeSet.empty(text.length);
+  }
+
+  toJSON(): Stored {
+    const { base, run, epoch } = this;
+    const requests = this.requests.map((request) => ({ ...request, n: undefined, step: undefined }));
+    return { base, run, epoch, requests, drafts: this.typing.map(({ changes, count }) => ({ changes, count })) };
+  }
+
+  static fromJSON(json: unknown): Outbox {
+    const stored = json as Stored;
+    return Object.assign(new Outbox(), stored, {
+      requests: stored.requests.map(({ inverse, later, ...request }) => ({
+        ...request,
+        inverse: inverse ? ChangeSet.fromJSON(inverse) : undefined,
+        later: later ? ChangeDesc.fromJSON(later) : undefined,
+      })),
+      drafts: stored.drafts.map(({ changes, count }) => ({ changes: ChangeSet.fromJSON(changes), count })),
+    });
+  }
+}

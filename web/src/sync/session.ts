@@ -1,0 +1,295 @@
+// Keeps one screen and one document in step, through any replica.
+//
+// One request is in flight at a time, and others' changes are held back from the screen until it is answered. So all
+// that is unsaved forms one chain from one version, which any replica can replay exactly. See journal/editor-sync.md.
+
+import type { ChangeDesc, ChangeSet, Text } from "@codemirror/state";
+import type { Change, Cursor, PeerMessage, Welcome } from "../api/live";
+import type { Failure } from "../api/types";
+import { textOf } from "./changes";
+import type { LinkEvents, Wire } from "./link";
+import { Mirror } from "./mirror";
+import type { Outbox, Request } from "./outbox";
+import { UndoStack } from "./undo";
+
+/** How long to wait for a new run to be saved. Typing in an unsaved run can carry on only at that peer. */
+const RUN_PATIENCE_MS = 1000;
+/** With this many requests unsaved the peer is alone, and typing goes to it in fewer, larger ones. */
+const ALONE_REQUESTS = 50;
+const ALONE_GAP_MS = 1000;
+const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
+
+export interface SessionEvents {
+  /** The document can be shown, for the first time. */
+  ready(text: Text): void;
+  /** To apply to the screen. `own` is for Ctrl-Z and redo. */
+  changed(changes: ChangeSet, own: boolean): void;
+  /** Any message, after the session has dealt with it. */
+  heard(message: PeerMessage): void;
+  /** The outbox or the connection changed. */
+  moved(): void;
+}
+
+/** Why typing cannot go on by itself. `lacking`: the replicas in reach lack changes that it builds on. */
+export interface Obstacle extends Failure {
+  lacking: boolean;
+}
+
+export class Session implements LinkEvents {
+  online = false;
+  obstacle?: Obstacle;
+  private readonly wire: Wire;
+  private readonly history: UndoStack;
+  private mirror?: Mirror;
+  /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
+  private showing = false;
+  private n = 0;
+  private unanswered: Request[] = [];
+  private opening?: { n: number; run?: string };
+  /** After a reconnection drafts go at their own old base, so that the peer merges them and nothing is guessed. */
+  private recovering = false;
+  private undoing = false;
+  private timer?: ReturnType<typeof setTimeout>;
+  private waiters: (() => void)[] = [];
+
+  /** `copy` is the text that the outbox's drafts apply to, if it was stored. */
+  constructor(
+    private readonly token: string,
+    readonly outbox: Outbox,
+    copy: string | undefined,
+    connect: (events: LinkEvents) => Wire,
+    private readonly events: SessionEvents,
+  ) {
+    this.history = new UndoStack(outbox);
+    if (copy !== undefined) {
+      this.mirror = new Mirror(textOf(copy));
+      this.show();
+    }
+    this.wire = connect(this);
+  }
+
+  /** The text that the drafts apply to. */
+  get sent(): Text | undefined {
+    return this.showing ? this.mirror?.sent : undefined;
+  }
+
+  /** What the screen shows. */
+  get text(): Text | undefined {
+    return this.sent && this.outbox.unsent(this.sent.length).apply(this.sent);
+  }
+
+  /** The newest version that the peer has sent, which the screen may not show yet. */
+  get version(): string | undefined {
+    return this.mirror?.version;
+  }
+
+  get unreachable(): boolean {
+    return !this.online && this.wire.exhausted;
+  }
+
+  private show(): void {
+    this.showing = true;
+    this.events.ready(this.text!);
+  }
+
+  type(changes: ChangeSet, alone = false): void {
+    this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone));
+    // The editor is in the middle of an update, and catching up could start another.
+    queueMicrotask(() => this.advance());
+  }
+
+  undo(redo: boolean): "done" | "nothing" | "offline" {
+    const outcome = redo ? this.history.redo(this.online) : this.history.undo(this.mirror!.sent, this.online);
+    if (outcome === "nothing" || outcome === "offline") return outcome;
+    if (outcome !== "asked") this.events.changed(outcome, true);
+    this.advance();
+    return "done";
+  }
+
+  point(cursor: Cursor | null): void {
+    if (this.online) this.wire.send({ cursor });
+  }
+
+  /** The way from the text at `version` to the screen, if the screen has passed through that version lately. */
+  since(version: string): ChangeDesc | undefined {
+    const way = this.sent && this.mirror!.since(version);
+    return way?.composeDesc(this.outbox.unsent(way.newLength));
+  }
+
+  /** Calls back when the screen next shows all that the peer has sent. */
+  whenCaughtUp(callback: () => void): void {
+    if (this.mirror?.isBehind) this.waiters.push(callback);
+    else callback();
+  }
+
+  /** Sends the refused typing as new edits. If a peer that is out of reach holds it too, it will show twice. */
+  sendAfresh(): void {
+    const index = this.outbox.requests.findIndex((request) => request.refused);
+    if (index < 0 || !this.showing) return;
+    this.wire.drop();
+    this.thaw(index);
+    this.obstacle = undefined;
+    this.events.moved();
+  }
+
+  close(): void {
+    this.online = false;
+    this.wire.close();
+    clearTimeout(this.timer);
+  }
+
+  opened(): void {
+    const stale = this.wire.exhausted;
+    this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale } });
+  }
+
+  lost(): void {
+    if (this.online) this.history.seal();
+    this.online = false;
+    this.opening = undefined;
+    this.unanswered = [];
+    this.waiters = [];
+    this.events.moved();
+  }
+
+  received(messages: PeerMessage[]): void {
+    for (const message of messages) {
+      if (message.welcome) this.welcome(message.welcome);
+      else if (message.error) this.refused(message.error);
+      if (!this.online) break;
+      if (message.change) this.change(message.change);
+      else if (message.opened) this.runOpened(message.opened.run);
+      else if (message.saved) this.saved(message.saved.n);
+      this.events.heard(message);
+    }
+    this.advance();
+  }
+
+  private welcome({ text, patches, version }: Welcome): void {
+    if (text === null) this.mirror!.patch(patches, version);
+    else if (this.showing) this.mirror!.replace(text, version);
+    else this.mirror = new Mirror(textOf(text), version);
+    this.online = true;
+    this.recovering = this.outbox.base !== undefined;
+    for (const request of this.outbox.requests) {
+      request.resent = true;
+      this.send(request);
+    }
+  }
+
+  private answered(n: number | null | undefined): Request | undefined {
+    return n === this.unanswered[0]?.n ? this.unanswered.shift() : undefined;
+  }
+
+  private change({ n, id, version, patches }: Change): void {
+    const request = this.answered(n);
+    this.mirror!.patch(patches, version, request !== undefined);
+    if (!request) return;
+    this.undoing ||= "redo" in request.body && !request.answered;
+    this.outbox.answer(request, id!);
+    // Now, because later messages of this frame would make the answer harder to match with its prediction.
+    this.catchUp();
+  }
+
+  private runOpened(run: string): void {
+    const opening = this.opening!;
+    opening.run = run;
+    this.after(RUN_PATIENCE_MS, () => this.opening === opening && this.useRun(run));
+  }
+
+  private useRun(run: string): void {
+    this.opening = undefined;
+    this.outbox.run = run;
+    const request = this.outbox.flight;
+    if (request) this.send(Object.assign(request, { run, resent: false }));
+  }
+
+  private saved(n: number): void {
+    this.outbox.saved(n);
+    if (this.opening?.run && this.opening.n <= n) this.useRun(this.opening.run);
+  }
+
+  private refused({ n, code, message }: Failure & { n: number | null }): void {
+    const request = this.answered(n);
+    const missing = code === "missing_changes" || code === "not_found";
+    const ended = code === "run_closed" || code === "run_reverted";
+    if (PASSING.has(code)) return this.wire.drop();
+    if (request && !request.answered) {
+      if (ended) return this.openRun();
+      if ("redo" in request.body) return void this.outbox.requests.pop();
+      if (missing && !request.resent && this.showing) return this.thaw(this.outbox.requests.length - 1);
+    }
+    if (request) request.refused = true;
+    this.obstacle = { code, message, lacking: request !== undefined && (missing || ended) };
+    this.wire.drop();
+  }
+
+  private thaw(index: number): void {
+    this.mirror!.predict(this.outbox.thaw(index, this.mirror!.sent));
+    this.recovering = false;
+  }
+
+  private openRun(): void {
+    this.outbox.run = undefined;
+    this.opening = { n: ++this.n };
+    this.wire.send({ open: { n: this.n, automatic: true } });
+  }
+
+  private send(request: Request): void {
+    const { run, base, body } = request;
+    const n = (request.n = ++this.n);
+    this.unanswered.push(request);
+    // Stored before it is first sent: after a crash, a draft that a peer already had would go as a new edit.
+    if (!request.resent) this.events.moved();
+    this.wire.send("splices" in body ? { edit: { n, run, base, ...body } } : { undo: { n, run, base, ...body } });
+  }
+
+  private after(wait: number, action?: () => void): void {
+    clearTimeout(this.timer);
+    this.timer = setTimeout(() => {
+      this.timer = undefined;
+      action?.();
+      this.advance(true);
+    }, wait);
+  }
+
+  private get idle(): boolean {
+    return this.online && !this.unanswered.length && !this.outbox.flight;
+  }
+
+  private advance(due = false): void {
+    this.catchUp();
+    while (this.idle && !this.opening && this.outbox.drafts.length) {
+      if (!this.outbox.run) this.openRun();
+      else if (due || this.recovering || this.outbox.requests.length < ALONE_REQUESTS) this.sendDraft(this.outbox.run);
+      else {
+        if (!this.timer) this.after(ALONE_GAP_MS);
+        break;
+      }
+      this.catchUp();
+    }
+    this.events.moved();
+  }
+
+  private sendDraft(run: string): void {
+    const frozen = this.outbox.freeze(run, this.sent);
+    if (frozen?.changes && this.showing) this.mirror!.predict(frozen.changes);
+    if (frozen) this.send(frozen.request);
+  }
+
+  private catchUp(): void {
+    if (!this.idle || (this.recovering && this.outbox.drafts.length)) return;
+    const mirror = this.mirror!;
+    this.recovering = false;
+    this.obstacle = undefined;
+    this.wire.settle();
+    const changes = this.outbox.rebase(mirror.catchUp(), mirror.version!);
+    if (!this.showing) this.show();
+    else if (!changes.empty) {
+      this.history.map(changes);
+      this.events.changed(changes, this.undoing);
+    }
+    this.undoing = false;
+    for (const waiter of this.waiters.splice(0)) waiter();
+  }
+}

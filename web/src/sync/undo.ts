@@ -1,0 +1,73 @@
+// Ctrl-Z and redo. The peer takes back typing that it has; typing that never left the tab is taken back here.
+
+import type { ChangeSet, Text } from "@codemirror/state";
+import type { Outbox, UndoStep } from "./outbox";
+
+/** A pause this long, or typing somewhere else, begins a new step. */
+const PAUSE_MS = 1000;
+const MOST_STEPS = 1000;
+
+/** What to do to the screen at once; or that the peer will do it; or why nothing happens. */
+export type Outcome = ChangeSet | "asked" | "nothing" | "offline";
+
+export class UndoStack {
+  private done: UndoStep[] = [];
+  /** A step that was never sent keeps its changes, which fit the screen until someone else changes it. */
+  private undone: { step: UndoStep; changes?: ChangeSet }[] = [];
+  private open?: { step: UndoStep; caret: number; time: number };
+
+  constructor(private readonly outbox: Outbox) {}
+
+  /** The step that this typing belongs to. `alone` is for a paste and the like. */
+  stepFor(changes: ChangeSet, time: number, alone: boolean): UndoStep {
+    const { open } = this;
+    const continues = open && !alone && time - open.time < PAUSE_MS && changes.touchesRange(open.caret);
+    const step = continues ? open.step : { spans: [], sent: false };
+    if (!continues && this.done.push(step) > MOST_STEPS) this.done.shift();
+    this.undone = [];
+    this.seal();
+    if (!alone) changes.iterChangedRanges((_from, _to, _start, caret) => (this.open = { step, caret, time }));
+    return step;
+  }
+
+  seal(): void {
+    this.open = undefined;
+  }
+
+  /** The peer changed the screen. */
+  map(changes: ChangeSet): void {
+    if (this.open) this.open.caret = changes.mapPos(this.open.caret);
+    if (this.undone.some((entry) => entry.changes)) this.undone = [];
+  }
+
+  /** `sent` is the text that the drafts apply to. */
+  undo(sent: Text, online: boolean): Outcome {
+    this.seal();
+    const step = this.done.at(-1);
+    if (!step) return "nothing";
+    const last = this.outbox.drafts.at(-1);
+    if (!step.sent && last && "changes" in last && last.step === step) {
+      this.outbox.drafts.pop();
+      this.undone.push({ step: this.done.pop()!, changes: last.changes });
+      return last.changes.invert(this.outbox.unsent(sent.length).apply(sent));
+    }
+    if (!online) return "offline";
+    this.undone.push({ step: this.done.pop()! });
+    return this.ask(step, false);
+  }
+
+  redo(online: boolean): Outcome {
+    const entry = this.undone.at(-1);
+    if (!entry) return "nothing";
+    if (!entry.changes && !online) return "offline";
+    this.done.push(this.undone.pop()!.step);
+    if (!entry.changes) return this.ask(entry.step, true);
+    this.outbox.add(entry.changes, entry.step);
+    return entry.changes;
+  }
+
+  private ask(step: UndoStep, redo: boolean): Outcome {
+    this.outbox.drafts.push({ undo: step, redo, done: 0, count: 1 });
+    return "asked";
+  }
+}

@@ -1,0 +1,38 @@
+/** Reloads something when it may have changed: one load at a time, with a gap between, and again if one fails. */
+export class Refresher {
+  private wanted = false;
+  private urgent = false;
+  private loading = false;
+  private stopped = false;
+  private gap?: ReturnType<typeof setTimeout>;
+
+  /** `load` gives false if what it fetched could not be used. */
+  constructor(
+    private readonly gapMs: number,
+    private readonly load: () => Promise<boolean | void>,
+  ) {}
+
+  /** `urgent` skips the gap, for when the user is waiting. */
+  poke(urgent = false): void {
+    this.wanted = true;
+    this.urgent ||= urgent;
+    if (!this.loading && (this.urgent || !this.gap)) void this.run();
+  }
+
+  stop(): void {
+    this.stopped = true;
+    clearTimeout(this.gap);
+  }
+
+  private async run(): Promise<void> {
+    clearTimeout(this.gap);
+    this.gap = undefined;
+    if (!this.wanted || this.stopped) return;
+    this.wanted = this.urgent = false;
+    this.loading = true;
+    const failed = (await this.load().catch(() => false)) === false;
+    this.loading = false;
+    this.wanted ||= failed;
+    this.gap = setTimeout(() => void this.run(), this.urgent ? 0 : Math.max(this.gapMs, failed ? 1500 : 0));
+  }
+}

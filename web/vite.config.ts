@@ -1,0 +1,18 @@
+import { defineConfig } from "vitest/config";
+
+export default defineConfig({
+  build: {
+    // Names without hashes keep the committed build's history small, and give the service worker a fixed list.
+    rolldownOptions: { output: { entryFileNames: "assets/editor.js", assetFileNames: "assets/editor[extname]" } },
+    modulePreload: false,
+    chunkSizeWarningLimit: 600,
+  },
+  test: {
+    include: ["src/**/*.test.ts", "tests/**/*.test.ts"],
+    // Each browser test file runs a cluster and a browser, and the suite has to pass on two cores.
+    fileParallelism: false,
+    testTimeout: 120_000,
+    hookTimeout: 60_000,
+    expect: { poll: { timeout: 30_000, interval: 50 } },
+  },
+});
