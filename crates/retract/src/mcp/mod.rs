@@ -109,7 +109,7 @@ fn failure(error: &api::Error) -> Value {
         "message": error.message,
         "next": next,
         "edit": error.edit,
-        "passages": (!error.passages.is_empty()).then(|| error.passages.iter().map(excerpt).collect::<Vec<_>>()),
+        "passages": (!error.passages.is_empty()).then(|| page(error.passages.iter().map(excerpt), None)["items"].take()),
         "version": error.version,
         "taken_back": by.map(|by| json!({ "by": by.author, "reason": by.reason })),
     })
@@ -118,7 +118,7 @@ fn failure(error: &api::Error) -> Value {
 /// `quote` is a literal piece of the text, and long enough to match once.
 fn excerpt(excerpt: &api::Excerpt) -> Value {
     let quote = format!("{}{}{}", excerpt.before, excerpt.text, excerpt.after);
-    json!({ "clause": excerpt.clause, "quote": clipped(&quote), "at": excerpt.at })
+    json!({ "clause": excerpt.clause, "quote": clipped_to(BUDGET, &quote), "at": excerpt.at })
 }
 
 fn hunk(hunk: &api::Hunk) -> Value {
@@ -128,7 +128,11 @@ fn hunk(hunk: &api::Hunk) -> Value {
 
 /// One passage of a list, cut so that it leaves room for others.
 fn clipped(text: &str) -> String {
-    match text.char_indices().nth(BUDGET / 6) {
+    clipped_to(BUDGET / 6, text)
+}
+
+fn clipped_to(most: usize, text: &str) -> String {
+    match text.char_indices().nth(most) {
         Some((end, _)) => format!("{}… [{} more characters]", &text[..end], text[end..].chars().count()),
         None => text.into(),
     }

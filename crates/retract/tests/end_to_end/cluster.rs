@@ -1,0 +1,240 @@
+//! Starts, kills and cuts off real peers, and runs commands against them.
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use retract_client::{Client, Doc, api};
+use retract_peer::access::{Claims, ClusterKey, Kind};
+use tempfile::TempDir;
+
+use crate::relay::Relay;
+
+/// For whatever has no promised time. It is long, since only a broken run waits it out.
+pub const SOON: Duration = Duration::from_secs(60);
+/// The promise: replicas are identical within this time of a heal.
+pub const CONVERGENCE: Duration = Duration::from_secs(5);
+
+/// The binary, deaf to any cluster of the person who runs the tests.
+pub fn retract() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_retract"));
+    command.env_remove("RETRACT_URL").env_remove("RETRACT_TOKEN").env_remove("RETRACT_DIR").env("NO_COLOR", "1");
+    command
+}
+
+/// What a command that must succeed prints.
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let stdout = String::from_utf8(stdout).unwrap();
+    assert!(status.success(), "{status}\n{stdout}\n{}", String::from_utf8_lossy(&stderr));
+    stdout
+}
+
+/// What a command that must end with this code prints, on both outputs.
+#[track_caller]
+pub fn fail(command: &mut Command, code: i32) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let printed = String::from_utf8([stdout, stderr].concat()).unwrap();
+    assert_eq!(status.code(), Some(code), "{printed}");
+    printed
+}
+
+/// Tries until `attempt` succeeds. Panics with its last error if that takes longer than `limit`.
+pub async fn eventually<T, E: Debug>(limit: Duration, attempt: impl AsyncFn() -> Result<T, E>) -> T {
+    let began = Instant::now();
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => assert!(began.elapsed() < limit, "not within {limit:?}: {error:?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// A port below those that the system hands out, so that it stays free while its peer restarts.
+fn free_address() -> String {
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+    let candidate = || 10_000 + (std::process::id() * 101 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 22_000;
+    let mut addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", candidate()));
+    addresses.find(|address| std::net::TcpListener::bind(address).is_ok()).unwrap()
+}
+
+pub struct Peer {
+    pub url: String,
+    pub dir: PathBuf,
+    flags: Vec<String>,
+    relay: Option<Relay>,
+    process: Option<Child>,
+}
+
+/// Peer i is on the machine `mi`. All links to it pass through a relay.
+pub struct Cluster {
+    pub dir: TempDir,
+    pub peers: Vec<Peer>,
+    flags: Vec<String>,
+}
+
+impl Cluster {
+    pub async fn start(size: usize) -> Self {
+        let mut cluster = Self::plan(size, &[]).await;
+        cluster.start_all().await;
+        cluster
+    }
+
+    /// A cluster with a new key, none of whose peers runs yet. Each will get `flags`.
+    pub async fn plan(size: usize, flags: &[&str]) -> Self {
+        let flags = flags.iter().map(|flag| flag.to_string()).collect();
+        let mut cluster = Self { dir: TempDir::new().unwrap(), peers: Vec::new(), flags };
+        succeed(retract().arg("init").arg(cluster.key()));
+        for _ in 0..size {
+            cluster.plan_server().await;
+        }
+        cluster
+    }
+
+    pub fn key(&self) -> PathBuf {
+        self.dir.path().join("key")
+    }
+
+    pub async fn plan_server(&mut self) -> usize {
+        let listen = free_address();
+        let relay = Relay::to(listen.clone()).await;
+        let flags = ["--listen", &listen, "--advertise", &relay.address].map(String::from);
+        self.plan_peer(&self.key(), &flags, Some(relay))
+    }
+
+    /// A peer that joins with `credential`, and that nobody dials.
+    pub fn plan_laptop(&mut self, credential: &Path) -> usize {
+        self.plan_peer(credential, &[], None)
+    }
+
+    fn plan_peer(&mut self, key: &Path, own: &[String], relay: Option<Relay>) -> usize {
+        let (index, http) = (self.peers.len(), free_address());
+        let usual = ["--machine", &format!("m{index}"), "--http", &http, "--key", key.to_str().unwrap()];
+        let flags = [&usual.map(String::from)[..], own, &self.flags].concat();
+        let dir = self.dir.path().join(format!("peer{index}"));
+        self.peers.push(Peer { url: format!("http://{http}"), dir, flags, relay, process: None });
+        index
+    }
+
+    /// Returns at once. The peer stops when its standard input closes, so it cannot outlive the tests.
+    pub fn spawn(&mut self, index: usize) {
+        let relays = self.peers.iter().filter_map(|peer| peer.relay.as_ref());
+        let join = relays.take(3).map(|relay| &*relay.address).collect::<Vec<_>>().join(",");
+        let peer = &mut self.peers[index];
+        let log = File::options().create(true).append(true).open(peer.dir.with_extension("log")).unwrap();
+        let mut command = retract();
+        command.args(["peer", "--supervised", "--join", &join, "--dir"]).arg(&peer.dir).args(&peer.flags);
+        peer.process = Some(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    }
+
+    pub async fn start_all(&mut self) {
+        (0..self.peers.len()).for_each(|index| self.spawn(index));
+        for index in 0..self.peers.len() {
+            self.ready(index).await;
+        }
+    }
+
+    /// Waits until the peer is ready, and knows of at least the servers that run.
+    pub async fn ready(&self, index: usize) {
+        let servers = self.peers.iter().filter(|peer| peer.process.is_some() && peer.relay.is_some()).count();
+        eventually(SOON, async || match self.only(index, "tester").health().await {
+            Ok(health) if health.ready && health.peers as usize >= servers => Ok(()),
+            other => Err(other),
+        })
+        .await;
+    }
+
+    /// SIGKILL, to all of them before waiting for any.
+    pub fn kill(&mut self, peers: impl IntoIterator<Item = usize>) {
+        let mut doomed: Vec<_> = peers.into_iter().filter_map(|index| self.peers[index].process.take()).collect();
+        doomed.iter_mut().for_each(|process| process.kill().unwrap());
+        doomed.iter_mut().for_each(|process| drop(process.wait()));
+    }
+
+    /// SIGSTOP: its connections stay open, and nothing answers.
+    pub fn freeze(&self, index: usize) {
+        let pid = rustix::process::Pid::from_child(self.peers[index].process.as_ref().unwrap());
+        rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+    }
+
+    /// Cuts every link between peers, or mends them. Clients still reach each peer.
+    pub fn cut(&self, cut: bool) {
+        self.peers.iter().filter_map(|peer| peer.relay.as_ref()).for_each(|relay| relay.cut(cut));
+    }
+
+    /// The authors `admin` and `agent` are of those kinds.
+    pub fn token(&self, author: &str) -> String {
+        let kind = match author {
+            "admin" => Kind::Admin,
+            "agent" => Kind::Agent,
+            _ => Kind::Person,
+        };
+        ClusterKey::load(&self.key()).unwrap().sign(&Claims::new(author, kind))
+    }
+
+    /// A client as users have it, which starts at this peer.
+    pub fn client(&self, index: usize, author: &str) -> Client {
+        Client::new([&self.peers[index].url], &self.token(author)).unwrap()
+    }
+
+    /// A client that asks this peer once, and no other.
+    pub fn only(&self, index: usize, author: &str) -> Client {
+        self.client(index, author).fixed().patience(Duration::ZERO)
+    }
+
+    pub fn command(&self, index: usize, author: &str, arguments: &[&str]) -> Command {
+        let mut command = retract();
+        command.args(arguments).env("RETRACT_URL", &self.peers[index].url).env("RETRACT_TOKEN", self.token(author));
+        command
+    }
+
+    /// A document that is saved. Its handle belongs to the author `importer`, on peer 0.
+    pub async fn import(&self, title: &str, text: &str) -> Doc {
+        let request = api::CreateDoc { title: title.into(), text: text.into(), ..Default::default() };
+        let (doc, created) = self.client(0, "importer").create(request).await.unwrap();
+        assert!(created.saved);
+        doc
+    }
+
+    /// The document, once all these peers give the same version and text.
+    pub async fn agreed(&self, doc: &str, peers: impl IntoIterator<Item = usize>, limit: Duration) -> api::Doc {
+        let readers: Vec<_> = peers.into_iter().map(|index| self.only(index, "admin").doc(doc)).collect();
+        eventually(limit, async || {
+            let mut copies = futures_util::future::try_join_all(readers.iter().map(Doc::read)).await?;
+            let same = copies.iter().all(|copy| (&copy.version, &copy.text) == (&copies[0].version, &copies[0].text));
+            anyhow::ensure!(same, "the replicas differ: {copies:?}");
+            Ok(copies.swap_remove(0))
+        })
+        .await
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill(0..self.peers.len());
+        for log in self.peers.iter().filter(|_| std::thread::panicking()).map(|peer| peer.dir.with_extension("log")) {
+            let lines = std::fs::read_to_string(&log).unwrap_or_default();
+            let last: Vec<_> = lines.lines().skip(lines.lines().count().saturating_sub(15)).collect();
+            eprintln!("--- the end of {}\n{}", log.display(), last.join("\n"));
+        }
+    }
+}
+
+pub fn splice(at: usize, delete: usize, insert: &str) -> api::Splice {
+    api::Splice { at: at as u32, delete: delete as u32, insert: insert.into() }
+}
+
+/// Makes one edit by quote in a run of its own, and returns that run once it is closed and saved.
+pub async fn replace(doc: &Doc, find: &str, replace: &str) -> String {
+    let mut run = doc.start_run("A test").await.unwrap();
+    let quote = api::Quote { find: find.into(), replace: replace.into(), clause: None };
+    run.edit(vec![api::Edit::Quote(quote)]).await.unwrap();
+    let closed = run.close().await.unwrap();
+    assert!(closed.saved);
+    closed.run
+}

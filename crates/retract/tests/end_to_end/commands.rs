@@ -1,0 +1,180 @@
+//! The client commands, as people and scripts use them.
+
+use serde_json::Value;
+
+use crate::cluster::{Cluster, SOON, fail, replace, succeed};
+
+const TERMS: &str = "# Terms\n\n1. Fees. Pay within 30 days.\n\n2. Notices. Reply within 30 days, by post.\n";
+
+fn json(printed: &str) -> Value {
+    serde_json::from_str(printed).unwrap()
+}
+
+#[track_caller]
+fn assert_has(printed: &str, parts: &[&str]) {
+    for part in parts {
+        assert!(printed.contains(part), "{part:?} is not in:\n{printed}");
+    }
+}
+
+/// The first word of the line that holds `part`: in a table, that row's short ID.
+fn id_beside(printed: &str, part: &str) -> String {
+    let line = printed.lines().find(|line| line.contains(part)).unwrap_or_else(|| panic!("{part:?} in:\n{printed}"));
+    line.split_whitespace().next().unwrap().into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reviewer_takes_back_a_run_by_short_ids_and_undoes_that() {
+    let cluster = Cluster::start(3).await;
+    cluster.import("Terms", TERMS).await;
+    let run = |author, arguments: &[&str]| succeed(&mut cluster.command(0, author, arguments));
+    let doc = id_beside(&run("Rosa", &["list"]), "Terms");
+    assert_has(&run("Rosa", &["outline", &doc]), &["1 Fees", "2 Notices"]);
+    assert_has(&run("Rosa", &["search", &doc, "BY POST"]), &["[2]", "by post"]);
+
+    let ambiguous = fail(&mut cluster.command(0, "agent", &["edit", &doc, "30 days", "60 days"]), 1);
+    assert_has(&ambiguous, &["Pay within 30 days", "Reply within 30 days"]);
+    let edit = ["edit", &doc, "30 days, by post", "60 days, by fax", "--clause", "2", "--label", "Slower replies"];
+    assert_has(&run("agent", &edit), &["[-30", "fax+}"]);
+    assert_has(&run("agent", &["edit", &doc, "Pay", "Pay"]), &["Nothing changed"]);
+    run("Lee", &["edit", &doc, "60", "45"]);
+    let tangled = TERMS.replace("30 days, by post", "45 days, by fax");
+
+    let agent = id_beside(&run("Rosa", &["runs", &doc]), "Slower replies");
+    assert_has(&run("Rosa", &["show", &doc, &agent]), &["agent (agent)", "{+60", "now: 45"]);
+    assert_has(&run("Rosa", &["revert", &doc, &agent, "--dry-run"]), &["[-fax-]{+post+}", "Nothing was changed"]);
+    assert_eq!(run("Rosa", &["print", &doc]), tangled);
+
+    let receipt = run("Rosa", &["revert", &doc, &agent, "--reason", "No faxes"]);
+    assert_has(&receipt, &["Took back", "not restored", "“30”", "Lee"]);
+    assert_eq!(run("Rosa", &["print", &doc]), tangled.replace("fax", "post"));
+    assert_has(&run("Rosa", &["runs", &doc]), &["taken back"]);
+    let revert = id_beside(&run("Rosa", &["history", &doc]), "No faxes");
+    assert_has(&run("Rosa", &["history", &doc, &revert]), &["Rosa", "[-fax-]{+post+}"]);
+
+    let suggested: Vec<_> = receipt.split_once("To undo this: retract").unwrap().1.split_whitespace().collect();
+    run("Ravi", &suggested);
+    assert_eq!(run("Rosa", &["print", &doc]), tangled);
+    let history = json(&run("Rosa", &["history", &doc, &revert, "--json"]));
+    assert_eq!((&history["state"], &history["undone_by"]["author"]), (&"restored".into(), &"Ravi".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_change_or_one_clause_can_be_taken_back_alone() {
+    let cluster = Cluster::start(3).await;
+    let id = cluster.import("Terms", TERMS).await.id().to_owned();
+    let rewritten = TERMS.replace("Pay", "Settle").replace("post", "fax");
+    let agent = replace(&cluster.client(0, "agent").doc(&id), TERMS, &rewritten).await;
+    let run = |arguments: &[&str]| succeed(&mut cluster.command(0, "Rosa", arguments));
+
+    run(&["revert", &id, &agent, "--change", &id_beside(&run(&["show", &id, &agent]), "{+Settle+}")]);
+    assert_eq!(run(&["print", &id]), TERMS.replace("post", "fax"));
+    run(&["revert", &id, &agent, "--clause", "2"]);
+    assert_eq!(run(&["print", &id]), TERMS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_come_back_byte_for_byte_or_are_refused_with_the_cause() {
+    let cluster = Cluster::start(3).await;
+    let (input, output) = (cluster.dir.path().join("in.md"), cluster.dir.path().join("out.md"));
+    let (input, output) = (input.to_str().unwrap(), output.to_str().unwrap());
+    let sample = include_str!("../../src/demo/sample.md");
+    let windows = format!("\u{feff}{}", sample.replace('\n', "\r\n"));
+    for text in [sample, &windows, &sample.replace('\n', "\r"), "", "no line end 🙂 契約\u{a0}e\u{301} \x1b[2J"] {
+        std::fs::write(input, text).unwrap();
+        let created = json(&succeed(&mut cluster.command(0, "Rosa", &["import", input, "--json"])));
+        succeed(&mut cluster.command(1, "Rosa", &["export", created["id"].as_str().unwrap(), output, "--force"]));
+        assert_eq!(std::fs::read_to_string(output).unwrap(), text);
+    }
+    let listed = succeed(&mut cluster.command(0, "Rosa", &["list", "storage"]));
+    assert_eq!(listed.matches("  Records Storage Agreement\n").count(), 3, "{listed}");
+    let kept = fail(&mut cluster.command(0, "Rosa", &["export", &id_beside(&listed, "Records"), output]), 1);
+    assert_has(&kept, &["exists", "--force"]);
+
+    let utf16: Vec<u8> = "Fees".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [&b"caf\xe9"[..], &utf16] {
+        std::fs::write(input, bytes).unwrap();
+        assert_has(&fail(&mut cluster.command(0, "Rosa", &["import", input]), 1), &["in.md", "UTF-8"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_that_a_user_wrote_reaches_the_terminal_as_an_escape() {
+    const ESCAPE: &str = "\x1b]0;x\x07\u{9b}2J";
+    let cluster = Cluster::start(3).await;
+    let id =
+        cluster.import(&format!("Title{ESCAPE}"), &format!("# H{ESCAPE}\n\nPay {ESCAPE} a b a.")).await.id().to_owned();
+    let mut printed = String::new();
+    let mut run = |arguments: &[&str]| {
+        let output =
+            cluster.command(0, "Rosa", arguments).env_remove("NO_COLOR").env("CLICOLOR_FORCE", "1").output().unwrap();
+        printed += &String::from_utf8([&output.stdout[..], &output.stderr].concat()).unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let edited = json(&run(&["edit", &id, "Pay", ESCAPE, "--label", ESCAPE, "--json"]));
+    let edited = edited["run"].as_str().unwrap();
+    let revert = json(&run(&["revert", &id, edited, "--reason", ESCAPE, "--json"]));
+    for arguments in [
+        &["list"][..],
+        &["print", &id],
+        &["print", &id, "--json"],
+        &["outline", &id],
+        &["search", &id, "Pay"],
+        &["edit", &id, " a", "x"],
+        &["runs", &id],
+        &["show", &id, edited],
+        &["history", &id],
+        &["history", &id, revert["revert"].as_str().unwrap()],
+        &["share", &id],
+    ] {
+        run(arguments);
+    }
+    assert!(!printed.contains("\x1b]") && !printed.contains(['\x07', '\u{9b}']), "{printed:?}");
+    assert!(printed.matches("]0;x").count() >= 11, "the text was dropped, not spelled out: {printed}");
+    assert!(printed.contains("\x1b[31m"), "the redline has no colour");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_document_can_be_renamed_and_restricted() {
+    let cluster = Cluster::start(3).await;
+    let id = cluster.import("Terms", TERMS).await.id().to_owned();
+    let command = |author, arguments: &[&str]| cluster.command(0, author, arguments);
+    succeed(&mut command("Rosa", &["rename", &id, "Merger"]));
+    assert_has(&succeed(&mut command("Rosa", &["share", "merger", "--only", "Lee"])), &["Lee", "Rosa"]);
+    cluster.agreed(&id, 0..3, SOON).await;
+    assert_eq!(succeed(&mut command("Lee", &["print", "Merger"])), TERMS);
+    assert!(!succeed(&mut command("Eve", &["list"])).contains("Merger"));
+    assert!(json(&fail(&mut command("Eve", &["print", &id, "--json"]), 1))["error"]["code"].is_string());
+    succeed(&mut command("Lee", &["share", &id, "--everyone"]));
+    assert_eq!(succeed(&mut command("Eve", &["print", &id])), TERMS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sweep_takes_back_one_author_everywhere_and_can_be_undone() {
+    let cluster = Cluster::start(5).await;
+    let mut docs = Vec::new();
+    for index in 0..8 {
+        let id = cluster.import(&format!("Contract {index}"), TERMS).await.id().to_owned();
+        replace(&cluster.client(index % 5, "agent").doc(&id), "post", "fax").await;
+        replace(&cluster.client(index % 5, "Lee").doc(&id), "Pay", "Settle").await;
+        docs.push(id);
+    }
+    let all_say = async |text: String| {
+        for id in &docs {
+            assert_eq!(cluster.agreed(id, 0..5, SOON).await.text, text);
+        }
+    };
+    let run = |peer, arguments: &[&str]| succeed(&mut cluster.command(peer, "Rosa", arguments));
+    all_say(TERMS.replace("Pay", "Settle").replace("post", "fax")).await;
+    assert_has(&run(0, &["sweep", "start", "agent", "--until", "1h"]), &["no runs"]);
+    assert_has(&run(0, &["sweep", "start", "agent", "--since", "1h", "--dry-run"]), &["8 edits in 8 documents"]);
+    all_say(TERMS.replace("Pay", "Settle").replace("post", "fax")).await;
+
+    let report = run(1, &["sweep", "start", "agent", "--since", "1h", "--reason", "Wrong template"]);
+    assert_has(&report, &["Took back 8 edits in 8 documents", "Contract 7"]);
+    all_say(TERMS.replace("Pay", "Settle")).await;
+    let sweep = report.split_whitespace().last().unwrap();
+    assert_has(&run(2, &["sweep", "show", sweep]), &["Took back 8 edits"]);
+    assert_has(&run(3, &["sweep", "undo", sweep]), &["Restored 8 edits in 8 documents"]);
+    all_say(TERMS.replace("Pay", "Settle").replace("post", "fax")).await;
+}

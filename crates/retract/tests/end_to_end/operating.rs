@@ -1,0 +1,158 @@
+//! What an operator does: watch, repair, drain, back up, and let a laptop in.
+
+use retract_client::{Client, api};
+
+use crate::cluster::{CONVERGENCE, Cluster, SOON, eventually, fail, replace, retract, splice, succeed};
+
+/// Enough documents that every one of a few peers holds some.
+async fn fill(cluster: &Cluster) -> Vec<(String, String)> {
+    let mut docs = Vec::new();
+    for index in 0..24 {
+        let doc = cluster.import(&format!("Contract {index}"), &format!("No. {index}: pay within thirty days.")).await;
+        replace(&doc, "thirty", "sixty").await;
+        docs.push((doc.id().to_owned(), format!("No. {index}: pay within sixty days.")));
+    }
+    docs
+}
+
+async fn status_where(cluster: &Cluster, peer: usize, holds: impl Fn(&api::ClusterStatus) -> bool) {
+    eventually(SOON, async || match cluster.only(peer, "admin").status().await {
+        Ok(status) if holds(&status) => Ok(()),
+        other => Err(other),
+    })
+    .await;
+}
+
+/// Stops all other peers, to show that this one has every document on its own disk.
+async fn assert_holds_alone(cluster: &mut Cluster, peer: usize, docs: &[(String, String)]) {
+    cluster.kill(0..cluster.peers.len());
+    cluster.spawn(peer);
+    let own_copy = api::Read { stale: true, ..Default::default() };
+    for (id, text) in docs {
+        let doc = cluster.client(peer, "admin").fixed().doc(id).reading(own_copy.clone());
+        assert_eq!(doc.read().await.unwrap().text, *text);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_says_when_edits_are_not_safe() {
+    let cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", "Pay within 30 days.").await;
+    status_where(&cluster, 0, |status| status.safe).await;
+    assert!(succeed(&mut cluster.command(0, "admin", &["status"])).starts_with("Safe. 1 document on 3 peers"));
+
+    cluster.cut(true);
+    let edits = vec![api::Edit::Quote(api::Quote { find: "30".into(), replace: "60".into(), clause: None })];
+    assert!(!doc.edit(api::EditRequest { edits, wait_ms: Some(100), ..Default::default() }).await.unwrap().saved);
+    status_where(&cluster, 0, |status| status.unsaved == 1).await;
+    let printed = fail(&mut cluster.command(0, "admin", &["status"]), 3);
+    assert!(printed.contains("2 peers down, 1 document with edits on one machine only"), "{printed}");
+    assert!(printed.contains("Terms"), "{printed}");
+
+    cluster.cut(false);
+    assert_eq!(cluster.agreed(doc.id(), 0..3, CONVERGENCE).await.text, "Pay within 60 days.");
+    status_where(&cluster, 0, |status| status.safe).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_machine_is_made_good_by_a_new_one() {
+    let mut cluster = Cluster::plan(3, &["--grace", "2s"]).await;
+    cluster.start_all().await;
+    let docs = fill(&cluster).await;
+    cluster.kill([2]);
+    status_where(&cluster, 0, |status| status.short_of_copies == 24).await;
+    assert!(fail(&mut cluster.command(0, "admin", &["status"]), 3).contains("24 documents short of copies"));
+
+    let new = cluster.plan_server().await;
+    cluster.spawn(new);
+    status_where(&cluster, 0, |status| status.short_of_copies == 0 && status.documents == 24).await;
+    assert_holds_alone(&mut cluster, new, &docs).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_machine_can_be_switched_off() {
+    let mut cluster = Cluster::start(4).await;
+    let docs = fill(&cluster).await;
+    let held =
+        |status: &api::ClusterStatus| status.peers.iter().find(|peer| peer.machine == "m3").map(|peer| peer.documents);
+    status_where(&cluster, 0, |status| held(status) > Some(0)).await;
+    fail(&mut cluster.command(0, "Lee", &["drain", "m3"]), 1);
+    succeed(&mut cluster.command(0, "admin", &["drain", "m3"]));
+    status_where(&cluster, 0, |status| held(status).unwrap_or(0) == 0 && status.short_of_copies == 0).await;
+
+    cluster.kill([3]);
+    status_where(&cluster, 0, |status| status.safe).await;
+    for peer in 0..3 {
+        assert_holds_alone(&mut cluster, peer, &docs).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_restores_to_an_empty_cluster_with_every_run_and_revert() {
+    let old = Cluster::start(3).await;
+    let docs = fill(&old).await;
+    let doc = old.import("History", "Pay within 30 days, by post.").await;
+    let agent = replace(&old.client(0, "agent").doc(doc.id()), "30 days, by post", "60 days, by fax").await;
+    replace(&doc, "60", "45").await;
+    let revert =
+        doc.revert(api::RevertRequest { run: Some(agent), ..Default::default() }).await.unwrap().revert.unwrap();
+    let runs = doc.runs(&api::Page::default()).await.unwrap().runs;
+    let report = doc.report(&revert).await.unwrap();
+    assert!(!report.kept.is_empty());
+
+    let file = old.dir.path().join("backup");
+    succeed(retract().args(["backup", "--dir"]).arg(&old.peers[0].dir).arg(&file));
+    let mut new = Cluster::plan(5, &[]).await;
+    succeed(retract().args(["restore", "--dir"]).arg(&new.peers[4].dir).arg(&file));
+    drop(old);
+    new.start_all().await;
+
+    for (id, text) in &docs {
+        assert_eq!(new.agreed(id, 0..5, SOON).await.text, *text);
+    }
+    assert_eq!(new.agreed(doc.id(), 0..5, SOON).await.text, "Pay within 45 days, by post.");
+    let doc = new.client(1, "Rosa").doc(doc.id());
+    assert_eq!(doc.runs(&api::Page::default()).await.unwrap().runs, runs);
+    assert_eq!(doc.report(&revert).await.unwrap(), report);
+    doc.undo(&revert, api::UndoRevert::default()).await.unwrap();
+    assert_eq!(new.agreed(doc.id(), 0..5, SOON).await.text, "Pay within 45 days, by fax.");
+    status_where(&new, 0, |status| status.safe && status.documents == 25).await;
+    succeed(retract().args(["verify", "--dir"]).arg(&new.peers[0].dir));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_laptop_works_offline_through_a_restart_and_merges() {
+    let mut cluster = Cluster::start(3).await;
+    let office = cluster.import("Terms", "Pay within 30 days. Notices go by post.").await;
+    let credential = cluster.dir.path().join("laptop.key");
+    let token = succeed(retract().args(["laptop", "--author", "Lee", "--key"]).arg(cluster.key()).arg(&credential));
+    let laptop = cluster.plan_laptop(&credential);
+    cluster.spawn(laptop);
+    cluster.ready(laptop).await;
+    succeed(cluster.command(laptop, "Lee", &["pin", office.id()]).env("RETRACT_TOKEN", token.trim()));
+
+    cluster.kill([laptop]);
+    replace(&office, "30", "60").await;
+    cluster.cut(true);
+    cluster.spawn(laptop);
+    let own = Client::new([&cluster.peers[laptop].url], &token).unwrap().fixed().doc(office.id());
+    let own_copy = own.reading(api::Read { stale: true, ..Default::default() });
+    let offline = own_copy.read().await.unwrap();
+    assert_eq!(offline.text, "Pay within 30 days. Notices go by post.");
+    let (edits, base) = (vec![api::Edit::Splice(splice(38, 0, " or email"))], Some(offline.version));
+    let request = api::EditRequest { edits, base, wait_ms: Some(200), ..Default::default() };
+    assert!(!own_copy.edit(request).await.unwrap().saved);
+
+    cluster.kill([laptop]);
+    cluster.spawn(laptop);
+    assert_eq!(own_copy.read().await.unwrap().text, "Pay within 30 days. Notices go by post or email.");
+    cluster.cut(false);
+    let merged = "Pay within 60 days. Notices go by post or email.";
+    for doc in [own, office] {
+        eventually(CONVERGENCE, async || match doc.read().await {
+            Ok(copy) if copy.text == merged => Ok(()),
+            other => Err(other),
+        })
+        .await;
+    }
+}

@@ -1,0 +1,51 @@
+"""A real cluster for the tests in this folder."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+BINARY = os.environ.get("RETRACT_BIN", str(Path(__file__).parent.parent / "target/debug/retract"))
+
+
+@dataclass
+class Cluster:
+    key_file: str
+    urls: list[str]
+    pids: list[int]
+
+    def token(self, author: str, kind: str = "person", *limits: str) -> str:
+        command = [BINARY, "token", "--key", self.key_file, "--author", author, "--kind", kind, *limits]
+        return subprocess.check_output(command, text=True).strip()
+
+    def command(self, author: str, *arguments: str, stdin: str = "") -> str:
+        """What a client command prints when this person runs it."""
+        connection = ["--url", self.urls[-1], "--token", self.token(author)]
+        return subprocess.check_output([BINARY, *arguments, *connection], input=stdin, encoding="utf-8")
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """Three peers, started by `retract up`."""
+    up = subprocess.Popen([BINARY, "up", "--dir", tmp_path, "--peers", "3", "--port", "0"], stdout=subprocess.DEVNULL)
+    try:
+        while not (tmp_path / "cluster.json").exists():
+            assert up.poll() is None, "the cluster did not start"
+            time.sleep(0.01)
+        file = json.loads((tmp_path / "cluster.json").read_text())
+        yield Cluster(
+            file["key_file"], [peer["url"] for peer in file["peers"]], [peer["pid"] for peer in file["peers"]]
+        )
+    finally:
+        up.terminate()
+        up.wait()
+
+
+@pytest.fixture
+def anyio_backend() -> str:
+    return "asyncio"

@@ -1,0 +1,199 @@
+"""An agent's first five minutes, walked with the official MCP SDK over both transports."""
+
+import json
+import os
+import signal
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import httpx2
+import pytest
+from conftest import BINARY, Cluster
+from mcp import Client, StdioServerParameters
+from mcp.client.streamable_http import streamable_http_client
+
+pytestmark = pytest.mark.anyio
+
+CONTRACT = (Path(__file__).parent.parent / "crates/retract/src/demo/sample.md").read_text(encoding="utf-8")
+
+
+@dataclass
+class Agent:
+    client: Client
+    doc: str
+
+    async def reply(self, tool: str, fails: bool, arguments: dict[str, Any]) -> Any:
+        result = await self.client.call_tool(tool, {"doc": self.doc, **arguments})
+        assert bool(result.is_error) == fails, result
+        return result.structured_content
+
+    async def call(self, tool: str, **arguments: Any) -> Any:
+        return await self.reply(tool, False, arguments)
+
+    async def refused(self, tool: str, **arguments: Any) -> Any:
+        return await self.reply(tool, True, arguments)
+
+    async def start(self) -> str:
+        return str((await self.call("start_run", label="Soften clause 14"))["run"])
+
+
+@asynccontextmanager
+async def agent_on(cluster: Cluster, transport: str, text: str = CONTRACT, *limits: str) -> AsyncIterator[Agent]:
+    doc = json.loads(cluster.command("Rosa", "import", "-", "--json", stdin=text))["id"]
+    url, token = cluster.urls[0], cluster.token("drafter", "agent", *limits)
+    async with httpx2.AsyncClient(headers={"Authorization": f"Bearer {token}"}, timeout=60) as http:
+        stdio = StdioServerParameters(command=BINARY, args=["mcp", "--url", url, "--token", token])
+        server = stdio if transport.startswith("stdio") else streamable_http_client(f"{url}/mcp", http_client=http)
+        async with Client(server, mode="legacy" if transport.endswith("legacy") else "auto") as client:
+            yield Agent(client, doc)
+
+
+def change(find: str, replace: str) -> list[dict[str, str]]:
+    return [{"find": find, "replace": replace}]
+
+
+@pytest.mark.parametrize("transport", ["stdio", "http", "stdio legacy", "http legacy"])
+async def test_an_agent_edits_clause_14_and_recovers_from_each_mishap_in_one_call(
+    cluster: Cluster, transport: str
+) -> None:
+    async with agent_on(cluster, transport) as agent:
+        assert all(tool.description for tool in (await agent.client.list_tools()).tools)
+        listed: Any = (await agent.client.call_tool("list_documents", {"title": "storage"})).structured_content
+        assert listed["documents"] == [{"doc": agent.doc, "title": "Records Storage Agreement"}]
+        outline = (await agent.call("outline"))["clauses"]["items"]
+        assert [entry["title"] for entry in outline if entry["clause"] == "14"] == ["Liability"]
+        read = await agent.call("read", clause="14")
+        assert read["text"].startswith("**14. Liability**") and "**15." not in read["text"]
+        run = await agent.start()
+
+        ambiguous = await agent.refused("edit", run=run, edits=change("within 30 days", "within 60 days"))
+        assert [passage["clause"] for passage in ambiguous["passages"]] == ["4", "14", "15"]
+        quote = ambiguous["passages"][1]["quote"]
+        await agent.call("edit", run=run, edits=change(quote, quote.replace("30", "60")))
+
+        cluster.command("Lee", "edit", agent.doc, "prompt written notice", "immediate written notice")
+        stale = await agent.refused("edit", run=run, edits=change("give the Supplier prompt written notice", "tell"))
+        quote = stale["passages"][0]["quote"]
+        assert "immediate written notice" in quote
+        await agent.call("edit", run=run, edits=change(quote, quote.replace("written", "email")))
+
+        # To the agent, the first of these timed out.
+        first = await agent.call("edit", run=run, edits=change("to fraud", "to fraud or theft"))
+        again = await agent.call("edit", run=run, edits=change("to fraud", "to fraud or theft"))
+        assert (first["repeated"], again["repeated"], again["version"]) == (False, True, first["version"])
+
+        since = (await agent.call("changes_since", version=read["version"]))["changes"]["items"]
+        assert any("immediate" in each["inserted"] for each in since)
+        finished = await agent.call("finish_run", run=run)
+        assert finished["saved"] and finished["changes"]["total"] == 3
+        assert agent.doc in finished["review_link"] and run in finished["review_link"]
+        assert "token" not in finished["review_link"]
+
+    expected = CONTRACT.replace("records within 30", "records within 60").replace("to fraud", "to fraud or theft")
+    assert cluster.command("Rosa", "print", agent.doc) == expected.replace("prompt written", "immediate email")
+
+
+async def test_quotes_fold_typography_but_never_words_or_digits(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio", "1. The “Fee” is\u00a0$100.\n\n2. The “Fee” is fixed.\n") as agent:
+        run = await agent.start()
+        assert (await agent.refused("edit", run=run, edits=change('"Fee" is $1000', "")))["error"] == "no_match"
+        await agent.call("edit", run=run, edits=change('"Fee" is $100', '"Fee" is $200'))
+        await agent.call("edit", run=run, edits=[{"find": "Fee", "replace": "Rate", "clause": "2"}])
+        same = await agent.call("edit", run=run, edits=change("fixed", "fixed"))
+        assert not same["changed"] and "Nothing changed" in same["note"]
+
+        await agent.refused("edit", run=run, edits=change("fixed", "open") + change("absent", "x"))
+        await agent.call("edit", run=run, key="k", edits=change("fixed", "capped"))
+        assert (await agent.refused("edit", run=run, key="k", edits=change("capped", "x")))["error"] == "key_reused"
+        assert (await agent.call("read"))["text"] == "1. The “Fee” is\u00a0$200.\n\n2. The “Rate” is capped.\n"
+
+
+async def test_a_rewrite_is_stale_only_if_its_own_clause_changed(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http") as agent:
+        run, read = await agent.start(), await agent.call("read", clause="Liability")
+        cluster.command("Lee", "edit", agent.doc, "go by post", "go by courier")
+        text = read["text"].replace("24 months", "12 months")
+        done = await agent.call("rewrite_clause", run=run, clause="14", text=text, version=read["version"])
+
+        cluster.command("Lee", "edit", agent.doc, "$2,000,000", "$3,000,000")
+        text = text.replace("greater", "lesser")
+        stale = await agent.refused("rewrite_clause", run=run, clause="14", text=text, version=done["version"])
+        text = stale["passages"][0]["quote"].replace("greater", "lesser")
+        await agent.call("rewrite_clause", run=run, clause="14", text=text, version=stale["version"])
+
+        assert "lesser of $3,000,000 and the fees paid in the 12 months" in (await agent.call("read"))["text"]
+        changes = (await agent.call("show_run", run=run))["changes"]["items"]
+        assert [(each["original"], each["written"]) for each in changes] == [("greater", "lesser"), ("24", "12")]
+
+
+async def test_a_reverted_agent_is_told_in_its_next_reply_whatever_it_asks(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http") as agent:
+        run = await agent.start()
+        await agent.call("edit", run=run, edits=change("law of Ohio", "law of Utah"))
+        assert "taken_back" not in await agent.call("outline")
+        cluster.command("Rosa", "revert", agent.doc, run, "--reason", "Ohio was agreed")
+        # Waits until the agent's peer has the revert.
+        version = json.loads(cluster.command("Rosa", "print", agent.doc, "--json"))["version"]
+        await agent.call("changes_since", version=version)
+
+        edit = await agent.refused("edit", run=run, edits=change("courts of Ohio", "courts of Utah"))
+        for reply in [edit, await agent.call("read", clause="18"), await agent.call("start_run", label="Next")]:
+            assert (reply["taken_back"]["by"], reply["taken_back"]["reason"]) == ("Rosa", "Ohio was agreed")
+        assert "taken_back" not in await agent.call("outline")
+    assert cluster.command("Rosa", "print", agent.doc) == CONTRACT
+
+
+async def test_an_agent_previews_reverts_and_undoes(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio") as agent:
+        run = await agent.start()
+        await agent.call("edit", run=run, edits=change("48 hours", "72 hours") + change("by post", "by fax"))
+        edited = (await agent.call("read"))["text"]
+        assert (await agent.call("list_runs", author="drafter"))["runs"][0]["run"] == run
+
+        preview = await agent.call("preview_revert", run=run, clause="9")
+        assert [(each["removed"], each["inserted"]) for each in preview["changes"]["items"]] == [("72", "48")]
+        assert (await agent.call("read"))["text"] == edited
+        revert = await agent.call("revert", run=run, clause="9")
+        assert (await agent.call("read"))["text"] == CONTRACT.replace("by post", "by fax")
+        assert (await agent.call("undo_revert", revert=revert["revert"]))["state"] == "restored"
+        assert (await agent.call("read"))["text"] == edited
+
+
+async def test_no_reply_floods_the_context_window(cluster: Cluster) -> None:
+    text = "".join(f"{number}. Fees. The fee for item {number} is due on delivery.\n\n" for number in range(1, 901))
+    async with agent_on(cluster, "stdio", text) as agent:
+        replies = [await agent.call("read")]
+        while "next_from" in replies[-1]:
+            replies.append(await agent.call("read", **{"from": replies[-1]["next_from"]}))
+        assert "".join(reply["text"] for reply in replies) == text
+
+        pages = [(await agent.call("outline"))["clauses"]]
+        while "next_from" in pages[-1]:
+            pages.append((await agent.call("outline", **{"from": pages[-1]["next_from"]}))["clauses"])
+        assert [entry["clause"] for page in pages for entry in page["items"]] == [str(n) for n in range(1, 901)]
+
+        found = await agent.call("search", phrase="DUE ON")
+        assert found["matches"]["total"] == 900
+        assert all(len(json.dumps(reply)) < 16_000 for reply in [*replies, *pages, found])
+
+
+async def test_a_token_limits_what_the_tools_can_do(cluster: Cluster) -> None:
+    async with httpx2.AsyncClient() as http:
+        call = {"jsonrpc": "2.0", "id": 1, "method": "tools/list"}
+        assert (await http.post(f"{cluster.urls[0]}/mcp", json=call)).status_code == 401
+    async with agent_on(cluster, "http", CONTRACT, "--read-only") as agent:
+        await agent.call("outline")
+        assert (await agent.refused("start_run", label="x"))["error"] == "forbidden"
+
+
+async def test_the_agent_carries_on_when_its_peer_dies(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio") as agent:
+        run = await agent.start()
+        await agent.call("edit", run=run, edits=change("48 hours", "72 hours"))
+        os.kill(cluster.pids[0], signal.SIGKILL)
+        assert (await agent.call("edit", run=run, edits=change("48 hours", "72 hours")))["repeated"]
+        assert (await agent.call("edit", run=run, edits=change("72 hours", "96 hours")))["saved"]
+    assert cluster.command("Rosa", "print", agent.doc) == CONTRACT.replace("48 hours", "96 hours")
