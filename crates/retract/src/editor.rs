@@ -22,7 +22,7 @@ pub fn routes() -> Router {
 
 /// Opens a document, and selects a run, for someone who is signed in. It holds no token, so it is safe to pass on.
 pub fn link(peer_url: &str, doc: &str, run: Option<&str>) -> String {
-    format!("{peer_url}/#/d/{doc}{}", run.map(|run| format!("?run={run}")).unwrap_or_default())
+    format!("{peer_url}/#doc={doc}{}", run.map(|run| format!("&run={run}")).unwrap_or_default())
 }
 
 fn serve(path: &str, request: &HeaderMap) -> Response {
