@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use retract_store::{Folder, Options, Store};
 
+use crate::terminal::count;
+
 #[derive(clap::Args)]
 pub struct Backup {
     /// The peer's folder
@@ -76,7 +78,7 @@ impl Verify {
 }
 
 fn amount(documents: u64, operations: u64) -> String {
-    format!("{documents} documents with {operations} operations")
+    format!("{} with {}", count(documents, "document"), count(operations, "operation"))
 }
 
 fn report(problems: &[String]) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+mod admin;
 mod archive;
 mod keys;
 mod local;
@@ -28,6 +29,14 @@ pub enum Command {
     Laptop(keys::Laptop),
     /// Run one peer
     Peer(Box<peer::Args>),
+    /// Move every document off a machine, and wait until it can be switched off
+    Drain(admin::Drain),
+    /// Stop a token or a laptop from working, on every peer
+    Revoke(admin::Revoke),
+    /// Keep a copy of a document on the laptop at --url
+    Pin(admin::Pin),
+    /// Stop keeping a document on the laptop at --url
+    Unpin(admin::Pin),
     /// Copy the whole history of a peer's documents to a file, also while the peer runs
     Backup(archive::Backup),
     /// Add the documents of backups to a stopped peer's folder
@@ -44,6 +53,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Token(token) => token.run(),
         Command::Laptop(laptop) => laptop.run(),
         Command::Peer(args) => args.run(),
+        Command::Drain(drain) => crate::block_on(drain.run()),
+        Command::Revoke(revoke) => crate::block_on(revoke.run()),
+        Command::Pin(pin) => crate::block_on(pin.run(true)),
+        Command::Unpin(pin) => crate::block_on(pin.run(false)),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Verify(verify) => verify.run(),

@@ -112,7 +112,7 @@ impl Cluster {
         self.plan_peer(credential, &[], None)
     }
 
-    fn plan_peer(&mut self, key: &Path, own: &[String], relay: Option<Relay>) -> usize {
+    pub fn plan_peer(&mut self, key: &Path, own: &[String], relay: Option<Relay>) -> usize {
         let (index, http) = (self.peers.len(), free_address());
         let usual = ["--machine", &format!("m{index}"), "--http", &http, "--key", key.to_str().unwrap()];
         let flags = [&usual.map(String::from)[..], own, &self.flags].concat();

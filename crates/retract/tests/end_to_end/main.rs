@@ -1,9 +1,12 @@
 //! Tests of the built binary, on real processes, sockets and folders. None needs root.
 
+mod admission;
 mod cases;
 mod cluster;
 mod commands;
 mod crashes;
+mod forwarding;
 mod operating;
 mod relay;
+mod settings;
 mod startup;

@@ -1,0 +1,84 @@
+//! A peer's settings, and what it tells its operator.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use retract_client::api;
+
+use crate::cluster::{Cluster, fail, replace, retract, succeed};
+
+#[tokio::test]
+async fn unsafe_or_unusable_settings_are_refused_with_the_remedy() {
+    let cluster = Cluster::plan(0, &[]).await;
+    std::fs::write(cluster.dir.path().join("typo.toml"), "plain_http = true").unwrap();
+    for (flags, remedy) in [
+        ("--listen 127.0.0.1:0 --http 0.0.0.0:0", "--plain-http"),
+        ("--listen 0.0.0.0:0 --http 127.0.0.1:0", "--advertise"),
+        ("--http 127.0.0.1:0", "--listen"),
+        ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --join 127.0.0.1", "HOST:PORT"),
+        ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --tls-cert key", "--tls-key"),
+        ("--listen 127.0.0.1:0 --http 127.0.0.1:0 --tls-cert key --tls-key key", "for HTTPS"),
+        ("--config typo.toml", "plain-http"),
+    ] {
+        let arguments = format!("peer --supervised --dir peer --key key --machine m {flags}");
+        let printed = fail(retract().current_dir(cluster.dir.path()).args(arguments.split(' ')), 1);
+        assert!(printed.contains(remedy), "{flags}: {printed}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sample_config_file_serves_https() {
+    let cluster = Cluster::plan(0, &[]).await;
+    let dir = cluster.dir.path();
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(dir.join("fullchain.pem"), certified.cert.pem()).unwrap();
+    std::fs::write(dir.join("privkey.pem"), certified.signing_key.serialize_pem()).unwrap();
+    std::fs::copy(cluster.key(), dir.join("cluster.key")).unwrap();
+    let sample = format!("\u{feff}{}", include_str!("../../../../deploy/peer.toml").replace('\n', "\r\n"));
+    std::fs::write(dir.join("peer.toml"), sample).unwrap();
+
+    let local = "peer --supervised --listen 127.0.0.1:0 --http 127.0.0.1:0 --advertise 127.0.0.1:1 --join 127.0.0.1:1";
+    let mut command = retract();
+    command.args(local.split(' ')).arg("--config").arg(dir.join("peer.toml")).arg("--dir").arg(dir.join("peer"));
+    let mut peer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let profile = BufReader::new(peer.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let profile: retract_peer::Profile = serde_json::from_str(&profile).unwrap();
+    assert_eq!((&*profile.machine, &*profile.office), ("london-1", "london"));
+    assert!(profile.url.starts_with("https://"));
+
+    let trusted = reqwest::Certificate::from_der(certified.cert.der()).unwrap();
+    let client = http().tls_certs_only([trusted]).build().unwrap();
+    assert_eq!(client.get(format!("{}/v1/health", profile.url)).send().await.unwrap().status(), 200);
+    drop(peer.stdin.take());
+    assert!(peer.wait().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_need_a_token_and_neither_they_nor_the_logs_hold_text() {
+    let mut cluster = Cluster::plan(3, &["--log", "debug"]).await;
+    cluster.start_all().await;
+    let doc = cluster.import("Zanzibar merger", "Pay Zanzibar within 30 days.").await;
+    replace(&doc, "30 days", "60 Zanzibar days").await;
+    doc.search(&api::Search { q: "Zanzibar".into(), limit: None }).await.unwrap();
+    doc.clause("Zanzibar").await.unwrap_err();
+
+    let client = http().tls_certs_only([]).build().unwrap();
+    let scrape = || client.get(format!("{}/metrics", cluster.peers[0].url));
+    assert_eq!(scrape().send().await.unwrap().status(), 401);
+    let token =
+        succeed(retract().args("token --author metrics --kind agent --read-only --key".split(' ')).arg(cluster.key()));
+    let metrics = scrape().bearer_auth(token.trim()).send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("\nretract_documents 1\n") && metrics.contains("\nretract_members 3\n"), "{metrics}");
+    assert!(!metrics.contains("Zanzibar") && !metrics.contains(doc.id()));
+
+    let log = std::fs::read_to_string(cluster.peers[0].dir.with_extension("log")).unwrap();
+    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["route"] == "/v1/docs/{doc}/search"), "{log}");
+    assert!(!log.contains("Zanzibar") && !log.contains("rt1."), "{log}");
+}
+
+fn http() -> reqwest::ClientBuilder {
+    // Making the project's own client installs the TLS provider that this one needs too.
+    retract_client::Client::new(["http://127.0.0.1"], "").unwrap();
+    reqwest::Client::builder().no_proxy()
+}
