@@ -8,6 +8,7 @@ use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
 pub(crate) const VERSION: u32 = 1;
 pub(crate) const HEADER_BYTES: usize = 16;
+const FLUSH_BYTES: usize = 512 << 10;
 const MAGIC: &[u8; 8] = b"retract\0";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,7 +108,7 @@ fn write_atomically<D: Disk>(disk: &D, name: &Name, fill: impl FnOnce(&D::File) 
 /// Writes a snapshot or a blob.
 pub(crate) fn write_sealed(disk: &impl Disk, name: &Name, body: &[u8]) -> io::Result<()> {
     write_atomically(disk, name, |file| {
-        file.write(HEADER_BYTES as u64, body)?;
+        write_gently(file, HEADER_BYTES as u64, body.chunks(FLUSH_BYTES))?;
         file.write((HEADER_BYTES + body.len()) as u64, &checksum(name, body))
     })
 }
@@ -133,8 +134,23 @@ pub(crate) fn write_segment(disk: &impl Disk, number: u64, bytes: u64) -> io::Re
 
 pub(crate) fn write_zeros(file: &impl DiskFile, range: Range<u64>) -> io::Result<()> {
     static ZEROS: [u8; 16 << 10] = [0; _];
-    let end = range.end;
-    range.step_by(ZEROS.len()).try_for_each(|at| file.write(at, &ZEROS[..ZEROS.len().min((end - at) as usize)]))
+    let (start, end) = (range.start, range.end);
+    write_gently(file, start, range.step_by(ZEROS.len()).map(|at| &ZEROS[..ZEROS.len().min((end - at) as usize)]))
+}
+
+/// Syncs along the way. A commit's fsync queues behind whatever the device is flushing, so that must stay small.
+fn write_gently<'a>(file: &impl DiskFile, mut at: u64, parts: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
+    let mut unsynced = 0;
+    for part in parts {
+        if unsynced >= FLUSH_BYTES {
+            file.sync()?;
+            unsynced = 0;
+        }
+        file.write(at, part)?;
+        at += part.len() as u64;
+        unsynced += part.len();
+    }
+    Ok(())
 }
 
 pub(crate) fn read_blobs(disk: &impl Disk, names: &[Name], recovered: &mut Recovered) {
