@@ -129,11 +129,8 @@ impl Call {
             Err(Failed::Refused(Error::DiskFailed(_))) => Err(Failed::Died),
             Err(failed) => Err(failed),
         };
-        let mut world = self.sim.world();
+        let world = self.sim.world();
         trace!(world, "p{} {} {:?} since {} ms: {result:?}", self.peer, self.doc, intent.write, self.sent_us / MS);
-        if let Ok(Accepted { change, saved }) = result {
-            world.audit_answer(self.peer, self.doc, change, saved);
-        }
         result
     }
 

@@ -121,6 +121,9 @@ impl Desk {
                 // A request can linger on its way, and arrive after its own retry.
                 desk.sim.sleep(if desk.sim.chance(0.02) { 0..3 * SECOND } else { 50..500 }).await;
                 let result = call.write(intent).await;
+                if let Ok(Accepted { change, saved }) = result {
+                    desk.sim.world().audit_answer(call.peer, desk.doc, change, saved);
+                }
                 let event = describe.map(|describe| describe(call.ended(), &result));
                 desk.sim.world().record.extend(event);
                 result

@@ -9,6 +9,7 @@ mod clients;
 mod faults;
 mod network;
 mod peer;
+mod scale;
 mod scenario;
 mod tasks;
 mod world;
@@ -21,6 +22,7 @@ use fastrand::Rng;
 use retract_check::{Hazard, Promise, Status};
 
 use network::Network;
+pub use scale::{Scale, measure_scale};
 use scenario::Scenario;
 use tasks::Sim;
 use world::{MS, SECOND, World};

@@ -25,6 +25,11 @@ enum Command {
     },
     /// Plays one seed, and prints all that happens.
     Replay { seed: u64 },
+    /// Forms clusters with the usual settings and five peers to a machine, and measures what an idle peer costs.
+    Scale {
+        #[arg(default_values_t = [10, 50, 200])]
+        machines: Vec<usize>,
+    },
 }
 
 #[derive(Default)]
@@ -48,6 +53,11 @@ fn main() -> ExitCode {
             println!("seed {seed}: {}", result.as_ref().err().map_or("passed", String::as_str));
             result.is_ok()
         }
+        Command::Scale { machines } => machines.into_iter().all(|machines| {
+            let result = retract_sim::measure_scale(machines);
+            println!("{machines} machines: {}", result.as_ref().map_or_else(String::clone, ToString::to_string));
+            result.is_ok()
+        }),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
