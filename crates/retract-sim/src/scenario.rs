@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use retract_check::Event;
-use retract_store::Options;
+use retract_store::{Options, Store};
 use retract_sync::{DocId, MemberState, Tuning};
 
 use crate::calls::Call;
@@ -104,12 +104,47 @@ impl Scenario {
         divergence.into_iter().for_each(|why| sim.world().fail(format!("5 s after the heal, {why}")));
 
         let docs: Vec<DocId> = desks.iter().map(|desk| desk.doc).collect();
-        let deadline = sim.now() + self.setup.tuning.grace_ms * MS + REPAIR;
-        if !sim.wait_for(deadline, 500 * MS, |world| find_unrepaired(world, &docs).is_none()).await {
-            let why = find_unrepaired(&sim.world(), &docs).unwrap_or_default();
-            sim.world().fail(format!("long after the heal, {why}"));
+        self.await_repair(&sim, &docs, "the heal").await;
+        let at_us = sim.now() + 1;
+        sim.sleep_until(at_us).await;
+        sim.world().record.push(Event::Settled { at_us });
+        read_every_replica(&sim, &docs).await;
+
+        // These reads count as final too, so the checker wants the same versions, runs and reports from them.
+        if sim.chance(0.1) {
+            self.restore_to_new_cluster(&mut sim.world());
+            self.await_repair(&sim, &docs, "a restore").await;
+            read_every_replica(&sim, &docs).await;
         }
-        read_final_state(&sim, &docs).await;
+    }
+
+    async fn await_repair(&self, sim: &Sim, docs: &[DocId], after: &str) {
+        let deadline = sim.now() + self.setup.tuning.grace_ms * MS + REPAIR;
+        if !sim.wait_for(deadline, 500 * MS, |world| find_unrepaired(world, docs).is_none()).await {
+            let why = find_unrepaired(&sim.world(), docs).unwrap_or_default();
+            sim.world().fail(format!("long after {after}, {why}"));
+        }
+    }
+
+    /// Backs up every peer, ends the cluster, and restores each backup on any peer of a new one.
+    fn restore_to_new_cluster(&self, world: &mut World) {
+        let (old, machines) = (world.peers.len(), world.machines());
+        let new: Vec<usize> = (old..old + 4).collect();
+        for machine in machines..machines + new.len() {
+            world.add_peer(&self.setup, machine, &new, |_| {});
+        }
+        for peer in 0..old {
+            let mut file = Vec::new();
+            if world.peers[peer].process.is_some() {
+                retract_store::backup(&world.peers[peer].disk, &mut file).expect("a running peer can be backed up");
+                let disk = world.peers[world.rng.usize(old..old + new.len())].disk.clone();
+                let (mut store, _) = Store::open(disk, self.setup.store.clone()).expect("the disk is sound");
+                retract_store::restore(&file[..], &mut store).expect("the backup is sound");
+                world.stop(peer, true);
+            }
+        }
+        new.into_iter().for_each(|peer| world.start(peer));
+        world.count("restores to a new cluster", 1);
     }
 
     async fn form_cluster(&self, sim: &Sim) {
@@ -157,10 +192,7 @@ fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
     short.or_else(|| world.find_divergence())
 }
 
-async fn read_final_state(sim: &Sim, docs: &[DocId]) {
-    let at_us = sim.now() + 1;
-    sim.sleep_until(at_us).await;
-    sim.world().record.push(Event::Settled { at_us });
+async fn read_every_replica(sim: &Sim, docs: &[DocId]) {
     for &doc in docs {
         let replicas = sim.world().replicas(doc);
         for peer in replicas {

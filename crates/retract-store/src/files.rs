@@ -2,12 +2,15 @@
 
 use std::fmt;
 use std::io;
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
 pub(crate) const VERSION: u32 = 1;
 pub(crate) const HEADER_BYTES: usize = 16;
+/// No count or generation that was really written comes near this, so adding to a smaller one cannot overflow.
+pub(crate) const MAX_COUNT: u64 = 1 << 62;
 const FLUSH_BYTES: usize = 512 << 10;
 const MAGIC: &[u8; 8] = b"retract\0";
 
@@ -32,12 +35,12 @@ impl Name {
     /// `None` for a file that is not the store's.
     pub fn parse(text: &str) -> Option<Name> {
         let name = match text.split_once('-') {
-            Some(("log", number)) => Name::Segment(number.parse::<u32>().ok()?.into()),
+            Some(("log", number)) => Name::Segment(number.parse::<NonZeroU32>().ok()?.get().into()),
             Some(("blob", name)) => Name::Blob(name.into()),
             Some(("doc", rest)) => {
                 let (doc, generation) = rest.split_once('-')?;
                 let doc = u128::from_str_radix(doc, 16).ok()?.to_be_bytes();
-                Name::Snapshot { doc, generation: generation.parse().ok()? }
+                Name::Snapshot { doc, generation: generation.parse().ok().filter(|it| (1..MAX_COUNT).contains(it))? }
             }
             _ => Name::Unfinished,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::files::Name;
+use crate::files::{MAX_COUNT, Name};
 use crate::record::{Fields, Place};
 use crate::{DocKey, Listed, Ticket};
 
@@ -53,10 +53,15 @@ impl Note {
         out.extend_from_slice(&self.summary);
     }
 
-    pub fn parse(body: &[u8]) -> Option<Note> {
+    pub fn parse(body: &[u8], count: u64) -> Option<Note> {
         let mut fields = Fields(body);
         let (generation, replaced, summarized) = (fields.u64()?, fields.u64()?, fields.u64()?);
-        Some(Note { generation, replaced, summarized, summary: fields.0.to_vec() })
+        (generation < MAX_COUNT && replaced <= count).then(|| Note {
+            generation,
+            replaced,
+            summarized,
+            summary: fields.0.to_vec(),
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The log's records, and reading them out of bytes that may be damaged anywhere.
 
 use crate::DocKey;
+use crate::files::MAX_COUNT;
 
 /// Header checksum, body checksum, body length, kind, document, count.
 pub(crate) const HEADER_BYTES: usize = 4 + 4 + 4 + 1 + 16 + 8;
@@ -76,7 +77,8 @@ pub(crate) fn parse(bytes: &[u8], place: Place) -> Option<(Header, Option<&[u8]>
     }
     let (checksum, len, [flags]) = (fields.u32()?, fields.u32()?, fields.array()?);
     let header = Header { kind, starts_commit: flags & STARTS_COMMIT != 0, doc: fields.array()?, count: fields.u64()? };
-    Some((header, rest.get(..len as usize).filter(|body| crc32fast::hash(body) == checksum)))
+    let body = rest.get(..len as usize).filter(|body| crc32fast::hash(body) == checksum);
+    (header.count < MAX_COUNT).then_some((header, body))
 }
 
 pub(crate) fn put_changes(out: &mut Vec<u8>, changes: &[Vec<u8>]) {

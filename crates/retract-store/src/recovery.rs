@@ -65,7 +65,7 @@ impl Replay {
             }
             if let Some((header, Some(body))) = parsed {
                 let size = record::HEADER_BYTES + body.len();
-                let note = if header.kind == Kind::Note { Note::parse(body) } else { None };
+                let note = if header.kind == Kind::Note { Note::parse(body, header.count) } else { None };
                 self.undecided.push(Found::Record { place: place(at), size: size as u32, header, note });
                 at += size;
             } else {
@@ -115,7 +115,7 @@ impl Replay {
                     if let Some(doc) = owner {
                         // Counting the lost append leaves a gap, which lasts until a snapshot replaces it.
                         let entry = self.index.entry(doc).or_default();
-                        entry.count = entry.count.saturating_add(1);
+                        entry.count += 1;
                     }
                 }
             }

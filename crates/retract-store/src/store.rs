@@ -41,7 +41,8 @@ pub struct Store<D: Disk> {
     log: Log<D::File>,
     index: Index,
     cleaner: Cleaner,
-    oldest_segment: u64,
+    /// The segments before the one being written, oldest first.
+    closed_segments: VecDeque<u64>,
     next_segment: NextSegment,
     last_generation: u64,
     /// What waits for the commit: the newest append's ticket, other answers, and jobs.
@@ -78,7 +79,7 @@ impl<D: Disk> Store<D> {
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
             cleaner: Cleaner::plan(&index, log.durable.segment, &options),
-            oldest_segment: names.first().and_then(Name::segment).unwrap_or(1).min(log.durable.segment),
+            closed_segments: names.iter().filter_map(Name::segment).filter(|&it| it < log.durable.segment).collect(),
             next_segment: NextSegment::Absent,
             last_generation: index.values().map(|entry| entry.note.generation).max().unwrap_or(0),
             disk,
@@ -199,15 +200,16 @@ impl<D: Disk> Store<D> {
             }
             NextSegment::Ready if end.offset >= self.options.segment_bytes && !self.log.is_unused() => {
                 self.log = Log::begin(&self.disk, end.segment + 1, end.offset)?;
+                self.closed_segments.push_back(end.segment);
                 self.next_segment = NextSegment::Absent;
                 self.cleaner = Cleaner::plan(&self.index, end.segment + 1, &self.options);
             }
             _ => {}
         }
         // The segment with the newest record always stays, so that a log without records is known to be new or lost.
-        while self.oldest_segment < self.cleaner.free_before.min(end.segment - u64::from(self.log.is_unused())) {
-            self.staged_jobs.push(Work::Remove(Name::Segment(self.oldest_segment)));
-            self.oldest_segment += 1;
+        let free_before = self.cleaner.free_before.min(self.log.durable.segment - u64::from(self.log.is_unused()));
+        while let Some(segment) = self.closed_segments.pop_front_if(|segment| *segment < free_before) {
+            self.staged_jobs.push(Work::Remove(Name::Segment(segment)));
         }
         Ok(())
     }
@@ -216,7 +218,7 @@ impl<D: Disk> Store<D> {
         self.ticket = Some(ticket);
         if !changes.is_empty() {
             let entry = self.index.entry(doc).or_default();
-            entry.count = entry.count.saturating_add(1);
+            entry.count += 1;
             let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| record::put_changes(out, changes));
             entry.tail.push(Appended { place, size, count: entry.count, ticket });
         }
@@ -229,7 +231,7 @@ impl<D: Disk> Store<D> {
             return;
         }
         entry.replaced_through = through;
-        self.last_generation = self.last_generation.wrapping_add(1).max(1);
+        self.last_generation += 1;
         entry.writing.push(self.last_generation);
         let replaced = entry.count_through(through);
         let note = Note { generation: self.last_generation, replaced, summarized: replaced, summary };
