@@ -178,6 +178,8 @@ export interface PeerStatus extends Replica {
   unsaved: number;
   short_of_copies: number;
   lag_ms: number;
+  damaged: number;
+  disk_failure: string | null;
 }
 
 export interface ClusterStatus {

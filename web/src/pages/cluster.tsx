@@ -14,16 +14,22 @@ import { Frame } from "./frame";
 const MOST_ROWS = 200;
 
 function trouble(peer: PeerStatus): number {
-  return !peer.up ? 2 : peer.unsaved || peer.short_of_copies || peer.draining ? 1 : 0;
+  return !peer.up || peer.disk_failure || peer.damaged
+    ? 2
+    : peer.unsaved || peer.short_of_copies || peer.draining
+      ? 1
+      : 0;
 }
 
 function verdict({ safe, unsaved, short_of_copies, peers }: ClusterStatus): string {
   if (safe) return "Everything is safe. Every edit is on two machines, and every document has all its copies.";
   const down = peers.filter((peer) => !peer.up && !peer.laptop).length;
+  const failed = peers.filter((peer) => peer.disk_failure || peer.damaged).length;
   const reasons = [
+    failed && `${count(failed, "peer has", "peers have")} disk trouble`,
     down && `${count(down, "peer is", "peers are")} down`,
     short_of_copies && `${count(short_of_copies, "document is", "documents are")} short of copies`,
-    unsaved && `${count(unsaved, "document has", "documents have")} edits on one machine only`,
+    unsaved && `${count(unsaved, "change is", "changes are")} on one machine only`,
   ].filter((reason) => reason !== 0);
   return reasons.length ? `Needs attention: ${list(reasons)}.` : "Needs attention.";
 }
@@ -45,6 +51,8 @@ function Peers({ peers }: { peers: PeerStatus[] }) {
               <span class={`badge ${!peer.up ? "bad" : peer.draining ? "amber" : "good"}`}>
                 {!peer.up ? "Down" : peer.draining ? "Draining" : "Up"}
               </span>
+              {peer.damaged > 0 && <span class="badge bad">{peer.damaged} damaged</span>}
+              {peer.disk_failure && <p class="minus">Cannot write: {peer.disk_failure}</p>}
             </td>
             <td class="muted">{peer.url.replace(/^\w+:\/\//, "")}</td>
             {[peer.documents, peer.short_of_copies, peer.unsaved, `${peer.lag_ms.toLocaleString("en")} ms`].map(
@@ -68,7 +76,7 @@ function Status({ status }: { status: ClusterStatus }) {
     "Machines up": `${machines(status.peers.filter((peer) => peer.up))} of ${machines(status.peers)}`,
     Documents: status.documents,
     "Short of copies": status.short_of_copies,
-    "With unsaved edits": status.unsaved,
+    "Unsaved changes": status.unsaved,
   };
   return (
     <>

@@ -37,7 +37,7 @@ export class Workspace {
     me: string,
   ) {
     this.runs = new Runs(doc, me);
-    this.review = new Review(doc);
+    this.review = new Review(doc, () => Boolean(this.runs.reverts.entries.value?.length));
     this.company = new Company(doc, (run) => this.runs.kindOf(run));
     this.authors = new Authors(doc, {
       offer: (writer) => this.offer(writer),

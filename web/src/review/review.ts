@@ -61,10 +61,13 @@ export class Review {
   readonly extension: Extension = [runLayer.field, previewLayer.field, placeLayer.field, access.of([])];
   private view!: EditorView;
   private readonly studying = new Refresher(600, () => this.loadStudy());
-  private readonly placing = new Refresher(600, () => this.loadPlaces());
+  private readonly placing = new Refresher(1500, () => this.loadPlaces());
   private readonly reporting = new Refresher(600, () => this.loadReport());
 
-  constructor(private readonly doc: LiveDocument) {}
+  constructor(
+    private readonly doc: LiveDocument,
+    private readonly anyReverts: () => boolean,
+  ) {}
 
   start(view: EditorView): void {
     this.view = view;
@@ -82,7 +85,7 @@ export class Review {
     if (!urgent && !change && !run) return;
     this.studying.poke(urgent);
     // An edit can make a new place: one that was on its way when the revert was made.
-    this.placing.poke(urgent);
+    if (urgent || this.anyReverts()) this.placing.poke(urgent);
     if (urgent) this.reporting.poke();
   }
 

@@ -92,7 +92,9 @@ export class Runs {
   }
 
   private async nameClauses(): Promise<void> {
-    for (const { run, edits, inserted, deleted } of this.runs.entries.value ?? []) {
+    for (const { run, edits, inserted, deleted, open, automatic } of this.runs.entries.value ?? []) {
+      // Every viewer would otherwise read the passages of every typist, all the time.
+      if (open && automatic) continue;
       if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
       const { passages } = await this.doc.client.get<Redline>(this.doc.route + path`/runs/${run}/passages`);
       const names = [

@@ -76,7 +76,8 @@ export class Link implements Wire {
     if (welcome) {
       this.learn(welcome.replicas);
       // Offsets in HTTP replies can be mapped to the screen only if they come from the peer that the screen follows.
-      this.client.prefer(this.peers.slice(0, welcome.replicas.length + 1));
+      const own = welcome.replicas.filter(({ peer, url }) => peer === welcome.peer && this.peers.includes(url));
+      this.client.prefer([...own.map(({ url }) => url), ...this.peers.slice(0, welcome.replicas.length + 1)]);
     }
     this.events.received(messages);
   }

@@ -1,0 +1,146 @@
+// The session against a scripted peer, for the orders of messages that a real cluster cannot be made to produce at will.
+
+import { Text } from "@codemirror/state";
+import { expect, test } from "vitest";
+import type { ClientMessage, PeerMessage } from "../api/live";
+import type { Splice } from "../api/types";
+import { changeSet } from "./changes";
+import { Outbox } from "./outbox";
+import { Session } from "./session";
+
+class Script {
+  screen = Text.empty;
+  readonly sent: ClientMessage[] = [];
+  readonly session: Session;
+
+  constructor(readonly outbox = Object.assign(new Outbox(), { run: "r" }) as Outbox) {
+    const nothing = () => undefined;
+    const wire = {
+      send: (message: ClientMessage) => this.sent.push(message),
+      drop: () => this.session.lost(),
+      settle: nothing,
+      close: nothing,
+      exhausted: false,
+    };
+    this.session = new Session("token", outbox, undefined, () => wire, {
+      ready: (text) => (this.screen = text),
+      changed: (changes) => (this.screen = changes.apply(this.screen)),
+      heard: nothing,
+      moved: nothing,
+    });
+  }
+
+  /** The last edit that was sent. */
+  get edit() {
+    return this.sent.findLast((message) => "edit" in message)!.edit;
+  }
+
+  hear(...messages: PeerMessage[]): this {
+    this.session.received(messages);
+    return this;
+  }
+
+  welcome(text: string, version: string): this {
+    return this.hear({
+      welcome: { text, version, patches: [], title: "", authors: null, replicas: [], peer: "", read_only: false },
+    });
+  }
+
+  other(version: string, ...patches: Splice[]): this {
+    return this.hear({ change: { version, patches, run: "other", author: "Ben" } });
+  }
+
+  answer(id: string, version: string, ...patches: Splice[]): this {
+    return this.hear({ change: { n: this.edit.n, id, version, patches, run: "r", author: "Ana" } });
+  }
+
+  refuse(code: string): this {
+    return this.hear({ error: { n: this.edit.n, code, message: code } });
+  }
+
+  openRun(run: string): this {
+    const { n } = this.sent.findLast((message) => "open" in message)!.open;
+    return this.hear({ opened: { n, run } }, { saved: { n } });
+  }
+
+  async type(from: number, insert: string): Promise<void> {
+    const changes = changeSet({ from, insert }, this.screen.length);
+    this.screen = changes.apply(this.screen);
+    this.session.type(changes);
+    await Promise.resolve();
+  }
+}
+
+test.for([
+  ["after", 1, "[abX]", 2],
+  ["before", 2, "[Xab]", 3],
+] as const)(
+  "a word goes on where the peer put it, with a colleague's letter %s it",
+  async ([, landed, screen, next]) => {
+    const script = new Script().welcome("[]", "v0");
+    await script.type(1, "a");
+    await script.type(2, "b");
+    script.other("v1", { at: 1, insert: "X" });
+    expect(script.screen.toString()).toBe("[ab]");
+    script.answer("c1", "v2", { at: landed, insert: "a" });
+    expect(script.screen.toString()).toBe(screen);
+    expect(script.edit).toMatchObject({ base: "v2", splices: [{ at: next, insert: "b" }] });
+  },
+);
+
+test("a peer's result that no prediction matches replaces the prediction, and unsent typing stays", async () => {
+  const script = new Script().welcome("pay 60 days", "v0");
+  await script.type(5, "0");
+  await script.type(12, "!");
+  script.other("v1", { at: 4, delete: 2, insert: "thirty" }).answer("c1", "v2", { at: 7, insert: "0" });
+  expect(script.screen.toString()).toBe("pay thi0rty days!");
+});
+
+test("after a failover the unsaved requests go again unchanged, and offline typing follows at its own base", async () => {
+  const script = new Script().welcome("", "v0");
+  await script.type(0, "a");
+  const first = script.edit;
+  script.answer("c1", "v1", { at: 0, insert: "a" });
+  script.session.lost();
+  await script.type(1, "b");
+  script.welcome("Z", "w0");
+  expect(script.edit).toEqual({ ...first, n: 2 });
+  script.answer("c1", "w1", { at: 1, insert: "a" });
+  expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 1, insert: "b" }] });
+  expect(script.screen.toString()).toBe("ab");
+  expect(script.answer("c2", "w2", { at: 2, insert: "b" }).screen.toString()).toBe("Zab");
+  expect(script.hear({ saved: { n: 3 } }).outbox.isEmpty).toBe(true);
+});
+
+test("a stored outbox is replayed without the document's text", async () => {
+  const before = new Script().welcome("x", "v0");
+  await before.type(1, "a");
+  await before.type(2, "b");
+  const after = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(before.outbox)))).welcome("xa", "v1");
+  expect(after.edit).toEqual(before.edit);
+  expect(after.answer("c1", "v1").edit).toMatchObject({ base: "c1", splices: [{ at: 2, insert: "b" }] });
+  expect(after.answer("c2", "v2", { at: 2, insert: "b" }).screen.toString()).toBe("xab");
+});
+
+test("typing that no peer has seen is rebased when its base turns out to be lost", async () => {
+  const script = new Script().welcome("lost kept", "v0");
+  script.session.lost();
+  await script.type(9, "!");
+  script.welcome("kept", "w0").refuse("missing_changes").openRun("r2");
+  expect(script.screen.toString()).toBe("kept!");
+  expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 4, insert: "!" }] });
+});
+
+test("typing that a dead peer may hold is never rebased unasked", async () => {
+  const script = new Script().welcome("one", "v0");
+  await script.type(3, " two");
+  script.answer("c1", "v1", { at: 3, insert: " two" }).other("v2", { at: 0, insert: "lost " });
+  script.session.lost();
+  script.welcome("one", "w0").refuse("missing_changes");
+  expect(script.session.obstacle?.lacking).toBe(true);
+  expect(script.screen.toString()).toBe("lost one two");
+  script.session.sendAfresh();
+  script.welcome("one", "w0").openRun("r2");
+  expect(script.screen.toString()).toBe("one two");
+  expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 3, insert: " two" }] });
+});

@@ -1,0 +1,100 @@
+import { readFile } from "node:fs/promises";
+import { expect, test } from "vitest";
+import { type Tab, World } from "./browser";
+import { CONTRACT } from "./contract";
+
+// Five peers, so that some tabs reach a document through a peer that does not hold it.
+const world = World.forEachTest(5);
+
+async function upload(tab: Tab, name: string, buffer: Buffer): Promise<void> {
+  const [chooser] = await Promise.all([tab.page.waitForEvent("filechooser"), tab.button("Import").click()]);
+  await chooser.setFiles({ name, mimeType: "text/markdown", buffer });
+}
+
+async function exported(tab: Tab, menu: string): Promise<Buffer> {
+  await tab.button(menu).click();
+  const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button("Export").click()]);
+  return readFile(await download.path());
+}
+
+test("files come back byte for byte, and typing keeps Windows line ends", async () => {
+  const ana = await world.open("Ana", 0);
+  const windows = `\uFEFF${CONTRACT.replaceAll("\n", "\r\n")}`;
+  const files = { unix: CONTRACT, mixed: "a\r\nb\nc\rd\t \u00a0\u2028\n\n", windows };
+  for (const [name, text] of Object.entries(files)) {
+    await upload(ana, `${name}.md`, Buffer.from(text));
+    await ana.saved();
+    expect(await exported(ana, "More")).toEqual(Buffer.from(text));
+    await ana.page.getByRole("link", { name: "All documents" }).click();
+    expect(await exported(ana, `Actions for ${name}`)).toEqual(Buffer.from(text));
+  }
+
+  await ana.page.getByRole("link", { name: /^windows/ }).click();
+  await ana.place("England");
+  for (const key of [
+    "End",
+    "Enter",
+    "A",
+    "Enter",
+    "Backspace",
+    "B",
+    "ArrowLeft",
+    "ArrowLeft",
+    "ArrowLeft",
+    "!",
+    "ArrowRight",
+    "C",
+  ])
+    await ana.press(key);
+  await ana.saved();
+  expect((await exported(ana, "More")).toString()).toBe(windows.replace("Wales.", "Wales.!\r\nCAB"));
+});
+
+test("a file that is not UTF-8 is refused by name", async () => {
+  const ana = await world.open("Ana", 0);
+  await upload(ana, "old.txt", Buffer.from("café", "latin1"));
+  await ana.shows("“old.txt” is not UTF-8 text");
+  await ana.shows("No documents yet");
+});
+
+test("a document is made, renamed, found from every peer, and restricted", async () => {
+  await world.cluster.author("Ines").create("Lease", CONTRACT);
+  const ana = await world.open("Ana", 0);
+  await ana.button("New document").click();
+  await ana.page.getByLabel("Title", { exact: true }).fill("Draft");
+  await ana.press("Enter");
+  await ana.saved();
+  await ana.type("Terms.");
+  await ana.button("Draft").click();
+  await ana.page.getByLabel("Title", { exact: true }).fill("Merger terms");
+  await ana.press("Enter");
+  await ana.shows("Merger terms", "h1");
+  expect(ana.page.url()).not.toContain("token");
+
+  const readers = await Promise.all([1, 2, 3, 4].map((peer) => world.open(`Reader ${peer}`, peer)));
+  for (const reader of readers) {
+    await reader.page.getByRole("searchbox").fill("merger");
+    await reader.shows(/1 match/i);
+    await reader.page.getByRole("link", { name: /^Merger terms/ }).click();
+    await expect.poll(() => reader.text()).toBe("Terms.");
+  }
+  await ana.button("Share").click();
+  await ana.page.getByLabel("Only you and named authors").check();
+  await ana.page.getByLabel("People and agents").fill("Reader 1");
+  await ana.button("Save").click();
+  await readers[1]!.page.locator(".banner").waitFor();
+  await ana.place("Terms.");
+  await ana.type(" Secret.");
+  await expect.poll(() => readers[0]!.text()).toBe("Terms. Secret.");
+  expect(await readers[1]!.text()).toBe("Terms.");
+});
+
+test("a bad token or link gets a message", async () => {
+  const ana = await world.open("Ana", 0, { token: "nonsense" });
+  await ana.page.getByRole("alert").waitFor();
+  await ana.page.getByLabel("Token or sign-in link").fill(`http://elsewhere/#token=${world.cluster.token("Ana")}`);
+  await ana.press("Enter");
+  await ana.shows("No documents yet");
+  await ana.page.goto(`${world.cluster.peers[0]!.url}/#doc=${"0".repeat(32)}`);
+  await ana.shows("This document cannot be opened");
+});

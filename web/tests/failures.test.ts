@@ -1,0 +1,119 @@
+import { expect, test } from "vitest";
+import { Tab, World } from "./browser";
+import { CONTRACT } from "./contract";
+
+const world = World.forEachTest();
+const create = (text = CONTRACT) => world.cluster.author("Ines").create("Hire", text);
+
+test.for(["SIGKILL", "SIGSTOP"] as const)("typing goes on at another replica after a %s mid-word", async (signal) => {
+  const doc = await create();
+  const tabs = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc })]);
+  const [ana, ben] = tabs;
+  await Promise.all([ana.place("by noon"), ben.place("written notice")]);
+  await ana.type(" notwith");
+  await ana.saved();
+  const typing = Promise.all([ana.type("standing 天気 🌧 or strikes", 15), ben.type(" by recorded post", 15)]);
+  await expect.poll(() => ana.text(), { interval: 1 }).toContain("notwithst");
+  world.cluster.signal(0, signal);
+  await typing;
+  const text = CONTRACT.replace("noon", "noon notwithstanding 天気 🌧 or strikes").replace(
+    "written notice",
+    "$& by recorded post",
+  );
+  try {
+    await world.agreeOn(text, doc, tabs, [1, 2]);
+    await ana.saved();
+  } finally {
+    if (signal === "SIGSTOP") world.cluster.signal(0, "SIGCONT");
+  }
+  // The peer comes back with its own copy of the last keystrokes, which must not show twice.
+  if (signal === "SIGKILL") await world.cluster.restart(0);
+  await world.agreeOn(text, doc, tabs);
+});
+
+test("typing on a train survives a reload and merges with what the office did", async () => {
+  const doc = await create();
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+  await ana.page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  await ana.network.setDown(true);
+  await ana.place("by noon");
+  await ana.type(" sharp");
+  await ana.place("Wales");
+  await ana.page.keyboard.insertText(" or Mars");
+  await ana.press("Control+z");
+  await ana.shows("Offline, 6 edits waiting", ".save-state");
+  await ben.place("The Owner will deliver");
+  await ben.type(" and unload");
+  await ben.saved();
+
+  await ana.page.reload();
+  await ana.shows("Offline, 6 edits waiting", ".save-state");
+  await ana.place("noon sharp");
+  await ana.type("ish");
+  world.cluster.signal(0, "SIGKILL");
+  await ana.network.setDown(false);
+  await world.agreeOn(
+    CONTRACT.replace("deliver the", "deliver and unload the").replace("noon", "noon sharpish"),
+    doc,
+    [ana, ben],
+    [1, 2],
+  );
+  await ana.saved();
+  expect(await ana.page.evaluate(() => Object.keys(localStorage).filter((key) => /outbox|copy/.test(key)))).toEqual([]);
+});
+
+test("what a closed tab left unsent goes out when the browser next opens the editor", async () => {
+  const doc = await create("One.");
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.network.setDown(true);
+  await ana.place("One.");
+  await ana.type(" Two.");
+  const home = new Tab(await ana.page.context().newPage());
+  await ana.page.close();
+  await ana.page.context().setOffline(false);
+  await home.page.context().routeWebSocket(/\/live$/, (socket) => socket.connectToServer());
+  await home.page.goto(world.cluster.peers[0]!.url);
+  await world.agreeOn("One. Two.", doc, []);
+});
+
+test("a peer that is alone says so, and the typing is saved once another is back", async () => {
+  const doc = await create("One.");
+  const ana = await world.open("Ana", 0, { doc });
+  await world.agreeOn("One.", doc, [ana]);
+  for (const peer of [1, 2]) world.cluster.signal(peer, "SIGKILL");
+  await ana.place("One.");
+  await ana.type(" Two.");
+  await ana.shows("Only on one machine", ".save-state");
+  await world.cluster.restart(1);
+  await ana.saved();
+  await world.agreeOn("One. Two.", doc, [ana], [0, 1]);
+});
+
+test("typing in a run that only a dead peer has waits, until the typist sends it afresh", async () => {
+  const doc = await create("One.");
+  const ana = await world.open("Ana", 0, { doc });
+  await world.agreeOn("One.", doc, [ana]);
+  for (const peer of [1, 2]) world.cluster.signal(peer, "SIGKILL");
+  await ana.place("One.");
+  await ana.type(" Two.");
+  await ana.shows("Only on one machine", ".save-state");
+  world.cluster.signal(0, "SIGKILL");
+  await ana.type(" Three.");
+  await Promise.all([1, 2].map((peer) => world.cluster.restart(peer)));
+  await ana.shows("only an unreachable machine has", ".banner");
+  expect(await ana.text()).toBe("One. Two. Three.");
+  await ana.button("Send as new edits").click();
+  await world.agreeOn("One. Two. Three.", doc, [ana], [1, 2]);
+  await ana.saved();
+});
+
+test("the operator sees a dead machine's documents lack copies until another is added", async () => {
+  await world.agreeOn(CONTRACT, await create(), []);
+  const olga = await world.open("Olga", 0, { page: "cluster" });
+  await olga.shows("Everything is safe");
+  world.cluster.signal(2, "SIGKILL");
+  await olga.shows("1 peer is down and 1 document is short of copies");
+  await olga.shows(/Hire\s+2 of 3/, "[aria-label='Documents at risk']");
+  await world.cluster.addMachine();
+  await olga.shows(/Short of copies\s+0/, ".figures");
+});

@@ -1,0 +1,91 @@
+import { expect, test } from "vitest";
+import { type Content, type Tab, World } from "./browser";
+
+const world = World.forEachTest();
+const SEED = Number(process.env.SEED ?? 1);
+const STEPS = Number(process.env.STEPS ?? 400);
+
+function generator(seed: number): (below: number) => number {
+  let state = Math.imul(seed, 0x9e3779b9) | 1;
+  return (below) => {
+    state ^= state << 13;
+    state ^= state >>> 17;
+    state ^= state << 5;
+    return (state >>> 0) % below;
+  };
+}
+
+/** Types characters that nobody else ever types, and deletes only its own, so the right final text is known. */
+class Typist {
+  readonly standing = new Set<string>();
+  /** Each character with the one typed just before it at the same caret. */
+  readonly pairs: [string, string][] = [];
+  private readonly random: (below: number) => number;
+  private typed = 0;
+
+  constructor(
+    private readonly tab: Tab,
+    private readonly alphabet: number,
+  ) {
+    this.random = generator(SEED + alphabet);
+  }
+
+  async work(): Promise<void> {
+    for (let step = 0; step < STEPS; step++) {
+      const roll = this.random(100);
+      if (roll < 65) await this.write();
+      else if (roll < 92) await this.erase();
+      else if (roll < 99) await this.tab.network.cut();
+      else await this.tab.page.reload();
+    }
+  }
+
+  private async write(): Promise<void> {
+    await this.tab.content.evaluate(
+      ({ cmTile: { view } }: Content, share) => {
+        const characters = [...view.state.doc.toString()];
+        const anchor = characters.slice(0, Math.round(characters.length * share)).join("").length;
+        view.focus();
+        // Few places, so that typists meet.
+        view.dispatch({ selection: { anchor } });
+      },
+      this.random(5) / 4,
+    );
+    let previous: string | undefined;
+    for (let left = 1 + this.random(4); left > 0; left--) {
+      const character = String.fromCodePoint(this.alphabet + this.typed++);
+      await this.tab.page.keyboard.insertText(character);
+      this.standing.add(character);
+      if (previous) this.pairs.push([previous, character]);
+      previous = character;
+    }
+    if (this.random(8) === 0) await this.tab.press("Enter");
+  }
+
+  private async erase(): Promise<void> {
+    const character = [...this.standing][this.random(this.standing.size + 1)];
+    if (!character) return;
+    await this.tab.place(character, "select");
+    await this.tab.press("Backspace");
+    this.standing.delete(character);
+  }
+}
+
+test(`three browsers type at once through cut sockets and reloads (seed ${SEED})`, { timeout: 600_000 }, async () => {
+  const doc = await world.cluster.author("Ines").create("Random", "\n\n\n");
+  const tabs = await Promise.all(["Ana", "Ben", "Cleo"].map((name, peer) => world.open(name, peer, { doc }, true)));
+  tabs.forEach((tab, index) => (tab.network.delayMs = index * 8));
+  // Two blocks of CJK, and one beyond the basic plane, whose characters take two UTF-16 units.
+  const typists = [0x4e00, 0x7000, 0x20000].map((alphabet, index) => new Typist(tabs[index]!, alphabet));
+  await Promise.all(typists.map((typist) => typist.work()));
+  for (const tab of tabs) await tab.saved();
+
+  const expected = typists.flatMap((typist) => [...typist.standing]).sort();
+  await expect.poll(async () => [...(await tabs[0]!.text()).replaceAll("\n", "")].sort()).toEqual(expected);
+  await expect.poll(async () => new Set(await world.cluster.texts(doc)).size).toBe(1);
+  const text = (await world.cluster.texts(doc))[0]!;
+  await world.agreeOn(text, doc, tabs);
+  const swapped = ([first, second]: [string, string]) =>
+    text.includes(second) && text.indexOf(first) > text.indexOf(second);
+  expect(typists.flatMap((typist) => typist.pairs.filter(swapped))).toEqual([]);
+});

@@ -1,0 +1,137 @@
+import { expect, test } from "vitest";
+import { type Content, World } from "./browser";
+import { CONTRACT, replaced, REWRITE } from "./contract";
+
+const world = World.forEachTest();
+const REWRITTEN = replaced(CONTRACT, REWRITE);
+
+async function rewritten(text = CONTRACT, pairs = REWRITE) {
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const run = await world.cluster.author("drafter", "agent", 2).rewrite(doc, "Favour the Owner", pairs);
+  return { doc, run };
+}
+
+test("three clicks take back an agent, and a colleague's caret and scroll position hold still", async () => {
+  const text = CONTRACT + "\nA line of the schedule.\n".repeat(60) + "\nSigned:\n" + "\nA blank page.\n".repeat(40);
+  const pairs: [string, string][] = [...REWRITE, ["hire period.", "hire period.\n\nA new paragraph.\n\nAnd another."]];
+  const { doc } = await rewritten(text, pairs);
+  const [reviewer, ben] = await Promise.all([world.open("Ana", 0, { doc }), world.open("Ben", 1, { doc })]);
+  await ben.place("Signed:");
+  await ben.type(" Ben", 30);
+  const caret = await ben.point();
+
+  const { x, y } = await reviewer.point("eight percent");
+  await reviewer.page.mouse.click(x, y);
+  await reviewer.button(/^Review “Favour the Owner”/).click();
+  await reviewer.shows("twoeight percent", ".cm-content");
+  await reviewer.page.getByRole("radio", { name: "After revert" }).check();
+  await reviewer.shows("interest at two percent", ".cm-content");
+  await reviewer.button("Take back 6 changes").click();
+
+  await world.agreeOn(text.replace("Signed:", "Signed: Ben"), doc, [reviewer, ben]);
+  await expect.poll(() => ben.point()).toEqual(caret);
+  await reviewer.shows("Took back 6 changes by drafter", ".receipt");
+  expect(await reviewer.page.locator("body").innerText()).not.toMatch(/[0-9a-f]{16}/);
+  await ben.type(" Okri");
+  await reviewer.button("Undo").click();
+  await world.agreeOn(replaced(text, pairs).replace("Signed:", "Signed: Ben Okri"), doc, [reviewer, ben]);
+});
+
+test("a tangled revert has one effect and one report, tells the agent, and marks places until settled", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", CONTRACT);
+  const run = await world.cluster.author("drafter", "agent", 2).open(doc, "Favour the Owner");
+  for (const [find, replace] of REWRITE) await run.replace(find, replace);
+  const tabs = await Promise.all([
+    world.open("Ana", 0, { doc }),
+    world.open("Ben", 1, { doc }),
+    world.open("Cleo", 2, { doc }),
+  ]);
+  const [ana, ben, cleo] = tabs;
+  await cleo.place("60", "select");
+  await cleo.type("45");
+  await cleo.place("waives every");
+  await cleo.type(" single");
+  await expect.poll(() => ana.text()).toContain("every single other");
+
+  for (const tab of [ana, ben]) await tab.button(/^drafter Agent Working/).click();
+  const buttons = [ana, ben].map((tab) => tab.button(/^Take back \d changes, keep \d$/));
+  for (const button of buttons) await button.waitFor();
+  // Both are pressed before either page can hear of the other's revert.
+  const handles = await Promise.all(buttons.map((button) => button.elementHandle()));
+  await Promise.all(handles.map((handle) => handle.evaluate((button: HTMLElement) => button.click())));
+
+  const reverted = replaced(CONTRACT, [
+    ["30 days", "45 days"],
+    ["or fraud.", "or fraud. single"],
+  ]);
+  await world.agreeOn(reverted, doc, tabs);
+  await expect(run.replace("noon", "dusk")).rejects.toMatchObject({ code: "run_reverted" });
+  for (const tab of tabs) {
+    await tab.shows(
+      /Cleo changed this place, so “30” does not come back[^]*Cleo wrote “ ?single ?”/,
+      "[aria-label='Places to settle']",
+    );
+    await tab.shows(/single\s*Stranded/, ".cm-content");
+  }
+
+  await cleo.page.locator(".kept-card", { hasText: "Stranded" }).getByRole("button", { name: "Remove it" }).click();
+  await world.agreeOn(CONTRACT.replace("30 days", "45 days"), doc, tabs);
+  await ana.page
+    .locator(".kept-card", { hasText: "Not restored" })
+    .getByRole("button", { name: "Put the original back" })
+    .click();
+  await world.agreeOn(CONTRACT, doc, tabs);
+  for (const tab of tabs) await expect.poll(() => tab.page.locator(".kept-label, .kept-card").count()).toBe(0);
+});
+
+test("a peer that cannot reach a running agent's peer says so, and changes nothing until told to", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", CONTRACT);
+  const run = await world.cluster.author("drafter", "agent", 2).open(doc, "Favour the Owner");
+  await run.replace("two percent", "eight percent");
+  const ana = await world.open("Ana", 0, { doc, run: run.id });
+  await expect.poll(() => ana.text()).toContain("eight percent");
+  world.cluster.signal(2, "SIGKILL");
+  await ana.button("Take back 1 change").click();
+  await ana.shows("Nothing was changed", ".refusal");
+  await world.agreeOn(CONTRACT.replace("two percent", "eight percent"), doc, [ana], [0, 1]);
+  await ana.button(/^Take it back now/).click();
+  await world.agreeOn(CONTRACT, doc, [ana], [0, 1]);
+});
+
+test("one change or one clause can be taken back alone, and history shows the document as it was", async () => {
+  const { doc, run } = await rewritten();
+  const ana = await world.open("Ana", 0, { doc, run });
+  await ana.shows(/3\s+Charges\s+3[^]*4\s+Liability\s+2/, ".outline");
+  await ana.page
+    .locator(".changes li", { hasText: "eight" })
+    .getByRole("button", { name: "Take back this change" })
+    .click();
+  const first = REWRITTEN.replace("eight", "two");
+  await world.agreeOn(first, doc, [ana]);
+  await ana.button("Take back clause 4 Liability").click();
+  await world.agreeOn(replaced(CONTRACT, [REWRITE[0]!, REWRITE[2]!]), doc, [ana]);
+  await ana.button("Take back 2 changes").waitFor();
+
+  await ana.press("Escape");
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  const oldest = ana.page.locator(".panel-body li.card").nth(1);
+  await oldest.getByText("What it removed and restored").click();
+  await expect.poll(() => oldest.innerText()).toMatch(/Ana took back part of a run by drafter[^]*eight[^]*two/);
+  await oldest.getByRole("button", { name: "Show as it was" }).click();
+  const past = ana.page.getByRole("textbox", { name: "Earlier text" });
+  expect(await past.evaluate((content: Content) => content.cmTile.view.state.doc.toString())).toBe(first);
+});
+
+test("an author is taken back across documents, and that can be undone", async () => {
+  const docs = [(await rewritten()).doc, (await rewritten()).doc];
+  const ana = await world.open("Ana", 1, { page: "sweep" });
+  await ana.page.getByLabel("Author").fill("drafter");
+  await ana.button("Preview").click();
+  await ana.button("Take back 2 runs in 2 documents").click();
+  await ana.shows("Taken back in 2 of 2 documents");
+  for (const doc of docs) await world.agreeOn(CONTRACT, doc, []);
+  await ana.page.reload();
+  await ana.button("Undo in all documents").click();
+  await ana.shows("Restored in 2 of 2 documents");
+  for (const doc of docs) await world.agreeOn(REWRITTEN, doc, []);
+});
