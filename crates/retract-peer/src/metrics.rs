@@ -64,13 +64,14 @@ impl Metrics {
         }
     }
 
-    fn render(&self, node: &Node) -> String {
+    fn render(&self, node: &Node, connections: usize) -> String {
         let mut registry = Registry::with_prefix("retract");
         registry.register("commit_seconds", "Time to write and sync one batch", self.commits.clone());
         registry.register("http_request_seconds", "Time to answer a request", self.requests.clone());
         registry.register("forwarded_requests", "Requests that another peer answered", self.forwarded.clone());
         registry.register("forward_failures", "Requests that no replica answered", self.forward_failures.clone());
         registry.register("refused_handshakes", "Links that failed authentication", self.refused_handshakes.clone());
+        registry.register("live_connections", "Open WebSockets", ConstGauge::new(connections as i64));
         register_gauges(&mut registry, node);
         register_counters(&mut registry, node);
         let mut text = String::new();
@@ -133,7 +134,7 @@ pub async fn scrape(State(core): State<Core>, headers: HeaderMap) -> Response {
     match core.gate().verify(token.unwrap_or_default(), now_ms()) {
         Ok(_) => {
             let format = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
-            (format, core.peek(|node| core.0.metrics.render(node))).into_response()
+            (format, core.peek(|node| core.0.metrics.render(node, core.rooms().connections()))).into_response()
         }
         Err(denied) => {
             let error = serde_json::json!({ "error": { "code": "unauthorized", "message": denied.to_string() } });

@@ -56,7 +56,7 @@ pub async fn eventually<T, E: Debug>(limit: Duration, attempt: impl AsyncFn() ->
 }
 
 /// A port below those that the system hands out, so that it stays free while its peer restarts.
-fn free_address() -> String {
+pub fn free_address() -> String {
     static TAKEN: AtomicU32 = AtomicU32::new(0);
     let candidate = || 10_000 + (std::process::id() * 101 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 22_000;
     let mut addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", candidate()));

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use retract_client::api;
 
-use crate::cluster::{Cluster, fail, replace, retract, succeed};
+use crate::cluster::{Cluster, fail, free_address, replace, retract, succeed};
 
 #[tokio::test]
 async fn unsafe_or_unusable_settings_are_refused_with_the_remedy() {
@@ -37,7 +37,8 @@ async fn the_sample_config_file_serves_https() {
     let sample = format!("\u{feff}{}", include_str!("../../../../deploy/peer.toml").replace('\n', "\r\n"));
     std::fs::write(dir.join("peer.toml"), sample).unwrap();
 
-    let local = "peer --supervised --listen 127.0.0.1:0 --http 127.0.0.1:0 --advertise 127.0.0.1:1 --join 127.0.0.1:1";
+    let own = free_address();
+    let local = format!("peer --supervised --listen {own} --http 127.0.0.1:0 --advertise {own} --join {own}");
     let mut command = retract();
     command.args(local.split(' ')).arg("--config").arg(dir.join("peer.toml")).arg("--dir").arg(dir.join("peer"));
     let mut peer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
