@@ -89,7 +89,11 @@ impl Visit {
         }
         let mut connections = connections.join_all().await;
         connections.sort_by_key(|(seat, ..)| *seat);
-        let opened_us = connections.iter().find(|(.., connection)| connection.is_some()).map(|(_, at_us, _)| *at_us);
+        let mut opened_us = connections.iter().find(|(.., it)| it.is_some()).map(|(_, at_us, _)| *at_us);
+        while opened_us.is_none() && now_us() < self.deadline_us {
+            sleep_ms(100).await;
+            opened_us = self.connect(fastrand::usize(..self.replicas.len()), &tokens[0]).await.ok().map(|_| now_us());
+        }
         self.bench.results().record(Wait::Open, opens_us, opened_us);
         connections.into_iter().map(|(.., connection)| connection).collect()
     }

@@ -158,8 +158,16 @@ impl Cluster {
 
     /// SIGSTOP: its connections stay open, and nothing answers.
     pub fn freeze(&self, index: usize) {
+        self.signal(index, rustix::process::Signal::STOP);
+    }
+
+    pub fn thaw(&self, index: usize) {
+        self.signal(index, rustix::process::Signal::CONT);
+    }
+
+    fn signal(&self, index: usize, signal: rustix::process::Signal) {
         let pid = rustix::process::Pid::from_child(self.peers[index].process.as_ref().unwrap());
-        rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+        rustix::process::kill_process(pid, signal).unwrap();
     }
 
     /// Cuts every link between peers, or mends them. Clients still reach each peer.

@@ -10,3 +10,4 @@ mod operating;
 mod relay;
 mod settings;
 mod startup;
+mod under_faults;
