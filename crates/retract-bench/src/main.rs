@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use retract_bench::{load, record};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Puts a Retract cluster under load, and checks its answers.
 #[derive(Parser)]
@@ -26,6 +27,9 @@ enum Command {
 
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
+    // The usual soft limit of 1,024 open files is fewer than a generator's connections.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
     let right = match Command::parse() {
         Command::Create(options) => load::create(options).await.map(|()| true)?,
         Command::Load(options) => show(&load::run(options).await?),
