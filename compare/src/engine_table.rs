@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use crate::cells::{Samples, name_of, print_header, print_row, report, round, timed};
-use crate::engines::{Engine, Name, Splice};
+use crate::engines::{Engine, Name, Splice, Update};
 use crate::heap::held_megabytes;
 use crate::workload::{RECENT, Recordings, Tangle, check, splices, tangle, text_of};
 
@@ -150,14 +150,15 @@ fn remote<E: Engine>(keys: &[Splice], repeats: usize) -> Result<()> {
     Ok(())
 }
 
-/// Times a revert, with the encoding of its change, and checks the text. `false` if the replica cannot revert.
-fn revert<E: Engine>(figure: &str, tangle: &mut Tangle<E>, replica: usize) -> Result<bool> {
-    let (done, time) = timed(|| tangle.replicas[replica].revert(&tangle.run));
-    if done.is_some() {
-        check(&tangle.replicas[replica], &tangle.reverted)?;
+/// Times a revert with the encoding of its change, and checks the text. `None` if the replica cannot revert.
+fn revert<E: Engine>(figure: &str, tangle: &mut Tangle<E>, replica: usize) -> Result<Option<Vec<Update>>> {
+    let replica = &mut tangle.replicas[replica];
+    let (updates, time) = timed(|| replica.revert(&tangle.run).map(|()| replica.take_updates()));
+    if updates.is_some() {
+        check(replica, &tangle.reverted)?;
         report(figure, time);
     }
-    Ok(done.is_some())
+    Ok(updates)
 }
 
 fn big<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
@@ -173,10 +174,7 @@ fn big<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
             open(&mut tangle, repeats)?;
         }
         let agent = tangle.replicas.len() - 1;
-        if !revert("revert own", &mut tangle, agent)? {
-            break;
-        }
-        let updates = tangle.replicas[agent].take_updates();
+        let Some(updates) = revert("revert own", &mut tangle, agent)? else { break };
         for replica in 0..agent / 2 {
             revert("revert other", &mut tangle, replica)?;
         }

@@ -194,7 +194,7 @@ pub fn tangle<E: Engine>(recordings: &Recordings, history: &[u8], text: &str) ->
 }
 
 pub fn exchange<E: Engine>(replicas: &mut [E]) {
-    let updates: Vec<Vec<Update>> = replicas.iter_mut().map(E::take_updates).collect();
+    let updates: Vec<Vec<Update>> = replicas.iter_mut().map(E::take_batch).collect();
     for (index, replica) in replicas.iter_mut().enumerate() {
         replica.receive_all(&[updates[..index].concat(), updates[index + 1..].concat()].concat());
     }

@@ -1,7 +1,7 @@
 //! Loro. Its undo manager lives in the memory of the author's replica, so only that one can take a run back.
 //! Nothing subscribes to its events, so it makes no patches.
 
-use loro::{ExportMode, LoroDoc, LoroText, UndoManager, UpdateOptions};
+use loro::{ExportMode, IdSpan, LoroDoc, LoroText, UndoManager, UpdateOptions};
 
 use super::{Engine, Splice, Update};
 
@@ -9,7 +9,7 @@ pub struct Loro {
     doc: LoroDoc,
     text: LoroText,
     undo: Option<UndoManager>,
-    outbox: Option<Vec<Update>>,
+    outbox: Option<Vec<IdSpan>>,
 }
 
 impl Loro {
@@ -19,12 +19,21 @@ impl Loro {
     }
 
     fn commit(&mut self, work: impl FnOnce(&mut Self)) {
-        let before = self.outbox.is_some().then(|| self.doc.oplog_vv());
+        let before = self.outbox.is_some().then(|| self.counter());
         work(self);
         self.doc.commit();
-        if let (Some(outbox), Some(before)) = (&mut self.outbox, before) {
-            outbox.push(self.doc.export(ExportMode::updates(&before)).unwrap());
+        if let Some(before) = before {
+            let span = IdSpan::new(self.doc.peer_id(), before, self.counter());
+            self.outbox.get_or_insert_default().push(span);
         }
+    }
+
+    fn counter(&self) -> i32 {
+        self.doc.with_oplog(|log| log.vv().get(&self.doc.peer_id()).copied().unwrap_or(0))
+    }
+
+    fn export(&self, span: IdSpan) -> Update {
+        self.doc.export(ExportMode::updates_in_range(vec![span])).unwrap()
     }
 
     fn splice(&self, splice: &Splice) {
@@ -78,7 +87,14 @@ impl Engine for Loro {
     }
 
     fn take_updates(&mut self) -> Vec<Update> {
-        self.outbox.as_mut().map(std::mem::take).unwrap_or_default()
+        let spans = self.outbox.as_mut().map(std::mem::take).unwrap_or_default();
+        spans.into_iter().map(|span| self.export(span)).collect()
+    }
+
+    fn take_batch(&mut self) -> Vec<Update> {
+        let spans = self.outbox.as_mut().map(std::mem::take).unwrap_or_default();
+        let all = spans.first().map(|first| IdSpan::new(first.peer, first.counter.start, self.counter()));
+        all.into_iter().map(|span| self.export(span)).collect()
     }
 
     fn receive(&mut self, update: &[u8]) {

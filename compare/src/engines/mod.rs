@@ -49,7 +49,12 @@ pub trait Engine: Sized {
 
     /// From now on, changes are also encoded for other replicas.
     fn share(&mut self);
+    /// One update for each change since the last call.
     fn take_updates(&mut self) -> Vec<Update>;
+    /// The same changes, in whatever form suits [`Engine::receive_all`].
+    fn take_batch(&mut self) -> Vec<Update> {
+        self.take_updates()
+    }
     fn receive(&mut self, update: &[u8]);
     /// Takes several updates in whatever way is fastest.
     fn receive_all(&mut self, updates: &[Update]) {

@@ -99,8 +99,7 @@ impl Engine for Yrs {
     }
 
     fn end_tracked_run(&mut self) -> Run {
-        let manager = self.undo.as_mut().unwrap();
-        manager.exclude_origin(OWN);
+        let manager = self.undo.as_ref().unwrap();
         let [item] = manager.undo_stack() else { panic!("a run is one undo step") };
         Run { insertions: item.insertions().clone(), deletions: item.deletions().clone() }
     }
