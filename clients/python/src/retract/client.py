@@ -1,0 +1,77 @@
+"""The calls that concern the whole cluster."""
+
+import os
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+
+from .document import Document
+from .replies import DocSummary, Sweep, decode
+from .transport import Transport
+
+
+class Client:
+    """One author's way into a cluster. Threads may share it.
+
+    A call goes on trying peers for `patience` seconds. A write returns once it is on two machines, unless
+    `accept_unsaved` settles for one, as on a laptop that is offline. `ca_file` names a private certificate authority.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        patience: float = 15,
+        accept_unsaved: bool = False,
+        ca_file: str | None = None,
+    ) -> None:
+        urls = urls.split(",") if isinstance(urls, str) else urls
+        self._transport = Transport(urls, token, patience, accept_unsaved, ca_file)
+
+    @staticmethod
+    def from_env() -> "Client":
+        """From `RETRACT_URL`, which may list several peers with commas, and `RETRACT_TOKEN`."""
+        if missing := [name for name in ("RETRACT_URL", "RETRACT_TOKEN") if not os.environ.get(name)]:
+            raise ValueError(f"set {' and '.join(missing)}")
+        return Client(os.environ["RETRACT_URL"], os.environ["RETRACT_TOKEN"])
+
+    def create(
+        self,
+        title: str,
+        text: str = "",
+        *,
+        replicas: int | None = None,
+        authors: list[str] | None = None,
+        key: str | None = None,
+    ) -> Document:
+        """Makes a document, restricted to `authors` if they are given. The same `key` gives the same document."""
+        reply = self._transport.write(["docs"], key, title=title, text=text, replicas=replicas, authors=authors)
+        return Document(self._transport, reply["id"], reply["version"] if reply["saved"] else None)
+
+    def document(self, id: str) -> Document:
+        return Document(self._transport, id, None)
+
+    def documents(self, title: str | None = None) -> Iterator[DocSummary]:
+        """The documents whose title holds these words, the latest changed first."""
+        return (decode(DocSummary, doc) for doc in self._transport.pages(["docs"], "docs", q=title))
+
+    def sweep(
+        self,
+        author: str,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        reason: str = "",
+        dry_run: bool = False,
+    ) -> Sweep:
+        """Takes back the runs that an author began in that time, in every document."""
+        reply = self._transport.write(
+            ["sweeps"], author=author, since=since, until=until, reason=reason, dry_run=dry_run
+        )
+        return decode(Sweep, reply)
+
+    def resume_sweep(self, sweep: str) -> Sweep:
+        return decode(Sweep, self._transport.post(["sweeps", sweep, "resume"]))
+
+    def undo_sweep(self, sweep: str) -> Sweep:
+        return decode(Sweep, self._transport.post(["sweeps", sweep, "undo"]))

@@ -1,0 +1,37 @@
+"""How a call fails."""
+
+from typing import Any
+
+from .replies import Excerpt, Signed, decode
+
+
+class RetractError(Exception):
+    uncertain = False
+    """A write may have taken effect all the same, because the answer to an attempt was lost."""
+
+
+class Refused(RetractError):
+    """A peer said no. `code` is the API's, such as `no_match`, `ambiguous` or `run_reverted`."""
+
+    def __init__(self, error: dict[str, Any]) -> None:
+        super().__init__(error.get("message"))
+        self.code: str = error.get("code", "internal")
+        self.edit: int | None = error.get("edit")
+        """Which of the request's edits failed."""
+        self.passages = decode(list[Excerpt], error.get("passages"))
+        """The candidates for an ambiguous quote, or the nearest passages to a missing one."""
+        self.version: str | None = error.get("version")
+        """The version that `passages` are from."""
+        self.reverted_by = decode(Signed, error["reverted_by"]) if error.get("reverted_by") else None
+
+
+class Unreachable(RetractError):
+    """No peer could serve the call in time."""
+
+
+class Unsaved(RetractError):
+    """The write is on one machine only. It stays there, and spreads when that machine reaches another."""
+
+    def __init__(self, reply: dict[str, Any]) -> None:
+        super().__init__("the write is on one machine only, and will spread when that reaches another")
+        self.reply = reply

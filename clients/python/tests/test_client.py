@@ -1,0 +1,140 @@
+import os
+import re
+import signal
+import subprocess
+import sys
+from dataclasses import fields, is_dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+import urllib3
+from conftest import Cluster, Relay
+from retract import Client, Refused, Splice, Unreachable, Unsaved, replies
+
+TEXT = "1. Fees. Pay 💶 within 30 days.\n2. Notices. Give 30 days by post.\n"
+PACKAGE = Path(__file__).parent.parent
+
+
+def agent(cluster: Cluster) -> Client:
+    return Client(cluster.urls[0], cluster.token("drafter", "agent"))
+
+
+def lawyer(cluster: Cluster) -> Client:
+    return Client(cluster.urls[1], cluster.token("ann", "person"))
+
+
+def test_a_revert_keeps_and_reports_what_a_lawyer_overwrote(cluster: Cluster) -> None:
+    doc = agent(cluster).create("Terms", TEXT)
+    with doc.run("Lengthen") as run:
+        run.edit([Splice(TEXT.index("30"), 2, "60")])
+        run.replace("post", "email")
+    theirs = lawyer(cluster).document(doc.id)
+    assert theirs.read(at=run.version).text == TEXT.replace("30", "60", 1).replace("post", "email")
+    with theirs.run("Correct") as correction:
+        correction.replace("60", "45")
+
+    assert [hunk.inserted for hunk in theirs.revert(run.id, dry_run=True).hunks] == ["post"]
+    revert = theirs.revert(run.id, reason="Not agreed")
+    assert theirs.read().text == TEXT.replace("30", "45", 1)
+    assert [(kept.kind, kept.text, kept.by[0].author) for kept in revert.kept] == [
+        ("not_restored", "30", "ann"),
+        ("already_removed", "60", "ann"),
+    ]
+    assert next((run.label, run.open, run.reverted) for run in theirs.runs("drafter")) == ("Lengthen", False, True)
+    assert revert.revert and theirs.undo(revert.revert).state == theirs.report(revert.revert).state == "restored"
+    assert [match.clause for match in theirs.search("EMAIL").matches] == ["2"]
+
+
+def test_refusals_say_what_to_do_next(cluster: Cluster) -> None:
+    doc = agent(cluster).create("Terms", TEXT)
+    with pytest.raises(Refused) as reverted, doc.run("Lengthen") as run:
+        with pytest.raises(Refused) as ambiguous:
+            run.replace("30 days", "60 days")
+        assert (ambiguous.value.code, ambiguous.value.uncertain) == ("ambiguous", False)
+        run.replace("30 days", "60 days", clause=ambiguous.value.passages[1].clause)
+        Client(cluster.urls[0], cluster.token("ann", "person")).document(doc.id).revert(run.id, reason="Stop")
+        run.replace("post", "email")
+    assert reverted.value.reverted_by and reverted.value.reverted_by.reason == "Stop"
+    assert doc.read().text == TEXT
+
+
+def test_a_rewrite_spares_what_others_wrote_since_the_read(cluster: Cluster) -> None:
+    doc = agent(cluster).create("Terms", TEXT)
+    seen = doc.read()
+    with lawyer(cluster).document(doc.id).run("Correct") as correction:
+        correction.replace("post", "hand")
+    assert doc.read(at=correction.version).text != seen.text
+    with doc.run("Lengthen") as run:
+        run.rewrite(seen, TEXT.replace("Pay", "Settle"))
+    assert doc.read().text == TEXT.replace("Pay", "Settle").replace("post", "hand")
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_run_goes_on_when_its_only_given_peer_fails(cluster: Cluster, fault: signal.Signals) -> None:
+    doc = agent(cluster).create("Terms", TEXT)
+    with doc.run("Count") as run:
+        for number in range(20):
+            if number == 10:
+                os.kill(cluster.pids[0], fault)
+            assert run.edit([Splice(number, insert=str(number % 10))]).saved
+    assert doc.read().text == "0123456789" * 2 + TEXT
+    doc.revert(run.id)
+    assert doc.read().text == TEXT
+
+
+def test_an_edit_whose_answer_is_lost_shows_once(cluster: Cluster, relay: Relay) -> None:
+    id = agent(cluster).create("Terms", TEXT).id
+    doc = Client([relay.url, cluster.urls[1]], cluster.token("drafter", "agent")).document(id)
+    with doc.run("Add") as run:
+        run.replace("by post", "by post or email")
+    assert (relay.lost, doc.read().text) == (1, TEXT.replace("post", "post or email"))
+
+
+def test_a_write_on_one_machine_is_not_a_success(cluster: Cluster) -> None:
+    doc = Client(cluster.urls[0], cluster.token("drafter", "agent"), patience=0).create("Terms", TEXT)
+    run = doc.run("Alone")
+    for pid in cluster.pids[1:]:
+        os.kill(pid, signal.SIGKILL)
+    with pytest.raises(Unsaved):
+        run.edit([Splice(0, insert="Draft ")])
+    assert doc.read().text == "Draft " + TEXT
+    os.kill(cluster.pids[0], signal.SIGKILL)
+    with pytest.raises(Unreachable):
+        doc.read()
+
+
+def test_a_sweep_takes_an_author_back_in_every_document(cluster: Cluster) -> None:
+    owner = lawyer(cluster)
+    docs = [owner.create(f"Terms {number}", TEXT) for number in range(2)]
+    for doc in docs:
+        with agent(cluster).document(doc.id).run("Lengthen") as run:
+            run.replace("post", "email")
+    assert {doc.id for doc in owner.documents("terms")} == {doc.id for doc in docs}
+    sweep = owner.sweep("drafter", since=datetime.now(UTC) - timedelta(hours=1))
+    assert sweep.complete and [doc.state for doc in sweep.docs] == ["reverted"] * 2
+    assert [doc.read().text for doc in docs] == [TEXT] * 2
+    assert sweep.sweep and [doc.state for doc in owner.undo_sweep(sweep.sweep).docs] == ["restored"] * 2
+
+
+def test_every_field_of_a_reply_is_in_the_spec(cluster: Cluster) -> None:
+    schemas = urllib3.request("GET", f"{cluster.urls[0]}/v1/openapi.json").json()["components"]["schemas"]
+
+    def properties(name: str) -> set[str]:
+        parts = schemas[name].get("allOf", [schemas[name]])
+        return {each for part in parts for each in part.get("properties") or properties(part["$ref"].split("/")[-1])}
+
+    for name, kind in vars(replies).items():
+        if is_dataclass(kind):
+            assert {field.name for field in fields(kind)} <= properties("Run" if name == "RunInfo" else name), name
+
+
+def test_the_built_package_runs_the_readme(cluster: Cluster, tmp_path: Path) -> None:
+    install = ["pip", "install", "--quiet", "--no-index", "--no-deps", "--no-build-isolation", "--target"]
+    subprocess.run([sys.executable, "-m", *install, tmp_path / "site", PACKAGE], check=True)
+    blocks = dict(re.findall(r"```(\w+)\n(.*?)```", (PACKAGE / "README.md").read_text("utf-8"), re.DOTALL))
+    env = {"PYTHONPATH": str(tmp_path / "site"), "PYTHONUTF8": "1", "RETRACT_URL": cluster.urls[0]}
+    env["RETRACT_TOKEN"] = cluster.token("drafter", "agent")
+    printed = subprocess.check_output([sys.executable, "-c", blocks["python"]], cwd=tmp_path, env=env, encoding="utf-8")
+    assert printed == blocks["text"]
+    assert (tmp_path / "site/retract/py.typed").exists()

@@ -1,0 +1,49 @@
+import { Document } from "./document.js";
+import type { DocSummary, Receipt, Sweep } from "./replies.js";
+import { type Options, Transport } from "./transport.js";
+
+/** One author's way into a cluster. A write resolves once it is on two machines. */
+export class Client {
+  readonly #transport: Transport;
+
+  /** `urls` is one peer or several, as a list or with commas. */
+  constructor(urls: string | readonly string[], token: string, options: Options = {}) {
+    if (!urls || !token) throw new TypeError("a client needs a peer's URL and a token");
+    this.#transport = new Transport(typeof urls === "string" ? urls.split(",") : urls, token, options);
+  }
+
+  /** Makes a document, restricted to `authors` if they are given. The same `key` gives the same document. */
+  async create(
+    title: string,
+    text = "",
+    options: { replicas?: number; authors?: string[]; key?: string } = {},
+  ): Promise<Document> {
+    const reply = await this.#transport.write<Receipt & { id: string }>(["docs"], { title, text, ...options });
+    return new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined);
+  }
+
+  document(id: string): Document {
+    return new Document(this.#transport, id);
+  }
+
+  /** The documents whose title holds these words, the latest changed first. */
+  documents(title?: string): AsyncGenerator<DocSummary> {
+    return this.#transport.pages(["docs"], "docs", { q: title });
+  }
+
+  /** Takes back the runs that an author began in that time, in every document. */
+  sweep(
+    author: string,
+    options: { since?: Date; until?: Date; reason?: string; dry_run?: boolean } = {},
+  ): Promise<Sweep> {
+    return this.#transport.write(["sweeps"], { author, ...options });
+  }
+
+  resumeSweep(sweep: string): Promise<Sweep> {
+    return this.#transport.post(["sweeps", sweep, "resume"], {});
+  }
+
+  undoSweep(sweep: string): Promise<Sweep> {
+    return this.#transport.post(["sweeps", sweep, "undo"], {});
+  }
+}

@@ -1,0 +1,113 @@
+import type * as replies from "./replies.js";
+import { Run } from "./run.js";
+import type { Query, Transport } from "./transport.js";
+
+/** Which edits a revert takes back. */
+export type Selection =
+  | { run: string; through?: string; include_unseen?: boolean }
+  | { run: string; passages: string[] }
+  | { run: string; clause: string }
+  | { first: string; last: string }
+  | { author: string; since?: Date; until?: Date };
+
+const unit = "utf16";
+
+/** A handle on one document. Its reads show its own latest saved write, on whichever peer. */
+export class Document {
+  readonly #transport: Transport;
+  #written?: string;
+
+  constructor(
+    transport: Transport,
+    readonly id: string,
+    written?: string,
+  ) {
+    this.#transport = transport;
+    this.#written = written;
+  }
+
+  #get<T>(path: string[], query: Query = {}): Promise<T> {
+    return this.#transport.get(["docs", this.id, ...path], { ...query, unit, after: this.#written });
+  }
+
+  readonly #write = async <T>(path: string[], body: Record<string, unknown>): Promise<T> => {
+    const reply = await this.#transport.write<T & Partial<replies.Receipt>>(["docs", this.id, ...path], body);
+    // An unsaved version may die with its peer, and no other could then answer a read that waits for it.
+    if (reply.saved && !body.dry_run) this.#written = reply.version ?? this.#written;
+    return reply;
+  };
+
+  /** The present text, or that at an earlier version or change. */
+  read(at?: string): Promise<replies.Doc> {
+    return this.#get([], { at });
+  }
+
+  outline(): Promise<replies.Outline> {
+    return this.#get(["outline"]);
+  }
+
+  /** One clause, by its number or title. */
+  clause(name: string): Promise<replies.ClauseText> {
+    return this.#get(["clauses", name]);
+  }
+
+  search(phrase: string, limit?: number): Promise<replies.Matches> {
+    return this.#get(["search"], { q: phrase, limit });
+  }
+
+  changes(since: string): Promise<replies.Changes> {
+    return this.#get(["changes"], { since });
+  }
+
+  rename(title: string): Promise<replies.Receipt> {
+    return this.#write(["rename"], { title });
+  }
+
+  /** Restricts the document to these authors and the caller, or with `null` opens it to everyone. */
+  share(authors: string[] | null): Promise<replies.Receipt> {
+    return this.#write(["share"], { authors });
+  }
+
+  /** Opens a run, which the caller must close. */
+  async openRun(label: string): Promise<Run> {
+    const { run, version } = await this.#write<{ run: string; version: string }>(["runs"], { label });
+    return new Run(this.#write, run, version);
+  }
+
+  /** Does some work in a run, and closes it. The edits stay, also if the work throws. */
+  async withRun<T>(label: string, work: (run: Run) => Promise<T>): Promise<T> {
+    const run = await this.openRun(label);
+    let result: T;
+    try {
+      result = await work(run);
+    } catch (error) {
+      // The work's own error says more than a failure to close after it.
+      await run.close().catch(() => undefined);
+      throw error;
+    }
+    await run.close();
+    return result;
+  }
+
+  /** Newest first. */
+  runs(author?: string): AsyncGenerator<replies.RunInfo> {
+    return this.#transport.pages(["docs", this.id, "runs"], "runs", { author, after: this.#written });
+  }
+
+  /** A run as readable changes, in document order. */
+  async passages(run: string): Promise<replies.Passage[]> {
+    return (await this.#get<{ passages: replies.Passage[] }>(["runs", run, "passages"])).passages;
+  }
+
+  revert(selection: Selection, options: { reason?: string; dry_run?: boolean } = {}): Promise<replies.RevertReply> {
+    return this.#write(["reverts"], { ...selection, ...options, unit });
+  }
+
+  undo(revert: string, reason?: string): Promise<replies.RevertReply> {
+    return this.#write(["reverts", revert, "undo"], { reason, unit });
+  }
+
+  report(revert: string): Promise<replies.Report> {
+    return this.#get(["reverts", revert]);
+  }
+}

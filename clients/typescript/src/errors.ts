@@ -1,0 +1,55 @@
+import type { Excerpt, Receipt, Signed } from "./replies.js";
+
+/** The `error` of a reply with a 4xx or 5xx status. */
+export interface Failure {
+  code: string;
+  message: string;
+  edit?: number;
+  passages?: Excerpt[];
+  version?: string;
+  reverted_by?: Signed;
+  retry_after_ms?: number;
+}
+
+export class RetractError extends Error {
+  constructor(
+    message: string,
+    /** A write may have taken effect all the same, because the answer to an attempt was lost. */
+    readonly uncertain = false,
+  ) {
+    super(message);
+    this.name = new.target.name;
+  }
+}
+
+/** A peer said no. */
+export class Refused extends RetractError {
+  /** The API's code, such as `no_match`, `ambiguous` or `run_reverted`. */
+  readonly code: string;
+  /** Which of the request's edits failed. */
+  readonly edit?: number;
+  /** The candidates for an ambiguous quote, or the nearest passages to a missing one. */
+  readonly passages: Excerpt[];
+  /** The version that `passages` are from. */
+  readonly version?: string;
+  readonly reverted_by?: Signed;
+
+  constructor(failure: Failure, uncertain: boolean) {
+    super(failure.message, uncertain);
+    this.code = failure.code;
+    this.edit = failure.edit;
+    this.passages = failure.passages ?? [];
+    this.version = failure.version;
+    this.reverted_by = failure.reverted_by;
+  }
+}
+
+/** No peer could serve the call in time. */
+export class Unreachable extends RetractError {}
+
+/** The write is on one machine only. It stays there, and spreads when that machine reaches another. */
+export class Unsaved extends RetractError {
+  constructor(readonly reply: Partial<Receipt>) {
+    super("the write is on one machine only, and will spread when that reaches another");
+  }
+}

@@ -1,0 +1,160 @@
+// Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer.
+
+import { type Failure, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
+import type { Replica } from "./replies.js";
+
+/** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
+const PULSE_MS = 750;
+const LONGEST_PAUSE_MS = 500;
+const ATTEMPT_MS = 90_000;
+
+export interface Options {
+  /** How long a call goes on trying peers. The default is 15,000. */
+  patienceMs?: number;
+  /** Settles for a write that is on one machine, as on a laptop that is offline. */
+  acceptUnsaved?: boolean;
+}
+
+export type Query = Record<string, string | number | undefined>;
+
+/** The parts of any reply that decide what happens next. */
+interface Reply {
+  saved?: boolean;
+  replicas?: Replica[];
+  error?: Failure;
+}
+
+/** An attempt that got no answer. `sent` is false only if the request cannot have arrived. */
+class Lost extends Error {
+  constructor(
+    message: string,
+    readonly sent: boolean,
+  ) {
+    super(message);
+  }
+}
+
+export class Transport {
+  #urls: string[];
+  readonly #headers: Record<string, string>;
+  readonly #options: Options;
+
+  constructor(urls: readonly string[], token: string, options: Options) {
+    this.#urls = urls.map((url) => url.trim().replace(/\/+$/, ""));
+    if (!urls.length || !this.#urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
+      throw new TypeError(`a peer's URL looks like http://127.0.0.1:7400, not ${JSON.stringify(urls)}`);
+    }
+    if (!/^[!-~]+$/.test(token.trim())) throw new TypeError("that is not a token; `retract token` prints one");
+    this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
+    this.#options = options;
+  }
+
+  async get<T>(path: string[], query: Query = {}): Promise<T> {
+    const given = Object.entries(query).flatMap(([name, value]) =>
+      value === undefined ? [] : [[name, String(value)]],
+    );
+    return (await this.#call(`${route(path)}?${new URLSearchParams(given).toString()}`)) as T;
+  }
+
+  async *pages<T>(path: string[], field: string, query: Query): AsyncGenerator<T> {
+    let cursor: string | undefined;
+    do {
+      const page = await this.get<{ next: string | null } & Record<string, unknown>>(path, { ...query, cursor });
+      yield* page[field] as T[];
+      cursor = page.next ?? undefined;
+    } while (cursor);
+  }
+
+  async post<T>(path: string[], body: object): Promise<T> {
+    return (await this.#call(route(path), JSON.stringify(body, refuseBadDates))) as T;
+  }
+
+  write<T>(path: string[], body: { key?: string } & Record<string, unknown>): Promise<T> {
+    return this.post(path, { ...body, key: body.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  }
+
+  async #call(route: string, body?: string): Promise<Reply> {
+    const deadline = performance.now() + (this.#options.patienceMs ?? 15_000);
+    let pause = 20;
+    let uncertain = false;
+    let unsaved: Unsaved | undefined;
+    for (let tried = 1; ; tried++) {
+      const [url, peers] = [this.#urls[0]!, this.#urls.length];
+      // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
+      const limit = tried < peers ? PULSE_MS : Math.max(PULSE_MS, Math.ceil((deadline - performance.now()) / peers));
+      const answer = await this.#attempt(url, route, body, limit);
+      let cause = "not saved";
+      let asked: number | undefined;
+      if (answer instanceof Lost) {
+        cause = answer.message;
+        uncertain ||= body !== undefined && answer.sent;
+      } else if (answer.reply.error) {
+        if (answer.status < 500 && answer.status !== 429) throw unsaved ?? new Refused(answer.reply.error, uncertain);
+        ({ message: cause, retry_after_ms: asked } = answer.reply.error);
+        uncertain ||= body !== undefined && answer.status !== 429;
+      } else {
+        this.#learn(answer.reply.replicas ?? []);
+        if (answer.status !== 202 || answer.reply.saved !== false || this.#options.acceptUnsaved) return answer.reply;
+        unsaved = new Unsaved(answer.reply);
+      }
+      if (!asked) this.#urls = [...this.#urls.filter((each) => each !== url), url];
+      if (asked || tried >= peers) {
+        const wait = asked || pause;
+        if (performance.now() + wait >= deadline) throw unsaved ?? new Unreachable(`${url}: ${cause}`, uncertain);
+        await new Promise((resolve) => setTimeout(resolve, wait));
+        pause = Math.min(2 * pause, LONGEST_PAUSE_MS);
+      }
+    }
+  }
+
+  async #attempt(url: string, route: string, body: string | undefined, limit: number) {
+    const abort = new AbortController();
+    const giveUp = () => abort.abort(new Error("it has gone silent"));
+    const probe = () => fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(limit) }).then((reply) => reply.text());
+    const pulse = setInterval(() => void probe().catch(giveUp), PULSE_MS);
+    const timer = setTimeout(giveUp, ATTEMPT_MS);
+    try {
+      const request = { method: body === undefined ? "GET" : "POST", headers: this.#headers, body };
+      const response = await fetch(url + route, { ...request, redirect: "manual", signal: abort.signal });
+      return read(url, response.status, await response.text());
+    } catch (error) {
+      if (error instanceof RetractError) throw error;
+      const cause = ((error as Error).cause ?? error) as Error & { code?: string };
+      return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED");
+    } finally {
+      clearInterval(pulse);
+      clearTimeout(timer);
+    }
+  }
+
+  /** Adds peers to fall back on, but never sends the token in the clear where it began with TLS. */
+  #learn(replicas: Replica[]): void {
+    const scheme = new URL(this.#urls[0]!).protocol;
+    this.#urls = [
+      ...new Set([...this.#urls, ...replicas.map(({ url }) => url).filter((url) => url.startsWith(scheme))]),
+    ];
+  }
+}
+
+function read(url: string, status: number, text: string): { status: number; reply: Reply } | Lost {
+  try {
+    const reply = JSON.parse(text) as Reply;
+    if (status < 300 !== Boolean(reply.error)) return { status, reply };
+  } catch {
+    // Not a peer's answer, as below.
+  }
+  // A proxy in front of a dead peer answers so.
+  if (status >= 500) return new Lost(`status ${status}`, true);
+  throw new RetractError(`${url} is not a Retract peer: it answered with status ${status}`);
+}
+
+function route(path: string[]): string {
+  if (path.some((part) => /^\.{0,2}$/.test(part))) throw new TypeError("a name is empty, or only dots");
+  return `/v1/${path.map(encodeURIComponent).join("/")}`;
+}
+
+/** JSON has null for an invalid date, and a revert with `since: null` would reach back to the beginning. */
+function refuseBadDates(this: Record<string, unknown>, name: string, value: unknown): unknown {
+  if (this[name] instanceof Date && value === null) throw new TypeError(`${name} is not a valid date`);
+  return value;
+}
