@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use retract_api::{AuthorKind, DocCreated};
+use retract_api::{AuthorKind, Doc, DocCreated, EditReply, RunClosed, RunOpened};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::script::Pen;
 use crate::clock::{now_us, sleep_ms};
 use crate::cluster::{Http, Target};
 
@@ -24,6 +25,7 @@ const PART_CHARS: f64 = (LONG_CLAUSE + (CLAUSES_PER_PART - 1) * SHORT_CLAUSE) as
 const LONGEST_CHARS: f64 = 1e6;
 /// Room for the 100 authors of the busiest document.
 const BUSY_PARTS: usize = 15;
+const HISTORY_RUN: u32 = 5_000;
 
 const WORDS: &str = "the the the of of to to and and or a any in by with under such this that shall may not be is \
     party parties agreement customer provider services fees days notice written prior consent term termination \
@@ -51,6 +53,9 @@ pub struct CreateOptions {
     /// Replicas of each. By default 80% have 3, 15% have 5 and 5% have 7.
     #[arg(long)]
     pub replicas: Option<u8>,
+    /// Keystrokes to type into the busiest document beforehand.
+    #[arg(long, default_value_t = 0)]
+    pub history: u32,
     /// This generator's number, from 0.
     #[arg(long, default_value_t = 0)]
     pub shard: usize,
@@ -98,7 +103,12 @@ pub async fn create(options: CreateOptions) -> Result<()> {
     let (http, began_us) = (Http::new(token, Duration::from_secs(20))?, now_us());
     let creations =
         stream::iter((shard..count).step_by(shards)).map(|rank| create_one(&options, &http, rank, began_us));
-    let documents: Vec<_> = creations.buffer_unordered(32).try_collect().await?;
+    let documents: Vec<Document> = creations.buffer_unordered(32).try_collect().await?;
+    if let Some(busiest) = documents.iter().find(|document| document.rank == 0) {
+        for _ in 0..options.history.div_ceil(HISTORY_RUN) {
+            write_run(&http, busiest, AuthorKind::Person, HISTORY_RUN).await?;
+        }
+    }
     println!("created {} documents in {} ms", documents.len(), (now_us() - began_us) / 1000);
     Ok(std::fs::write(&options.docs, serde_json::to_vec(&Corpus { count, shard, shards, documents })?)?)
 }
@@ -129,6 +139,21 @@ async fn create_one(options: &CreateOptions, http: &Http, rank: usize, batch: u6
         sleep_ms(500).await;
     }
     bail!("cannot create document {rank}: {why}")
+}
+
+/// Writes a whole run into some clause with one request, and returns the text from before.
+pub(super) async fn write_run(http: &Http, document: &Document, kind: AuthorKind, edits: u32) -> Result<String> {
+    let (url, path) = (&document.replicas[0], format!("docs/{}", document.id));
+    let Doc { text, version, .. } = http.get(url, &path).await?;
+    let clause = fastrand::choice(clauses(&text)).context("the document has no clauses")?;
+    let mut pen = Pen::new(text[clause.clone()].to_owned());
+    let mut splices: Vec<_> = (0..edits).map(|_| pen.edit(kind)).collect();
+    splices.iter_mut().for_each(|splice| splice.at += clause.start as u32);
+    let RunOpened { run, .. } = http.post(url, &format!("{path}/runs"), &json!({"label": "load"})).await?;
+    let request = json!({"run": run, "base": version, "edits": splices});
+    ensure!(http.post::<EditReply>(url, &format!("{path}/edits"), &request).await?.saved, "a run was not saved");
+    http.post::<RunClosed>(url, &format!("{path}/runs/{run}/close"), &json!({})).await?;
+    Ok(text)
 }
 
 fn contract(parts: usize, rng: &mut Rng) -> String {

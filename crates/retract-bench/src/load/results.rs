@@ -23,6 +23,7 @@ pub(super) enum Wait {
     /// In a document that had just lost a connection to a replica.
     RevertAfterLoss,
     EditAfterLoss,
+    KeystrokeDuringRevert,
     RevertSaved,
     EditSent,
     EditAnswered,
@@ -42,6 +43,7 @@ impl Wait {
             Self::Open => "open a document",
             Self::RevertAfterLoss => "revert near a lost replica",
             Self::EditAfterLoss => "edit near a lost replica",
+            Self::KeystrokeDuringRevert => "  part: keystroke in a revert",
             Self::RevertSaved => "  part: revert saved",
             Self::EditSent => "  part: edit sent",
             Self::EditAnswered => "  part: edit answered",

@@ -3,13 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use retract_api::{AuthorKind, Doc, EditReply, Me, RunClosed, RunOpened, Sweep, SweptState};
+use retract_api::{AuthorKind, Doc, Me, Sweep, SweptState};
 use serde_json::json;
 
-use super::corpus::{Corpus, Document, clauses, first_difference};
-use super::script::Pen;
+use super::corpus::{Corpus, first_difference, write_run};
 use crate::clock::{now_us, sleep_ms};
 use crate::cluster::{Http, Target};
 
@@ -32,7 +31,7 @@ pub async fn sweep(options: SweepOptions) -> Result<()> {
     let agent = Http::new(target.token_for(&format!("agent-{since}"), AuthorKind::Agent)?, Duration::from_secs(70))?;
     let reviewer = agent.with_token(target.token_for("reviewer", AuthorKind::Person)?);
     let author = agent.get::<Me>(target.any_url(), "me").await?.author;
-    let writes = stream::iter(&documents).map(|document| write_run(&agent, document, run_edits));
+    let writes = stream::iter(&documents).map(|document| write_run(&agent, document, AuthorKind::Agent, run_edits));
     let originals: Vec<String> = writes.buffered(4).try_collect().await?;
     sleep_ms(2_000).await;
 
@@ -56,19 +55,4 @@ pub async fn sweep(options: SweepOptions) -> Result<()> {
     }
     println!("every replica has its original text");
     Ok(())
-}
-
-/// Rewrites the first clause, and returns the text from before.
-async fn write_run(agent: &Http, document: &Document, edits: u32) -> Result<String> {
-    let (url, path) = (&document.replicas[0], format!("docs/{}", document.id));
-    let Doc { text, version, .. } = agent.get(url, &path).await?;
-    let clause = clauses(&text).into_iter().next().context("the document has no clauses")?;
-    let mut pen = Pen::new(text[clause.clone()].to_owned());
-    let mut splices: Vec<_> = (0..edits).map(|_| pen.edit(AuthorKind::Agent)).collect();
-    splices.iter_mut().for_each(|splice| splice.at += clause.start as u32);
-    let RunOpened { run, .. } = agent.post(url, &format!("{path}/runs"), &json!({"label": "sweep"})).await?;
-    let request = json!({"run": run, "base": version, "edits": splices});
-    ensure!(agent.post::<EditReply>(url, &format!("{path}/edits"), &request).await?.changed, "nothing changed");
-    agent.post::<RunClosed>(url, &format!("{path}/runs/{run}/close"), &json!({})).await?;
-    Ok(text)
 }

@@ -14,6 +14,8 @@ pub(super) const MOST_REPLICAS: usize = 7;
 /// The bit of `owed` that stands for the saved notice. Lower bits stand for witnesses.
 const SAVED: u8 = 1 << MOST_REPLICAS;
 const AFTER_LOSS_US: u64 = 10 * SECOND_US;
+/// A keystroke that is due this soon after a revert in its document is also counted apart.
+const DURING_REVERT_US: u64 = 20_000;
 const KEYSTROKE_TARGET_US: u64 = 20_000;
 
 struct Pending {
@@ -47,12 +49,21 @@ pub(super) struct Waits {
     replicas: Vec<String>,
     witnesses: u8,
     lost_us: Option<u64>,
+    last_revert_us: u64,
     runs: HashMap<String, Run>,
 }
 
 impl Waits {
     pub fn new(bench: Arc<Bench>, rank: usize, replicas: Vec<String>) -> Self {
-        Self { bench, rank, witnesses: (1 << replicas.len()) - 1, replicas, lost_us: None, runs: HashMap::new() }
+        Self {
+            bench,
+            rank,
+            witnesses: (1 << replicas.len()) - 1,
+            replicas,
+            lost_us: None,
+            last_revert_us: 0,
+            runs: HashMap::new(),
+        }
     }
 
     pub fn begin_run(&mut self, run: String, wait: Wait) {
@@ -70,6 +81,7 @@ impl Waits {
     }
 
     pub fn revert_due(&mut self, run: &str, due_us: u64) {
+        self.last_revert_us = due_us;
         self.runs.get_mut(run).expect("a run begins before its revert").revert = Some(self.pending(due_us));
     }
 
@@ -139,6 +151,10 @@ impl Waits {
         while let Some(edit) = run.pending.pop_front_if(over) {
             run.finished += 1;
             results.record(if near_loss(&edit) { Wait::EditAfterLoss } else { run.wait }, edit.due_us, done_us(&edit));
+            let during_revert = self.last_revert_us..self.last_revert_us + DURING_REVERT_US;
+            if run.wait == Wait::Keystroke && during_revert.contains(&edit.due_us) {
+                results.record(Wait::KeystrokeDuringRevert, edit.due_us, done_us(&edit));
+            }
             if edit.latest.0 > edit.due_us + KEYSTROKE_TARGET_US {
                 results.blame(edit.due_us, &self.replicas[edit.latest.1], self.rank);
             }
