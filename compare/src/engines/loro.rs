@@ -29,7 +29,7 @@ impl Loro {
     }
 
     fn counter(&self) -> i32 {
-        self.doc.with_oplog(|log| log.vv().get(&self.doc.peer_id()).copied().unwrap_or(0))
+        self.doc.oplog_vv().get(&self.doc.peer_id()).copied().unwrap_or(0)
     }
 
     fn export(&self, span: IdSpan) -> Update {
