@@ -19,7 +19,7 @@ pub struct Tuning {
     pub heartbeat_ms: u64,
     /// A link this silent is closed and dialled again. Three heartbeats; with a redial it must fit in 5 s.
     pub link_timeout_ms: u64,
-    /// A request stops waiting for a replica that has been silent this long. Above the worst round trip.
+    /// A request stops waiting for a replica that has been silent this long. Above a heartbeat and a round trip.
     pub patience_ms: u64,
     /// A peer that stays unreachable this long loses its documents to others. Longer than a reboot.
     pub grace_ms: u64,
@@ -47,13 +47,13 @@ impl Default for Tuning {
         Self {
             heartbeat_ms: 800,
             link_timeout_ms: 2_500,
-            patience_ms: 1_000,
+            patience_ms: 1_500,
             grace_ms: 300_000,
-            memory_budget_bytes: 1 << 30,
-            idle_ms: 300_000,
+            memory_budget_bytes: 512 << 20,
+            idle_ms: 120_000,
             snapshot_after_bytes: 1 << 20,
             slice_bytes: 64 << 10,
-            background_pulls: 16,
+            background_pulls: 48,
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,
             run_pause_ms: 60_000,

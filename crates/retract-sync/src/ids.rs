@@ -1,6 +1,7 @@
 //! The names of documents and peers, and the time as the caller gives it.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,15 @@ pub(crate) fn mix(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
+}
+
+pub(crate) fn hash_bytes(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The keys of one document, in a map keyed by document and peer.
+pub(crate) fn all_peers_of(doc: DocId) -> RangeInclusive<(DocId, PeerId)> {
+    (doc, PeerId(0))..=(doc, PeerId(u64::MAX))
 }
 
 impl DocId {

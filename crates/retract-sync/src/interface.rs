@@ -182,7 +182,7 @@ pub enum Query {
 pub struct Filter {
     /// Only what this author may read. `None`: everything.
     pub reader: Option<String>,
-    /// Only titles that contain this, ignoring case.
+    /// Only titles that contain each of these words, ignoring case.
     pub title: String,
     /// Only IDs that print with this prefix.
     pub id_prefix: String,
@@ -210,6 +210,8 @@ pub struct Status {
     pub ready: bool,
     pub disk_failure: Option<String>,
     pub documents: u64,
+    /// Documents for which this peer is the first reachable home, so that the counts of all peers add up.
+    pub first_home_of: u64,
     pub loaded: u64,
     pub memory_bytes: u64,
     /// Changes written here that no second machine has confirmed, and the age of the oldest.

@@ -34,7 +34,7 @@ pub struct Summary {
     pub chars: u32,
     pub creator: String,
     pub created_ms: u64,
-    /// About when the newest change was made.
+    /// When the newest run or revert began. The same on every replica, so that lists page consistently.
     pub changed_ms: u64,
     /// Everyone who began a run or a revert, in name order, with when they last did.
     pub authors: Vec<(String, u64)>,
@@ -45,8 +45,38 @@ impl Summary {
         self.access.is_empty() || self.access.iter().any(|name| name == author)
     }
 
+    /// Looks at every run, so it belongs off the event loop.
+    pub(crate) fn of(document: &Document) -> Self {
+        let mut summary = Self::default();
+        let reverts = document.reverts().filter_map(|revert| document.signature(revert));
+        for signature in document.runs().map(|(_, signature)| signature).chain(reverts) {
+            summary.note_author(&signature.author, signature.time_ms);
+        }
+        summary.read_attributes(document);
+        summary.read_state(document);
+        summary
+    }
+
+    pub(crate) fn read_state(&mut self, document: &Document) {
+        (self.version, self.chars) = (document.version(), document.size().chars);
+        // The import has no time of its own, so it sorts first, and its end says when it was made.
+        if self.created_ms == 0
+            && let Some((import, signature)) = document.runs().next().filter(|(_, first)| first.time_ms == 0)
+        {
+            self.creator.clone_from(&signature.author);
+            self.created_ms = document.run(import).and_then(|run| run.closed_ms).unwrap_or(0);
+        }
+        let last_run = document.runs().next_back().map(|(_, signature)| signature);
+        let last_revert = document.reverts().next_back().and_then(|revert| document.signature(revert));
+        let times = last_run.into_iter().chain(last_revert).map(|signature| signature.time_ms);
+        self.changed_ms = times.fold(self.created_ms, u64::max);
+    }
+
     /// Copies the attributes, and says whether any that decide who holds the document changed.
     pub(crate) fn read_attributes(&mut self, document: &Document) -> bool {
+        if !document.is_created() {
+            return false;
+        }
         let title = document.attribute(attribute::TITLE).unwrap_or_default();
         if self.title != title {
             self.title = title.to_owned();

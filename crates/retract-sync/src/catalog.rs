@@ -1,0 +1,263 @@
+//! What a peer remembers about each of its documents, in memory or not, and who else holds them.
+
+use std::collections::BTreeSet;
+
+use retract_store::{Listed, Request};
+use retract_text::Version;
+
+use crate::contacts::Reach;
+use crate::ids::mix;
+use crate::placement::Peers;
+use crate::wire::{DocMessage, Mark};
+use crate::{Action, DocId, MIN_REPLICAS, MemberState, Node, PeerId, Replica, Route, Summary};
+
+/// Stored in place of a summary while a copy is partial, so that a restart does not take it for a whole one.
+const PARTIAL_SUMMARY: Vec<u8> = Vec::new();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Home,
+    Pinned,
+    /// Holds a copy only until the homes have it.
+    Guest,
+}
+
+pub(crate) struct Entry {
+    /// Has `replicas == 0` until the document's first change is here.
+    pub summary: Summary,
+    /// The disk may hold more than `summary` says, until the document has been loaded.
+    pub summary_is_old: bool,
+    /// The copy is damaged, or is arriving for the first time. It is not offered as proof of anything.
+    pub partial: bool,
+    /// The copy was fetched, so its newest changes may be with former homes.
+    pub fetched: bool,
+    pub role: Role,
+    /// The other homes, then the pins.
+    pub others: Peers,
+    pub other_homes: usize,
+    /// What this document adds to the digest of each of `others`. Zero if nothing.
+    pub fingerprint: u64,
+    /// Servers whose whole copy this peer has held at some time since its start.
+    pub checked: Peers,
+    pub caught_up: bool,
+    /// The ticket of the last append, and the logical time of the last change to the copy or its placement.
+    pub appended: u64,
+    pub altered: Mark,
+    pub snapshot_job: Option<Mark>,
+}
+
+impl Entry {
+    pub fn empty() -> Self {
+        Self {
+            summary: Summary::default(),
+            summary_is_old: false,
+            partial: true,
+            fetched: true,
+            role: Role::Guest,
+            others: Peers::new(),
+            other_homes: 0,
+            fingerprint: 0,
+            checked: Peers::new(),
+            caught_up: false,
+            appended: 0,
+            altered: 0,
+            snapshot_job: None,
+        }
+    }
+
+    pub fn is_created(&self) -> bool {
+        self.summary.replicas > 0
+    }
+
+    /// The summary describes a whole copy.
+    pub fn is_sound(&self) -> bool {
+        self.is_created() && !self.partial && !self.summary_is_old
+    }
+
+    pub fn homes(&self) -> &[PeerId] {
+        &self.others[..self.other_homes]
+    }
+
+    pub fn stored_summary(&self) -> Vec<u8> {
+        if self.partial { PARTIAL_SUMMARY } else { self.summary.encode() }
+    }
+}
+
+fn fingerprint(doc: DocId, version: &Version) -> u64 {
+    version.heads().iter().fold(doc.scrambled(), |sum, head| mix(sum ^ head.tag)) | 1
+}
+
+/// Documents whose summary trails their text, and those whose replicas have not been told of their version.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub unsummed: BTreeSet<DocId>,
+    pub unannounced: BTreeSet<DocId>,
+}
+
+impl Node {
+    /// `None` if this peer holds no copy. `version`, `chars` and `changed_ms` may trail by a moment.
+    pub fn summary(&self, doc: DocId) -> Option<&Summary> {
+        self.docs.get(&doc).filter(|entry| entry.is_created()).map(|entry| &entry.summary)
+    }
+
+    /// This peer's documents, in ID order.
+    pub fn summaries(&self) -> impl Iterator<Item = (DocId, &Summary)> {
+        self.docs.iter().filter(|(_, entry)| entry.is_created()).map(|(doc, entry)| (*doc, &entry.summary))
+    }
+
+    pub fn route(&self, doc: DocId) -> Route {
+        let held = self.docs.get(&doc).filter(|entry| entry.is_created());
+        let mut peers = self.ring.homes(doc, held.map_or(MIN_REPLICAS, |entry| entry.summary.replicas.into()));
+        let replica = peers.contains(&self.me) || held.is_some_and(|entry| entry.role == Role::Pinned);
+        peers.retain(|peer| *peer != self.me);
+        let office = &self.own_entry().profile.office;
+        // Among equals, each peer has its own favourite for a document, which spreads the load and keeps one
+        // client's requests on one replica.
+        peers.sort_by_key(|peer| {
+            let watched = self.links.open.contains_key(peer) || self.contacts.absent_ms(*peer, self.now.steady_ms) > 0;
+            let failing = watched && !self.is_healthy(*peer) && self.reach(*peer) != Reach::Dialling;
+            let far = self.member(*peer).is_none_or(|member| member.profile.office != *office);
+            (failing, far, mix(peer.0 ^ self.me.0.rotate_left(1) ^ doc.scrambled()))
+        });
+        Route { local: replica && self.disk.failure.is_none(), peers: peers.into_vec() }
+    }
+
+    /// Homes, then pins.
+    pub fn replicas(&self, doc: DocId) -> Vec<Replica> {
+        let summary = self.summary(doc);
+        let homes = self.ring.homes(doc, summary.map_or(MIN_REPLICAS, |summary| summary.replicas.into()));
+        let pins = summary.into_iter().flat_map(|summary| self.pins_of(summary));
+        let replica = |peer, pinned| {
+            // A guest or a laptop has no standing link to every replica, and does not know how the others are.
+            Replica { peer, pinned, in_touch: peer == self.me || self.reach(peer) != Reach::Unreachable }
+        };
+        homes.into_iter().map(|peer| replica(peer, false)).chain(pins.map(|peer| replica(peer, true))).collect()
+    }
+
+    /// The pins that count: of laptops still in the roster, whose owners may read the document.
+    pub(crate) fn pins_of<'a>(&'a self, summary: &'a Summary) -> impl Iterator<Item = PeerId> + 'a {
+        summary.pins.iter().copied().filter(|peer| {
+            let member = self.member(*peer).filter(|member| member.state == MemberState::Active);
+            member.and_then(|member| member.profile.owner.as_ref()).is_some_and(|owner| summary.may_read(owner))
+        })
+    }
+
+    pub(crate) fn recover_entry(&mut self, listed: Listed) {
+        let doc = DocId(listed.doc);
+        let summary = listed.summary.as_deref().and_then(Summary::decode);
+        let partial = listed.damaged || listed.summary == Some(PARTIAL_SUMMARY);
+        let summary_is_old = summary.is_none() || !listed.summary_is_current || partial;
+        let summary = summary.unwrap_or_default();
+        self.docs.insert(doc, Entry { summary, summary_is_old, partial, fetched: partial, ..Entry::empty() });
+        if summary_is_old {
+            self.residency.to_examine.push_back(doc);
+        }
+        if partial {
+            self.mending.insert(doc);
+        }
+    }
+
+    pub(crate) fn place_all(&mut self) {
+        self.placed = self.mark();
+        for doc in self.docs.keys().copied().collect::<Vec<_>>() {
+            self.place(doc);
+        }
+        self.doubt_all_links();
+        self.advance_all_requests();
+    }
+
+    /// Works out who else holds the document, and this peer's part in it.
+    pub(crate) fn place(&mut self, doc: DocId) {
+        let Some(entry) = self.docs.get(&doc) else { return };
+        let mut others = self.ring.homes(doc, usize::from(entry.summary.replicas).max(MIN_REPLICAS));
+        let role = if others.contains(&self.me) {
+            Role::Home
+        } else if self.pins_of(&entry.summary).any(|peer| peer == self.me) {
+            Role::Pinned
+        } else {
+            Role::Guest
+        };
+        others.retain(|peer| *peer != self.me);
+        let other_homes = others.len();
+        if role == Role::Home {
+            others.extend(self.pins_of(&entry.summary));
+        }
+        if role == Role::Guest {
+            self.handoffs.enqueue(doc);
+        }
+        if (role, &others) == (entry.role, &entry.others) {
+            return;
+        }
+        let altered = self.mark();
+        let entry = self.docs.get_mut(&doc).expect("seen above");
+        self.digests.replace(doc, &entry.others, std::mem::take(&mut entry.fingerprint), 0);
+        let was = std::mem::replace(&mut entry.role, role);
+        (entry.others, entry.other_homes, entry.altered) = (others, other_homes, altered);
+        if was == Role::Guest && role != Role::Guest && !entry.checked.is_empty() {
+            // Nobody pushed to it while it was a guest.
+            entry.caught_up = false;
+        }
+        self.count_in_digests(doc);
+        if role == Role::Guest && was != Role::Guest {
+            self.tell_watchers_to_check(doc);
+        }
+    }
+
+    pub(crate) fn tell_watchers_to_check(&mut self, doc: DocId) {
+        if self.live.get(&doc).is_some_and(|live| live.watchers > 0) {
+            self.actions.push_back(Action::Moved { doc });
+        }
+    }
+
+    pub(crate) fn count_in_digests(&mut self, doc: DocId) {
+        let Some(entry) = self.docs.get_mut(&doc) else { return };
+        let counts = entry.is_sound() && entry.role != Role::Guest;
+        let new = if counts { fingerprint(doc, &entry.summary.version) } else { 0 };
+        self.digests.replace(doc, &entry.others, std::mem::replace(&mut entry.fingerprint, new), new);
+    }
+
+    /// Summaries and digests follow the text in batches, so that a keystroke does not pay for them.
+    pub(crate) fn refresh_summaries(&mut self) {
+        while let Some(doc) = self.changes.unsummed.first().copied() {
+            self.refresh_summary(doc);
+        }
+    }
+
+    pub(crate) fn refresh_summary(&mut self, doc: DocId) {
+        if self.changes.unsummed.remove(&doc)
+            && let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get(&doc))
+        {
+            entry.summary.read_state(&live.document);
+            self.count_in_digests(doc);
+            self.changes.unannounced.insert(doc);
+        }
+    }
+
+    /// Tells the replicas of each changed document its version. One that the origin could not reach learns of the
+    /// change this way, and fetches it from here.
+    pub(crate) fn announce_changes(&mut self) {
+        self.refresh_summaries();
+        for doc in std::mem::take(&mut self.changes.unannounced) {
+            if let Some(entry) = self.docs.get(&doc).filter(|entry| entry.is_sound()) {
+                self.links.tell_each(&entry.others, doc, DocMessage::Have { version: entry.summary.version.clone() });
+            }
+        }
+    }
+
+    pub(crate) fn store_summary(&mut self, doc: DocId) {
+        self.refresh_summary(doc);
+        if let (Some(entry), Some(live)) = (self.docs.get(&doc), self.live.get_mut(&doc)) {
+            live.summary_is_stored = true;
+            self.actions.push_back(Action::Disk(Request::Summarize { doc: doc.0, summary: entry.stored_summary() }));
+        }
+    }
+
+    /// Forgets the document, on disk too.
+    pub(crate) fn drop_copy(&mut self, doc: DocId) {
+        self.unload(doc);
+        let Some(entry) = self.docs.remove(&doc) else { return };
+        self.digests.replace(doc, &entry.others, entry.fingerprint, 0);
+        self.mending.remove(&doc);
+        self.actions.push_back(Action::Disk(Request::Drop { doc: doc.0 }));
+    }
+}

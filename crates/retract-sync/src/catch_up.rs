@@ -1,0 +1,171 @@
+//! When a peer may answer for a document, and when it may say that there is none.
+//!
+//! A peer cannot tell an old disk from a current one. So after a start it gets all that each reachable replica has,
+//! and needs at least one whole copy to have been compared with its own.
+
+use std::collections::BTreeSet;
+
+use crate::apply::Arrival;
+use crate::catalog::Role;
+use crate::pull::Consulted;
+use crate::wire::Mark;
+use crate::{DocId, Node, PeerId};
+
+/// How many partial copies are worked on at once.
+const MENDS_AT_ONCE: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    CaughtUp,
+    /// Answers are on their way.
+    Waiting,
+    /// Those who would know cannot be reached.
+    CutOff,
+    /// Everyone who could hold the document has said that they do not.
+    Nowhere,
+}
+
+/// How a set of peers has responded so far.
+#[derive(Default)]
+pub(crate) struct Poll {
+    pub waiting: bool,
+    pub unreachable: bool,
+}
+
+/// The partial copies, which are worked on in turn.
+#[derive(Default)]
+pub(crate) struct Mending {
+    docs: BTreeSet<DocId>,
+    last: Option<DocId>,
+}
+
+impl Mending {
+    pub fn insert(&mut self, doc: DocId) {
+        self.docs.insert(doc);
+    }
+
+    pub fn remove(&mut self, doc: &DocId) {
+        self.docs.remove(doc);
+    }
+
+    pub fn len(&self) -> usize {
+        self.docs.len()
+    }
+
+    fn next_turn(&mut self) -> Vec<DocId> {
+        let (done, rest): (Vec<DocId>, Vec<DocId>) = self.docs.iter().partition(|doc| Some(**doc) <= self.last);
+        let turn: Vec<DocId> = rest.into_iter().chain(done).take(MENDS_AT_ONCE).collect();
+        self.last = turn.last().copied();
+        turn
+    }
+}
+
+impl Node {
+    /// Whether `Need::Open` would end at once, so that the caller can skip it.
+    pub fn is_open(&self, doc: DocId) -> bool {
+        let current = self.docs.get(&doc).is_some_and(|entry| entry.caught_up && entry.role != Role::Guest);
+        current && self.disk.failure.is_none() && self.live.contains_key(&doc)
+    }
+
+    pub(crate) fn poll_peers(&mut self, doc: DocId, peers: &[PeerId], after: Mark) -> Poll {
+        let mut poll = Poll::default();
+        let me = self.me;
+        for peer in peers.iter().filter(|peer| **peer != me) {
+            match self.consult(doc, *peer, after) {
+                Consulted::Answered(_) => {}
+                Consulted::Waiting => poll.waiting = true,
+                Consulted::Unreachable => poll.unreachable = true,
+            }
+        }
+        poll
+    }
+
+    /// Takes the next step towards answering for a document that is in memory. Where this peer has no standing
+    /// knowledge, only answers to questions asked after `asked` count.
+    pub(crate) fn catch_up(&mut self, doc: DocId, asked: Mark) -> Standing {
+        let entry = &self.docs[&doc];
+        if entry.caught_up && entry.role != Role::Guest {
+            return Standing::CaughtUp;
+        }
+        if !self.gossip.joined {
+            return Standing::CutOff;
+        }
+        // Nobody pushes to a guest, so what it once heard says nothing about now.
+        let guest = entry.role == Role::Guest;
+        let mut peers = if entry.fetched || entry.partial { self.ring.possible_holders(doc) } else { Vec::new() };
+        let standing = |peer: &&PeerId| entry.homes().contains(peer) || self.links.open.contains_key(peer);
+        peers.extend(entry.others.iter().filter(standing));
+        peers.retain(|peer| guest || !entry.checked.contains(peer));
+        let after = if guest || entry.partial { asked } else { 0 };
+        let poll = self.poll_peers(doc, &peers, after);
+        if poll.waiting {
+            return Standing::Waiting;
+        }
+        let entry = &self.docs[&doc];
+        let answers = &self.live[&doc].answers;
+        let vouched = |peer: &PeerId| !guest || answers.get(peer).is_some_and(|answer| answer.mark > after);
+        let heard_all = !poll.unreachable && !self.ring.may_be_stranded(doc);
+        if !entry.is_created() {
+            let damaged = self.live[&doc].salvage.is_some();
+            return if heard_all && !damaged && self.may_deny() { Standing::Nowhere } else { Standing::CutOff };
+        }
+        if !heard_all && !entry.checked.iter().any(vouched) {
+            return Standing::CutOff;
+        }
+        self.note_whole(doc);
+        self.docs.entry(doc).and_modify(|entry| (entry.caught_up, entry.fetched) = (true, false));
+        Standing::CaughtUp
+    }
+
+    /// A peer that founded a cluster may really be one that lost its disk, whose old neighbours have yet to dial it.
+    fn may_deny(&self) -> bool {
+        let settled = self.now.steady_ms - self.started_ms >= self.tuning.link_timeout_ms;
+        self.roster.len() > 1 || (settled && self.summaries().next().is_some())
+    }
+
+    /// This peer holds all of `peer`'s whole copy.
+    pub(crate) fn note_checked(&mut self, doc: DocId, peer: PeerId) {
+        let Some(entry) = self.docs.get_mut(&doc).filter(|_| self.links.is_server(peer)) else { return };
+        if !entry.checked.contains(&peer) {
+            entry.checked.push(peer);
+        }
+        self.note_whole(doc);
+    }
+
+    /// The document was made a moment ago, by `origin`, so there is nothing to catch up on elsewhere.
+    pub(crate) fn note_new_document(&mut self, doc: DocId, origin: PeerId) {
+        if let Some(entry) = self.docs.get_mut(&doc) {
+            entry.fetched = false;
+            entry.checked.push(origin);
+            entry.caught_up = origin == self.me;
+            self.note_whole(doc);
+        }
+    }
+
+    /// Ends a copy's time as a partial one. A damaged one is rewritten.
+    fn note_whole(&mut self, doc: DocId) {
+        let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get_mut(&doc)) else { return };
+        if !entry.partial || !entry.is_created() {
+            return;
+        }
+        entry.partial = false;
+        self.mending.remove(&doc);
+        if let Some(salvage) = live.salvage.take() {
+            self.receive(doc, salvage.into_iter().map(|change| Arrival { change, push: None }));
+            self.want_snapshot(doc);
+        }
+        self.changes.unsummed.insert(doc);
+        self.store_summary(doc);
+    }
+
+    /// Completes partial copies without waiting for a client to ask for them.
+    pub(crate) fn mend_some(&mut self) {
+        for doc in self.mending.next_turn() {
+            let damaged = self.live.get(&doc).is_none_or(|live| live.salvage.is_some());
+            let worthwhile = damaged || self.summary(doc).is_some();
+            if worthwhile && self.disk.failure.is_none() && !self.pulls.is_fetching(doc) && self.ensure_loaded(doc) {
+                self.catch_up(doc, 0);
+            }
+        }
+    }
+}

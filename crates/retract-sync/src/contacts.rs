@@ -1,0 +1,276 @@
+//! Whom to be linked to: dialling, heartbeats, and telling a silent peer from a live one.
+//!
+//! Nothing here is on the path of a save. A wrong verdict costs a redial, or a request that asks one replica fewer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::links::Link;
+use crate::wire::{Beat, Message};
+use crate::{Action, Credential, MemberState, Node, PeerId, Time};
+
+/// How long a link made for one request stays, and how long a link that nobody wants does.
+const ERRAND_MS: u64 = 10_000;
+const UNWANTED_MS: u64 = 3_000;
+/// Redials back off between these. The greater, with a connect timeout, must fit well inside five seconds.
+const FIRST_REDIAL_MS: u64 = 50;
+const SLOWEST_REDIAL_MS: u64 = 800;
+/// In case the driver never reports how a dial ended.
+const DIAL_LOST_MS: u64 = 15_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    InTouch,
+    /// The first dial has had no result yet.
+    Dialling,
+    Unreachable,
+}
+
+/// A peer that this one wants a link to, and that is not linked and healthy.
+struct Absence {
+    since_ms: u64,
+    /// A dial has failed or the link timed out, so nobody should wait for it.
+    failed: bool,
+}
+
+#[derive(Default)]
+struct Dial {
+    next_ms: u64,
+    backoff_ms: u64,
+    /// Who answered last time. It may not be who the roster says.
+    answered_by: Option<PeerId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Contacts {
+    /// Addresses to join through, until each has answered or turned up in the roster.
+    pub seeds: BTreeSet<String>,
+    /// See `Ring::adjacent`.
+    pub adjacent: Vec<PeerId>,
+    /// Peers wanted for a passing reason, and until when.
+    errands: BTreeMap<PeerId, u64>,
+    absences: BTreeMap<PeerId, Absence>,
+    dials: BTreeMap<String, Dial>,
+    next_beat_ms: u64,
+}
+
+impl Contacts {
+    pub fn is_dialling(&self) -> bool {
+        !self.dials.is_empty()
+    }
+
+    pub fn restart_grace(&mut self, peer: PeerId, now_ms: u64) {
+        self.absences.entry(peer).and_modify(|absence| absence.since_ms = now_ms);
+    }
+
+    pub fn absent_ms(&self, peer: PeerId, now_ms: u64) -> u64 {
+        self.absences.get(&peer).map_or(0, |absence| now_ms - absence.since_ms)
+    }
+}
+
+impl Node {
+    /// `dialed` is the address from `Action::Dial`, if this end dialled. A second call for a peer replaces its
+    /// link. Call it also if the address led back to this peer, or if you keep an older link and drop this one.
+    pub fn handle_link_up(&mut self, now: Time, peer: PeerId, credential: Credential, dialed: Option<&str>) {
+        self.enter(now);
+        if let Some(address) = dialed {
+            self.contacts.seeds.remove(address);
+            self.end_dial(address).answered_by = Some(peer);
+        }
+        if peer == self.me {
+            self.found_if_alone();
+            return;
+        }
+        if !self.admits(peer, &credential) {
+            self.actions.push_back(Action::Close { peer });
+            return;
+        }
+        self.forget_link(peer);
+        self.links.open.insert(peer, Link::new(credential, self.now.steady_ms));
+        self.contacts.absences.remove(&peer);
+        self.introduce_to(peer);
+        self.refresh_summaries();
+        self.beat(peer);
+        self.confirm_unsaved_with(peer);
+        self.advance_all_requests();
+    }
+
+    pub fn handle_dial_failed(&mut self, now: Time, address: &str) {
+        self.enter(now);
+        self.end_dial(address).answered_by = None;
+        for (peer, absence) in &mut self.contacts.absences {
+            absence.failed |= self.roster.get(*peer).is_some_and(|member| member.profile.address == address);
+        }
+        self.advance_all_requests();
+    }
+
+    pub fn handle_link_down(&mut self, now: Time, peer: PeerId) {
+        self.enter(now);
+        self.forget_link(peer);
+        self.dial_absent();
+        self.advance_all_requests();
+    }
+
+    /// A laptop's certificate must not let it pass for a server or for someone else's laptop.
+    pub(crate) fn admits(&self, peer: PeerId, credential: &Credential) -> bool {
+        let Credential::Laptop { owner, id } = credential else { return true };
+        !self.is_revoked(id) && self.roster.get(peer).is_none_or(|member| member.profile.owner.as_ref() == Some(owner))
+    }
+
+    pub(crate) fn close_link(&mut self, peer: PeerId) {
+        self.forget_link(peer);
+        self.contacts.absences.entry(peer).or_insert(Absence { since_ms: self.now.steady_ms, failed: true });
+        self.actions.push_back(Action::Close { peer });
+    }
+
+    fn forget_link(&mut self, peer: PeerId) {
+        if self.links.remove(peer).is_some() {
+            self.pulls.forget(peer);
+        }
+    }
+
+    fn end_dial(&mut self, address: &str) -> &mut Dial {
+        let jitter = self.random();
+        let dial = self.contacts.dials.entry(address.to_owned()).or_default();
+        dial.backoff_ms = (dial.backoff_ms * 2).clamp(FIRST_REDIAL_MS, SLOWEST_REDIAL_MS);
+        dial.next_ms = self.now.steady_ms + dial.backoff_ms / 2 + jitter % (dial.backoff_ms / 2);
+        dial
+    }
+
+    /// Keeps a link to the peer for a while, and dials it now if there is none.
+    pub(crate) fn want(&mut self, peer: PeerId) {
+        if peer != self.me {
+            self.contacts.errands.insert(peer, self.now.steady_ms + ERRAND_MS);
+            if !self.links.open.contains_key(&peer) {
+                self.dial_member(peer);
+            }
+        }
+    }
+
+    pub(crate) fn reach(&self, peer: PeerId) -> Reach {
+        let recent = |since_ms: u64| self.now.steady_ms - since_ms < self.tuning.patience_ms;
+        match (self.links.open.get(&peer), self.contacts.absences.get(&peer)) {
+            (Some(link), _) if recent(link.heard_ms) => Reach::InTouch,
+            (None, Some(absence)) if !absence.failed && recent(absence.since_ms) => Reach::Dialling,
+            _ => Reach::Unreachable,
+        }
+    }
+
+    /// In touch, and able to store.
+    pub(crate) fn is_healthy(&self, peer: PeerId) -> bool {
+        if peer == self.me {
+            return self.disk.failure.is_none();
+        }
+        self.reach(peer) == Reach::InTouch && !self.links.open[&peer].last_beat.disk_failed
+    }
+
+    /// The peers that this one watches for good: those it shares documents with, and those beside it on the ring.
+    pub(crate) fn neighbours(&self) -> BTreeSet<PeerId> {
+        self.digests.peers().chain(self.contacts.adjacent.iter().copied()).collect()
+    }
+
+    fn is_wanted(&self, peer: PeerId) -> bool {
+        self.digests.shares_with(peer)
+            || self.contacts.adjacent.contains(&peer)
+            || self.contacts.errands.contains_key(&peer)
+            || !self.gossip.joined
+    }
+
+    pub(crate) fn tick_links(&mut self) {
+        let now_ms = self.now.steady_ms;
+        self.contacts.errands.retain(|_, until_ms| *until_ms > now_ms);
+        let beat_due = now_ms >= self.contacts.next_beat_ms;
+        if beat_due {
+            self.contacts.next_beat_ms = now_ms + self.tuning.heartbeat_ms;
+            self.refresh_summaries();
+        }
+        let ended = |link: &Link| {
+            now_ms - link.heard_ms >= self.tuning.link_timeout_ms || now_ms - link.wanted_ms >= UNWANTED_MS
+        };
+        let links: Vec<(PeerId, bool)> = self.links.open.iter().map(|(peer, link)| (*peer, ended(link))).collect();
+        for (peer, ended) in links {
+            if ended {
+                self.close_link(peer);
+            } else if beat_due {
+                self.beat(peer);
+            }
+        }
+        self.dial_absent();
+    }
+
+    pub(crate) fn next_beat_ms(&self) -> u64 {
+        self.contacts.next_beat_ms
+    }
+
+    pub(crate) fn beat_soon(&mut self) {
+        self.contacts.next_beat_ms = self.contacts.next_beat_ms.min(self.now.steady_ms + 100);
+    }
+
+    fn beat(&mut self, peer: PeerId) {
+        let beat = Beat {
+            roster: self.roster.digest(),
+            docs: self.digests.total(peer),
+            wanted: self.is_wanted(peer),
+            disk_failed: self.disk.failure.is_some(),
+        };
+        if let Some(link) = self.links.open.get_mut(&peer).filter(|_| beat.wanted) {
+            link.wanted_ms = self.now.steady_ms;
+        }
+        self.links.send(peer, &Message::Beat(beat));
+    }
+
+    pub(crate) fn on_beat(&mut self, from: PeerId, beat: Beat) {
+        let Some(link) = self.links.open.get_mut(&from) else { return };
+        let previous = std::mem::replace(&mut link.last_beat, beat);
+        if beat.wanted {
+            link.wanted_ms = self.now.steady_ms;
+        }
+        if !beat.disk_failed {
+            self.contacts.absences.remove(&from);
+        }
+        self.compare_rosters(from, beat.roster);
+        self.compare_digests(from, previous, beat);
+    }
+
+    pub(crate) fn dial_absent(&mut self) {
+        let mut wanted = self.neighbours();
+        wanted.extend(self.contacts.errands.keys());
+        self.contacts.absences.retain(|peer, _| wanted.contains(peer));
+        for peer in wanted {
+            match self.links.open.get(&peer) {
+                None => self.dial_member(peer),
+                Some(link) if link.last_beat.disk_failed => self.note_absent(peer),
+                Some(_) => {}
+            }
+        }
+        for seed in self.contacts.seeds.clone() {
+            self.dial(seed);
+        }
+        // A dial that nobody has repeated is over, and the next starts without back-off.
+        let now_ms = self.now.steady_ms;
+        self.contacts.dials.retain(|_, dial| now_ms < dial.next_ms + SLOWEST_REDIAL_MS);
+    }
+
+    fn note_absent(&mut self, peer: PeerId) {
+        self.contacts.absences.entry(peer).or_insert(Absence { since_ms: self.now.steady_ms, failed: false });
+    }
+
+    fn dial_member(&mut self, peer: PeerId) {
+        let dialable = self.roster.get(peer).filter(|member| !member.is_laptop() && member.state != MemberState::Left);
+        if let Some(address) = dialable.map(|member| member.profile.address.clone()) {
+            self.note_absent(peer);
+            self.dial(address);
+        }
+    }
+
+    fn dial(&mut self, address: String) {
+        let now_ms = self.now.steady_ms;
+        let dial = self.contacts.dials.entry(address.clone()).or_default();
+        if dial.answered_by.is_some_and(|other| other == self.me || self.links.open.contains_key(&other)) {
+            // Another peer has taken over the address. Dialling again would only replace the link to that one.
+            dial.next_ms = now_ms;
+        } else if now_ms >= dial.next_ms {
+            dial.next_ms = now_ms + DIAL_LOST_MS;
+            self.actions.push_back(Action::Dial { address });
+        }
+    }
+}

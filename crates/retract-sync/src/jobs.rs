@@ -1,0 +1,83 @@
+//! Slow work on one document, which the driver runs off the event loop.
+
+use std::collections::BTreeMap;
+
+use retract_store::Stored;
+use retract_text::{Change, Document, Error, Head};
+
+use crate::wire::Mark;
+use crate::{DocId, Summary};
+
+/// Builds a document from its stored bytes, or makes a snapshot of one.
+pub struct Job(pub(crate) Work);
+
+pub struct JobResult(pub(crate) Product);
+
+pub(crate) enum Work {
+    Build { doc: DocId, stored: Stored },
+    Snapshot { plan: SnapshotPlan, document: Box<Document> },
+}
+
+pub(crate) enum Product {
+    Built { doc: DocId, built: Box<Built> },
+    Snapshot { plan: SnapshotPlan, bytes: Vec<u8> },
+}
+
+pub(crate) struct SnapshotPlan {
+    pub doc: DocId,
+    pub mark: Mark,
+    pub through: u64,
+    pub summary: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(crate) struct Built {
+    pub document: Document,
+    pub summary: Summary,
+    pub damaged: bool,
+    /// Stored changes whose parents were lost to damage.
+    pub salvage: Vec<Change>,
+    pub snapshot_bytes: usize,
+    pub tail_bytes: usize,
+}
+
+impl Job {
+    pub fn run(self) -> JobResult {
+        JobResult(match self.0 {
+            Work::Build { doc, stored } => Product::Built { doc, built: Box::new(build(stored)) },
+            Work::Snapshot { plan, document } => Product::Snapshot { plan, bytes: document.save() },
+        })
+    }
+}
+
+fn build(stored: Stored) -> Built {
+    let mut built = Built { damaged: stored.damaged, ..Built::default() };
+    if let Some(bytes) = &stored.snapshot {
+        built.snapshot_bytes = bytes.len();
+        match Document::load(bytes) {
+            Ok(document) => built.document = document,
+            Err(_) => built.damaged = true,
+        }
+    }
+    // A change fetched again after damage follows its children in the log.
+    let mut waiting: BTreeMap<Head, Vec<Change>> = BTreeMap::new();
+    let mut ready = Vec::new();
+    for bytes in &stored.changes {
+        built.tail_bytes += bytes.len();
+        match Change::decode(bytes) {
+            Ok(change) => ready.push(change),
+            Err(_) => built.damaged = true,
+        }
+        while let Some(change) = ready.pop() {
+            match built.document.receive(&change) {
+                Ok(_) => ready.extend(waiting.remove(&change.id().head()).into_iter().flatten()),
+                Err(Error::Missing(parent)) => waiting.entry(parent).or_default().push(change),
+                Err(_) => built.damaged = true,
+            }
+        }
+    }
+    built.salvage = waiting.into_values().flatten().collect();
+    built.damaged |= !built.salvage.is_empty();
+    built.summary = Summary::of(&built.document);
+    built
+}

@@ -1,0 +1,317 @@
+//! The node's state, and the driver's way in and out.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use retract_store::{Completion, Recovered};
+
+use crate::catalog::{Changes, Entry};
+use crate::catch_up::Mending;
+use crate::contacts::Contacts;
+use crate::entropy::Digests;
+use crate::gossip::Gossip;
+use crate::handoff::Handoffs;
+use crate::links::Links;
+use crate::pull::Pulls;
+use crate::requests::Requests;
+use crate::residency::{Live, Residency};
+use crate::roster::{self, Roster};
+use crate::saving::Saving;
+use crate::survey::Surveys;
+use crate::wire::{self, DocMessage, Mark, Message};
+use crate::{Action, Config, Counters, DocId, PeerId, Ring, Time, Tuning};
+
+/// How often timers are looked at while anything is in progress, and while nothing is.
+const BUSY_TICK_MS: u64 = 40;
+const IDLE_TICK_MS: u64 = 400;
+/// How often replicas are told of changed versions, and how often slow chores run.
+const ANNOUNCE_MS: u64 = 400;
+const CHORES_MS: u64 = 500;
+
+/// Append tickets, which count bytes.
+#[derive(Default)]
+pub(crate) struct DiskState {
+    pub appended: u64,
+    pub durable: u64,
+    pub failure: Option<String>,
+}
+
+/// One peer. Every method is quick; slow work leaves as an [`Action::Work`].
+pub struct Node {
+    pub(crate) me: PeerId,
+    pub(crate) tuning: Tuning,
+    pub(crate) now: Time,
+    pub(crate) started_ms: u64,
+    random: blake3::OutputReader,
+    /// A logical clock. It starts at random, so that an answer meant for an earlier life matches nothing.
+    pub(crate) clock: Mark,
+    first_mark: Mark,
+    /// When the documents were last placed on the ring.
+    pub(crate) placed: Mark,
+    ticked_ms: u64,
+    announced_ms: u64,
+    chores_ms: u64,
+    pub(crate) actions: VecDeque<Action>,
+    pub(crate) counters: Counters,
+    pub(crate) disk: DiskState,
+
+    pub(crate) roster: Roster,
+    pub(crate) ring: Ring,
+    pub(crate) gossip: Gossip,
+    pub(crate) links: Links,
+    pub(crate) contacts: Contacts,
+
+    /// Every document here. Those in memory are also in `live`.
+    pub(crate) docs: BTreeMap<DocId, Entry>,
+    pub(crate) live: BTreeMap<DocId, Box<Live>>,
+    pub(crate) residency: Residency,
+    /// Of changes that wait for parents, and messages that wait for a load.
+    pub(crate) queued_bytes: usize,
+    pub(crate) changes: Changes,
+    pub(crate) digests: Digests,
+    pub(crate) saving: Saving,
+    pub(crate) pulls: Pulls,
+    pub(crate) mending: Mending,
+    pub(crate) handoffs: Handoffs,
+    pub(crate) requests: Requests,
+    pub(crate) surveys: Surveys,
+}
+
+impl Node {
+    pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
+        let Config { me, join, seed, tuning } = config;
+        let mut node = Self {
+            me: me.id,
+            tuning,
+            now,
+            started_ms: now.steady_ms,
+            random: blake3::Hasher::new().update(&seed.to_le_bytes()).update(&me.id.0.to_le_bytes()).finalize_xof(),
+            clock: 0,
+            first_mark: 0,
+            placed: 0,
+            ticked_ms: now.steady_ms,
+            announced_ms: now.steady_ms,
+            chores_ms: now.steady_ms,
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            disk: DiskState::default(),
+            roster: recovered.blobs.get(roster::BLOB).and_then(|bytes| Roster::decode(bytes)).unwrap_or_default(),
+            ring: Ring::default(),
+            gossip: Gossip::default(),
+            links: Links::default(),
+            contacts: Contacts::default(),
+            docs: BTreeMap::new(),
+            live: BTreeMap::new(),
+            residency: Residency::default(),
+            queued_bytes: 0,
+            changes: Changes::default(),
+            digests: Digests::default(),
+            saving: Saving::default(),
+            pulls: Pulls::default(),
+            mending: Mending::default(),
+            handoffs: Handoffs::default(),
+            requests: Requests::default(),
+            surveys: Surveys::default(),
+        };
+        node.first_mark = node.random() >> 9;
+        node.clock = node.first_mark;
+        recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
+        node.start_membership(me, join);
+        node.examine_some();
+        node
+    }
+
+    pub fn id(&self) -> PeerId {
+        self.me
+    }
+
+    pub fn new_doc_id(&mut self) -> DocId {
+        let mut bytes = [0; 16];
+        self.random.fill(&mut bytes);
+        DocId(bytes)
+    }
+
+    pub(crate) fn random(&mut self) -> u64 {
+        let mut bytes = [0; 8];
+        self.random.fill(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+
+    pub(crate) fn mark(&mut self) -> Mark {
+        self.clock += 1;
+        self.clock
+    }
+
+    pub(crate) fn is_own_mark(&self, mark: Mark) -> bool {
+        (self.first_mark..=self.clock).contains(&mark)
+    }
+
+    /// Callers on several threads can read the clock in one order and arrive in another.
+    pub(crate) fn enter(&mut self, now: Time) {
+        self.now = Time { steady_ms: now.steady_ms.max(self.now.steady_ms), ..now };
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.advance_woken();
+        let action = self.actions.pop_front().or_else(|| self.links.poll_frame())?;
+        if let Action::Send { bytes, .. } = &action {
+            self.counters.frames_sent += 1;
+            self.counters.bytes_sent += bytes.len() as u64;
+        }
+        Some(action)
+    }
+
+    /// When to call `handle_tick`, on the steady clock.
+    pub fn next_deadline(&self) -> u64 {
+        let waits = self.saving.next_deadline().into_iter().chain(self.requests.next_deadline());
+        waits.fold(self.next_tick_ms(), u64::min)
+    }
+
+    fn next_tick_ms(&self) -> u64 {
+        let busy = self.saving.is_busy()
+            || self.pulls.is_busy()
+            || self.requests.is_busy()
+            || self.surveys.is_busy()
+            || self.gossip.is_busy()
+            || self.contacts.is_dialling();
+        (self.ticked_ms + if busy { BUSY_TICK_MS } else { IDLE_TICK_MS }).min(self.next_beat_ms())
+    }
+
+    /// Harmless when early.
+    pub fn handle_tick(&mut self, now: Time) {
+        self.enter(now);
+        self.expire_save_waits();
+        self.expire_requests();
+        let now_ms = self.now.steady_ms;
+        if now_ms < self.next_tick_ms() {
+            return;
+        }
+        self.ticked_ms = now_ms;
+        if now_ms - self.chores_ms >= CHORES_MS {
+            self.chores_ms = now_ms;
+            self.review_members();
+            self.review_memory();
+            self.mend_some();
+        }
+        if now_ms - self.announced_ms >= ANNOUNCE_MS {
+            self.announced_ms = now_ms;
+            self.announce_changes();
+            self.review_handoffs();
+        }
+        self.follow_roster();
+        self.tick_links();
+        self.chase_unsaved();
+        self.repeat_pulls();
+        self.review_surveys();
+        self.advance_all_requests();
+    }
+
+    pub fn handle_disk(&mut self, now: Time, completion: Completion) {
+        self.enter(now);
+        match completion {
+            Completion::Durable { through } => self.on_durable(through),
+            Completion::Loaded { doc, stored } => self.on_loaded(DocId(doc), stored),
+            Completion::SnapshotWanted { doc } => self.want_snapshot(DocId(doc)),
+            Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
+            Completion::BlobStored { .. } | Completion::SnapshotStored { .. } => {}
+            Completion::Failed { reason } => {
+                self.disk.failure.get_or_insert(reason);
+                self.stop_confirming();
+                self.beat_soon();
+                self.advance_all_requests();
+                self.live
+                    .keys()
+                    .copied()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|doc| self.tell_watchers_to_check(doc));
+            }
+        }
+    }
+
+    /// Frames may be lost, repeated or reordered. A bad one closes the link.
+    pub fn handle_message(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
+        self.enter(now);
+        let Some(link) = self.links.open.get_mut(&from) else { return };
+        let Ok((sequence, messages)) = wire::open_frame(bytes) else { return self.reject_link(from) };
+        link.heard_ms = self.now.steady_ms;
+        link.comparison.trusted &= sequence == link.expected;
+        link.expected = sequence.wrapping_add(1);
+        self.dispatch_all(from, messages);
+    }
+
+    fn reject_link(&mut self, peer: PeerId) {
+        self.counters.bad_frames += 1;
+        self.close_link(peer);
+    }
+
+    pub(crate) fn dispatch_all(&mut self, from: PeerId, mut bytes: &[u8]) {
+        while !bytes.is_empty() && self.links.open.contains_key(&from) {
+            let Ok((message, rest)) = wire::take(bytes) else { return self.reject_link(from) };
+            let encoded = &bytes[..bytes.len() - rest.len()];
+            bytes = rest;
+            match message {
+                Message::Doc(doc, message) => self.dispatch_doc(from, doc, message, encoded),
+                Message::Beat(beat) => self.on_beat(from, beat),
+                Message::Compare { mark, buckets } => self.on_compare(from, mark, &buckets),
+                Message::Listing { mark, differing, docs } => self.on_listing(from, mark, differing, docs),
+                Message::AskRoster { buckets, revocations } => self.on_ask_roster(from, &buckets, revocations),
+                Message::Roster { members, revoked, whole } => self.on_roster(from, members, revoked, whole),
+                Message::Survey { id, query } => self.on_survey(from, id, query),
+                Message::Report { id, report } => self.on_report(from, id, *report),
+            }
+        }
+    }
+
+    /// A laptop neither reads nor writes what its owner may not read. It may bring a document that is new here.
+    pub(crate) fn link_may_touch(&self, peer: PeerId, doc: DocId) -> bool {
+        let Some(link) = self.links.open.get(&peer) else { return false };
+        link.owner().is_none_or(|owner| self.docs.get(&doc).is_none_or(|entry| entry.summary.may_read(owner)))
+    }
+
+    fn dispatch_doc(&mut self, from: PeerId, doc: DocId, message: DocMessage, encoded: &[u8]) {
+        let needs_document = match &message {
+            DocMessage::Push { .. } => self.disk.failure.is_none(),
+            DocMessage::Pull { known, .. } => self.pull_needs_document(doc, known),
+            DocMessage::Warm => self.docs.contains_key(&doc),
+            _ => false,
+        };
+        if needs_document && !self.ensure_loaded(doc) {
+            return self.defer(from, doc, encoded);
+        }
+        match message {
+            DocMessage::Pull { mark, .. } if !self.link_may_touch(from, doc) => self.say_absent(from, doc, mark),
+            _ if !self.link_may_touch(from, doc) => {}
+            // A partial copy may lack the change that restricted the document. The laptop will ask again.
+            DocMessage::Pull { .. } if !self.links.is_server(from) && self.is_partial_copy(doc) => {}
+            DocMessage::Push { mark, change } => self.on_push(from, doc, mark, change),
+            DocMessage::Stored { mark } => self.on_stored(from, doc, mark),
+            DocMessage::Confirm { mark, version } => self.on_confirm(from, doc, mark, version),
+            DocMessage::Confirmed { mark } => self.on_confirmed(from, doc, mark),
+            DocMessage::Have { version } => self.on_have(from, doc, version),
+            DocMessage::Pull { mark, known } => self.on_pull(from, doc, mark, &known),
+            DocMessage::More => self.on_more(from, doc),
+            DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
+            DocMessage::Absent { mark, homes } => self.on_absent(from, doc, mark, homes),
+            DocMessage::Warm => _ = self.document(doc),
+            DocMessage::Presence(bytes) => {
+                if self.live.get(&doc).is_some_and(|live| live.watchers > 0) {
+                    self.actions.push_back(Action::Presence { doc, from, bytes: bytes.to_vec() });
+                }
+            }
+        }
+    }
+
+    fn is_partial_copy(&self, doc: DocId) -> bool {
+        self.docs.get(&doc).is_some_and(|entry| entry.partial && entry.is_created())
+    }
+
+    /// Keeps a message until its document is in memory. If there is no room, the sender's repeat makes up for it.
+    fn defer(&mut self, from: PeerId, doc: DocId, encoded: &[u8]) {
+        if let Some(loading) = self.residency.loading.get_mut(&doc)
+            && self.queued_bytes + encoded.len() <= self.tuning.orphan_bytes
+        {
+            self.queued_bytes += encoded.len();
+            loading.inbox.push((from, encoded.to_vec()));
+        }
+    }
+}

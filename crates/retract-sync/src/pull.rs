@@ -1,0 +1,322 @@
+//! Fetching changes from another peer, a slice per round trip, and serving such requests.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use retract_text::{Backlog, Change, Head, Version};
+use serde_bytes::ByteBuf;
+
+use crate::apply::Arrival;
+use crate::contacts::Reach;
+use crate::ids::{all_peers_of, mix};
+use crate::wire::{DocMessage, Mark, Slice};
+use crate::{DocId, MIN_REPLICAS, Node, PeerId};
+
+/// A change that is missing is usually on its way, so a pull waits this long first.
+const LAG_GRACE_MS: u64 = 40;
+const REPEAT_MS: u64 = 500;
+/// A pull or a cursor that makes no progress for this long is dropped.
+const ABANDON_MS: u64 = 20_000;
+
+/// What a peer said when asked for a document, all of which this peer now holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    /// The answer is to a question asked at this time.
+    pub mark: Mark,
+    pub has_copy: bool,
+}
+
+pub(crate) enum Consulted {
+    Answered(Answer),
+    Waiting,
+    Unreachable,
+}
+
+struct Pull {
+    first: Mark,
+    /// `None` until the document is in memory and the question has gone out.
+    sent_ms: Option<u64>,
+    repeat_ms: u64,
+    progress_ms: u64,
+    /// Slices are coming. Other pulls of the document wait, since they would bring the same.
+    streaming: bool,
+    /// Someone needs an answer newer than this time.
+    wanted_after: Mark,
+}
+
+/// A peer holds a version that this one may lack.
+struct Lag {
+    version: Version,
+    /// What it said since. The first claim is kept so that a busy document's lag can be seen to end.
+    newer: Option<Version>,
+    /// When it last said either.
+    noted: Mark,
+    since_ms: u64,
+}
+
+/// The rest of an answer to another peer's pull.
+struct Cursor {
+    mark: Mark,
+    backlog: Backlog,
+    end: Version,
+    used_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Pulls {
+    active: BTreeMap<(DocId, PeerId), Pull>,
+    lags: BTreeMap<(DocId, PeerId), Lag>,
+    /// Each lag, with the time at which to look at it.
+    queue: VecDeque<(u64, DocId, PeerId)>,
+    cursors: BTreeMap<(DocId, PeerId), Cursor>,
+}
+
+impl Pulls {
+    pub fn is_busy(&self) -> bool {
+        !self.active.is_empty() || !self.queue.is_empty()
+    }
+
+    pub fn involves(&self, doc: DocId) -> bool {
+        self.is_fetching(doc) || self.cursors.range(all_peers_of(doc)).next().is_some()
+    }
+
+    pub fn is_fetching(&self, doc: DocId) -> bool {
+        self.active.range(all_peers_of(doc)).next().is_some()
+    }
+
+    pub fn is_lagging(&self, doc: DocId, peer: PeerId) -> bool {
+        self.lags.contains_key(&(doc, peer)) || self.active.contains_key(&(doc, peer))
+    }
+
+    /// Each document that is known to be behind, with since when. A document can come more than once, in a row.
+    pub fn lags(&self) -> impl Iterator<Item = (DocId, &Version, u64)> {
+        self.lags.iter().map(|((doc, _), lag)| (*doc, &lag.version, lag.since_ms))
+    }
+
+    /// A new link starts with a comparison, which finds every lag again.
+    pub fn forget(&mut self, peer: PeerId) {
+        self.active.retain(|(_, other), _| *other != peer);
+        self.cursors.retain(|(_, other), _| *other != peer);
+        self.lags.retain(|(_, other), _| *other != peer);
+        self.queue.retain(|(_, _, other)| *other != peer);
+    }
+
+    pub fn forget_doc(&mut self, doc: DocId) {
+        self.active.extract_if(all_peers_of(doc), |_, _| true).for_each(drop);
+        self.cursors.extract_if(all_peers_of(doc), |_, _| true).for_each(drop);
+    }
+
+    fn is_streaming_from_other(&self, doc: DocId, peer: PeerId) -> bool {
+        self.active.range(all_peers_of(doc)).any(|(key, pull)| key.1 != peer && pull.streaming)
+    }
+}
+
+impl Node {
+    // ---- In the background ----
+
+    /// Has this peer fetch the version from `peer`, unless it arrives by itself. `urgent` skips the queue.
+    pub(crate) fn note_lag(&mut self, doc: DocId, peer: PeerId, version: Version, urgent: bool) {
+        let (now_ms, noted) = (self.now.steady_ms, self.mark());
+        if self.disk.failure.is_some() || !self.links.open.contains_key(&peer) {
+            return;
+        }
+        if let Some(lag) = self.pulls.lags.get_mut(&(doc, peer)) {
+            (lag.newer, lag.noted) = (Some(version), noted);
+            return;
+        }
+        self.pulls.lags.insert((doc, peer), Lag { version, newer: None, noted, since_ms: now_ms });
+        // Clients are using a document that is in memory, so it goes ahead of a long repair.
+        if urgent || (self.live.contains_key(&doc) && self.pulls.queue.len() > self.tuning.background_pulls) {
+            self.pulls.queue.push_front((now_ms, doc, peer));
+            self.start_background_pulls();
+        } else {
+            self.pulls.queue.push_back((now_ms + LAG_GRACE_MS, doc, peer));
+        }
+    }
+
+    pub(crate) fn start_background_pulls(&mut self) {
+        let now_ms = self.now.steady_ms;
+        while self.pulls.active.len() < self.tuning.background_pulls
+            && let Some((_, doc, peer)) = self.pulls.queue.pop_front_if(|(due_ms, ..)| *due_ms <= now_ms)
+        {
+            let Some(mut lag) = self.pulls.lags.remove(&(doc, peer)) else { continue };
+            if self.holds(doc, &lag.version) {
+                let Some(newer) = lag.newer.take().filter(|newer| !self.holds(doc, newer)) else { continue };
+                (lag.version, lag.since_ms) = (newer, now_ms);
+            } else if !self.pulls.is_fetching(doc) {
+                self.pull(doc, peer, 0);
+            }
+            self.pulls.lags.insert((doc, peer), lag);
+            self.pulls.queue.push_back((now_ms + LAG_GRACE_MS, doc, peer));
+        }
+    }
+
+    pub(crate) fn repeat_pulls(&mut self) {
+        let now_ms = self.now.steady_ms;
+        self.pulls.cursors.retain(|_, cursor| now_ms - cursor.used_ms < ABANDON_MS);
+        self.pulls.active.retain(|_, pull| now_ms - pull.progress_ms < ABANDON_MS);
+        let stalled = |pull: &Pull| pull.sent_ms.is_some_and(|sent_ms| now_ms - sent_ms >= pull.repeat_ms);
+        let due = self.pulls.active.iter().filter(|(_, pull)| stalled(pull)).map(|(key, _)| *key);
+        for (doc, peer) in due.collect::<Vec<_>>() {
+            if !self.pulls.is_streaming_from_other(doc, peer) {
+                self.send_pull(doc, peer);
+            }
+        }
+        self.start_background_pulls();
+    }
+
+    // ---- For a request ----
+
+    /// Where things stand with getting all that `peer` held at some time after `after`. Asks if need be.
+    pub(crate) fn consult(&mut self, doc: DocId, peer: PeerId, after: Mark) -> Consulted {
+        let answer = self.live.get(&doc).and_then(|live| live.answers.get(&peer));
+        if let Some(answer) = answer.filter(|answer| answer.mark > after) {
+            return Consulted::Answered(*answer);
+        }
+        self.want(peer);
+        match self.reach(peer) {
+            Reach::InTouch => {
+                self.pull(doc, peer, after);
+                Consulted::Waiting
+            }
+            Reach::Dialling => Consulted::Waiting,
+            Reach::Unreachable => Consulted::Unreachable,
+        }
+    }
+
+    // ---- The asker's side ----
+
+    fn pull(&mut self, doc: DocId, peer: PeerId, wanted_after: Mark) {
+        if let Some(pull) = self.pulls.active.get_mut(&(doc, peer)) {
+            pull.wanted_after = pull.wanted_after.max(wanted_after);
+            return;
+        }
+        self.counters.pulls += 1;
+        let (first, progress_ms) = (self.mark(), self.now.steady_ms);
+        let pull = Pull { first, sent_ms: None, repeat_ms: 0, progress_ms, streaming: false, wanted_after };
+        self.pulls.active.insert((doc, peer), pull);
+        if self.ensure_loaded(doc) {
+            self.send_pull(doc, peer);
+        }
+    }
+
+    /// Sends the pulls that waited for the document to load, or for another pull to end.
+    pub(crate) fn send_pulls(&mut self, doc: DocId) {
+        let held_back = self.pulls.active.range(all_peers_of(doc)).filter(|(_, pull)| pull.repeat_ms == 0);
+        for peer in held_back.map(|(key, _)| key.1).collect::<Vec<_>>() {
+            self.send_pull(doc, peer);
+        }
+        self.answer_confirms(doc);
+    }
+
+    fn send_pull(&mut self, doc: DocId, peer: PeerId) {
+        let mark = self.mark();
+        let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, peer)), self.live.get(&doc)) else { return };
+        // Backing off keeps repeats from adding to whatever makes the answer slow.
+        pull.repeat_ms = (pull.repeat_ms + pull.repeat_ms / 4).clamp(REPEAT_MS, 4 * REPEAT_MS);
+        (pull.sent_ms, pull.streaming) = (Some(self.now.steady_ms), false);
+        self.links.tell(peer, doc, DocMessage::Pull { mark, known: live.document.landmarks() });
+    }
+
+    fn is_awaited(&self, doc: DocId, peer: PeerId, mark: Mark) -> bool {
+        self.is_own_mark(mark) && self.pulls.active.get(&(doc, peer)).is_some_and(|pull| mark > pull.first)
+    }
+
+    pub(crate) fn on_slice(&mut self, from: PeerId, doc: DocId, slice: Slice) {
+        if !self.is_awaited(doc, from, slice.mark) {
+            return;
+        }
+        let changes = slice.changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
+        self.receive(doc, changes.map(|change| Arrival { change, push: None }));
+        let second = self.pulls.is_streaming_from_other(doc, from);
+        let writable = self.check_writable().is_ok();
+        let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, from)), self.live.get(&doc)) else { return };
+        match slice.end {
+            Some(end) if live.document.holds(&end) => {
+                self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true }, !slice.partial);
+            }
+            // A slice was lost or refused. The pull is repeated when its time comes.
+            Some(_) => {}
+            None if !writable => {}
+            None if second => pull.repeat_ms = 0,
+            None => {
+                (pull.sent_ms, pull.progress_ms) = (Some(self.now.steady_ms), self.now.steady_ms);
+                (pull.streaming, pull.repeat_ms) = (true, REPEAT_MS);
+                self.links.tell(from, doc, DocMessage::More);
+            }
+        }
+    }
+
+    pub(crate) fn on_absent(&mut self, from: PeerId, doc: DocId, mark: Mark, homes: u64) {
+        // With different rosters, this peer may be asking in the wrong place. It asks again until they agree.
+        if self.is_awaited(doc, from, mark) && homes == self.homes_digest(doc) {
+            self.end_pull(doc, from, Answer { mark, has_copy: false }, false);
+        }
+    }
+
+    fn end_pull(&mut self, doc: DocId, peer: PeerId, answer: Answer, whole: bool) {
+        let Some(pull) = self.pulls.active.remove(&(doc, peer)) else { return };
+        if let Some(live) = self.live.get_mut(&doc) {
+            live.answers.insert(peer, answer);
+        }
+        if whole {
+            self.note_checked(doc, peer);
+        }
+        // The answer settles all that the peer claimed before it was asked, even if it has lost some since.
+        if self.pulls.lags.get(&(doc, peer)).is_some_and(|lag| lag.noted < answer.mark) {
+            self.pulls.lags.remove(&(doc, peer));
+        }
+        if pull.wanted_after >= answer.mark {
+            self.pull(doc, peer, pull.wanted_after);
+        }
+        self.send_pulls(doc);
+        self.wake_waiters(doc);
+        self.start_background_pulls();
+    }
+
+    // ---- The answerer's side ----
+
+    fn homes_digest(&self, doc: DocId) -> u64 {
+        self.ring.homes(doc, MIN_REPLICAS).iter().fold(0, |sum, peer| mix(sum ^ peer.0))
+    }
+
+    pub(crate) fn say_absent(&mut self, to: PeerId, doc: DocId, mark: Mark) {
+        self.links.tell(to, doc, DocMessage::Absent { mark, homes: self.homes_digest(doc) });
+    }
+
+    /// Whether the answer needs the document in memory. Most pulls at a start do not: the asker has it all.
+    pub(crate) fn pull_needs_document(&self, doc: DocId, known: &[Head]) -> bool {
+        self.docs.get(&doc).is_some_and(|entry| {
+            !entry.is_sound() || entry.summary.version.heads().iter().any(|head| !known.contains(head))
+        })
+    }
+
+    pub(crate) fn on_pull(&mut self, from: PeerId, doc: DocId, mark: Mark, known: &[Head]) {
+        let Some(entry) = self.docs.get(&doc).filter(|entry| entry.is_created()) else {
+            return self.say_absent(from, doc, mark);
+        };
+        let Some(live) = self.live.get(&doc) else {
+            let slice = Slice { mark, changes: Vec::new(), end: Some(entry.summary.version.clone()), partial: false };
+            return self.links.tell(from, doc, DocMessage::Slice(slice));
+        };
+        let (backlog, end) = (live.document.backlog(known), live.document.version());
+        self.pulls.cursors.insert((doc, from), Cursor { mark, backlog, end, used_ms: 0 });
+        self.on_more(from, doc);
+    }
+
+    pub(crate) fn on_more(&mut self, from: PeerId, doc: DocId) {
+        let (Some(mut cursor), Some(live)) = (self.pulls.cursors.remove(&(doc, from)), self.live.get(&doc)) else {
+            return;
+        };
+        let mut changes = Vec::new();
+        if !cursor.backlog.is_empty() {
+            let next = live.document.next_changes(&mut cursor.backlog, self.tuning.slice_bytes);
+            changes.extend(next.iter().map(|change| ByteBuf::from(change.bytes())));
+        }
+        let end = cursor.backlog.is_empty().then(|| cursor.end.clone());
+        let slice = Slice { mark: cursor.mark, changes, end, partial: self.docs[&doc].partial };
+        if slice.end.is_none() {
+            self.pulls.cursors.insert((doc, from), Cursor { used_ms: self.now.steady_ms, ..cursor });
+        }
+        self.links.tell(from, doc, DocMessage::Slice(slice));
+    }
+}

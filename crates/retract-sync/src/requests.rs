@@ -1,0 +1,276 @@
+//! Clients' requests that have to wait. Each is looked at again whenever something it may depend on happens, and
+//! has no effect until its last step, so one that fails has changed nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_text::{AuthorKind, Key, Signature};
+
+use crate::catch_up::Standing;
+use crate::wire::Mark;
+use crate::{Action, DocId, Error, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Ticket, Time};
+use crate::{Writer, attribute};
+
+const MAX_WAITING: usize = 500_000;
+/// How long a request waits for a load or a first catch-up that is making progress, whatever its own wait.
+const OPENING_MS: u64 = 30_000;
+/// How long it waits at least for a peer to come within reach, since links take a moment after a start.
+const CUT_OFF_MS: u64 = 250;
+
+pub(crate) struct Request {
+    pub need: Need,
+    started_ms: u64,
+    pub deadline: u64,
+    /// Only answers to questions asked after this count.
+    pub asked: Mark,
+    opened: bool,
+    /// Everyone has already denied the document once.
+    denied: bool,
+}
+
+/// `None` while the request has to go on waiting.
+pub(crate) type Step = Option<Result<Outcome, Error>>;
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    waiting: BTreeMap<Ticket, Request>,
+    deadlines: BTreeSet<(u64, Ticket)>,
+    /// To look at before the next action is handed out.
+    woken: BTreeSet<Ticket>,
+    issued: u64,
+}
+
+impl Requests {
+    pub fn is_busy(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+}
+
+impl Need {
+    fn doc(&self) -> Option<DocId> {
+        match self {
+            Need::Open { doc, .. }
+            | Need::Version { doc, .. }
+            | Need::Run { doc, .. }
+            | Need::CaughtUp { doc }
+            | Need::Saved { doc, .. }
+            | Need::Select { doc, .. }
+            | Need::Revert { doc, .. }
+            | Need::Create { doc, .. }
+            | Need::Pin { doc, .. } => Some(*doc),
+            Need::Survey(_) => None,
+        }
+    }
+}
+
+impl Node {
+    /// Ends in an `Action::Done`. `wait_ms` bounds the wait for other peers' changes and confirmations; loading
+    /// the document and the first catch-up have their own bounds. The document then stays open for two seconds.
+    pub fn request(&mut self, now: Time, need: Need, wait_ms: u64) -> Ticket {
+        self.enter(now);
+        self.requests.issued += 1;
+        let (ticket, deadline) = (Ticket(self.requests.issued), now.steady_ms.saturating_add(wait_ms));
+        match need {
+            _ if self.requests.waiting.len() + self.saving.waiting() >= MAX_WAITING => {
+                self.finish(ticket, Err(Error::Busy("too many requests are waiting")));
+            }
+            Need::Saved { doc, change } if self.live.contains_key(&doc) && self.holds(doc, &change.into()) => {
+                self.await_saved(ticket, doc, change.head(), deadline);
+            }
+            Need::Survey(query) => self.start_survey(ticket, query, deadline),
+            need => {
+                let (started_ms, asked) = (now.steady_ms, self.mark());
+                self.advance(ticket, Request { need, started_ms, deadline, asked, opened: false, denied: false });
+            }
+        }
+        ticket
+    }
+
+    pub(crate) fn finish(&mut self, ticket: Ticket, result: Result<Outcome, Error>) {
+        self.actions.push_back(Action::Done { ticket, result });
+    }
+
+    pub(crate) fn wake_waiters(&mut self, doc: DocId) {
+        if let Some(live) = self.live.get(&doc) {
+            self.requests.woken.extend(&live.waiters);
+        }
+    }
+
+    /// For a document that has just been loaded, and so has no list of waiters.
+    pub(crate) fn advance_requests_for(&mut self, doc: DocId) {
+        let waiting = self.requests.waiting.iter().filter(|(_, request)| request.need.doc() == Some(doc));
+        self.requests.woken.extend(waiting.map(|(ticket, _)| *ticket));
+    }
+
+    pub(crate) fn advance_all_requests(&mut self) {
+        self.requests.woken.extend(self.requests.waiting.keys());
+    }
+
+    pub(crate) fn expire_requests(&mut self) {
+        while self.requests.next_deadline().is_some_and(|deadline| deadline <= self.now.steady_ms) {
+            self.requests.woken.extend(self.requests.deadlines.pop_first().map(|(_, ticket)| ticket));
+        }
+    }
+
+    pub(crate) fn advance_woken(&mut self) {
+        while let Some(ticket) = self.requests.woken.pop_first() {
+            if let Some(request) = self.requests.waiting.remove(&ticket) {
+                self.advance(ticket, request);
+            }
+        }
+    }
+
+    fn advance(&mut self, ticket: Ticket, mut request: Request) {
+        let doc = request.need.doc().expect("surveys are kept apart");
+        let step = self.step(doc, &mut request);
+        if let Some(live) = self.live.get_mut(&doc) {
+            live.waiters.retain(|other| *other != ticket);
+            live.waiters.extend(step.is_none().then_some(ticket));
+            if live.document.is_created() {
+                live.use_now(self.now);
+            }
+        }
+        let Some(result) = step else {
+            if request.deadline > self.now.steady_ms {
+                self.requests.deadlines.insert((request.deadline, ticket));
+            }
+            self.requests.waiting.insert(ticket, request);
+            return;
+        };
+        self.requests.deadlines.remove(&(request.deadline, ticket));
+        match (request.need, result) {
+            (Need::Saved { change, .. }, Ok(_)) => self.await_saved(ticket, doc, change.head(), request.deadline),
+            (_, result) => self.finish(ticket, result),
+        }
+    }
+
+    fn step(&mut self, doc: DocId, request: &mut Request) -> Step {
+        let stale = matches!(request.need, Need::Open { stale: true, .. });
+        if let Some(reason) = self.disk.failure.as_ref().filter(|_| !stale) {
+            return Some(Err(Error::DiskFailed(reason.clone())));
+        }
+        if !self.ensure_loaded(doc) {
+            let overdue = self.now.steady_ms - request.started_ms >= OPENING_MS;
+            return overdue.then_some(Err(Error::Busy("the document is taking too long to load")));
+        }
+        if let Need::Create { content, writer, key, .. } = &request.need {
+            return self.step_create(doc, request, content, writer, *key);
+        }
+        // Saving needs no catch-up: a laptop that is offline has to learn that its edit is durable.
+        let enough = (stale || matches!(request.need, Need::Saved { .. })) && self.summary(doc).is_some();
+        if !request.opened && !enough {
+            if let Err(error) = self.step_open(doc, request)? {
+                return Some(Err(error));
+            }
+            request.opened = true;
+        }
+        self.adopt_runs(doc);
+        match &request.need {
+            Need::Version { version, .. } => self.step_version(doc, request, version),
+            Need::Saved { change, .. } => self.step_version(doc, request, &(*change).into()),
+            Need::Run { run, .. } => self.step_run(doc, request, *run),
+            Need::CaughtUp { .. } => {
+                let waiting = self.poll_replicas(doc, request).waiting;
+                (!waiting || self.is_overdue(request)).then_some(Ok(Outcome::Ready))
+            }
+            Need::Select { target, .. } => self.step_select(doc, request, target),
+            Need::Revert { target, writer, reason, key, .. } => {
+                self.step_revert(doc, request, target, (writer, reason), *key)
+            }
+            Need::Pin { pinned, .. } => Some(self.pin(doc, *pinned)),
+            Need::Open { .. } | Need::Create { .. } | Need::Survey(_) => Some(Ok(Outcome::Ready)),
+        }
+    }
+
+    pub(crate) fn is_overdue(&self, request: &Request) -> bool {
+        self.now.steady_ms >= request.deadline
+    }
+
+    fn step_open(&mut self, doc: DocId, request: &mut Request) -> Step {
+        let waited_ms = self.now.steady_ms - request.started_ms;
+        match self.catch_up(doc, request.asked) {
+            Standing::CaughtUp => Some(Ok(Outcome::Ready)),
+            Standing::Nowhere if request.denied => Some(Err(Error::NoSuchDocument)),
+            Standing::Nowhere => {
+                // A handoff can have passed between two of the answers, but not between two in each of two rounds.
+                (request.denied, request.asked) = (true, self.mark());
+                self.step_open(doc, request)
+            }
+            Standing::Waiting if waited_ms < OPENING_MS => None,
+            _ => (self.is_overdue(request) && waited_ms >= CUT_OFF_MS).then_some(Err(Error::CatchingUp)),
+        }
+    }
+
+    fn step_create(
+        &mut self,
+        doc: DocId,
+        request: &Request,
+        content: &NewDocument,
+        writer: &Writer,
+        key: Option<Key>,
+    ) -> Step {
+        if !self.gossip.joined {
+            return self.is_overdue(request).then_some(Err(Error::CatchingUp));
+        }
+        if key.is_some() && (self.summary(doc).is_none() || self.docs[&doc].partial) {
+            // The key may have been used with other content. If nobody who knows can be reached, go on regardless:
+            // a true retry builds the same change.
+            let homes = self.ring.homes(doc, MIN_REPLICAS);
+            let mut peers = self.ring.possible_holders(doc);
+            peers.retain(|peer| homes.contains(peer) || self.links.open.contains_key(peer));
+            let patient = self.now.steady_ms - request.started_ms < self.tuning.patience_ms;
+            if self.poll_peers(doc, &peers, request.asked).waiting && (patient || !self.is_overdue(request)) {
+                return None;
+            }
+        }
+        Some(self.create(doc, content, writer, key))
+    }
+
+    fn create(&mut self, doc: DocId, new: &NewDocument, writer: &Writer, key: Option<Key>) -> Result<Outcome, Error> {
+        self.check_writable()?;
+        if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&new.replicas.into()) {
+            return Err(Error::Refused("a document has 3 to 7 replicas"));
+        }
+        // Nothing in the first change depends on when or where it is made. The run's end records the time.
+        let signature = Signature {
+            author: writer.author.clone(),
+            kind: writer.kind,
+            label: "Import".to_owned(),
+            origin: String::new(),
+            time_ms: 0,
+            nonce: doc.scrambled(),
+            automatic: false,
+        };
+        let (replicas, access) = (new.replicas.to_string(), new.access.join("\n"));
+        let attributes =
+            [(attribute::ACCESS, &*access), (attribute::REPLICAS, &replicas), (attribute::TITLE, &new.title)];
+        let document = &mut self.live.get_mut(&doc).ok_or(Error::NotOpen)?.document;
+        let first = document.create(&signature, &new.text, &attributes, key)?;
+        let fresh = first.change.is_some();
+        let run = self.publish(doc, first).run;
+        if fresh {
+            self.note_new_document(doc, self.me);
+        }
+        let now = self.now;
+        self.write(now, doc, |document| document.close_run(run, now.unix_ms)).map(Outcome::Written)
+    }
+
+    fn pin(&mut self, doc: DocId, pinned: bool) -> Result<Outcome, Error> {
+        let owner = self.own_entry().profile.owner.clone().ok_or(Error::Refused("only a laptop can pin a document"))?;
+        let summary = &self.docs[&doc].summary;
+        let others = self.pins_of(summary).filter(|peer| *peer != self.me).count();
+        if pinned && usize::from(summary.replicas) + others >= MAX_REPLICAS {
+            return Err(Error::Refused("the document already has 7 copies, counting homes and pins"));
+        }
+        let signature = self.sign(self.now, &Writer { author: owner, kind: AuthorKind::Person }, "");
+        let (name, value) = (format!("{}{}", attribute::PIN, self.me), if pinned { "1" } else { "" });
+        let change =
+            self.write(self.now, doc, |document| document.set_attributes(&[(&name, value)], &signature, None))?;
+        // It caught up for this very request, and may go offline before any other.
+        self.docs.entry(doc).and_modify(|entry| entry.caught_up = true);
+        Ok(Outcome::Written(change))
+    }
+}

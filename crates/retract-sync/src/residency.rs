@@ -1,0 +1,285 @@
+//! Which documents are in memory: loading, snapshots and eviction.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+
+use retract_store::{Request, Stored};
+use retract_text::{Change, Document};
+
+use crate::apply::Orphans;
+use crate::catalog::Entry;
+use crate::jobs::{Built, Product, SnapshotPlan, Work};
+use crate::pull::Answer;
+use crate::runs::Activity;
+use crate::{Action, DocId, Job, JobResult, Node, PeerId, Ticket, Time};
+
+/// A document stays this long after any use, so that a caller whose request ended finds it open.
+pub(crate) const HOLD_MS: u64 = 2_000;
+/// How many documents load at once for no client: to learn what they hold, or to be compacted.
+const BACKGROUND_LOADS: usize = 8;
+/// Each snapshot in progress holds a second copy of its document.
+const SNAPSHOTS_AT_ONCE: usize = 2;
+
+/// A document in memory.
+#[derive(Default)]
+pub(crate) struct Live {
+    pub document: Document,
+    pub orphans: Orphans,
+    pub activity: Activity,
+    /// The latest answer of each peer that was asked for the document.
+    pub answers: BTreeMap<PeerId, Answer>,
+    /// Requests to look at again when the document changes.
+    pub waiters: Vec<Ticket>,
+    pub watchers: usize,
+    /// The last use by a client, here or on another replica, and the last use of any kind.
+    pub used_ms: Option<u64>,
+    pub touched_ms: u64,
+    /// Set if the disk's copy is damaged, to the stored changes whose parents it lost.
+    pub salvage: Option<Vec<Change>>,
+    pub summary_is_stored: bool,
+    pub wants_snapshot: bool,
+    pub tail_bytes: usize,
+    snapshot_bytes: usize,
+}
+
+impl Live {
+    pub fn use_now(&mut self, now: Time) {
+        (self.used_ms, self.touched_ms) = (Some(now.steady_ms), now.steady_ms);
+    }
+}
+
+/// A document on its way into memory.
+#[derive(Default)]
+pub(crate) struct Loading {
+    /// Messages about it, still encoded.
+    pub inbox: Vec<(PeerId, Vec<u8>)>,
+    wants_snapshot: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Residency {
+    pub loading: BTreeMap<DocId, Loading>,
+    /// Documents that changed after their last stored summary.
+    pub to_examine: VecDeque<DocId>,
+    pub memory_bytes: usize,
+    to_snapshot: VecDeque<DocId>,
+    snapshots_running: usize,
+}
+
+impl Residency {
+    pub fn is_examined(&self) -> bool {
+        self.to_examine.is_empty() && self.loading.is_empty()
+    }
+}
+
+impl Node {
+    /// Says whether the document is in memory, and starts loading it if not. One that this peer has never held gets
+    /// an empty copy to fill.
+    pub(crate) fn ensure_loaded(&mut self, doc: DocId) -> bool {
+        if let Some(live) = self.live.get_mut(&doc) {
+            live.touched_ms = self.now.steady_ms;
+            return true;
+        }
+        if let btree_map::Entry::Vacant(place) = self.docs.entry(doc) {
+            place.insert(Entry::empty());
+            let live = Live { touched_ms: self.now.steady_ms, summary_is_stored: true, ..Live::default() };
+            self.live.insert(doc, Box::new(live));
+            self.place(doc);
+            return true;
+        }
+        self.residency.loading.entry(doc).or_insert_with(|| {
+            self.counters.loads += 1;
+            self.actions.push_back(Action::Disk(Request::Load { doc: doc.0 }));
+            Loading::default()
+        });
+        false
+    }
+
+    pub(crate) fn examine_some(&mut self) {
+        while self.residency.loading.len() < BACKGROUND_LOADS
+            && let Some(doc) = self.residency.to_examine.pop_front()
+        {
+            if self.docs.get(&doc).is_some_and(|entry| entry.summary_is_old) {
+                self.ensure_loaded(doc);
+            }
+        }
+    }
+
+    pub(crate) fn on_loaded(&mut self, doc: DocId, stored: Stored) {
+        if self.residency.loading.contains_key(&doc) {
+            self.actions.push_back(Action::Work(Job(Work::Build { doc, stored })));
+        }
+    }
+
+    pub fn handle_job(&mut self, now: Time, result: JobResult) {
+        self.enter(now);
+        match result.0 {
+            Product::Built { doc, built } => self.on_built(doc, *built),
+            Product::Snapshot { plan, bytes } => self.on_snapshot_made(plan, bytes),
+        }
+    }
+
+    fn on_built(&mut self, doc: DocId, built: Built) {
+        let (Some(loading), Some(entry)) = (self.residency.loading.remove(&doc), self.docs.get_mut(&doc)) else {
+            return;
+        };
+        let summary_was_old = std::mem::take(&mut entry.summary_is_old);
+        let lost_some = entry.is_created() && !built.document.holds(&entry.summary.version);
+        let damaged = built.damaged || lost_some;
+        let access = std::mem::replace(&mut entry.summary, built.summary).access;
+        if damaged || !entry.is_created() {
+            (entry.partial, entry.caught_up) = (true, false);
+            entry.checked.clear();
+            // The change that restricted the document may be among those lost.
+            entry.summary.access = access;
+            self.mending.insert(doc);
+        }
+        let live = Live {
+            document: built.document,
+            touched_ms: self.now.steady_ms,
+            salvage: damaged.then_some(built.salvage),
+            summary_is_stored: !summary_was_old,
+            tail_bytes: built.tail_bytes,
+            snapshot_bytes: built.snapshot_bytes,
+            ..Live::default()
+        };
+        self.residency.memory_bytes += live.document.memory_bytes();
+        self.live.insert(doc, Box::new(live));
+        self.place(doc);
+        self.count_in_digests(doc);
+        if summary_was_old {
+            self.changes.unannounced.insert(doc);
+        }
+        if loading.wants_snapshot {
+            self.want_snapshot(doc);
+        }
+        for (from, bytes) in loading.inbox {
+            self.queued_bytes -= bytes.len();
+            self.dispatch_all(from, &bytes);
+        }
+        self.send_pulls(doc);
+        self.advance_requests_for(doc);
+        self.examine_some();
+    }
+
+    pub(crate) fn want_snapshot(&mut self, doc: DocId) {
+        if !self.docs.contains_key(&doc) {
+            return;
+        }
+        if !self.ensure_loaded(doc) {
+            self.residency.loading.entry(doc).and_modify(|loading| loading.wants_snapshot = true);
+        } else if self.live.get_mut(&doc).is_some_and(|live| !std::mem::replace(&mut live.wants_snapshot, true)) {
+            self.residency.to_snapshot.push_back(doc);
+            self.start_snapshots();
+        }
+    }
+
+    fn start_snapshots(&mut self) {
+        for _ in 0..self.residency.to_snapshot.len() {
+            if self.residency.snapshots_running == SNAPSHOTS_AT_ONCE {
+                return;
+            }
+            let Some(doc) = self.residency.to_snapshot.pop_front() else { return };
+            self.refresh_summary(doc);
+            let mark = self.mark();
+            let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get_mut(&doc)) else { continue };
+            if entry.snapshot_job.is_some() {
+                self.residency.to_snapshot.push_back(doc);
+                continue;
+            }
+            live.wants_snapshot = false;
+            // A snapshot would throw away stored changes that may be the only copies.
+            if live.salvage.is_some() || self.disk.failure.is_some() {
+                continue;
+            }
+            (entry.snapshot_job, live.tail_bytes) = (Some(mark), 0);
+            self.residency.snapshots_running += 1;
+            let plan = SnapshotPlan { doc, mark, through: entry.appended, summary: entry.stored_summary() };
+            let document = Box::new(live.document.clone());
+            self.actions.push_back(Action::Work(Job(Work::Snapshot { plan, document })));
+        }
+    }
+
+    fn on_snapshot_made(&mut self, plan: SnapshotPlan, bytes: Vec<u8>) {
+        self.residency.snapshots_running -= 1;
+        let SnapshotPlan { doc, mark, through, summary } = plan;
+        if let Some(entry) = self.docs.get_mut(&doc).filter(|entry| entry.snapshot_job == Some(mark)) {
+            entry.snapshot_job = None;
+            if let Some(live) = self.live.get_mut(&doc) {
+                live.snapshot_bytes = bytes.len();
+                live.summary_is_stored &= entry.appended == through && entry.stored_summary() == summary;
+            }
+            self.counters.snapshots += 1;
+            self.actions.push_back(Action::Disk(Request::Snapshot { doc: doc.0, through, bytes, summary }));
+        }
+        self.start_snapshots();
+    }
+
+    /// Looks over the documents in memory: ends runs, stores summaries, takes snapshots and evicts.
+    pub(crate) fn review_memory(&mut self) {
+        let now_ms = self.now.steady_ms;
+        let (mut evictable, mut unstored, mut long_tails, mut with_runs) = (vec![], vec![], vec![], vec![]);
+        self.residency.memory_bytes = 0;
+        for (doc, live) in &mut self.live {
+            self.residency.memory_bytes += live.document.memory_bytes();
+            self.queued_bytes -= live.orphans.expire(now_ms);
+            let quiet = now_ms - live.touched_ms >= HOLD_MS;
+            if live.activity.needs_review(now_ms) {
+                with_runs.push(*doc);
+            }
+            // Scaling with the last snapshot keeps the bytes written in proportion to the edits.
+            if live.tail_bytes > self.tuning.snapshot_after_bytes.max(live.snapshot_bytes) {
+                long_tails.push(*doc);
+            } else if quiet && !live.summary_is_stored {
+                unstored.push(*doc);
+            }
+            if quiet && live.watchers == 0 && live.waiters.is_empty() && !live.wants_snapshot {
+                evictable.push((live.used_ms, *doc));
+            }
+        }
+        with_runs.into_iter().for_each(|doc| self.end_due_runs(doc));
+        long_tails.into_iter().for_each(|doc| self.want_snapshot(doc));
+        unstored.into_iter().for_each(|doc| self.store_summary(doc));
+        evictable.sort_unstable();
+        for (used_ms, doc) in evictable {
+            let idle = used_ms.is_none_or(|used_ms| now_ms - used_ms >= self.tuning.idle_ms);
+            if idle || self.residency.memory_bytes > self.tuning.memory_budget_bytes {
+                self.evict(doc);
+            }
+        }
+    }
+
+    fn evict(&mut self, doc: DocId) {
+        if self.pulls.involves(doc) || self.saving.is_recent(doc) || self.end_all_runs(doc) {
+            return;
+        }
+        let (Some(entry), Some(live)) = (self.docs.get(&doc), self.live.get(&doc)) else { return };
+        if entry.appended > self.disk.durable || entry.snapshot_job.is_some() || live.wants_snapshot {
+            return;
+        }
+        if !entry.is_created() && live.salvage.is_none() {
+            // Nothing of it was ever confirmed to anyone.
+            return self.drop_copy(doc);
+        }
+        if !live.summary_is_stored {
+            self.store_summary(doc);
+        }
+        self.counters.evictions += 1;
+        self.unload(doc);
+    }
+
+    pub(crate) fn unload(&mut self, doc: DocId) {
+        self.refresh_summary(doc);
+        self.pulls.forget_doc(doc);
+        if let Some(live) = self.live.remove(&doc) {
+            self.queued_bytes -= live.orphans.bytes();
+            self.residency.memory_bytes = self.residency.memory_bytes.saturating_sub(live.document.memory_bytes());
+        }
+    }
+
+    /// Before a clean stop: asks the store to note every summary, so that the next start loads nothing.
+    pub fn prepare_to_stop(&mut self, now: Time) {
+        self.enter(now);
+        let unstored = self.live.iter().filter(|(_, live)| !live.summary_is_stored).map(|(doc, _)| *doc);
+        unstored.collect::<Vec<_>>().into_iter().for_each(|doc| self.store_summary(doc));
+    }
+}

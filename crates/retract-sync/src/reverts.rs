@@ -1,0 +1,172 @@
+//! When a revert, or anything else that names changes, has to wait or be refused.
+
+use retract_text::{ChangeId, Key, RunId, Selection, Version};
+
+use crate::catch_up::Poll;
+use crate::pull::Consulted;
+use crate::requests::{Request, Step};
+use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, Target, Writer};
+
+/// Leaves the calling step unless this one has ended well.
+macro_rules! require {
+    ($step:expr) => {
+        if let Err(error) = $step? {
+            return Some(Err(error));
+        }
+    };
+}
+
+const READY: Step = Some(Ok(Outcome::Ready));
+
+impl Node {
+    /// Asks the homes, and the pins that are online, for all that they have.
+    pub(crate) fn poll_replicas(&mut self, doc: DocId, request: &Request) -> Poll {
+        let entry = &self.docs[&doc];
+        let present = |peer: &PeerId| entry.homes().contains(peer) || self.links.open.contains_key(peer);
+        let peers: Vec<PeerId> = entry.others.iter().copied().filter(present).collect();
+        self.poll_peers(doc, &peers, request.asked)
+    }
+
+    fn missing(&self, request: &Request, what: impl FnOnce() -> String) -> Step {
+        self.is_overdue(request).then(|| Err(Error::MissingChanges(what())))
+    }
+
+    pub(crate) fn step_version(&mut self, doc: DocId, request: &Request, version: &Version) -> Step {
+        if self.holds(doc, version) {
+            return READY;
+        }
+        self.poll_replicas(doc, request);
+        self.missing(request, || {
+            let lacking = version.heads().iter().find(|head| !self.holds(doc, &Version::from(vec![**head])));
+            let run = lacking.map_or(String::new(), |head| format!(" of run {}", head.run));
+            format!("a named change{run} has not reached this peer, and no replica within reach has it")
+        })
+    }
+
+    pub(crate) fn step_run(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
+        if self.live[&doc].document.signature(run).is_some() {
+            return READY;
+        }
+        let poll = self.poll_replicas(doc, request);
+        let offline_pin = self.docs[&doc].others.iter().any(|peer| !self.links.open.contains_key(peer));
+        if !poll.waiting && !poll.unreachable && !offline_pin {
+            return Some(Err(retract_text::Error::UnknownRun(run).into()));
+        }
+        self.missing(request, || format!("run {run} has not reached this peer, and a replica is out of reach"))
+    }
+
+    fn step_change(&mut self, doc: DocId, request: &Request, change: ChangeId) -> Step {
+        self.step_version(doc, request, &change.into())
+    }
+
+    /// Ends once this peer holds the run's end, or all that its writer had when the request came.
+    fn step_run_end(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
+        let live = &self.live[&doc];
+        // That includes a run already taken back: doing so again changes nothing, whatever is still to come.
+        let closed = live.document.check_open(run).is_err();
+        let writer = live.activity.writer(run).or_else(|| live.document.signature(run)?.origin.parse().ok());
+        if closed || writer == Some(self.me) {
+            return READY;
+        }
+        let writer = writer.and_then(|peer| self.member(peer)).filter(|member| member.state != MemberState::Left);
+        let name = writer.map_or("a replica".to_owned(), |member| format!("peer {}", member.profile.name));
+        let ended = match writer.map(|member| member.id()).map(|peer| self.consult(doc, peer, request.asked)) {
+            Some(Consulted::Answered(answer)) if answer.has_copy => true,
+            Some(Consulted::Waiting | Consulted::Unreachable) => false,
+            // The writer's peer has handed the document on, so the run went on at a replica, if anywhere.
+            Some(Consulted::Answered(_)) | None => {
+                let poll = self.poll_replicas(doc, request);
+                !poll.waiting && !poll.unreachable
+            }
+        };
+        if ended {
+            return READY;
+        }
+        self.missing(request, || {
+            format!(
+                "run {run} is still open on {name}, which cannot be reached, so this peer cannot tell where it ends; \
+                 include_unseen takes it back with whatever arrives later"
+            )
+        })
+    }
+
+    pub(crate) fn step_select(&mut self, doc: DocId, request: &Request, target: &Target) -> Step {
+        let selection = match target {
+            Target::Run(run) => {
+                require!(self.step_run(doc, request, *run));
+                require!(self.step_run_end(doc, request, *run));
+                Selection::Runs(vec![*run])
+            }
+            Target::Through(run, change) if change.run != *run => {
+                return Some(Err(retract_text::Error::BadSelection("that change is not in that run").into()));
+            }
+            Target::Through(run, change) => {
+                require!(self.step_change(doc, request, *change));
+                Selection::Runs(vec![*run])
+            }
+            Target::IncludeUnseen(run) => {
+                require!(self.step_run(doc, request, *run));
+                Selection::Runs(vec![*run])
+            }
+            Target::Span { first, last } => {
+                require!(self.step_version(doc, request, &[first.head(), last.head()].into_iter().collect()));
+                Selection::Span { first: *first, last: *last }
+            }
+            Target::Passages { run, ids } => {
+                require!(self.step_run(doc, request, *run));
+                let selection = Selection::Passages { run: *run, ids: ids.clone() };
+                require!(self.step_passages(doc, request, &selection));
+                selection
+            }
+            Target::Author { author, since_ms, until_ms } => {
+                if self.poll_replicas(doc, request).waiting {
+                    return self.missing(request, || "this peer is still catching up with a replica".to_owned());
+                }
+                let runs: Vec<RunId> = (self.live[&doc].document.runs())
+                    // The import has no time.
+                    .filter(|(_, begun)| {
+                        begun.author == *author && ((*since_ms).max(1)..=*until_ms).contains(&begun.time_ms)
+                    })
+                    .map(|(run, _)| run)
+                    .collect();
+                if runs.is_empty() {
+                    return Some(Err(Error::NothingSelected));
+                }
+                Selection::Runs(runs)
+            }
+        };
+        Some(Ok(Outcome::Selected(selection)))
+    }
+
+    /// Only the engine can tell which changes a passage's name stands for.
+    fn step_passages(&mut self, doc: DocId, request: &Request, selection: &Selection) -> Step {
+        match self.live.get_mut(&doc)?.document.preview(selection) {
+            Err(retract_text::Error::Missing(_)) => {
+                self.poll_replicas(doc, request);
+                self.missing(request, || "a named passage has not reached this peer".to_owned())
+            }
+            _ => READY,
+        }
+    }
+
+    pub(crate) fn step_revert(
+        &mut self,
+        doc: DocId,
+        request: &Request,
+        target: &Target,
+        (writer, reason): (&Writer, &str),
+        key: Option<Key>,
+    ) -> Step {
+        match key.map(|key| self.live[&doc].document.written_with(key)) {
+            Some(Ok(Some(first))) => return Some(Ok(Outcome::Written(first))),
+            Some(Err(error)) => return Some(Err(error.into())),
+            Some(Ok(None)) | None => {}
+        }
+        let selection = match self.step_select(doc, request, target)? {
+            Ok(Outcome::Selected(selection)) => selection,
+            other => return Some(other),
+        };
+        let signature = self.sign(self.now, writer, reason);
+        Some(self.write(self.now, doc, |document| document.revert(&selection, &signature, key)).map(Outcome::Written))
+    }
+}

@@ -1,0 +1,194 @@
+//! Runs as a peer sees them: who may write to one, where it is being written, and when an automatic one ends.
+
+use std::collections::BTreeMap;
+
+use retract_text::{AuthorKind, ChangeId, Document, Edit, Key, RunId, Signature};
+
+use crate::catalog::Role;
+use crate::{DocId, EditRequest, Error, Node, PeerId, Time, Writer};
+
+/// How far back among a document's runs a peer looks for automatic ones that it left open.
+const LOOK_BACK: usize = 256;
+const REVIEW_EVERY_MS: u64 = 900;
+
+struct Recent {
+    /// The peer that made the run's latest change, if it was seen being made.
+    writer: Option<PeerId>,
+    last_ms: u64,
+    /// For an automatic run that this peer has to end: when it began.
+    began_ms: Option<u64>,
+}
+
+/// The runs of a document that have changed since it was loaded, until they end.
+#[derive(Default)]
+pub(crate) struct Activity {
+    runs: BTreeMap<RunId, Recent>,
+    /// Each author's run for edits that name none.
+    automatic: BTreeMap<String, RunId>,
+    adopted: bool,
+    reviewed_ms: u64,
+}
+
+impl Activity {
+    /// Notes a change, and says whether it is the first seen of its run.
+    pub fn note(&mut self, run: RunId, writer: Option<PeerId>, me: PeerId, document: &Document, now: Time) -> bool {
+        if let Some(recent) = self.runs.get_mut(&run) {
+            (recent.writer, recent.last_ms) = (writer.or(recent.writer), now.steady_ms);
+            return false;
+        }
+        let own = writer == Some(me) && document.signature(run).is_some_and(|signature| signature.automatic);
+        self.runs.insert(run, Recent { writer, last_ms: now.steady_ms, began_ms: own.then_some(now.steady_ms) });
+        true
+    }
+
+    pub fn writer(&self, run: RunId) -> Option<PeerId> {
+        self.runs.get(&run)?.writer
+    }
+
+    pub fn needs_review(&self, now_ms: u64) -> bool {
+        !self.runs.is_empty() && now_ms - self.reviewed_ms >= REVIEW_EVERY_MS
+    }
+}
+
+impl Node {
+    /// A signature with this peer as its origin, and a fresh nonce.
+    pub fn sign(&mut self, now: Time, writer: &Writer, label: &str) -> Signature {
+        Signature {
+            author: writer.author.clone(),
+            kind: writer.kind,
+            label: label.to_owned(),
+            origin: self.me.to_string(),
+            time_ms: now.unix_ms,
+            nonce: self.random(),
+            automatic: false,
+        }
+    }
+
+    /// The run is the result's `run`.
+    pub fn open_run(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        writer: &Writer,
+        label: &str,
+        key: Option<Key>,
+    ) -> Result<ChangeId, Error> {
+        let signature = self.sign(now, writer, label);
+        self.write(now, doc, |document| document.open_run(&signature, key))
+    }
+
+    /// Only its author or an admin may close a run.
+    pub fn close_run(&mut self, now: Time, doc: DocId, writer: &Writer, run: RunId) -> Result<ChangeId, Error> {
+        self.enter(now);
+        if writer.kind != AuthorKind::Admin {
+            check_author(self.document(doc)?, run, writer)?;
+        }
+        self.write(now, doc, |document| document.close_run(run, now.unix_ms))
+    }
+
+    /// The writer's automatic run on this peer, begun now if there is none that takes edits.
+    pub fn automatic_run(&mut self, now: Time, doc: DocId, writer: &Writer) -> Result<RunId, Error> {
+        self.enter(now);
+        self.document(doc)?;
+        let live = &self.live[&doc];
+        let current = live.activity.automatic.get(&writer.author).copied().filter(|run| {
+            let due = live.activity.runs.get(run).is_none_or(|recent| self.is_due(recent));
+            !due && live.document.check_open(*run).is_ok()
+        });
+        if let Some(run) = current {
+            return Ok(run);
+        }
+        let signature = Signature { automatic: true, ..self.sign(now, writer, "") };
+        let run = self.write(now, doc, |document| document.open_run(&signature, None))?.run;
+        self.live.entry(doc).and_modify(|live| _ = live.activity.automatic.insert(signature.author, run));
+        Ok(run)
+    }
+
+    /// On `Text(Missing)` or `Text(UnknownRun)`, wait for `Need::Version` or `Need::Run` and try again.
+    pub fn edit(&mut self, now: Time, doc: DocId, writer: &Writer, edit: &EditRequest) -> Result<ChangeId, Error> {
+        self.enter(now);
+        let document = self.document(doc)?;
+        let run = match edit.run {
+            Some(run) => check_author(document, run, writer).map(|()| run)?,
+            None => match edit.key.map(|key| document.written_with(key)).transpose()?.flatten() {
+                Some(first) => return Ok(first),
+                None => self.automatic_run(now, doc, writer)?,
+            },
+        };
+        let EditRequest { base, splices, unit, key, .. } = *edit;
+        self.write(now, doc, |document| document.edit(&Edit { run, base, splices, unit, key }))
+    }
+
+    fn is_due(&self, recent: &Recent) -> bool {
+        let now_ms = self.now.steady_ms;
+        recent.began_ms.is_some_and(|began_ms| {
+            now_ms - recent.last_ms >= self.tuning.run_pause_ms || now_ms - began_ms >= self.tuning.run_length_ms
+        })
+    }
+
+    pub(crate) fn end_due_runs(&mut self, doc: DocId) {
+        let Some(live) = self.live.get(&doc) else { return };
+        let due = live.activity.runs.iter().filter(|(_, recent)| self.is_due(recent)).map(|(run, _)| *run).collect();
+        self.end_runs(doc, due);
+        let Some(live) = self.live.get_mut(&doc) else { return };
+        let activity = &mut live.activity;
+        activity.reviewed_ms = self.now.steady_ms;
+        activity.runs.retain(|run, recent| recent.began_ms.is_some() || live.document.check_open(*run).is_ok());
+        activity.automatic.retain(|_, run| activity.runs.contains_key(run));
+    }
+
+    /// Before an eviction. Says whether there was any to end.
+    pub(crate) fn end_all_runs(&mut self, doc: DocId) -> bool {
+        let runs = self.live.get(&doc).into_iter().flat_map(|live| &live.activity.runs);
+        let own: Vec<RunId> = runs.filter(|(_, recent)| recent.began_ms.is_some()).map(|(run, _)| *run).collect();
+        let any = !own.is_empty();
+        self.end_runs(doc, own);
+        any
+    }
+
+    fn end_runs(&mut self, doc: DocId, runs: Vec<RunId>) {
+        for run in runs {
+            let (Ok(()), Some(live)) = (self.check_writable(), self.live.get_mut(&doc)) else { return };
+            if let Ok(written) = live.document.close_run(run, self.now.unix_ms) {
+                self.publish(doc, written);
+            }
+            self.live.entry(doc).and_modify(|live| _ = live.activity.runs.remove(&run));
+        }
+    }
+
+    /// Takes up the automatic runs that this peer left open when it stopped, and old ones whose peer is no longer a
+    /// replica. Runs once per load, after catching up, so that a run's end comes after all of its edits.
+    pub(crate) fn adopt_runs(&mut self, doc: DocId) {
+        let (Some(entry), Some(live)) = (self.docs.get(&doc), self.live.get_mut(&doc)) else { return };
+        if !entry.caught_up || entry.role == Role::Guest || std::mem::replace(&mut live.activity.adopted, true) {
+            return;
+        }
+        let (now_ms, length_ms) = (self.now.steady_ms, self.tuning.run_length_ms);
+        let mut overdue = Vec::new();
+        for (run, signature) in live.document.runs().rev().take(LOOK_BACK) {
+            let tracked = live.activity.runs.get(&run).is_some_and(|recent| recent.began_ms.is_some());
+            if !signature.automatic || tracked || live.document.check_open(run).is_err() {
+                continue;
+            }
+            let age_ms = self.now.unix_ms.saturating_sub(signature.time_ms);
+            let origin = signature.origin.parse::<PeerId>().ok();
+            let serving = |peer: PeerId| self.roster.get(peer).is_some_and(|member| member.can_be_home());
+            if origin == Some(self.me) && age_ms < length_ms {
+                let recent = Recent { writer: None, last_ms: now_ms, began_ms: Some(now_ms.saturating_sub(age_ms)) };
+                live.activity.runs.insert(run, recent);
+                live.activity.automatic.entry(signature.author.clone()).or_insert(run);
+            } else if origin == Some(self.me)
+                || (age_ms >= 2 * length_ms
+                    && origin.is_some_and(|peer| serving(peer) && !entry.others.contains(&peer)))
+            {
+                overdue.push(run);
+            }
+        }
+        self.end_runs(doc, overdue);
+    }
+}
+
+fn check_author(document: &Document, run: RunId, writer: &Writer) -> Result<(), Error> {
+    let signature = document.signature(run).ok_or(retract_text::Error::UnknownRun(run))?;
+    if signature.author == writer.author { Ok(()) } else { Err(Error::NotYourRun(run)) }
+}

@@ -1,0 +1,313 @@
+//! The saved rule. A change is saved once it is durable here, and a home on another machine has said that it has
+//! the change and all its ancestors on disk. No roster change, failure detector or leader is on that path.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use retract_text::{Head, Version};
+use smallvec::SmallVec;
+
+use crate::catalog::Role;
+use crate::wire::{DocMessage, Mark};
+use crate::{DocId, Error, Node, Outcome, PeerId, Ticket};
+
+/// A push that goes unanswered this long is followed by a `Confirm`, which needs no earlier message to have arrived.
+const CONFIRM_AFTER_MS: u64 = 250;
+/// How long past its deadline a request waits for this peer's own disk, and how often it looks.
+const DISK_PATIENCE_MS: u64 = 30_000;
+const DISK_POLL_MS: u64 = 2;
+/// A change that is asked about later than this many others is confirmed afresh, like a retry.
+const LOOK_BACK: usize = 64;
+
+/// A deadline, and the request that has it.
+type Wait = (u64, Ticket);
+
+/// A change that is not known to be saved.
+struct Unsaved {
+    mark: Mark,
+    head: Head,
+    appended: u64,
+    since_ms: u64,
+    /// It was written here just now, and is not an older change that a client asked about.
+    written: bool,
+    confirmed: bool,
+    waits: SmallVec<[Wait; 1]>,
+}
+
+/// Unsaved changes that nobody waits for any more, kept as a count so that a peer can stay alone for any time.
+struct Backlog {
+    count: u64,
+    newest: Mark,
+    since_ms: u64,
+}
+
+#[derive(Default)]
+struct Pending {
+    /// In mark order.
+    recent: VecDeque<Unsaved>,
+    older: Option<Backlog>,
+    asked_ms: u64,
+}
+
+impl Pending {
+    fn since_ms(&self) -> Option<u64> {
+        self.older.as_ref().map(|older| older.since_ms).or(self.recent.front().map(|change| change.since_ms))
+    }
+
+    fn position(&self, mark: Mark) -> Option<usize> {
+        self.recent.binary_search_by_key(&mark, |change| change.mark).ok()
+    }
+
+    fn fold_abandoned(&mut self, now_ms: u64) {
+        let abandoned = |change: &mut Unsaved| {
+            change.waits.is_empty() && !change.confirmed && now_ms - change.since_ms >= CONFIRM_AFTER_MS
+        };
+        while let Some(change) = self.recent.pop_front_if(abandoned) {
+            if change.written {
+                let older = self.older.get_or_insert(Backlog { count: 0, newest: 0, since_ms: change.since_ms });
+                (older.count, older.newest) = (older.count + 1, change.mark);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Saving {
+    pending: BTreeMap<DocId, Pending>,
+    /// Each with its change, and when to give up on the disk.
+    waits: BTreeMap<Wait, (DocId, Mark, u64)>,
+    /// Changes confirmed elsewhere before they were durable here.
+    awaiting_disk: Vec<(DocId, Mark)>,
+    /// Confirmations for others, each to send once its append is durable. In that order.
+    owed: VecDeque<(u64, PeerId, DocId, DocMessage<'static>)>,
+    /// `Confirm`s that name changes which have yet to arrive.
+    unmet: BTreeMap<(DocId, PeerId), (Mark, Version)>,
+}
+
+impl Saving {
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.waits.first_key_value().map(|((deadline, _), _)| *deadline)
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waits.len()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn is_pending(&self, doc: DocId) -> bool {
+        self.pending.contains_key(&doc)
+    }
+
+    /// Such a document must stay in memory: a reload could find its changes damaged, and a `Confirm` of what is
+    /// left would then be taken to cover them.
+    pub fn is_recent(&self, doc: DocId) -> bool {
+        self.pending.get(&doc).is_some_and(|pending| !pending.recent.is_empty())
+    }
+
+    /// How many changes written here are not saved, and when the oldest was written.
+    pub fn unsaved(&self) -> (u64, Option<u64>) {
+        let count = |pending: &Pending| {
+            pending.recent.iter().filter(|change| change.written).count() as u64
+                + pending.older.as_ref().map_or(0, |older| older.count)
+        };
+        let written = self.pending.values().filter(|pending| count(pending) > 0);
+        (self.pending.values().map(count).sum(), written.filter_map(Pending::since_ms).min())
+    }
+}
+
+impl Node {
+    // ---- The origin's side ----
+
+    pub(crate) fn note_unsaved(&mut self, doc: DocId, head: Head) -> Mark {
+        self.track(doc, head, true)
+    }
+
+    fn track(&mut self, doc: DocId, head: Head, written: bool) -> Mark {
+        let (mark, appended, since_ms) = (self.mark(), self.docs[&doc].appended, self.now.steady_ms);
+        let change = Unsaved { mark, head, appended, since_ms, written, confirmed: false, waits: SmallVec::new() };
+        self.saving.pending.entry(doc).or_default().recent.push_back(change);
+        mark
+    }
+
+    /// The document is in memory and holds the change. If that was not just written here, nothing is assumed about
+    /// it: it may be a retry of a change that only this peer has.
+    pub(crate) fn await_saved(&mut self, ticket: Ticket, doc: DocId, head: Head, deadline: u64) {
+        let recent = self.saving.pending.get(&doc).into_iter().flat_map(|pending| pending.recent.iter().rev());
+        let tracked = recent.take(LOOK_BACK).find(|change| change.head == head).map(|change| change.mark);
+        let mark = tracked.unwrap_or_else(|| self.track(doc, head, false));
+        let pending = self.saving.pending.get_mut(&doc).expect("the change is tracked");
+        let at = pending.position(mark).expect("the change is tracked");
+        pending.recent[at].waits.push((deadline, ticket));
+        self.saving.waits.insert((deadline, ticket), (doc, mark, deadline.saturating_add(DISK_PATIENCE_MS)));
+        if tracked.is_none() {
+            self.ask_to_confirm(doc, None);
+        }
+    }
+
+    /// Asks the homes, or one of them, to confirm all that this peer holds.
+    pub(crate) fn ask_to_confirm(&mut self, doc: DocId, only: Option<PeerId>) {
+        self.refresh_summary(doc);
+        let mark = self.mark();
+        let Some(entry) = self.docs.get(&doc) else { return };
+        let homes: SmallVec<[PeerId; 8]> =
+            entry.homes().iter().copied().filter(|home| only.is_none_or(|only| only == *home)).collect();
+        self.links.tell_each(&homes, doc, DocMessage::Confirm { mark, version: entry.summary.version.clone() });
+        if entry.fingerprint == 0 {
+            homes.into_iter().for_each(|home| self.want(home));
+        }
+    }
+
+    pub(crate) fn confirm_unsaved_with(&mut self, peer: PeerId) {
+        for doc in self.saving.pending.keys().copied().collect::<Vec<_>>() {
+            self.ask_to_confirm(doc, Some(peer));
+        }
+    }
+
+    fn is_second_machine(&self, peer: PeerId) -> bool {
+        let own = &self.own_entry().profile.machine;
+        self.links.is_server(peer) && self.member(peer).is_some_and(|member| member.profile.machine != *own)
+    }
+
+    pub(crate) fn on_stored(&mut self, from: PeerId, doc: DocId, mark: Mark) {
+        if self.saving.pending.contains_key(&doc) && self.is_second_machine(from) {
+            self.note_confirmed(doc, mark);
+        }
+    }
+
+    /// A home has all that this peer held at `mark`.
+    pub(crate) fn on_confirmed(&mut self, from: PeerId, doc: DocId, mark: Mark) {
+        if !self.is_own_mark(mark) {
+            return;
+        }
+        if self.is_second_machine(from)
+            && let Some(pending) = self.saving.pending.get_mut(&doc)
+        {
+            pending.older.take_if(|older| older.newest < mark);
+            let covered = pending.recent.iter().map(|change| change.mark).take_while(|other| *other < mark);
+            for mark in covered.collect::<Vec<_>>() {
+                self.note_confirmed(doc, mark);
+            }
+            self.forget_if_saved(doc);
+        }
+        self.on_handed_over(from, doc, mark);
+    }
+
+    fn note_confirmed(&mut self, doc: DocId, mark: Mark) {
+        let Some(pending) = self.saving.pending.get_mut(&doc) else { return };
+        let Some(at) = pending.position(mark) else { return };
+        let change = &mut pending.recent[at];
+        if change.appended > self.disk.durable {
+            if !std::mem::replace(&mut change.confirmed, true) {
+                self.saving.awaiting_disk.push((doc, mark));
+            }
+            return;
+        }
+        for wait in pending.recent.remove(at).into_iter().flat_map(|change| change.waits) {
+            self.saving.waits.remove(&wait);
+            self.finish(wait.1, Ok(Outcome::Saved(true)));
+        }
+        self.forget_if_saved(doc);
+    }
+
+    fn forget_if_saved(&mut self, doc: DocId) {
+        if self.saving.pending.get(&doc).is_some_and(|pending| pending.since_ms().is_none()) {
+            self.saving.pending.remove(&doc);
+        }
+    }
+
+    pub(crate) fn on_durable(&mut self, through: u64) {
+        self.disk.durable = self.disk.durable.max(through);
+        while let Some((_, peer, doc, message)) = self.saving.owed.pop_front_if(|owed| owed.0 <= through) {
+            self.links.tell(peer, doc, message);
+        }
+        for (doc, mark) in std::mem::take(&mut self.saving.awaiting_disk) {
+            let pending = self.saving.pending.get(&doc);
+            match pending.and_then(|pending| Some(pending.recent[pending.position(mark)?].appended)) {
+                Some(appended) if appended > self.disk.durable => self.saving.awaiting_disk.push((doc, mark)),
+                _ => self.note_confirmed(doc, mark),
+            }
+        }
+    }
+
+    /// Ends the waits whose time is up. "Not saved" promises that the change is durable here, so that can take longer.
+    pub(crate) fn expire_save_waits(&mut self) {
+        let now_ms = self.now.steady_ms;
+        while let Some(first) = self.saving.waits.first_entry().filter(|first| first.key().0 <= now_ms) {
+            let (wait, (doc, mark, give_up_ms)) = first.remove_entry();
+            let pending = self.saving.pending.get_mut(&doc).expect("a change with waits is tracked");
+            let at = pending.position(mark).expect("a change with waits is tracked");
+            let change = &mut pending.recent[at];
+            change.waits.retain(|other| *other != wait);
+            let result = if change.appended <= self.disk.durable {
+                Ok(Outcome::Saved(false))
+            } else if let Some(reason) = &self.disk.failure {
+                Err(Error::DiskFailed(reason.clone()))
+            } else if now_ms >= give_up_ms {
+                Err(Error::Busy("its disk has stalled"))
+            } else {
+                let wait = (now_ms + DISK_POLL_MS.max((now_ms + DISK_PATIENCE_MS - give_up_ms) / 4), wait.1);
+                change.waits.push(wait);
+                self.saving.waits.insert(wait, (doc, mark, give_up_ms));
+                continue;
+            };
+            self.finish(wait.1, result);
+        }
+    }
+
+    pub(crate) fn chase_unsaved(&mut self) {
+        let now_ms = self.now.steady_ms;
+        let mut due = Vec::new();
+        self.saving.pending.retain(|doc, pending| {
+            pending.fold_abandoned(now_ms);
+            let Some(since_ms) = pending.since_ms() else { return false };
+            if now_ms - since_ms.max(pending.asked_ms) >= CONFIRM_AFTER_MS {
+                pending.asked_ms = now_ms;
+                due.push(*doc);
+            }
+            true
+        });
+        due.into_iter().for_each(|doc| self.ask_to_confirm(doc, None));
+        self.saving.unmet.retain(|(doc, peer), _| self.pulls.is_lagging(*doc, *peer));
+    }
+
+    // ---- The replica's side ----
+
+    /// Sends a confirmation once all that this peer holds of the document is durable. Only a home confirms: a
+    /// departing replica has stopped, and a laptop may never come back.
+    pub(crate) fn confirm_when_durable(&mut self, peer: PeerId, doc: DocId, message: DocMessage<'static>) {
+        let home = self.docs.get(&doc).filter(|entry| entry.role == Role::Home && entry.is_created());
+        let Some(entry) = home.filter(|_| self.disk.failure.is_none()) else { return };
+        if entry.appended <= self.disk.durable {
+            self.links.tell(peer, doc, message);
+        } else {
+            self.saving.owed.push_back((self.disk.appended, peer, doc, message));
+        }
+    }
+
+    pub(crate) fn on_confirm(&mut self, from: PeerId, doc: DocId, mark: Mark, version: Version) {
+        if self.holds(doc, &version) {
+            self.confirm_when_durable(from, doc, DocMessage::Confirmed { mark });
+        } else {
+            // The older question stays: under load the newest is always a little ahead.
+            self.saving.unmet.entry((doc, from)).or_insert_with(|| (mark, version.clone()));
+            self.note_lag(doc, from, version, true);
+        }
+    }
+
+    pub(crate) fn answer_confirms(&mut self, doc: DocId) {
+        let unmet = self.saving.unmet.range(crate::ids::all_peers_of(doc));
+        let met = unmet.filter(|(_, (_, version))| self.holds(doc, version)).map(|(key, (mark, _))| (key.1, *mark));
+        for (peer, mark) in met.collect::<Vec<_>>() {
+            self.saving.unmet.remove(&(doc, peer));
+            self.confirm_when_durable(peer, doc, DocMessage::Confirmed { mark });
+        }
+    }
+
+    /// Nothing more will become durable, so nothing more is confirmed.
+    pub(crate) fn stop_confirming(&mut self) {
+        self.saving.owed.clear();
+        self.saving.unmet.clear();
+    }
+}

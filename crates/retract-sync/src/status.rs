@@ -1,0 +1,62 @@
+//! One peer's answer to "is everything safe?".
+
+use crate::catalog::{Entry, Role};
+use crate::{Counters, DocId, Node, PeerId, Status};
+
+const EXAMPLES: usize = 20;
+
+impl Node {
+    /// Looks at every summary.
+    pub fn status(&self) -> Status {
+        let now_ms = self.now.steady_ms;
+        let (unsaved_changes, oldest_unsaved) = self.saving.unsaved();
+        let mut lags: Vec<(DocId, u64)> = (self.pulls.lags())
+            .filter(|(doc, version, _)| !self.holds(*doc, version))
+            .map(|(doc, _, since_ms)| (doc, since_ms))
+            .collect();
+        let lag_ms = lags.iter().map(|(_, since_ms)| now_ms - since_ms).max().unwrap_or(0);
+        lags.dedup_by_key(|(doc, _)| *doc);
+        let held = || self.docs.iter().filter(|(_, entry)| entry.is_created());
+        let short: Vec<DocId> = held().filter(|(_, entry)| self.counts_as_short(entry)).map(|(doc, _)| *doc).collect();
+        let failing = |peer: &PeerId| !self.is_healthy(*peer) && self.member(*peer).is_some_and(|it| !it.is_laptop());
+        Status {
+            peer: self.me,
+            ready: self.is_ready(),
+            disk_failure: self.disk.failure.clone(),
+            documents: held().count() as u64,
+            first_home_of: held().filter(|(_, entry)| self.reports_on(entry)).count() as u64,
+            loaded: self.live.len() as u64,
+            memory_bytes: self.residency.memory_bytes as u64,
+            unsaved_changes,
+            oldest_unsaved_ms: oldest_unsaved.map_or(0, |since_ms| now_ms - since_ms),
+            behind: lags.len() as u64,
+            lag_ms,
+            short_of_copies: short.len() as u64,
+            short_examples: short.into_iter().take(EXAMPLES).collect(),
+            handing_off: held().filter(|(_, entry)| entry.role == Role::Guest).count() as u64,
+            damaged: self.mending.len() as u64,
+            links: self.links.open.len() as u64,
+            unreachable: self.neighbours().into_iter().filter(failing).collect(),
+        }
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// A home counts as a copy only once it has been seen to hold the document, so the number of short documents
+    /// falls as a new machine fills, not as it joins.
+    fn other_copies<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a PeerId> {
+        entry.homes().iter().filter(|home| self.is_healthy(**home) && entry.checked.contains(home))
+    }
+
+    /// Of the homes that are in touch, the one with the lowest ID reports.
+    fn reports_on(&self, entry: &Entry) -> bool {
+        let home = entry.role == Role::Home && !entry.partial && self.is_healthy(self.me);
+        home && self.other_copies(entry).all(|home| *home > self.me)
+    }
+
+    fn counts_as_short(&self, entry: &Entry) -> bool {
+        self.reports_on(entry) && self.other_copies(entry).count() + 1 < entry.summary.replicas.into()
+    }
+}

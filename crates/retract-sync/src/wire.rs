@@ -1,0 +1,144 @@
+//! What peers say to each other. A frame is a format byte, a sequence number, and any number of messages.
+
+use std::sync::Arc;
+
+use retract_text::{Head, Version};
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
+
+use crate::{DocId, Member, PeerId, Query, Status, Summary};
+
+const FORMAT: u8 = 1;
+
+/// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
+pub(crate) type Mark = u64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    Doc(DocId, #[serde(borrow)] DocMessage<'a>),
+    Beat(Beat),
+    /// "Our digests differ; these are the parts of mine."
+    Compare {
+        mark: Mark,
+        buckets: Vec<u64>,
+    },
+    /// The sender's shared documents in the buckets that differ, which are the bits of `differing`.
+    Listing {
+        mark: Mark,
+        differing: u64,
+        docs: Vec<(DocId, Version)>,
+    },
+    /// "Our rosters differ; these are the parts of mine."
+    AskRoster {
+        buckets: Vec<u64>,
+        revocations: u64,
+    },
+    /// `whole` marks the answer to `AskRoster`, after which the asker knows all that the sender does.
+    Roster {
+        members: Vec<Arc<Member>>,
+        revoked: Vec<String>,
+        whole: bool,
+    },
+    Survey {
+        id: u64,
+        query: Query,
+    },
+    Report {
+        id: u64,
+        report: Box<Report>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum DocMessage<'a> {
+    /// A change just written at the sender. Answered by `Stored`.
+    Push {
+        mark: Mark,
+        #[serde(borrow)]
+        change: &'a Bytes,
+    },
+    /// A home has the pushed change and its ancestors on disk.
+    Stored {
+        mark: Mark,
+    },
+    /// All that the sender holds. Answered by `Confirmed`, after fetching what is missing.
+    Confirm {
+        mark: Mark,
+        version: Version,
+    },
+    /// A home has that version on disk.
+    Confirmed {
+        mark: Mark,
+    },
+    /// The sender's copy changed lately, and is now this.
+    Have {
+        version: Version,
+    },
+    /// Asks for all that is not among `known` or their ancestors. Answered by `Slice` or `Absent`.
+    Pull {
+        mark: Mark,
+        known: Vec<Head>,
+    },
+    /// Asks for the next slice.
+    More,
+    Slice(Slice),
+    /// The sender has no copy. `homes` digests where it thinks the document lives.
+    Absent {
+        mark: Mark,
+        homes: u64,
+    },
+    /// An editor has opened the document, so edits will follow: load it.
+    Warm,
+    Presence(#[serde(borrow)] &'a Bytes),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Slice {
+    pub mark: Mark,
+    pub changes: Vec<ByteBuf>,
+    /// On the last slice: what the sender held when asked.
+    pub end: Option<Version>,
+    /// The sender's own copy is damaged or still arriving.
+    pub partial: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub roster: u64,
+    /// Digests the versions of all documents that the two ends share.
+    pub docs: u64,
+    /// The sender has a use for this link.
+    pub wanted: bool,
+    pub disk_failed: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub from: PeerId,
+    pub unreachable: Vec<PeerId>,
+    pub status: Option<Status>,
+    pub documents: Vec<(DocId, Summary)>,
+}
+
+/// The frame is of another format, or does not parse.
+pub(crate) struct BadFrame;
+
+pub(crate) fn begin_frame(out: &mut Vec<u8>, sequence: u32) {
+    out.push(FORMAT);
+    out.extend_from_slice(&sequence.to_le_bytes());
+}
+
+pub(crate) fn put(out: &mut Vec<u8>, message: &Message) {
+    postcard::to_io(message, out).expect("a vector takes any length");
+}
+
+/// The sequence number, and the messages' bytes.
+pub(crate) fn open_frame(frame: &[u8]) -> Result<(u32, &[u8]), BadFrame> {
+    let (sequence, rest) = frame.strip_prefix(&[FORMAT]).and_then(<[u8]>::split_first_chunk).ok_or(BadFrame)?;
+    Ok((u32::from_le_bytes(*sequence), rest))
+}
+
+/// The first message, and the bytes after it.
+pub(crate) fn take(bytes: &[u8]) -> Result<(Message<'_>, &[u8]), BadFrame> {
+    postcard::take_from_bytes(bytes).map_err(|_| BadFrame)
+}
