@@ -43,6 +43,12 @@ enum Command {
     /// The server table. Needs Linux, `taskset`, 8 cores and, for Hocuspocus, Node.js 22.
     #[cfg(feature = "servers")]
     Servers(servers::Options),
+    /// Typing in the big document during a revert, a cold open and a compaction. Needs Linux, `taskset` and 8 cores.
+    #[cfg(feature = "servers")]
+    Pauses(servers::pauses::Options),
+    /// A peer with many idle documents. Needs the same.
+    #[cfg(feature = "servers")]
+    Idle(servers::idle::Options),
     /// Serves y-sweet for the server table.
     #[cfg(feature = "servers")]
     #[command(hide = true)]
@@ -75,6 +81,10 @@ fn run(command: Command) -> Result<bool> {
         Command::Awkward { cases, choice } => awkward::run(or_all(&choice.only), or_all(&cases), choice.repeats),
         #[cfg(feature = "servers")]
         Command::Servers(options) => servers::run(&options),
+        #[cfg(feature = "servers")]
+        Command::Pauses(options) => servers::pauses::run(&options).map(|()| true),
+        #[cfg(feature = "servers")]
+        Command::Idle(options) => servers::idle::run(&options).map(|()| true),
         #[cfg(feature = "servers")]
         Command::YSweet { port } => servers::serve_y_sweet(port).map(|()| true),
         Command::Part { recordings, engine, part, repeats } => {

@@ -34,7 +34,7 @@ pub fn runtime_beside(taken: Range<usize>) -> Result<Runtime> {
 }
 
 /// The first of eight free ports in a row, below those that the system hands out.
-fn free_ports() -> Result<u16> {
+pub fn free_ports() -> Result<u16> {
     let free = |first: &u16| (*first..first + 8).all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
     (0..100).map(|_| fastrand::u16(20_000..30_000)).find(free).context("no ports are free")
 }

@@ -1,8 +1,11 @@
 //! The server table: the same typists against Retract, Hocuspocus and y-sweet, each process on a core of its own.
 
+pub mod idle;
 mod launch;
+pub mod pauses;
 mod retract;
 mod trial;
+mod trio;
 mod yjs;
 
 use std::path::PathBuf;
