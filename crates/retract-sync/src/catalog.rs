@@ -12,7 +12,7 @@ use crate::wire::{DocMessage, Mark};
 use crate::{Action, DocId, MIN_REPLICAS, MemberState, Node, PeerId, Replica, Route, Summary};
 
 /// Stored in place of a summary while a copy is partial, so that a restart does not take it for a whole one.
-const PARTIAL_SUMMARY: Vec<u8> = Vec::new();
+const PARTIAL_SUMMARY: &[u8] = &[0];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -79,7 +79,7 @@ impl Entry {
     }
 
     pub fn stored_summary(&self) -> Vec<u8> {
-        if self.partial { PARTIAL_SUMMARY } else { self.summary.encode() }
+        if self.partial { PARTIAL_SUMMARY.into() } else { self.summary.encode() }
     }
 }
 
@@ -145,7 +145,7 @@ impl Node {
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let doc = DocId(listed.doc);
         let summary = listed.summary.as_deref().and_then(Summary::decode);
-        let partial = listed.damaged || listed.summary == Some(PARTIAL_SUMMARY);
+        let partial = listed.damaged || listed.summary.as_deref() == Some(PARTIAL_SUMMARY);
         let summary_is_old = summary.is_none() || !listed.summary_is_current || partial;
         let summary = summary.unwrap_or_default();
         self.docs.insert(doc, Entry { summary, summary_is_old, partial, fetched: partial, ..Entry::empty() });
