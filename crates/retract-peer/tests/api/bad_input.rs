@@ -1,0 +1,133 @@
+//! Input that is malformed or past a limit gets an error in JSON, and changes nothing.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use retract_api::limits;
+use serde_json::json;
+use tungstenite::Message;
+
+use crate::support::{CONTRACT, Cluster};
+
+#[test]
+fn malformed_requests_are_told_what_is_wrong() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let ada = cluster.person(0, "ada");
+    let (run, base) = (ada.open_run(&doc), ada.version(&doc));
+    for body in [
+        &b"{"[..],
+        b"[]",
+        b"null",
+        b"{\"edits\": \"\xff\"}",
+        b"\xff\xfe{\0}\0",
+        b"{\"edits\":[{\"text\":\"\\ud800\"}]}",
+    ] {
+        ada.send("POST", &format!("{doc}/edits"), &[], body).refused(400, "bad_request");
+    }
+    let bodies = [
+        ("edits", json!({"edits": []})),
+        ("edits", json!({"edits": [{"at": 0, "insert": "x"}]})),
+        ("edits", json!({"edits": [{"text": ""}]})),
+        ("edits", json!({"edits": [{"find": "", "replace": "x"}]})),
+        ("edits", json!({"edits": [{"find": "30"}]})),
+        ("edits", json!({"base": base, "edits": [{"at": -1}]})),
+        ("edits", json!({"base": base, "edits": [{"at": u32::MAX, "delete": u32::MAX}]})),
+        ("edits", json!({"base": "now", "edits": [{"at": 0}]})),
+        ("reverts", json!({})),
+        ("reverts", json!({"run": run, "dryrun": true})),
+        ("reverts", json!({"run": run, "author": "ada"})),
+        ("reverts", json!({"run": run, "since": 0})),
+        ("reverts", json!({"run": run, "passages": []})),
+        ("reverts", json!({"run": run, "passages": ["none"]})),
+        ("reverts", json!({"author": "ada", "since": "yesterday"})),
+        ("reverts", json!({"author": "ada", "since": 1_800_000_000})),
+        ("share", json!({"authors": ["ben\neve"]})),
+    ];
+    for (call, body) in bodies {
+        ada.post(&format!("{doc}/{call}"), body).refused(400, "bad_request");
+    }
+    for query in ["?after=x", "?stale=maybe", "/runs?limit=0", "/runs?cursor=x", "/search", "/changes", "/live"] {
+        ada.get(&format!("{doc}{query}")).refused(400, "bad_request");
+    }
+    ada.post("/v1/docs", json!({"title": "T", "replicas": 8})).refused(400, "bad_request");
+    assert_eq!(ada.version(&doc), base);
+    ada.send("POST", &format!("{doc}/rename"), &[], "\u{feff}{\"title\": \"Saved by Notepad\"}\r\n".as_bytes()).ok();
+}
+
+#[test]
+fn unknown_names_and_routes_are_not_found() {
+    let cluster = Cluster::start(4);
+    let doc = cluster.document(CONTRACT);
+    let (unknown_doc, unknown_run) = ("0".repeat(32), "0".repeat(16));
+    let paths =
+        ["/v1/none".to_owned(), "/v1/docs/x".to_owned(), format!("/v1/docs/{unknown_doc}"), "/v1/sweeps/x".to_owned()];
+    let parts = [
+        format!("runs/{unknown_run}"),
+        format!("reverts/{unknown_run}"),
+        "runs/x".to_owned(),
+        "clauses/%ff".to_owned(),
+    ];
+    for ada in (0..4).map(|peer| cluster.person(peer, "ada")) {
+        for path in paths.iter().cloned().chain(parts.iter().map(|part| format!("{doc}/{part}"))) {
+            ada.get(&path).refused(404, "not_found");
+        }
+        ada.revert(&doc, json!({"run": unknown_run})).refused(404, "not_found");
+        ada.send("DELETE", &doc, &[], b"").refused(405, "method_not_allowed");
+    }
+}
+
+#[test]
+fn an_oversized_body_is_refused_before_it_is_sent() {
+    let cluster = Cluster::start(3);
+    let ada = cluster.person(0, "ada");
+    let mut socket = TcpStream::connect(ada.url.trim_start_matches("http://")).unwrap();
+    let (token, length) = (&ada.token, limits::REQUEST_BYTES + 1);
+    write!(
+        socket,
+        "POST /v1/docs HTTP/1.1\r\nhost: peer\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
+    )
+    .unwrap();
+    let mut reply = String::new();
+    socket.read_to_string(&mut reply).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 413") && reply.contains("too_large"), "{reply}");
+}
+
+#[test]
+fn a_document_may_reach_its_limit_but_not_pass_it() {
+    let cluster = Cluster::start(3);
+    let ada = cluster.person(0, "ada");
+    let full = "word ".repeat(limits::DOCUMENT_CHARS / 5);
+    ada.post("/v1/docs", json!({"title": "T", "text": format!("{full}x")})).refused(413, "too_large");
+    ada.post("/v1/docs", json!({"title": "T".repeat(limits::NAME_CHARS + 1)})).refused(413, "too_large");
+    let made = ada
+        .post("/v1/docs", json!({"title": "\u{6f22}".repeat(limits::NAME_CHARS), "text": full, "wait_ms": 25_000}))
+        .status(201);
+    let edits = format!("/v1/docs/{}/edits", made["id"].as_str().unwrap());
+    let edit =
+        |edits_given| ada.post(&edits, json!({"base": made["version"], "edits": edits_given, "wait_ms": 25_000}));
+    edit(json!([{"at": 0, "insert": "x"}])).refused(413, "too_large");
+    edit(json!(vec![json!({"find": "x", "replace": "y"}); 200])).refused(413, "too_large");
+    edit(json!(vec![json!({"at": 0}); limits::EDITS_PER_REQUEST + 1])).refused(413, "too_large");
+    edit(json!([{"at": 0, "delete": 4, "insert": "\u{6f22}\u{5b57}\u{6f22}\u{5b57}"}])).ok();
+}
+
+#[test]
+fn a_socket_that_talks_nonsense_is_told_and_closed() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let ada = cluster.person(0, "ada");
+    for frame in [
+        Message::text("{"),
+        Message::text(r#"{"edit": {"n": 1}}"#),
+        Message::binary(vec![1]),
+        Message::text(r#"{"hello": {}}"#),
+    ] {
+        let mut live = ada.live(&doc);
+        live.socket.send(frame).unwrap();
+        assert_eq!((&live.expect("error")["code"], live.next()), (&json!("bad_request"), None));
+    }
+    let mut live = ada.socket(&doc);
+    live.send(&[json!({"ping": {}})]);
+    assert_eq!((&live.expect("error")["code"], live.next()), (&json!("unauthorized"), None));
+}

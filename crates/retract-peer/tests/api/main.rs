@@ -1,0 +1,11 @@
+//! The HTTP API and the live socket, as a client sees them, on real peers with their own ports and folders.
+
+mod access;
+mod bad_input;
+mod documents;
+mod edits;
+mod live;
+mod reverts;
+mod spec;
+mod support;
+mod sweeps;

@@ -1,0 +1,146 @@
+//! Each kind of selection, previews, reports, and settling what a revert left alone.
+
+use serde_json::{Value, json};
+
+use crate::support::{CONTRACT, Cluster, column, list, string};
+
+/// A run that changes one word in each of three clauses, and the names of its changes.
+fn redraft(cluster: &Cluster, doc: &str) -> (String, Vec<Value>) {
+    let agent = cluster.agent(0);
+    let run = agent.open_run(doc);
+    let edits = [("30", "60"), ("one", "another"), ("England", "Delaware")];
+    let changes = edits.map(|(old, new)| agent.replace(doc, Some(&run), old, new).ok()["change"].take());
+    (run, changes.into())
+}
+
+fn redrafted() -> String {
+    CONTRACT.replace("30", "60").replace("one", "another").replace("England", "Delaware")
+}
+
+#[test]
+fn a_run_is_previewed_reverted_and_restored_from_other_peers() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (run, _) = redraft(&cluster, &doc);
+    let (ada, ben) = (cluster.person(1, "ada"), cluster.person(2, "ben"));
+    let preview = ada.revert(&doc, json!({"run": run, "dry_run": true})).ok();
+    assert_eq!(column(&preview["hunks"], "inserted"), json!(["30", "one", "England"]));
+    assert_eq!((&preview["revert"], cluster.settled_text(&doc)), (&json!(null), redrafted()));
+
+    let made = ada.revert(&doc, json!({"run": run, "reason": "Wrong client", "previewed": preview["version"]})).ok();
+    assert_eq!(
+        (&made["state"], &made["changed"], &made["moved"], &made["kept"]),
+        (&json!("reverted"), &json!(true), &json!(null), &json!([]))
+    );
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+    let told = cluster.agent(0).replace(&doc, Some(&run), "Delaware", "Texas").refused(409, "run_reverted");
+    assert_eq!(
+        (&told["reverted_by"]["author"], &told["reverted_by"]["reason"]),
+        (&json!("ada"), &json!("Wrong client"))
+    );
+    assert_eq!(ben.revert(&doc, json!({"run": run})).ok()["changed"], false);
+
+    let revert = format!("{doc}/reverts/{}", string(&made["revert"]));
+    assert_eq!(
+        column(&ben.get(&format!("{revert}/effect")).ok()["hunks"], "removed"),
+        json!(["60", "another", "Delaware"])
+    );
+    let undone = ben.post(&format!("{revert}/undo"), json!({"reason": "It was right"})).ok();
+    assert_eq!((&undone["state"], cluster.settled_text(&doc)), (&json!("restored"), redrafted()));
+    assert_eq!(ada.get(&revert).ok()["undone_by"]["author"], "ben");
+    assert_eq!(ada.get(&format!("{doc}/runs/{run}")).ok()["reverted_by"], json!([]));
+    let history = ada.get(&format!("{doc}/reverts")).ok()["reverts"].take();
+    assert_eq!((list(&history).len(), &history[0]["undoes"]), (3, &made["revert"]));
+
+    ada.post(&format!("{doc}/reverts/{}/undo", string(&undone["revert"])), json!({})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+    assert_eq!(column(&ada.get(&format!("{doc}/runs/{run}")).ok()["reverted_by"], "author"), json!(["ada"]));
+}
+
+#[test]
+fn a_span_a_passage_or_a_clause_can_be_taken_back_alone() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (run, changes) = redraft(&cluster, &doc);
+    cluster.settled_text(&doc);
+    let ada = cluster.person(1, "ada");
+    let passages = ada.get(&format!("{doc}/runs/{run}/passages")).ok()["passages"].take();
+    assert_eq!(column(&passages, "clause"), json!(["1", "2", "3"]));
+    assert_eq!((&passages[0]["original"], &passages[0]["written"]), (&json!("30"), &json!("60")));
+    ada.revert(&doc, json!({"run": run, "passages": [passages[1]["id"]]})).ok();
+    assert_eq!(cluster.settled_text(&doc), redrafted().replace("another", "one"));
+    ada.revert(&doc, json!({"run": run, "clause": "Law"})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("30", "60"));
+    ada.revert(&doc, json!({"first": changes[0], "last": changes[0]})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+    let next = cluster.agent(0).replace(&doc, Some(&run), "invoice", "bill").ok();
+    assert_eq!(column(&next["reverted_by"], "author"), json!(["ada", "ada", "ada"]));
+}
+
+#[test]
+fn an_authors_runs_in_a_period_go_as_one_revert() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (first, _) = redraft(&cluster, &doc);
+    let agent = cluster.agent(0);
+    let second = agent.open_run(&doc);
+    agent.replace(&doc, Some(&second), "invoice", "bill").ok();
+    let ada = cluster.person(2, "ada");
+    let none = ada.revert(&doc, json!({"author": "drafter", "until": "2001-02-03T04:05:06Z"})).ok();
+    assert_eq!((&none["runs"], &none["changed"]), (&json!([]), &json!(false)));
+    let body = json!({"author": "drafter", "since": 1_000_000_000_000_u64, "key": "k"});
+    let made = ada.revert(&doc, body.clone()).ok();
+    assert!([first, second].iter().all(|run| list(&made["runs"]).contains(&json!(run))));
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+    assert_eq!(ada.revert(&doc, body).ok()["revert"], made["revert"]);
+}
+
+#[test]
+fn a_revert_waits_for_a_writer_that_is_gone_unless_told_not_to() {
+    let mut cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (run, changes) = redraft(&cluster, &doc);
+    cluster.settled_text(&doc);
+    cluster.stop(0);
+    let ada = cluster.person(1, "ada");
+    ada.revert(&doc, json!({"run": run, "wait_ms": 100})).refused(409, "missing_changes");
+    let unheard_of = format!("{}-{run}-99", "0".repeat(64));
+    ada.revert(&doc, json!({"run": run, "through": unheard_of, "wait_ms": 100})).refused(409, "missing_changes");
+    assert_eq!(cluster.settled_text(&doc), redrafted());
+    assert_eq!(ada.revert(&doc, json!({"run": run, "through": changes[2], "dry_run": true})).ok()["changed"], true);
+    ada.revert(&doc, json!({"run": run, "include_unseen": true})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+}
+
+#[test]
+fn kept_places_stay_marked_until_someone_settles_them() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (run, _) = redraft(&cluster, &doc);
+    let (ada, ben) = (cluster.person(0, "ada"), cluster.person(1, "ben"));
+    let previewed = ada.revert(&doc, json!({"run": run, "dry_run": true})).ok()["version"].take();
+    ada.replace(&doc, None, "60", "45").ok();
+    let at = string(&ada.get(&doc).ok()["text"]).chars().count() - "ware governs.\n".len();
+    ada.post(&format!("{doc}/edits"), json!({"base": ada.version(&doc), "edits": [{"at": at, "insert": "x"}]})).ok();
+    assert_eq!(ada.revert(&doc, json!({"run": run, "previewed": previewed})).ok()["moved"], true);
+    assert!(cluster.settled_text(&doc).contains("within 45 days"));
+
+    let places = || ben.get(&format!("{doc}/places")).ok()["places"].take();
+    let find = |kind: &str| list(&places()).iter().find(|place| place["kind"] == kind).unwrap().clone();
+    let settle = |place: &Value, body| ben.post(&format!("{doc}/places/{}/settle", string(&place["id"])), body);
+    let (overwritten, stranded) = (find("not_restored"), find("stranded"));
+    let passage = &overwritten["passage"];
+    assert_eq!(
+        (&passage["original"], &passage["written"], &passage["present"]),
+        (&json!("30"), &json!("60"), &json!("45"))
+    );
+    assert_eq!(column(&overwritten["by"], "author"), json!(["ada"]));
+    for _ in 0..2 {
+        settle(&overwritten, json!({"action": "restore", "key": "k"})).ok();
+    }
+    settle(&overwritten, json!({"action": "restore"})).refused(409, "conflict");
+    settle(&stranded, json!({"action": "remove"})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+    assert_eq!(places(), json!([]), "the other marks on the settled passage went with it");
+    settle(&json!({"id": "none"}), json!({})).refused(404, "not_found");
+}

@@ -1,0 +1,56 @@
+//! One agent taken back in many documents.
+
+use serde_json::json;
+
+use crate::support::{CONTRACT, Cluster, column, eventually, list, string};
+
+#[test]
+fn a_sweep_is_previewed_made_followed_and_undone_on_different_peers() {
+    let cluster = Cluster::start(5);
+    let docs: Vec<String> = (0..12).map(|_| cluster.document(CONTRACT)).collect();
+    let (agent, ada) = (cluster.agent(1), cluster.person(2, "ada"));
+    for doc in &docs[..10] {
+        agent.replace(doc, None, "30", "60").ok();
+        ada.replace(doc, None, "England", "Wales").ok();
+    }
+    cluster.person(0, "ben").post(&format!("{}/share", docs[9]), json!({"authors": ["drafter"]})).ok();
+    let with_both = CONTRACT.replace("England", "Wales").replace("30", "60");
+    let all_are = |docs: &[String], text: &str| docs.iter().for_each(|doc| assert_eq!(cluster.settled_text(doc), text));
+    all_are(&docs[..10], &with_both);
+
+    let preview = ada.post("/v1/sweeps", json!({"author": "drafter", "dry_run": true})).ok();
+    assert_eq!((&preview["sweep"], column(&preview["docs"], "edits")), (&json!(null), json!(vec![1; 9])));
+    all_are(&docs[..10], &with_both);
+
+    let body = json!({"author": "drafter", "reason": "Bad prompt", "key": "k"});
+    let made = ada.post("/v1/sweeps", body.clone()).ok();
+    assert_eq!((&made["complete"], column(&made["docs"], "state")), (&json!(true), json!(vec!["reverted"; 9])));
+    all_are(&docs[..9], &CONTRACT.replace("England", "Wales"));
+    all_are(&docs[9..10], &with_both);
+    assert_eq!(cluster.person(3, "ada").post("/v1/sweeps", body).ok()["docs"], made["docs"]);
+
+    let sweep = format!("/v1/sweeps/{}", string(&made["sweep"]));
+    let resumed = cluster.person(4, "ben").post(&format!("{sweep}/resume"), json!({})).ok();
+    assert_eq!(list(&resumed["docs"]).len(), 10, "ben may also open the restricted document");
+    assert_eq!(list(&ada.get(&format!("{}/reverts", docs[0])).ok()["reverts"]).len(), 1);
+    let undone = cluster.admin(0).post(&format!("{sweep}/undo"), json!({})).ok();
+    assert_eq!(column(&undone["docs"], "state"), json!(vec!["restored"; 10]));
+    ada.post(&format!("{sweep}/resume"), json!({})).ok();
+    all_are(&docs[..10], &with_both);
+}
+
+#[test]
+fn a_sweep_goes_on_after_its_reply_and_spares_later_work() {
+    let cluster = Cluster::start(3);
+    let docs: Vec<String> = (0..5).map(|_| cluster.document(CONTRACT)).collect();
+    let (agent, ada) = (cluster.agent(0), cluster.person(1, "ada"));
+    docs.iter().for_each(|doc| drop(agent.replace(doc, None, "30", "60").ok()));
+    let begun = ada.post("/v1/sweeps", json!({"author": "drafter", "wait_ms": 0})).body;
+    let sweep = format!("/v1/sweeps/{}", string(&begun["sweep"]));
+    eventually("it completes", || (cluster.person(2, "ben").get(&sweep).ok()["complete"] == true).then_some(()));
+    assert!(docs.iter().all(|doc| cluster.settled_text(doc) == CONTRACT));
+    let later = cluster.document(CONTRACT);
+    agent.replace(&later, None, "30", "60").ok();
+    assert_eq!(list(&ada.post(&format!("{sweep}/resume"), json!({})).ok()["docs"]).len(), 5);
+    assert!(cluster.settled_text(&later).contains("60 days"));
+}
