@@ -65,7 +65,7 @@ pub(super) async fn status(State(api): State<Api>, caller: Caller) -> Result<Rep
     let short_of_copies = peers.iter().map(|peer| peer.short_of_copies).sum();
     Reply::ok(ClusterStatus {
         safe: short_of_copies == 0 && statuses.iter().all(is_well) && peers.iter().all(|peer| peer.up || peer.laptop),
-        documents: statuses.iter().map(|status| status.documents).sum(),
+        documents: statuses.iter().map(|status| status.first_home_of).sum(),
         unsaved: peers.iter().map(|peer| peer.unsaved).sum(),
         short_of_copies,
         peers,

@@ -4,8 +4,10 @@ use axum::extract::State;
 use retract_api::{
     Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, Share, limits,
 };
-use retract_sync::{DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Query, Summary, attribute};
-use retract_text::{Key, Version};
+use retract_sync::{
+    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Query, Summary, Time, attribute,
+};
+use retract_text::{ChangeId, Key, Version};
 
 use super::cluster::{peer_names, survey};
 use super::extract::{Body, Caller, Params, Reply, check_name, page_size, parse_version, wait_ms};
@@ -151,7 +153,18 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<R
     set_attribute(&handle, attribute::ACCESS, &authors, key, request.wait_ms).await
 }
 
-pub async fn set_attribute(
+pub fn write_attribute(
+    node: &mut Node,
+    now: Time,
+    handle: &Handle,
+    attribute: (&str, &str),
+    key: Option<Key>,
+) -> Result<ChangeId> {
+    let signature = node.sign(now, &handle.caller.writer(), "");
+    Ok(node.write(now, handle.doc, |document| document.set_attributes(&[attribute], &signature, key))?)
+}
+
+async fn set_attribute(
     handle: &Handle,
     name: &str,
     value: &str,
@@ -159,11 +172,7 @@ pub async fn set_attribute(
     wait: Option<u64>,
 ) -> Result<Reply<Receipt>> {
     handle.caller.require_writer()?;
-    let change = handle.with(|node, now| {
-        let signature = node.sign(now, &handle.caller.writer(), "");
-        Ok(node.write(now, handle.doc, |document| document.set_attributes(&[(name, value)], &signature, key))?)
-    });
-    let change = change.await?;
+    let change = handle.with(|node, now| write_attribute(node, now, handle, (name, value), key)).await?;
     let saved = handle.saved(change, wait_ms(wait)).await?;
     Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
 }

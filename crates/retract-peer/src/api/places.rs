@@ -6,7 +6,7 @@ use retract_api::{Code, Place, Places, Receipt, Settle, Settlement};
 use retract_sync::{EditRequest, Node, Time};
 use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RunId, Splice, Unit};
 
-use super::docs::set_attribute;
+use super::docs::write_attribute;
 use super::edits;
 use super::extract::{Body, Name, Reply, check_name, wait_ms};
 use super::failure::{Failure, Result};
@@ -70,15 +70,16 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     handle.caller.require_writer()?;
     check_name("place", &place)?;
     let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
-    let edit = handle.with(|node, now| mend(node, now, &handle, &place, request.action, key)).await?;
-    // Nothing yields between the edit and the mark, so two people who settle one place here cannot both edit it.
-    let name = format!("{SETTLED}{place}");
-    let Reply(_, receipt) = set_attribute(&handle, &name, handle.caller.author(), key, request.wait_ms).await?;
-    let saved = match edit {
-        Some(edit) if receipt.saved => handle.saved(edit, wait_ms(request.wait_ms)).await?,
-        _ => receipt.saved,
+    // In one step, so that two people who settle a place on this peer cannot both edit it.
+    let edit_and_mark = |node: &mut Node, now| {
+        let edit = mend(node, now, &handle, &place, request.action, key)?;
+        let mark = (format!("{SETTLED}{place}"), handle.caller.author());
+        Ok((edit, write_attribute(node, now, &handle, (&mark.0, mark.1), key)?))
     };
-    Reply::written(saved, Receipt { saved, ..receipt })
+    let (edit, mark) = handle.with(edit_and_mark).await?;
+    let wait = wait_ms(request.wait_ms);
+    let saved = tokio::try_join!(handle.saved(edit.unwrap_or(mark), wait), handle.saved(mark, wait))? == (true, true);
+    Reply::written(saved, Receipt { version: retract_text::Version::from(mark).to_string(), saved })
 }
 
 /// Makes the edit that the settlement calls for, if any.

@@ -10,7 +10,7 @@ use super::handle::Handle;
 use super::reading::Outlined;
 use super::views;
 
-/// The change that opened the run. For typing, that may be a run that the author already has on this peer.
+/// The change that opened the run. Without a label, it is a run of typing, which the node closes after a pause.
 pub fn begin(
     node: &mut Node,
     now: Time,

@@ -62,7 +62,8 @@ pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
         reverted: info.reverted,
         reverted_by: standing(document, &info.reverts),
         automatic: info.signature.automatic,
-        started_ms: info.signature.time_ms,
+        // The run that creates a document has no time of its own, so that a retry builds the same change.
+        started_ms: if info.signature.time_ms == 0 { info.closed_ms.unwrap_or(0) } else { info.signature.time_ms },
         closed_ms: info.closed_ms,
     })
 }

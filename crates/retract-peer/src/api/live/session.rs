@@ -22,7 +22,7 @@ use crate::access::Denied;
 
 use crate::api::extract::{parse_change, parse_run, parse_version, wait_ms};
 use crate::api::failure::{Failure, Result};
-use crate::api::handle::{Handle, saved};
+use crate::api::handle::{Handle, check_access, saved};
 use crate::api::{edits, runs, views};
 use crate::clock::{now_ms, random};
 
@@ -80,6 +80,7 @@ impl Session {
         let since = hello.since.map(|since| parse_version("since", &since)).transpose()?;
         let (doc, unit) = (handle.doc, handle.unit);
         let enter = |node: &mut Node, now| {
+            check_access(node, doc, &handle.caller)?;
             let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
             let welcome = node.read(now, doc, |document| {
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
@@ -97,11 +98,14 @@ impl Session {
             node.watch(doc)?;
             outbox.send(&PeerMessage::Welcome(Box::new(welcome)));
             handle.api.core.rooms().join(doc, Client::new(outbox.clone(), handle.caller.clone(), unit));
-            Ok(())
+            Ok::<_, Failure>(())
         };
-        // Changes that the node has yet to report will be in the welcome, so they must not follow it.
-        handle.api.core.flush();
-        handle.api.pace.account(&handle.caller).meter(handle.with(enter)).await?;
+        let enter = async {
+            // Changes that the node has yet to report will be in the welcome, so they must not follow it.
+            handle.api.core.flush();
+            handle.api.core.with(enter)
+        };
+        handle.api.pace.account(&handle.caller).meter(enter).await?;
         let (writer, name) = (handle.caller.writer(), format!("{:016x}", u64::from_le_bytes(random())));
         Ok(Self { handle, outbox, writer, name, shows_cursor: false, run: None, previous: None, written: Vec::new() })
     }
