@@ -24,12 +24,12 @@ impl Doc {
         &self.id
     }
 
-    /// A handle whose reads wait for a version, accept a stale copy or count in another unit.
+    /// A handle whose calls wait for a version, accept a stale copy or count in another unit.
     pub fn reading(&self, read: api::Read) -> Self {
         Self { read, ..self.clone() }
     }
 
-    /// A handle whose reads wait until the peer holds `version`.
+    /// A handle whose calls wait until the peer holds `version`.
     pub fn after(&self, version: &str) -> Self {
         self.reading(api::Read { after: Some(version.into()), ..self.read.clone() })
     }
@@ -44,7 +44,8 @@ impl Doc {
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, retry: Retry) -> Result<T> {
-        self.transport.call(Request::post(&[&["docs", &self.id], path].concat(), body).retry(retry)).await
+        let request = Request::post(&[&["docs", &self.id], path].concat(), body);
+        self.transport.call(request.query(&self.read).retry(retry)).await
     }
 
     pub async fn read(&self) -> Result<api::Doc> {

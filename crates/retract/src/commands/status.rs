@@ -58,6 +58,8 @@ fn verdict(status: &api::ClusterStatus) -> String {
     }
     let troubles = [
         (servers().filter(|peer| !peer.up).count() as u64, "peer", "down"),
+        (servers().filter(|peer| peer.disk_failure.is_some()).count() as u64, "peer", "unable to write"),
+        (status.peers.iter().map(|peer| peer.damaged).sum(), "document", "with a damaged copy"),
         (status.unsaved, "document", "with edits on one machine only"),
         (status.short_of_copies, "document", "short of copies"),
     ];
@@ -67,7 +69,12 @@ fn verdict(status: &api::ClusterStatus) -> String {
 }
 
 fn peers(status: &api::ClusterStatus, all: bool) {
-    let troubled = |peer: &api::PeerStatus| !peer.up || peer.draining || peer.unsaved + peer.short_of_copies > 0;
+    let troubled = |peer: &api::PeerStatus| {
+        !peer.up
+            || peer.draining
+            || peer.disk_failure.is_some()
+            || peer.unsaved + peer.short_of_copies + peer.damaged > 0
+    };
     let all = all || status.peers.len() <= MOST_PEERS;
     let mut listed: Vec<_> = status.peers.iter().filter(|peer| all || troubled(peer)).collect();
     listed.sort_by_key(|peer| (&peer.office, &peer.machine, &peer.url));
@@ -75,6 +82,8 @@ fn peers(status: &api::ClusterStatus, all: bool) {
         let state = match peer {
             api::PeerStatus { up: false, laptop: true, .. } => "laptop, away".into(),
             api::PeerStatus { up: false, .. } => paint(BAD, "down"),
+            api::PeerStatus { disk_failure: Some(cause), .. } => paint(BAD, brief(cause, 60)),
+            api::PeerStatus { damaged: damaged @ 1.., .. } => paint(BAD, format_args!("{damaged} damaged")),
             api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),
             api::PeerStatus { laptop: true, .. } => "laptop".into(),
             _ => "up".into(),

@@ -1,6 +1,5 @@
 //! The commands that take back one author across documents.
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -12,10 +11,9 @@ use super::{Action, Call, Context, NOT_SAFE, render};
 use crate::connect::short;
 use crate::terminal::{self, BAD, STRONG, brief, count, grouped, line, paint, say};
 
-/// How long each call waits, and so how often progress is shown.
-const WAIT: api::Wait = api::Wait { wait_ms: Some(1_000) };
-/// A sweep that has made no progress for this long is reported as it stands.
-const STALL: Duration = Duration::from_secs(10);
+/// How long the first call waits before progress is shown.
+const WAIT: api::Wait = api::Wait { wait_ms: Some(FIRST_WAIT_MS) };
+const FIRST_WAIT_MS: u64 = 1_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -65,7 +63,7 @@ impl Action for Start {
         if !started.complete {
             anstream::eprintln!("If this is interrupted, go on with: retract sweep resume {}", line(&id));
         }
-        follow(context, started, SweptState::Reverted, async || context.client.resume_sweep(&id, &WAIT).await).await
+        follow(context, started, SweptState::Reverted, async |wait| context.client.resume_sweep(&id, &wait).await).await
     }
 }
 
@@ -87,8 +85,8 @@ pub struct Resume {
 
 impl Action for Resume {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let resume = async || context.client.resume_sweep(&self.sweep, &WAIT).await;
-        follow(context, resume().await?, SweptState::Reverted, resume).await
+        let resume = async |wait| context.client.resume_sweep(&self.sweep, &wait).await;
+        follow(context, resume(WAIT).await?, SweptState::Reverted, resume).await
     }
 }
 
@@ -99,28 +97,30 @@ pub struct Undo {
 
 impl Action for Undo {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let undo = async || context.client.undo_sweep(&self.sweep, &WAIT).await;
-        follow(context, undo().await?, SweptState::Restored, undo).await
+        let undo = async |wait| context.client.undo_sweep(&self.sweep, &wait).await;
+        follow(context, undo(WAIT).await?, SweptState::Restored, undo).await
     }
 }
 
-/// Repeats `step`, which is safe to repeat, until the sweep is complete or stalls. Then prints the report.
+/// Repeats `step`, which is safe to repeat, until the sweep is complete or gets no further. Then prints the report.
 async fn follow(
     context: &Context,
     mut sweep: api::Sweep,
     goal: SweptState,
-    step: impl AsyncFn() -> retract_client::Result<api::Sweep>,
+    step: impl AsyncFn(api::Wait) -> retract_client::Result<api::Sweep>,
 ) -> Result<ExitCode> {
-    let mut best = (0, Instant::now());
-    while !sweep.complete && best.1.elapsed() < STALL {
-        let done = sweep.docs.iter().filter(|doc| doc.state == goal && doc.saved).count();
-        if done > best.0 {
-            best = (done, Instant::now());
-            let end = if std::io::stderr().is_terminal() { '\r' } else { '\n' };
-            eprint!("{} of {} done{end}", grouped(done as u64), count(sweep.docs.len(), "document"));
+    let progress = |sweep: &api::Sweep| sweep.docs.iter().filter(|doc| doc.state == goal && doc.saved).count();
+    let mut wait_ms = FIRST_WAIT_MS;
+    while !sweep.complete {
+        let (before, began) = (progress(&sweep), Instant::now());
+        anstream::eprintln!("{} of {} done", grouped(before as u64), count(sweep.docs.len(), "document"));
+        // Each step looks at every document again, so the waits double to keep that work in proportion.
+        wait_ms = (2 * wait_ms).min(api::limits::WAIT_MS);
+        sweep = step(api::Wait { wait_ms: Some(wait_ms) }).await?;
+        let more_time_may_help = began.elapsed() >= Duration::from_millis(wait_ms) && wait_ms < api::limits::WAIT_MS;
+        if progress(&sweep) <= before && !more_time_may_help {
+            break;
         }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        sweep = step().await?;
     }
     let done =
         context.print(&sweep, |sweep| report(sweep, if goal == SweptState::Restored { "undo" } else { "resume" }))?;
