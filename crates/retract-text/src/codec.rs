@@ -2,21 +2,44 @@
 
 use crate::Error;
 
-#[inline]
-pub(crate) fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
+pub(crate) trait Sink {
+    fn byte(&mut self, byte: u8);
+    fn raw(&mut self, bytes: &[u8]);
+
+    #[inline]
+    fn varint(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.byte(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.byte(value as u8);
     }
-    out.push(value as u8);
+
+    #[inline]
+    fn bytes(&mut self, bytes: &[u8]) {
+        self.varint(bytes.len() as u64);
+        self.raw(bytes);
+    }
 }
 
-#[inline]
-pub(crate) fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
-    put_varint(out, bytes.len() as u64);
-    out.extend_from_slice(bytes);
-}
+macro_rules! sinks {
+    ($($buffer:ty),*) => {$(
+        impl Sink for $buffer {
+            #[inline]
+            fn byte(&mut self, byte: u8) {
+                self.push(byte);
+            }
 
+            #[inline]
+            fn raw(&mut self, bytes: &[u8]) {
+                self.extend_from_slice(bytes);
+            }
+        }
+    )*};
+}
+sinks!(Vec<u8>, crate::change::Bytes);
+
+#[derive(Default)]
 pub(crate) struct Reader<'a> {
     rest: &'a [u8],
 }
@@ -26,6 +49,10 @@ const SHORT: Error = Error::Malformed("the data ends early");
 impl<'a> Reader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { rest: bytes }
+    }
+
+    pub fn len(&self) -> usize {
+        self.rest.len()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Error;
-use crate::codec::{Reader, put_varint};
+use crate::codec::{Reader, Sink};
 
 /// The BLAKE3 hash of a change's canonical encoding.
 pub type Hash = [u8; 32];
@@ -131,7 +131,7 @@ impl fmt::Display for Version {
         for head in &self.0 {
             bytes.extend_from_slice(&head.tag.to_be_bytes());
             bytes.extend_from_slice(&head.run.0.to_be_bytes());
-            put_varint(&mut bytes, head.seq.into());
+            bytes.varint(head.seq.into());
         }
         // The letter keeps a version from starting with `-`, which a command line would take for a flag.
         write!(f, "v{}", URL_SAFE_NO_PAD.encode(bytes))

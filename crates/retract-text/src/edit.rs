@@ -1,0 +1,245 @@
+//! Writes a run's edits, on the text as their author saw it.
+
+use smallvec::smallvec;
+
+use crate::change::Bytes;
+use crate::history::graph::Lvs;
+use crate::history::{Namer, Path};
+use crate::local::{ChainIx, Effect, Op, Operation, RunIx, Target};
+use crate::policy::{self, Burst, Plan};
+use crate::receive::Resolved;
+use crate::state::Watch;
+use crate::{Change, Document, Edit, Error, Hash, Key, OwnUndo, Patch, Received, Size, Splice, Unit, Version, Written};
+
+/// Where a change goes. While one is held, the document looks at `parents`.
+pub(crate) struct Footing {
+    path: Path,
+    parents: Lvs,
+}
+
+const NO_SPLICE: Splice = Splice { at: 0, delete: 0, insert: "" };
+
+impl Document {
+    /// A retry, by key or by equal content, succeeds even after the run was closed or taken back.
+    /// Splices that change nothing still make a change, with no patches.
+    pub fn edit(&mut self, edit: &Edit) -> Result<Written, Error> {
+        self.once(edit.key, |document| {
+            let run = document.find_edit_run(edit.run)?;
+            let allowed = document.takes_edits(run);
+            let footing = document.footing(run, edit.base)?;
+            let written = document.edit_at(&footing, edit, allowed);
+            document.look_at_present();
+            written
+        })
+    }
+
+    #[inline]
+    fn edit_at(&mut self, footing: &Footing, edit: &Edit, allowed: Result<(), Error>) -> Result<Written, Error> {
+        // Only a change that forks its run can be here already.
+        if !footing.path.forks() {
+            allowed.clone()?;
+        }
+        let may_split_pairs = self.check_splices(edit)?;
+        if let [_, _, ..] = edit.splices {
+            return self.edit_many(footing, edit, may_split_pairs, allowed);
+        }
+        let mut burst = self.burst(&footing.path);
+        let operation = self.plan(&burst, &footing.path, edit.splices.first().unwrap_or(&NO_SPLICE), edit.unit);
+        let operation = operation.ok_or(Error::SplitsCharacter { edit: 0 })?;
+        let written = self.write_one(footing, &operation, edit.key, allowed)?;
+        if written.change.is_some() {
+            burst.absorb(&self.history, Op { chain: footing.path.chain, seq: footing.path.seq }, &operation);
+        }
+        self.runs[footing.path.run as usize].burst = Some(burst);
+        Ok(written)
+    }
+
+    /// Each splice must be applied before the next can be planned, and that cannot be rolled back. So a change that
+    /// may turn out to be a retry or to be invalid is first written on a copy.
+    fn edit_many(
+        &mut self,
+        footing: &Footing,
+        edit: &Edit,
+        may_fail: bool,
+        allowed: Result<(), Error>,
+    ) -> Result<Written, Error> {
+        if !footing.path.forks() && !may_fail {
+            let (change, patches) = self.write_many(footing, edit)?;
+            return Ok(Written { id: change.id(), change: Some(change), patches });
+        }
+        let (change, _) = self.clone().write_many(footing, edit)?;
+        self.look_at_present();
+        if self.history.find_change(&change.id()).is_err() {
+            allowed?;
+        }
+        Ok(match self.receive(&change)? {
+            Received::Applied(patches) => Written { id: change.id(), change: Some(change), patches },
+            Received::Duplicate => Written::retry(change.id()),
+        })
+    }
+
+    fn write_many(&mut self, footing: &Footing, edit: &Edit) -> Result<(Change, Vec<Patch>), Error> {
+        let (start, count) = (footing.path, edit.splices.len() as u32);
+        let (mut bytes, mut burst) = (self.header(footing, edit.key), self.burst(&start));
+        let mut watch = if self.cuts.is_empty() { Watch::patches() } else { Watch::Nothing };
+        self.begin(&start, count, &footing.parents, Hash::default());
+        let (mut path, mut irregular) = (start, false);
+        for (index, splice) in edit.splices.iter().enumerate() {
+            let operation =
+                self.plan(&burst, &path, splice, edit.unit).ok_or(Error::SplitsCharacter { edit: index })?;
+            let mut namer = Namer::writing(&self.history, &path);
+            namer.operation(&operation).write(&mut bytes);
+            irregular |= namer.irregular;
+            self.apply(path.chain, &operation, &mut watch);
+            burst.absorb(&self.history, Op { chain: path.chain, seq: path.seq }, &operation);
+            path.advance(&operation.text);
+        }
+        let change = Change::seal(bytes, Some((edit.run, start.seq)), count);
+        self.history.seal(&start, &change, edit.key, irregular);
+        self.runs[start.run as usize].burst = Some(burst);
+        if !self.cuts.is_empty() {
+            // The patches must fit the present text, so step to it without this change and then add the change.
+            self.look_at(smallvec![Op { chain: start.chain, seq: start.seq }], &mut watch);
+            watch = Watch::patches();
+            self.look_at(smallvec![], &mut watch);
+        }
+        Ok((change, watch.into_patches()))
+    }
+
+    /// Checks that every splice is in range. Returns whether one might split a surrogate pair.
+    #[inline]
+    fn check_splices(&self, edit: &Edit) -> Result<bool, Error> {
+        let mut wide = self.size().chars != self.size().utf16;
+        let (mut len, mut bytes) = (self.size().get(edit.unit) as usize, 0);
+        for (index, splice) in edit.splices.iter().enumerate() {
+            let (end, size) = (splice.at.saturating_add(splice.delete), Size::of(splice.insert));
+            if end > len {
+                return Err(Error::OutOfRange { edit: index, end, len });
+            }
+            len = len - splice.delete + size.get(edit.unit) as usize;
+            (wide, bytes) = (wide || size.chars != size.utf16, bytes + splice.insert.len());
+        }
+        self.check_room(bytes, edit.splices.len())?;
+        Ok(wide && edit.unit == Unit::Utf16)
+    }
+
+    /// Keeps every counter well inside its type, also after merging with replicas that are as full.
+    #[inline]
+    pub(crate) fn check_room(&self, bytes: usize, operations: usize) -> Result<(), Error> {
+        const MOST: usize = 1 << 28;
+        if self.history.chars + bytes > MOST || self.history.graph.len as usize + operations > MOST {
+            return Err(Error::TooLarge("a document's history holds at most 268 million edits and characters"));
+        }
+        Ok(())
+    }
+
+    /// `None` if the splice would split a surrogate pair.
+    #[inline]
+    fn plan<'a>(&mut self, burst: &Burst, path: &Path, splice: &Splice<'a>, unit: Unit) -> Option<Operation<'a>> {
+        let start = self.scalar_offset(splice.at as u32, unit)?;
+        let end =
+            if splice.delete == 0 { start } else { self.scalar_offset((splice.at + splice.delete) as u32, unit)? };
+        Some(match policy::plan(self, burst, path.run, start..end, splice.insert) {
+            Plan::Write(operation) => operation,
+            Plan::Retype => {
+                let target = self.history.intern(Target { run: path.run, edits: burst.set.ops.clone(), own: true });
+                Operation {
+                    continues: true,
+                    ..Operation::with([Effect::Level { target, level: self.level(target) | 1 }])
+                }
+            }
+        })
+    }
+
+    /// The burst that ends just before `path`, from the cache if it is there.
+    #[inline]
+    fn burst(&mut self, path: &Path) -> Box<Burst> {
+        let prev = path.prev.expect("an edit follows its run's opening");
+        let cached = self.runs[path.run as usize].burst.take().filter(|burst| burst.last() == Some(prev));
+        cached.unwrap_or_else(|| Box::new(Burst::ending_at(&self.history, prev)))
+    }
+
+    /// Ctrl-Z or redo. Unlike a revert, it is part of its author's run and appears in no list of reverts.
+    pub fn undo_own(&mut self, undo: &OwnUndo) -> Result<Written, Error> {
+        self.once(undo.key, |document| {
+            let run = document.find_edit_run(undo.run)?;
+            let allowed = document.takes_edits(run);
+            let target = Target { own: true, ..document.span_target(&undo.first, &undo.last)? };
+            let author = |run| &document.history.run(run).opening.signature.author;
+            if author(target.run) != author(run) {
+                return Err(Error::BadSelection("only one's own edits can be undone this way"));
+            }
+            let footing = document.footing(run, undo.base)?;
+            let seen = target.edits.iter().all(|ops| ops.end <= document.history.chain(ops.chain).standings.cut);
+            if !seen {
+                document.look_at_present();
+                return Err(Error::BadSelection("the edits to undo must be in the base version"));
+            }
+            let target = document.history.intern(target);
+            let level = if undo.redo { document.level(target).next_multiple_of(2) } else { document.level(target) | 1 };
+            document.write_one(&footing, &Operation::with([Effect::Level { target, level }]), undo.key, allowed)
+        })
+    }
+
+    /// Makes the document look at `base`, and finds the place there for a run's next change.
+    #[inline]
+    pub(crate) fn footing(&mut self, run: RunIx, base: Option<&Version>) -> Result<Footing, Error> {
+        let history = &self.history;
+        let mut parents = base.map_or_else(|| Ok(history.graph.heads.clone()), |base| history.find_version(base))?;
+        let (mut cuts, opening) = (history.cuts(&parents), history.opening(run));
+        if let Some(cut) = cuts.iter_mut().find(|cut| **cut == opening) {
+            cut.seq = 1;
+            parents.push(history.lv(opening));
+            cuts.retain(|cut| cut.seq < history.chain(cut.chain).next_seq);
+        }
+        self.look_at(cuts, &mut Watch::Nothing);
+        Ok(Footing { path: Path::after(&self.history, self.tip(run)), parents })
+    }
+
+    /// The furthest operation of a run that is not absent.
+    #[inline]
+    pub(crate) fn tip(&self, run: RunIx) -> Op {
+        let history = &self.history;
+        let last = |&chain: &ChainIx| {
+            let held = history.chain(chain);
+            let end = held.next_seq.min(held.standings.cut);
+            (end > held.first_seq).then(|| Op { chain, seq: end - 1 })
+        };
+        let tips = history.run(run).chains.iter().filter_map(last);
+        let tip = tips.max_by(|a, b| a.seq.cmp(&b.seq).then_with(|| history.fork_order(a.chain, b.chain)));
+        tip.expect("a run's opening is never absent from its own changes")
+    }
+
+    #[inline]
+    fn header(&self, footing: &Footing, key: Option<Key>) -> Bytes {
+        let (history, mut bytes) = (&self.history, Bytes::new());
+        let prev = history.lv(footing.path.prev.expect("an edit follows its run's opening"));
+        history.header(prev, &footing.parents, key, |lv| history.hash(lv)).write(&mut bytes);
+        bytes
+    }
+
+    /// Writes a change of one operation, and returns to the present. `allowed` is ignored for a retry.
+    #[inline]
+    pub(crate) fn write_one(
+        &mut self,
+        footing: &Footing,
+        operation: &Operation,
+        key: Option<Key>,
+        allowed: Result<(), Error>,
+    ) -> Result<Written, Error> {
+        let Footing { path, parents } = footing;
+        let (mut bytes, mut namer) = (self.header(footing, key), Namer::writing(&self.history, path));
+        namer.operation(operation).write(&mut bytes);
+        let irregular = namer.irregular;
+        let change = Change::seal(bytes, Some((self.history.run(path.run).id, path.seq)), 1);
+        self.look_at_present();
+        if path.forks() && self.history.find_change(&change.id()).is_ok() {
+            return Ok(Written::retry(change.id()));
+        }
+        allowed?;
+        let operations = std::slice::from_ref(operation);
+        let patches =
+            self.commit(Resolved { change: &change, path: *path, opening: None, parents, key, operations, irregular });
+        Ok(Written { id: change.id(), change: Some(change), patches })
+    }
+}

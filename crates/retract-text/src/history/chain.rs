@@ -1,0 +1,217 @@
+//! A straight stretch of one run's operations, with the text that they wrote.
+//!
+//! A run is a tree: two changes may follow the same one. The first to arrive extends the chain, and the other starts
+//! a new chain, so replicas may cut the same run into different chains.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::chars::Chars;
+use crate::Hash;
+use crate::local::{ChainIx, Effect, Lv, Operation, Origins, RunIx, Slot, Slots, count_step};
+use crate::state::Standings;
+
+/// Stands for a missing origin, since `Option<Slot>` would make every stroke larger.
+pub(crate) const NO_SLOT: Slot = Slot { chain: u32::MAX, n: 0 };
+
+fn some(slot: Slot) -> Option<Slot> {
+    Some(slot).filter(|slot| *slot != NO_SLOT)
+}
+
+/// Operations from `seq` up to the next stroke. The fields describe the first; the others just carry on from it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stroke {
+    pub seq: u32,
+    /// How many characters the run had written before it.
+    pub n: u32,
+    pub body: Body,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Body {
+    /// With `typing`, each operation inserts one character. Otherwise one operation inserts them all.
+    Insert { typing: bool, continues: bool, replaces: bool, left: Slot, right: Slot },
+    /// Each operation deletes one slot, the neighbour in its chain of the one before.
+    Erase { continues: bool, forward: bool, first: Slot },
+    /// One operation, whose effects are `start..end` of the chain's.
+    General { continues: bool, replaces: bool, left: Slot, start: u32, end: u32 },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Chain {
+    pub run: RunIx,
+    /// The chain that holds the operation before `first_seq`.
+    pub parent: Option<ChainIx>,
+    pub first_seq: u32,
+    pub next_seq: u32,
+    pub first_char: u32,
+    pub text: Chars,
+    pub strokes: Vec<Stroke>,
+    pub effects: Vec<Effect>,
+    /// Its segments in the graph, in order.
+    pub segments: SmallVec<[u32; 4]>,
+    /// Its last change, if it has grown since it was loaded.
+    pub tip: Option<(Lv, Hash)>,
+    pub standings: Standings,
+}
+
+impl Chain {
+    pub fn next_char(&self) -> u32 {
+        self.first_char + self.text.len() as u32
+    }
+
+    /// The numbers of its operations, or of its characters.
+    pub fn numbers<const OF_OPS: bool>(&self) -> Range<u32> {
+        if OF_OPS { self.first_seq..self.next_seq } else { self.first_char..self.next_char() }
+    }
+
+    pub fn char(&self, n: u32) -> char {
+        self.text.get((n - self.first_char) as usize)
+    }
+
+    pub fn spell(&self, chars: Range<u32>, out: &mut String) {
+        self.text.spell((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize, out);
+    }
+
+    /// Appends an operation. `own` is this chain's index.
+    pub fn push(&mut self, own: ChainIx, op: &Operation) {
+        let (seq, n) = (self.next_seq, self.next_char());
+        self.next_seq += 1;
+        self.text.push_str(&op.text);
+        let (written, continues, replaces) = (self.next_char() - n, op.continues, op.origins.replaces);
+        let (left, right) = (op.origins.left.unwrap_or(NO_SLOT), op.origins.right.unwrap_or(NO_SLOT));
+        let last = self.strokes.last_mut().filter(|_| continues);
+        let body = match (written, &op.effects[..]) {
+            (1.., []) => {
+                let carries_on = written == 1 && !replaces && right == NO_SLOT && left.chain == own && left.n + 1 == n;
+                if carries_on && matches!(last, Some(Stroke { body: Body::Insert { typing: true, .. }, .. })) {
+                    return;
+                }
+                Body::Insert { typing: written == 1, continues, replaces, left, right }
+            }
+            (0, [Effect::Delete(slots)]) if slots.len() == 1 => {
+                if let Some(Stroke { seq: first_seq, body: Body::Erase { forward, first, .. }, .. }) = last {
+                    let (done, ahead) = (seq - *first_seq, slots.start > first.n);
+                    if slots.chain == first.chain
+                        && slots.start.abs_diff(first.n) == done
+                        && (done == 1 || ahead == *forward)
+                    {
+                        *forward = ahead;
+                        return;
+                    }
+                }
+                Body::Erase { continues, forward: false, first: slots.first() }
+            }
+            _ => {
+                let start = self.effects.len() as u32;
+                self.effects.extend(op.origins.right.map(Effect::Right));
+                self.effects.extend_from_slice(&op.effects);
+                Body::General { continues, replaces, left, start, end: self.effects.len() as u32 }
+            }
+        };
+        self.strokes.push(Stroke { seq, n, body });
+    }
+
+    /// The index of the last stroke for which `before` holds. Most look-ups want the newest.
+    fn last_stroke(&self, before: impl Fn(&Stroke) -> bool) -> usize {
+        count_step();
+        let last = self.strokes.len() - 1;
+        if before(&self.strokes[last]) { last } else { self.strokes.partition_point(before) - 1 }
+    }
+
+    fn stroke_of(&self, seq: u32) -> usize {
+        self.last_stroke(|stroke| stroke.seq <= seq)
+    }
+
+    /// How many characters the run had written before operation `seq`.
+    pub fn chars_before(&self, seq: u32) -> u32 {
+        if seq >= self.next_seq {
+            return self.next_char();
+        }
+        if seq <= self.first_seq {
+            return self.first_char;
+        }
+        let stroke = &self.strokes[self.stroke_of(seq)];
+        if let Body::Insert { typing: true, .. } = stroke.body { stroke.n + (seq - stroke.seq) } else { stroke.n }
+    }
+
+    /// The operation that wrote character `n`.
+    pub fn writer(&self, n: u32) -> u32 {
+        let stroke = &self.strokes[self.last_stroke(|stroke| stroke.n <= n)];
+        if let Body::Insert { typing: true, .. } = stroke.body { stroke.seq + (n - stroke.n) } else { stroke.seq }
+    }
+
+    pub fn origins(&self, own: ChainIx, n: u32) -> Origins {
+        let stroke = &self.strokes[self.last_stroke(|stroke| stroke.n <= n)];
+        match stroke.body {
+            Body::Insert { replaces, left, right, .. } if stroke.n == n => {
+                Origins { left: some(left), right: some(right), replaces }
+            }
+            Body::General { replaces, left, start, end, .. } if stroke.n == n => {
+                let right = match self.effects[start as usize..end as usize] {
+                    [Effect::Right(right), ..] => Some(right),
+                    _ => None,
+                };
+                Origins { left: some(left), right, replaces }
+            }
+            _ => Origins { left: Some(Slot { chain: own, n: n - 1 }), ..Origins::default() },
+        }
+    }
+
+    /// Operation `seq` as it was pushed.
+    pub fn operation(&self, own: ChainIx, seq: u32) -> Operation<'static> {
+        let stroke = &self.strokes[self.stroke_of(seq)];
+        let (Body::Insert { continues, .. } | Body::Erase { continues, .. } | Body::General { continues, .. }) =
+            stroke.body;
+        let mut op = Operation { continues: continues || seq > stroke.seq, ..Operation::default() };
+        let chars = self.chars_before(seq)..self.chars_before(seq + 1);
+        if !chars.is_empty() {
+            op.origins = self.origins(own, chars.start);
+            self.spell(chars, op.text.to_mut());
+        }
+        self.each_effect(seq..seq + 1, |_, effect| op.effects.push(effect));
+        op
+    }
+
+    /// The effects of some operations, each with its operation. Erased neighbours come as one `Delete`, with the first.
+    pub fn each_effect(&self, ops: Range<u32>, mut visit: impl FnMut(u32, Effect)) {
+        self.each_stroke(ops, |stroke, ops| match stroke.body {
+            Body::Insert { .. } => {}
+            Body::Erase { forward, first, .. } => {
+                let (skipped, count) = (ops.start - stroke.seq, ops.end - ops.start);
+                let start = if forward { first.n + skipped } else { first.n + 1 - skipped - count };
+                visit(ops.start, Effect::Delete(Slots { chain: first.chain, start, end: start + count }));
+            }
+            Body::General { start, end, .. } => {
+                let effects = self.effects[start as usize..end as usize].iter();
+                effects
+                    .filter(|effect| !matches!(effect, Effect::Right(_)))
+                    .for_each(|effect| visit(stroke.seq, *effect));
+            }
+        });
+    }
+
+    /// The strokes that hold some operations, each with its share of them.
+    pub fn each_stroke(&self, ops: Range<u32>, mut visit: impl FnMut(&Stroke, Range<u32>)) {
+        let (mut seq, end) = (ops.start.max(self.first_seq), ops.end.min(self.next_seq));
+        if seq >= end {
+            return;
+        }
+        let mut index = self.stroke_of(seq);
+        while seq < end {
+            count_step();
+            let stop = self.strokes.get(index + 1).map_or(end, |next| next.seq.min(end));
+            visit(&self.strokes[index], seq..stop);
+            (seq, index) = (stop, index + 1);
+        }
+    }
+
+    /// Gives back the room kept for growth.
+    pub fn shrink_to_fit(&mut self) {
+        self.text.shrink_to_fit();
+        self.strokes.shrink_to_fit();
+        self.effects.shrink_to_fit();
+        self.segments.shrink_to_fit();
+    }
+}

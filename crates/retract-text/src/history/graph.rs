@@ -1,0 +1,153 @@
+//! Which changes each change's writer had seen.
+
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::local::{ChainIx, Lv, Op, count_step};
+
+pub(crate) type Lvs = SmallVec<[Lv; 4]>;
+
+/// Operations of one chain that were applied one after another, from `lv` up to the next segment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment {
+    pub lv: Lv,
+    pub chain: ChainIx,
+    pub seq: u32,
+    /// The Lamport time of its first operation.
+    pub clock: u32,
+    /// Where the parents of its first change start in the graph's list.
+    parents: u32,
+    /// It is one change. Otherwise each operation is a change, whose only parent is the one before.
+    pub batch: bool,
+}
+
+/// A change is known here by the [`Lv`] of its last operation.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Graph {
+    pub segments: Vec<Segment>,
+    parents: Vec<Lv>,
+    pub len: Lv,
+    /// The changes without children, in order.
+    pub heads: Lvs,
+}
+
+impl Graph {
+    /// Adds a change of `count` operations. Returns the index of its segment if it starts one.
+    pub fn push(&mut self, first: Op, count: u32, parents: &[Lv]) -> Option<u32> {
+        let carries_on = count == 1
+            && matches!(parents, [parent] if parent + 1 == self.len)
+            && self.segments.last().is_some_and(|last| last.chain == first.chain && !last.batch);
+        if carries_on {
+            *self.heads.last_mut().expect("the newest change is a head") = self.len;
+            self.len += 1;
+            return None;
+        }
+        Some(self.push_segment(first, count, count > 1, parents))
+    }
+
+    pub fn push_segment(&mut self, first: Op, count: u32, batch: bool, parents: &[Lv]) -> u32 {
+        let clock = parents.iter().map(|&parent| self.clock(parent) + 1).max().unwrap_or(0);
+        let (lv, start) = (self.len, self.parents.len() as u32);
+        self.segments.push(Segment { lv, chain: first.chain, seq: first.seq, clock, parents: start, batch });
+        self.parents.extend_from_slice(parents);
+        self.len += count;
+        self.heads.retain(|head| !parents.contains(head));
+        self.heads.push(self.len - 1);
+        self.segments.len() as u32 - 1
+    }
+
+    /// Gallops back from the newest segment, since recent changes are asked for most.
+    pub fn segment_of(&self, lv: Lv) -> usize {
+        let (mut high, mut step) = (self.segments.len(), 1);
+        loop {
+            let low = high.saturating_sub(step);
+            if self.segments[low].lv <= lv {
+                return low + self.segments[low + 1..high].partition_point(|segment| segment.lv <= lv);
+            }
+            (high, step) = (low, step * 4);
+        }
+    }
+
+    pub fn segment_end(&self, index: usize) -> Lv {
+        self.segments.get(index + 1).map_or(self.len, |next| next.lv)
+    }
+
+    pub fn segment_parents(&self, index: usize) -> &[Lv] {
+        let end = self.segments.get(index + 1).map_or(self.parents.len(), |next| next.parents as usize);
+        &self.parents[self.segments[index].parents as usize..end]
+    }
+
+    pub fn op(&self, lv: Lv) -> Op {
+        let segment = &self.segments[self.segment_of(lv)];
+        Op { chain: segment.chain, seq: segment.seq + (lv - segment.lv) }
+    }
+
+    fn clock(&self, lv: Lv) -> u32 {
+        let segment = &self.segments[self.segment_of(lv)];
+        segment.clock + (lv - segment.lv)
+    }
+
+    /// The operations of the change that holds `lv`.
+    pub fn change_of(&self, lv: Lv) -> Range<Lv> {
+        let index = self.segment_of(lv);
+        let segment = &self.segments[index];
+        if segment.batch { segment.lv..self.segment_end(index) } else { lv..lv + 1 }
+    }
+
+    pub fn parents(&self, change: Lv) -> Lvs {
+        let index = self.segment_of(change);
+        let segment = &self.segments[index];
+        if segment.batch || segment.lv == change { self.segment_parents(index).into() } else { [change - 1][..].into() }
+    }
+
+    /// The operations in `outer` and its ancestors that are not in `inner` and its ancestors, newest first.
+    /// Each range lies in one segment. The walk ends where the two meet.
+    pub fn difference(&self, outer: &[Lv], inner: &[Lv]) -> Vec<Range<Lv>> {
+        // At equal places the shared entry sorts higher, so it is taken first.
+        let marked = outer.iter().map(|&lv| (lv, false)).chain(inner.iter().map(|&lv| (lv, true)));
+        let mut queue: BinaryHeap<(Lv, bool)> = marked.collect();
+        let (mut unshared, mut found) = (outer.len(), Vec::new());
+        while unshared > 0 {
+            count_step();
+            let (top, mut shared) = queue.pop().expect("an unshared entry is queued");
+            unshared -= usize::from(!shared);
+            let index = self.segment_of(top);
+            let start = self.segments[index].lv;
+            let mut low = if shared { top + 1 } else { start };
+            while let Some(&(lv, is_shared)) = queue.peek().filter(|(lv, _)| *lv >= start) {
+                queue.pop();
+                unshared -= usize::from(!is_shared);
+                if is_shared && !shared {
+                    (shared, low) = (true, lv + 1);
+                }
+            }
+            if low <= top {
+                found.push(low..top + 1);
+            }
+            let parents = self.segment_parents(index);
+            queue.extend(parents.iter().map(|&parent| (parent, shared)));
+            unshared += if shared { 0 } else { parents.len() };
+        }
+        found
+    }
+
+    /// Whether `change` is among `heads` or their ancestors. Walks no further back than it.
+    pub fn reaches(&self, heads: &[Lv], change: Lv) -> bool {
+        let mut queue: BinaryHeap<Lv> = heads.iter().copied().collect();
+        while let Some(top) = queue.pop().filter(|top| *top >= change) {
+            count_step();
+            let index = self.segment_of(top);
+            let start = self.segments[index].lv;
+            if start <= change {
+                return true;
+            }
+            while queue.peek().is_some_and(|lv| *lv >= start) {
+                queue.pop();
+            }
+            queue.extend(self.segment_parents(index));
+        }
+        false
+    }
+}

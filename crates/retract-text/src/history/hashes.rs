@@ -1,0 +1,178 @@
+//! The hash of every change, without storing one for each.
+//!
+//! History is cut into blocks. A hash is kept for good only if a later block names it, so any block can be encoded and
+//! hashed again by itself. The newest hashes are kept too, because new changes name those.
+
+use std::sync::{Arc, Mutex};
+
+use rustc_hash::FxHashMap;
+
+use super::{History, Namer, Path};
+use crate::change::{Bytes, Change, Header, Place};
+use crate::local::{Lv, Op};
+use crate::{Hash, Key};
+
+const BLOCK: u32 = if cfg!(test) { 8 } else { 1024 };
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Hashes {
+    pub pinned: FxHashMap<Lv, Hash>,
+    /// A ring of the last block's worth of hashes since `recent_from`.
+    recent: Vec<Hash>,
+    recent_from: Lv,
+    /// Operations from here on belong to a change that is still being written.
+    sealed: Lv,
+    /// The hash of that change, if it is known already.
+    unsealed: Hash,
+    rehashed: LastBlock,
+}
+
+/// The block that was hashed last, by its first operation.
+#[derive(Debug, Default)]
+struct LastBlock(Mutex<Option<(Lv, Arc<[Hash]>)>>);
+
+impl Clone for LastBlock {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Hashes {
+    pub fn loaded(pinned: FxHashMap<Lv, Hash>, operations: Lv) -> Self {
+        Self { pinned, recent_from: operations, sealed: operations, ..Self::default() }
+    }
+
+    fn push(&mut self, change: Lv, hash: Hash) {
+        let index = ((change - self.recent_from) % BLOCK) as usize;
+        if index >= self.recent.len() {
+            self.recent.resize(index + 1, Hash::default());
+        }
+        self.recent[index] = hash;
+        self.sealed = change + 1;
+    }
+}
+
+impl History {
+    /// The hash of a change. An old one costs up to a block's worth of hashing.
+    pub fn hash(&self, change: Lv) -> Hash {
+        let hashes = &self.hashes;
+        if change >= hashes.sealed {
+            return hashes.unsealed;
+        }
+        if change >= hashes.recent_from && change + BLOCK >= hashes.sealed {
+            return hashes.recent[((change - hashes.recent_from) % BLOCK) as usize];
+        }
+        let tip = self.chain(self.graph.op(change).chain).tip.filter(|(lv, _)| *lv == change).map(|(_, hash)| hash);
+        tip.or_else(|| hashes.pinned.get(&change).copied()).unwrap_or_else(|| self.rehash(change))
+    }
+
+    fn rehash(&self, change: Lv) -> Hash {
+        let start = change - change % BLOCK;
+        let offset = (change - start) as usize;
+        let last_block = || self.hashes.rehashed.0.lock().expect("nothing panics under this lock");
+        if let Some((_, block)) = last_block().as_ref().filter(|(lv, block)| *lv == start && offset < block.len()) {
+            return block[offset];
+        }
+        let mut block = vec![Hash::default(); (self.hashes.sealed - start).min(BLOCK) as usize];
+        let mut lv = self.graph.change_of(start).end - 1;
+        while lv < start + block.len() as Lv {
+            let hash_of =
+                |parent: Lv| if parent < start { self.hash(parent) } else { block[(parent - start) as usize] };
+            block[(lv - start) as usize] = self.encode(lv, hash_of).id().hash;
+            lv = if lv + 1 < self.graph.len { self.graph.change_of(lv + 1).end - 1 } else { lv + 1 };
+        }
+        let hash = block[offset];
+        *last_block() = Some((start, block.into()));
+        hash
+    }
+
+    /// A change at most `slack` before `lv`, if possible the last of a block, whose hash is nearly always pinned.
+    pub fn cheap_hash_near(&self, lv: Lv, slack: u32) -> Lv {
+        let near = if slack >= BLOCK { (lv - lv % BLOCK).saturating_sub(1) } else { lv };
+        self.graph.change_of(near).end - 1
+    }
+
+    /// Keeps a change's hash for good. Does nothing for an operation that does not end a sealed change.
+    pub fn pin(&mut self, change: Lv) {
+        if change < self.hashes.sealed
+            && !self.hashes.pinned.contains_key(&change)
+            && self.graph.change_of(change).end == change + 1
+        {
+            let hash = self.hash(change);
+            self.hashes.pinned.insert(change, hash);
+        }
+    }
+
+    /// Adds a change of `count` operations to the graph. They are applied next, and then the change is sealed.
+    #[inline]
+    pub fn begin(&mut self, path: &Path, count: u32, parents: &[Lv], hash: Hash) {
+        let block = (self.graph.len + count - 1) / BLOCK;
+        let prev = path.prev.map(|prev| self.lv(prev));
+        for &named in prev.iter().chain(parents).filter(|&&named| named / BLOCK < block) {
+            self.pin(named);
+        }
+        self.hashes.unsealed = hash;
+        let segment = self.graph.push(Op { chain: path.chain, seq: path.seq }, count, parents);
+        self.chains[path.chain as usize].segments.extend(segment);
+    }
+
+    /// Records the name of the newest change, which began at `path`.
+    #[inline]
+    pub fn seal(&mut self, path: &Path, change: &Change, key: Option<Key>, irregular: bool) {
+        let (lv, hash) = (self.graph.len - 1, change.id().hash);
+        self.hashes.push(lv, hash);
+        self.chains[path.chain as usize].tip = Some((lv, hash));
+        if path.seq == 1 {
+            // A listing names each run's first edit.
+            self.pin(lv);
+        }
+        if let Some(key) = key {
+            self.add_key(lv, key);
+        }
+        if irregular {
+            self.verbatim.insert(lv, change.bytes().into());
+        }
+    }
+
+    /// The header of a change that follows `prev` in its run.
+    pub fn header(&self, prev: Lv, parents: &[Lv], key: Option<Key>, hash_of: impl Fn(Lv) -> Hash) -> Header {
+        let place = Place::Follows { prev: self.id_with(prev, hash_of(prev)), is_parent: parents.contains(&prev) };
+        self.header_at(place, parents.iter().copied().filter(|&parent| parent != prev), key, hash_of)
+    }
+
+    pub fn header_at(
+        &self,
+        place: Place,
+        parents: impl Iterator<Item = Lv>,
+        key: Option<Key>,
+        hash_of: impl Fn(Lv) -> Hash,
+    ) -> Header {
+        let mut header = Header { place, parents: parents.map(|lv| self.id_with(lv, hash_of(lv))).collect(), key };
+        header.parents.sort_unstable();
+        header
+    }
+
+    /// Builds a held change's bytes again.
+    pub fn encode(&self, change: Lv, hash_of: impl Fn(Lv) -> Hash) -> Change {
+        let ops = self.graph.change_of(change);
+        let (first, count) = (self.graph.op(ops.start), ops.end - ops.start);
+        let run = self.run_of(first.chain);
+        let place = (first.seq > 0).then_some((run.id, first.seq));
+        if let Some(bytes) = self.verbatim.get(&change) {
+            return Change::seal(Bytes::from_slice(bytes), place, count);
+        }
+        let key = self.keys.binary_search_by_key(&change, |(lv, _)| *lv).ok().map(|index| self.keys[index].1);
+        let parents = self.graph.parents(change);
+        let header = match self.prev(first) {
+            Some(prev) => self.header(self.lv(prev), &parents, key, hash_of),
+            None => self.header_at(Place::Opens(Box::new(run.opening.clone())), parents.into_iter(), key, hash_of),
+        };
+        let mut bytes = Bytes::new();
+        header.write(&mut bytes);
+        let mut namer = Namer::regular(self, self.chain(first.chain).run);
+        for Op { chain, seq } in (first.seq..first.seq + count).map(|seq| Op { seq, ..first }) {
+            namer.operation(&self.chain(chain).operation(chain, seq)).write(&mut bytes);
+        }
+        Change::seal(bytes, place, count)
+    }
+}

@@ -1,0 +1,320 @@
+//! Turns this replica's small integers into the names that a change carries, and back.
+//!
+//! A change names a character or an operation by its run and its number there. Where the run forked, several of the
+//! change's ancestors may have that number. Every replica sees the same ones, and ranks them alike: the one on the
+//! change's own path first, then by the hashes of the changes at which their paths part.
+
+use std::cell::OnceCell;
+use std::cmp::Ordering;
+
+use smallvec::SmallVec;
+
+use super::{Cuts, History, cut_of};
+use crate::Error;
+use crate::change::{Ref, RefSpan, WireEffect, WireOp};
+use crate::local::{ChainIx, Effect, Lv, Op, Operation, Ops, Origins, RunIx, Slot, Slots, Span, Target};
+
+const DANGLING: Error = Error::Malformed("a change names something that its ancestors do not hold");
+
+/// Where a change stands in its run while its operations are read or written.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Path {
+    pub run: RunIx,
+    /// The chain that takes the change. It may be the next one to be added.
+    pub chain: ChainIx,
+    pub prev: Option<Op>,
+    first_char: u32,
+    /// The numbers of the next operation and the next character.
+    pub seq: u32,
+    pub n: u32,
+}
+
+impl Path {
+    pub fn opening(history: &History) -> Self {
+        let (run, chain) = (history.runs.len() as RunIx, history.chains.len() as ChainIx);
+        Self { run, chain, prev: None, first_char: 0, seq: 0, n: 0 }
+    }
+
+    pub fn after(history: &History, prev: Op) -> Self {
+        let (held, seq) = (history.chain(prev.chain), prev.seq + 1);
+        let chain = if held.next_seq == seq { prev.chain } else { history.chains.len() as ChainIx };
+        let n = held.chars_before(seq);
+        Self { run: held.run, chain, prev: Some(prev), first_char: n, seq, n }
+    }
+
+    /// Whether another change already follows `prev`.
+    pub fn forks(&self) -> bool {
+        self.prev.is_some_and(|prev| prev.chain != self.chain)
+    }
+
+    pub fn advance(&mut self, text: &str) {
+        self.seq += 1;
+        self.n += text.chars().count() as u32;
+    }
+
+    fn first<const OF_OPS: bool>(&self) -> u32 {
+        if OF_OPS { self.prev.map_or(0, |prev| prev.seq + 1) } else { self.first_char }
+    }
+
+    /// The chain that holds number `n` of `run` on this path.
+    fn holder<const OF_OPS: bool>(&self, history: &History, run: RunIx, n: u32) -> Option<ChainIx> {
+        if run != self.run || n >= if OF_OPS { self.seq } else { self.n } {
+            None
+        } else if n >= self.first::<OF_OPS>() {
+            Some(self.chain)
+        } else {
+            Some(history.holder::<OF_OPS>(self.prev?.chain, n))
+        }
+    }
+}
+
+impl History {
+    /// Orders two chains of a run that hold the same number.
+    pub fn fork_order(&self, a: ChainIx, b: ChainIx) -> Ordering {
+        // A parent's index is lower than its child's, so stepping up the higher one finds where they part.
+        let (mut ends, mut left_by) = ([a, b], [None::<Op>; 2]);
+        while ends[0] != ends[1] {
+            let side = usize::from(ends[1] > ends[0]);
+            let chain = self.chain(ends[side]);
+            left_by[side] = Some(Op { chain: ends[side], seq: chain.first_seq });
+            ends[side] = chain.parent.expect("chains of one run share its first");
+        }
+        let Some(seq) = left_by.iter().flatten().map(|op| op.seq).min() else { return Ordering::Equal };
+        let [a, b] = left_by.map(|op| op.filter(|op| op.seq == seq).unwrap_or(Op { chain: ends[0], seq }));
+        self.id(self.lv(a)).hash.cmp(&self.id(self.lv(b)).hash)
+    }
+
+    /// The chains off `own` that hold number `n` of `run` before their cut, in rank order.
+    fn rivals<const OF_OPS: bool>(
+        &self,
+        run: RunIx,
+        n: u32,
+        own: Option<ChainIx>,
+        cut: impl Fn(ChainIx) -> u32,
+    ) -> SmallVec<[ChainIx; 2]> {
+        let claims = |&chain: &ChainIx| Some(chain) != own && self.chain(chain).numbers::<OF_OPS>().contains(&n);
+        let mut chains: SmallVec<[ChainIx; 2]> = self.run(run).chains.iter().copied().filter(claims).collect();
+        if chains.len() > 1 {
+            chains
+                .retain(|&mut chain| n < if OF_OPS { cut(chain) } else { self.chain(chain).chars_before(cut(chain)) });
+            chains.sort_by(|&a, &b| self.fork_order(a, b));
+        }
+        chains
+    }
+}
+
+/// Names what an operation refers to.
+pub(crate) struct Namer<'a> {
+    history: &'a History,
+    run: RunIx,
+    /// Set while a change is written, when the chains are cut at its parents. A held change is known to be regular.
+    path: Option<&'a Path>,
+    /// A name needed a rank, or a span crossed chains.
+    pub irregular: bool,
+}
+
+impl<'a> Namer<'a> {
+    pub fn regular(history: &'a History, run: RunIx) -> Self {
+        Self { history, run, path: None, irregular: false }
+    }
+
+    pub fn writing(history: &'a History, path: &'a Path) -> Self {
+        Self { history, run: path.run, path: Some(path), irregular: false }
+    }
+
+    fn name<const OF_OPS: bool>(&mut self, chain: ChainIx, n: u32) -> Ref {
+        let history = self.history;
+        let run = history.chain(chain).run;
+        let mut rank = 0;
+        if let Some(path) = self.path.filter(|_| history.run(run).chains.len() > 1 || run == self.run) {
+            let own = path.holder::<OF_OPS>(history, run, n);
+            if own != Some(chain) {
+                let rivals = history.rivals::<OF_OPS>(run, n, own, |chain| history.chain(chain).standings.cut);
+                let place = rivals.iter().position(|&rival| rival == chain).expect("a writer names only what it holds");
+                rank = place as u32 + u32::from(own.is_some());
+            }
+        }
+        self.irregular |= rank > 0;
+        Ref { run: (run != self.run).then(|| history.run(run).id), n, rank }
+    }
+
+    pub fn op(&mut self, op: Op) -> Ref {
+        self.name::<true>(op.chain, op.seq)
+    }
+
+    /// Names `span` and, while writing, as many of the spans after it as carry on from it. Returns how many it took.
+    fn span<const OF_OPS: bool>(
+        &mut self,
+        span: Span<OF_OPS>,
+        after: impl Iterator<Item = Span<OF_OPS>>,
+    ) -> (RefSpan, usize) {
+        let (mut last, mut taken) = (span, 1);
+        for next in after.take_while(|_| self.path.is_some()) {
+            if !self.history.follows(last, next) {
+                break;
+            }
+            (last, taken) = (next, taken + 1);
+        }
+        self.irregular |= taken > 1;
+        (RefSpan { last: self.name::<OF_OPS>(last.chain, last.end - 1), len: last.end - span.start }, taken)
+    }
+
+    pub fn operation<'b>(&mut self, op: &'b Operation) -> WireOp<'b>
+    where
+        'a: 'b,
+    {
+        let Origins { left, right, replaces } = op.origins;
+        let [left, right] = [left, right].map(|origin| origin.map(|slot| self.name::<false>(slot.chain, slot.n)));
+        let mut wire =
+            WireOp { text: &op.text, left, right, replaces, continues: op.continues, effects: SmallVec::new() };
+        let mut rest = &op.effects[..];
+        while !rest.is_empty() {
+            let (effect, taken) = self.effect(rest);
+            wire.effects.push(effect);
+            rest = &rest[taken..];
+        }
+        wire
+    }
+
+    /// Names the first of some effects, and says how many of them that took.
+    fn effect(&mut self, effects: &[Effect]) -> (WireEffect<'a>, usize) {
+        let excused = |index: usize| matches!(effects.get(index + 1), Some(Effect::Excuse(_)));
+        let alike = (1..effects.len()).map_while(|index| match (effects[0], effects[index]) {
+            (Effect::Delete(_), Effect::Delete(next)) | (Effect::Cover(_), Effect::Cover(next)) => Some(next),
+            (Effect::Keep(_), Effect::Keep(next)) if !excused(index) => Some(next),
+            _ => None,
+        });
+        let (slots, wrap): (Slots, fn(RefSpan) -> WireEffect<'a>) = match effects[0] {
+            Effect::Delete(slots) => (slots, WireEffect::Delete),
+            Effect::Cover(slots) => (slots, WireEffect::Cover),
+            Effect::Keep(slots) => (slots, WireEffect::Keep),
+            Effect::Inherit(op) => return (WireEffect::Inherit(self.op(op)), 1),
+            Effect::Excuse(op) => return (WireEffect::Excuse(self.op(op)), 1),
+            Effect::Level { target, level } => return (self.level(&self.history.targets[target as usize], level), 1),
+            Effect::Attribute(index) => {
+                let (name, value) = &self.history.attributes[index as usize];
+                return (WireEffect::Attribute(name, value), 1);
+            }
+            close => return (WireEffect::Close(close.closing_time().expect("operations carry no `Right`")), 1),
+        };
+        let (span, taken) = self.span(slots, alike);
+        (wrap(span), taken)
+    }
+
+    fn level(&mut self, target: &Target, level: u32) -> WireEffect<'a> {
+        if target.edits.is_empty() {
+            return WireEffect::RunLevel(self.history.run(target.run).id, level);
+        }
+        let (mut spans, mut rest) = (Vec::new(), &target.edits[..]);
+        while let [first, after @ ..] = rest {
+            let (span, taken) = self.span(*first, after.iter().copied());
+            spans.push(span);
+            rest = &rest[taken..];
+        }
+        WireEffect::EditsLevel(spans, level)
+    }
+}
+
+/// Finds what a received operation refers to.
+pub(crate) struct Resolver<'a> {
+    history: &'a mut History,
+    pub path: Path,
+    parents: &'a [Lv],
+    cuts: OnceCell<Cuts>,
+    edits_text: bool,
+    /// The change's bytes would not follow from its operations.
+    pub irregular: bool,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(history: &'a mut History, path: Path, parents: &'a [Lv], edits_text: bool) -> Self {
+        Self { history, path, parents, cuts: OnceCell::new(), edits_text, irregular: false }
+    }
+
+    fn run(&self, name: Ref) -> Result<RunIx, Error> {
+        name.run.map_or(Ok(self.path.run), |run| self.history.find_run(run).map_err(|_| DANGLING))
+    }
+
+    fn chain<const OF_OPS: bool>(&mut self, name: Ref) -> Result<ChainIx, Error> {
+        let (history, run) = (&*self.history, self.run(name)?);
+        self.irregular |= name.rank > 0;
+        let own = self.path.holder::<OF_OPS>(history, run, name.n);
+        if let (Some(own), 0) = (own, name.rank) {
+            return Ok(own);
+        }
+        let cut = |chain| cut_of(self.cuts.get_or_init(|| history.cuts(self.parents)), chain);
+        let rivals = history.rivals::<OF_OPS>(run, name.n, own, cut);
+        rivals.get((name.rank - u32::from(own.is_some())) as usize).copied().ok_or(DANGLING)
+    }
+
+    fn slot(&mut self, name: Option<Ref>) -> Result<Option<Slot>, Error> {
+        name.map(|name| Ok(Slot { chain: self.chain::<false>(name)?, n: name.n })).transpose()
+    }
+
+    fn op(&mut self, name: Ref) -> Result<Op, Error> {
+        Ok(Op { chain: self.chain::<true>(name)?, seq: name.n })
+    }
+
+    /// A span's part in each chain that it crosses, in order.
+    fn span<const OF_OPS: bool>(&mut self, span: RefSpan) -> Result<SmallVec<[Span<OF_OPS>; 1]>, Error> {
+        let mut chain = self.chain::<OF_OPS>(span.last)?;
+        let (start, mut end) = (span.last.n + 1 - span.len, span.last.n + 1);
+        let mut parts = SmallVec::new();
+        loop {
+            let (first, parent) = match self.history.chains.get(chain as usize) {
+                Some(held) => (held.numbers::<OF_OPS>().start, held.parent),
+                None => (self.path.first::<OF_OPS>(), self.path.prev.map(|prev| prev.chain)),
+            };
+            if first < end {
+                parts.push(Span { chain, start: start.max(first), end });
+            }
+            if first <= start {
+                parts.reverse();
+                return Ok(parts);
+            }
+            self.irregular = true;
+            (chain, end) = (parent.ok_or(DANGLING)?, first);
+        }
+    }
+
+    /// Resolves the change's next operation.
+    pub fn operation<'b>(&mut self, wire: &WireOp<'b>) -> Result<Operation<'b>, Error> {
+        let origins = Origins { left: self.slot(wire.left)?, right: self.slot(wire.right)?, replaces: wire.replaces };
+        let mut op = Operation { text: wire.text.into(), origins, continues: wire.continues, effects: SmallVec::new() };
+        for effect in &wire.effects {
+            match effect {
+                WireEffect::Delete(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Delete)),
+                WireEffect::Cover(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Cover)),
+                WireEffect::Keep(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Keep)),
+                WireEffect::Inherit(name) => op.effects.push(Effect::Inherit(self.op(*name)?)),
+                WireEffect::Excuse(name) => op.effects.push(Effect::Excuse(self.op(*name)?)),
+                WireEffect::RunLevel(run, level) => {
+                    let run = self.history.find_run(*run).ok().filter(|_| !self.edits_text).ok_or(DANGLING)?;
+                    let target = self.history.intern(Target { run, edits: SmallVec::new(), own: false });
+                    op.effects.push(Effect::Level { target, level: *level });
+                }
+                WireEffect::EditsLevel(spans, level) => {
+                    op.effects.push(Effect::Level { target: self.edits_target(spans)?, level: *level });
+                }
+                WireEffect::Attribute(name, value) => {
+                    op.effects.push(Effect::Attribute(self.history.attributes.len() as u32));
+                    self.history.attributes.push((name.to_string(), value.to_string()));
+                }
+                WireEffect::Close(time_ms) => op.effects.push(Effect::close(*time_ms)),
+            }
+        }
+        self.path.advance(wire.text);
+        Ok(op)
+    }
+
+    fn edits_target(&mut self, spans: &[RefSpan]) -> Result<u32, Error> {
+        let mut named: Vec<Ops> = Vec::new();
+        for span in spans {
+            named.extend(self.span(*span)?);
+        }
+        let edits = Ops::normalize(named.iter().copied());
+        self.irregular |= edits[..] != named[..];
+        let target = Target { run: self.run(spans[0].last)?, edits, own: self.edits_text };
+        Ok(self.history.intern(target))
+    }
+}

@@ -1,0 +1,102 @@
+//! A run's consecutive edits at one spot. Keystrokes count as the edit that they add up to.
+
+use crate::history::History;
+use crate::history::chain::Body;
+use crate::local::{Effect, Op, Operation, Ops, Slot, Slots};
+use crate::state::OpSet;
+use crate::words::is_letter;
+
+/// A function of the burst's operations alone, so that every replica finds the same one.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Burst {
+    pub set: OpSet,
+    /// Where its last edit ended.
+    pub caret: Option<Slot>,
+    /// How many characters it typed, how many of those it erased again, and how many others it deleted.
+    pub typed: u32,
+    pub erased: u32,
+    pub deleted: u32,
+    /// It began by writing, so text that its run deleted there earlier counts as replaced by it.
+    pub adopts: bool,
+    /// It deleted or adopted text that it found.
+    pub replaces: bool,
+    /// Its last edit only typed, and ended in a letter. More typing cannot change what it keeps or covers.
+    pub settled: bool,
+    /// It added up to nothing and took itself back.
+    pub retyped: bool,
+}
+
+impl Burst {
+    pub fn ending_at(history: &History, last: Op) -> Self {
+        let mut parts = vec![Ops::from(last)];
+        loop {
+            let part = parts.last_mut().expect("there is always one");
+            let (chain, mut continues) = (history.chain(part.chain), false);
+            chain.each_stroke(part.start..part.start + 1, |stroke, _| {
+                let (Body::Insert { continues: goes_on, .. }
+                | Body::Erase { continues: goes_on, .. }
+                | Body::General { continues: goes_on, .. }) = stroke.body;
+                (part.start, continues) = (stroke.seq, goes_on);
+            });
+            match history.prev(Op { chain: part.chain, seq: part.start }).filter(|_| continues) {
+                Some(prev) if prev.chain == part.chain => part.start = prev.seq,
+                Some(prev) => parts.push(prev.into()),
+                None => break,
+            }
+        }
+        let mut burst = Self::default();
+        for Ops { chain, start, end } in parts.into_iter().rev() {
+            (start..end)
+                .for_each(|seq| burst.absorb(history, Op { chain, seq }, &history.chain(chain).operation(chain, seq)));
+        }
+        burst
+    }
+
+    #[inline]
+    pub fn last(&self) -> Option<Op> {
+        self.set.ops.last().map(|ops| Op { chain: ops.chain, seq: ops.end - 1 })
+    }
+
+    /// Adds the run's next operation, which is in the history already.
+    #[inline]
+    pub fn absorb(&mut self, history: &History, op: Op, operation: &Operation) {
+        if !operation.continues {
+            *self = Self { adopts: !operation.text.is_empty(), ..Self::default() };
+        }
+        if !self.set.ops.last_mut().is_some_and(|ops| ops.join(op.into())) {
+            self.set.ops.push(op.into());
+        }
+        self.caret = None;
+        for effect in &operation.effects {
+            match *effect {
+                Effect::Delete(slots) => {
+                    let own = self.typed_among(slots);
+                    (self.erased, self.deleted) = (self.erased + own, self.deleted.saturating_add(slots.len() - own));
+                    self.caret.get_or_insert(slots.first());
+                }
+                Effect::Level { .. } => self.retyped = operation.continues,
+                _ => {}
+            }
+        }
+        self.replaces |= self.deleted > 0 || operation.origins.replaces;
+        self.settled = operation.text.chars().next_back().is_some_and(is_letter);
+        if !operation.text.is_empty() {
+            let written: Slots = history.written(op.into());
+            if !self.set.written.last_mut().is_some_and(|typed| typed.join(written)) {
+                self.set.written.push(written);
+            }
+            (self.typed, self.caret) = (self.typed + written.len(), Some(written.last()));
+        }
+    }
+
+    #[inline]
+    pub fn typed_among(&self, slots: Slots) -> u32 {
+        self.set.written.iter().map(|typed| typed.overlap(slots)).sum()
+    }
+
+    /// Whether typing `chars` more would make its text as long as what it deleted.
+    #[inline]
+    pub fn evens_out(&self, chars: u32) -> bool {
+        self.typed + chars == self.erased + self.deleted
+    }
+}

@@ -1,0 +1,99 @@
+//! What reviewers read: a revert's report, and a run as a redline. Both walk only that run's own text.
+
+mod blame;
+mod redline;
+mod report;
+mod stranded;
+
+use crate::local::{Effect, Op, Ops, Slot, Slots, Target};
+use crate::state::{Mark, MarkKind, OpSet, Point, Standing, Stretch};
+use crate::{Document, Size};
+
+/// A stretch that some edits wrote or deleted.
+#[derive(Clone, Copy, Debug)]
+struct Touched {
+    stretch: Stretch,
+    deleted: bool,
+    /// Its offset in the present text.
+    at: Size,
+}
+
+impl Touched {
+    fn end(&self, document: &Document) -> Size {
+        self.at + document.shown_size(&self.stretch)
+    }
+}
+
+impl Document {
+    /// The operations of some targets, without those that their own author withdrew.
+    fn scope<'a>(&self, targets: impl Iterator<Item = &'a Target>) -> OpSet {
+        let all = targets.flat_map(|target| self.history.target_ops(target)).flat_map(|ops| self.standings_of(ops));
+        OpSet::new(&self.history, all.filter(|(standing, _)| *standing != Standing::Withdrawn).map(|(_, ops)| ops))
+    }
+
+    /// Everything that a set of edits wrote or deleted, in document order.
+    fn touched(&self, scope: &OpSet) -> Vec<Touched> {
+        let mut named = scope.written.to_vec();
+        for &Ops { chain, start, end } in &scope.ops {
+            self.history.chain(chain).each_effect(start..end, |_, effect| {
+                if let Effect::Delete(slots) = effect {
+                    named.push(slots);
+                }
+            });
+        }
+        let mut touched = Vec::new();
+        for mut slots in Slots::normalize(named) {
+            while !slots.is_empty() {
+                let stretch = self.stretch(self.tree.find(slots.first()), slots, scope);
+                let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
+                touched.push(Touched { stretch, deleted, at: self.offset_of(&stretch) });
+                slots.start = stretch.slots.end;
+            }
+        }
+        touched.sort_by_cached_key(|one| (self.tree.order(one.stretch.at), one.stretch.slots.start));
+        touched
+    }
+
+    fn offset_of(&self, stretch: &Stretch) -> Size {
+        self.tree.position_in(stretch.at, stretch.slots.start)
+    }
+
+    fn shown_size(&self, stretch: &Stretch) -> Size {
+        self.tree.get(stretch.at).measure(if stretch.visible { stretch.slots.len() } else { 0 })
+    }
+
+    /// Up to `count` characters from a point on, when just the operations that `acts` accepts count.
+    fn chars_from(
+        &self,
+        point: Point,
+        scope: &OpSet,
+        forward: bool,
+        count: usize,
+        acts: &impl Fn(MarkKind, Op) -> bool,
+    ) -> Vec<char> {
+        // Within a stretch each writer and marker only gets newer or only older, so its ends speak for all of it.
+        let all_hidden = |&Stretch { slots, marks, .. }: &Stretch| {
+            let hides = |mark: &Mark| acts(mark.kind, mark.op(slots.start)) && acts(mark.kind, mark.op(slots.end - 1));
+            self.marks.of_kind(marks, 0, MarkKind::Keep).next().is_none()
+                && (!acts(MarkKind::Delete, self.history.writer(slots.first())) || self.marks.iter(marks).any(hides))
+        };
+        let cells = self.stretches(point, forward, scope).filter(|stretch| !all_hidden(stretch)).flat_map(|stretch| {
+            let Slots { chain, start, end } = stretch.slots;
+            let nth = move |step| Slot { chain, n: if forward { start + step } else { end - 1 - step } };
+            (0..end - start).map(move |step| (nth(step), stretch.marks))
+        });
+        let shown = cells.filter(|&(slot, marks)| self.shows_if(slot, marks, acts));
+        shown.take(count).map(|(slot, _)| self.history.char(slot)).collect()
+    }
+
+    /// The operations that wrote or marked a stretch's first and last slots: the oldest and the newest of each row.
+    fn outer_ops(&self, stretch: &Stretch) -> impl Iterator<Item = Op> {
+        let Stretch { slots, marks, .. } = *stretch;
+        let ends = [slots.first(), slots.last()].into_iter().take(slots.len() as usize);
+        ends.flat_map(move |slot| {
+            let markers =
+                self.marks.iter(marks).filter(|mark| mark.kind != MarkKind::Excuse).map(move |mark| mark.op(slot.n));
+            markers.chain([self.history.writer(slot)])
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! What a revert or an undo left alone. Nothing is frozen: a report is a function of the changes held.
+
+use super::blame::Blame;
+use super::{Touched, stranded};
+use crate::local::{Op, Target};
+use crate::state::{MarkKind, OpSet, Standing, Stretch};
+use crate::{Document, Error, Kept, KeptKind, RunId};
+
+struct Entry {
+    kind: KeptKind,
+    stretch: Stretch,
+    by: Vec<Op>,
+}
+
+impl Document {
+    /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
+    pub fn report(&self, revert: RunId) -> Result<Vec<Kept>, Error> {
+        let levels = self.selected_levels(self.find_revert(revert)?);
+        Ok(self.kept(
+            levels.iter().map(|&(target, _)| (&self.history.targets[target as usize], self.level(target) % 2 == 1)),
+        ))
+    }
+
+    /// The report for some targets, each of which is taken back or brought back.
+    pub(crate) fn kept<'a>(&self, targets: impl Iterator<Item = (&'a Target, bool)> + Clone) -> Vec<Kept> {
+        let (mut entries, mut blame) = (Vec::new(), Blame::new(self));
+        for reverted in [true, false] {
+            let scope = self.scope(targets.clone().filter(|target| target.1 == reverted).map(|target| target.0));
+            let touched = self.touched(&scope);
+            entries.extend(touched.iter().filter_map(|one| self.departure(one, &scope, reverted, &mut blame)));
+            entries.extend(stranded::find(self, &scope, &touched, reverted).into_iter().map(|stretch| Entry {
+                kind: KeptKind::Stranded,
+                stretch,
+                by: [stretch.slots.first(), stretch.slots.last()].map(|slot| self.history.writer(slot)).into(),
+            }));
+        }
+        entries.sort_by_cached_key(|entry| (self.tree.order(entry.stretch.at), entry.stretch.slots.start, entry.kind));
+        let (mut report, mut end) = (Vec::<(Kept, Vec<Op>)>::new(), 0);
+        for Entry { kind, stretch, by } in entries {
+            let at = self.offset_of(&stretch);
+            if !report.last().is_some_and(|(last, _)| last.kind == kind && end == at.chars) {
+                let id = format!("{}-{}", self.history.run_of(stretch.slots.chain).id, stretch.slots.start);
+                report.push((Kept { id, kind, text: String::new(), at, by: Vec::new() }, Vec::new()));
+            }
+            let (kept, responsible) = report.last_mut().expect("there is one now");
+            self.history.spell(stretch.slots, &mut kept.text);
+            responsible.extend(by);
+            end = at.chars + self.shown_size(&stretch).chars;
+        }
+        report.into_iter().map(|(kept, responsible)| Kept { by: blame.authors(responsible), ..kept }).collect()
+    }
+
+    /// How a stretch departs from the plain inverse of the edits, if it does.
+    fn departure(&self, touched: &Touched, scope: &OpSet, reverted: bool, blame: &mut Blame) -> Option<Entry> {
+        let Touched { stretch, deleted, .. } = *touched;
+        let should_show = deleted == reverted;
+        if stretch.written == deleted || (should_show && stretch.visible) {
+            return None;
+        }
+        let mut by = Vec::new();
+        for slot in [stretch.slots.first(), stretch.slots.last()] {
+            let acting = |kind| self.marks.of_kind(stretch.marks, slot.n, kind).filter(move |&op| self.acts(kind, op));
+            if stretch.visible {
+                by.extend(acting(MarkKind::Keep));
+                let deleters =
+                    self.marks.of_kind(stretch.marks, slot.n, MarkKind::Delete).filter(|&op| scope.holds(op));
+                deleters.filter(|_| !reverted).for_each(|op| by.extend(blame.holders(op)));
+                continue;
+            }
+            by.extend(acting(MarkKind::Delete).filter(|&op| !scope.holds(op)));
+            if should_show {
+                acting(MarkKind::Cover).for_each(|op| by.push(blame.upholder(op)));
+                if stretch.writer != Standing::InEffect {
+                    by.extend(blame.holders(self.history.writer(slot)));
+                }
+            }
+        }
+        let kind = match (should_show, stretch.visible) {
+            (true, _) => KeptKind::NotRestored,
+            (false, true) => KeptKind::NotRemoved,
+            (false, false) if by.is_empty() => return None,
+            (false, false) => KeptKind::AlreadyRemoved,
+        };
+        Some(Entry { kind, stretch, by })
+    }
+}

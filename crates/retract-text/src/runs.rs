@@ -1,0 +1,206 @@
+//! Opens, closes and describes runs. Creating a document and setting its attributes open runs too.
+
+use crate::change::{Bytes, Opening, Place, Role};
+use crate::history::chain::{Body, Chain, Stroke};
+use crate::history::graph::Lvs;
+use crate::history::{Namer, Path};
+use crate::local::{Effect, Op, Operation, RunIx};
+use crate::receive::Resolved;
+use crate::{Change, ChangeId, Document, Error, Key, RunId, RunInfo, Signature, Written};
+
+impl Written {
+    pub(crate) fn retry(id: ChangeId) -> Self {
+        Self { id, change: None, patches: Vec::new() }
+    }
+}
+
+impl Document {
+    /// The change that already used this key, or `Error::KeyReused`. Every write checks this itself; call it
+    /// first where preparing the write could fail on a retry, as matching a quote does.
+    pub fn written_with(&self, key: Key) -> Result<Option<ChangeId>, Error> {
+        self.history.written_with(key)
+    }
+
+    /// Runs `write` unless the key has been used.
+    #[inline]
+    pub(crate) fn once(
+        &mut self,
+        key: Option<Key>,
+        write: impl FnOnce(&mut Self) -> Result<Written, Error>,
+    ) -> Result<Written, Error> {
+        match key.map(|key| self.written_with(key)).transpose()?.flatten() {
+            Some(id) => Ok(Written::retry(id)),
+            None => write(self),
+        }
+    }
+
+    /// The first change: a run that holds the imported text and the first attributes.
+    ///
+    /// Its name is a function of the arguments alone. Give it a fixed time, origin and nonce to make a retry
+    /// elsewhere build the same change, then `close_run` with the real time.
+    pub fn create(
+        &mut self,
+        signature: &Signature,
+        text: &str,
+        attributes: &[(&str, &str)],
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        self.once(key, |document| {
+            document.check_room(text.len(), 1)?;
+            let operation = Operation { text: text.into(), ..document.attribute_writes(attributes) };
+            document.open(Role::Import, signature, &operation, key)
+        })
+    }
+
+    /// The run is `written.id.run`. Any `base`, also one older than the run, serves its first edit.
+    pub fn open_run(&mut self, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.once(key, |document| document.open(Role::Edits, signature, &Operation::default(), key))
+    }
+
+    /// Named values beside the text. The write with the highest Lamport time wins.
+    pub fn set_attributes(
+        &mut self,
+        attributes: &[(&str, &str)],
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        self.once(key, |document| {
+            let operation = document.attribute_writes(attributes);
+            document.open(Role::Attributes, signature, &operation, key)
+        })
+    }
+
+    fn attribute_writes(&mut self, attributes: &[(&str, &str)]) -> Operation<'static> {
+        let log = &mut self.history.attributes;
+        let first = log.len() as u32;
+        log.extend(attributes.iter().map(|(name, value)| (name.to_string(), value.to_string())));
+        Operation::with((first..log.len() as u32).map(Effect::Attribute))
+    }
+
+    /// Writes the change that opens a run. One that opens a run of edits has no parents, so that it brings nothing
+    /// into the past of an edit whose base is older.
+    pub(crate) fn open(
+        &mut self,
+        role: Role,
+        signature: &Signature,
+        operation: &Operation,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        let history = &self.history;
+        let opening = Box::new(Opening { role, signature: signature.clone() });
+        let parents = if role.edits_text() { Lvs::new() } else { history.graph.heads.clone() };
+        let (path, mut bytes) = (Path::opening(history), Bytes::new());
+        history
+            .header_at(Place::Opens(opening.clone()), parents.iter().copied(), key, |lv| history.hash(lv))
+            .write(&mut bytes);
+        let mut namer = Namer::writing(history, &path);
+        namer.operation(operation).write(&mut bytes);
+        let (change, irregular) = (Change::seal(bytes, None, 1), namer.irregular);
+        if history.find_change(&change.id()).is_ok() {
+            return Ok(Written::retry(change.id()));
+        }
+        if history.find_run(change.id().run).is_ok() || (role == Role::Import && history.created) {
+            return Err(Error::Malformed("this document or run exists already, with other content"));
+        }
+        let (opening, operations) = (Some(opening), std::slice::from_ref(operation));
+        let patches =
+            self.commit(Resolved { change: &change, path, opening, parents: &parents, key, operations, irregular });
+        Ok(Written { id: change.id(), change: Some(change), patches })
+    }
+
+    /// Closing a closed run is a retry.
+    pub fn close_run(&mut self, run: RunId, time_ms: u64) -> Result<Written, Error> {
+        let index = self.find_edit_run(run)?;
+        if self.runs[index as usize].closed_ms.is_some() {
+            return Ok(Written::retry(self.history.id(self.history.lv(self.tip(index)))));
+        }
+        let footing = self.footing(index, None)?;
+        self.write_one(&footing, &Operation::with([Effect::close(time_ms)]), None, Ok(()))
+    }
+
+    pub(crate) fn find_edit_run(&self, run: RunId) -> Result<RunIx, Error> {
+        let index = self.history.find_run(run)?;
+        if self.history.run(index).opening.role.edits_text() { Ok(index) } else { Err(Error::UnknownRun(run)) }
+    }
+
+    /// `Ok` if the run takes edits; otherwise `UnknownRun`, `RunClosed` or `RunReverted`. Constant time.
+    pub fn check_open(&self, run: RunId) -> Result<(), Error> {
+        self.takes_edits(self.find_edit_run(run)?)
+    }
+
+    #[inline]
+    pub(crate) fn takes_edits(&self, run: RunIx) -> Result<(), Error> {
+        let id = self.history.run(run).id;
+        if self.is_reverted(run) {
+            Err(Error::RunReverted(id))
+        } else if self.runs[run as usize].closed_ms.is_some() {
+            Err(Error::RunClosed(id))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn is_reverted(&self, run: RunIx) -> bool {
+        self.history.chain(self.history.opening(run).chain).standings.whole > 0
+    }
+
+    /// Runs of edits (not reverts), by start time and then name.
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = (RunId, &Signature)> {
+        self.history.edit_runs.iter().filter_map(|&(_, run)| Some((run, self.signature(run)?)))
+    }
+
+    /// Who began a run or a revert. Constant time.
+    pub fn signature(&self, run: RunId) -> Option<&Signature> {
+        Some(&self.history.run(self.history.find_run(run).ok()?).opening.signature)
+    }
+
+    /// Costs in proportion to the run.
+    pub fn run(&self, run: RunId) -> Option<RunInfo> {
+        let (index, history) = (self.find_edit_run(run).ok()?, &self.history);
+        let (mut edits, mut inserted, mut deleted, mut ends) = (0, 0, 0, Vec::new());
+        for &chain in &history.run(index).chains {
+            let (held, mut span) = (history.chain(chain), None::<[u32; 2]>);
+            held.each_stroke(held.numbers::<true>(), |stroke, ops| {
+                if is_edit(held, stroke) {
+                    edits += ops.end - ops.start;
+                    span = Some([span.map_or(ops.start, |[first, _]| first), ops.end - 1]);
+                }
+            });
+            held.each_effect(held.numbers::<true>(), |_, effect| {
+                deleted += if let Effect::Delete(slots) = effect { slots.len() } else { 0 };
+            });
+            inserted += held.text.len() as u32;
+            ends.extend(span.into_iter().flatten().map(|seq| Op { chain, seq }));
+        }
+        let names_at =
+            |seq: Option<u32>| ends.iter().filter(move |op| Some(op.seq) == seq).map(|&op| history.id(history.lv(op)));
+        let state = &self.runs[index as usize];
+        let writes = state.targets.iter().flat_map(|&target| &self.levels[target as usize].writes);
+        let mut reverts: Vec<_> = writes.map(|(op, _)| history.run_of(op.chain)).collect();
+        reverts.sort_by_key(|revert| (revert.opening.signature.time_ms, revert.id));
+        reverts.dedup_by_key(|revert| revert.id);
+        Some(RunInfo {
+            run,
+            signature: history.run(index).opening.signature.clone(),
+            first: names_at(ends.iter().map(|op| op.seq).min()).min(),
+            last: names_at(ends.iter().map(|op| op.seq).max()).max(),
+            edits,
+            inserted,
+            deleted,
+            closed_ms: state.closed_ms,
+            reverted: self.is_reverted(index),
+            reverts: reverts.iter().map(|revert| revert.id).collect(),
+        })
+    }
+}
+
+/// Whether a stroke's operations are edits, and not the opening or the close of their run.
+fn is_edit(chain: &Chain, stroke: &Stroke) -> bool {
+    match stroke.body {
+        Body::General { .. } if stroke.seq == 0 => chain.chars_before(1) > 0,
+        Body::General { start, end, .. } => {
+            !matches!(chain.effects[start as usize..end as usize], [Effect::Close { .. }])
+        }
+        _ => true,
+    }
+}

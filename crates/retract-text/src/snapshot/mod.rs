@@ -1,0 +1,121 @@
+//! A whole document as compressed columns: its history, and the order and marks of its slots, so that loading replays
+//! nothing. docs/change-format.md gives the layout.
+
+mod load;
+mod save;
+
+use std::io::Read;
+
+use crate::codec::{Reader, Sink};
+use crate::{Document, Error};
+
+const MAGIC: [u8; 4] = *b"RTXT";
+const FORMAT: u8 = 1;
+const COMPRESSION_LEVEL: i32 = 3;
+const MOST_COLUMN_BYTES: u64 = 1 << 30;
+
+const DAMAGED: Error = Error::Malformed("a snapshot is damaged");
+
+/// Values of one kind compress better side by side.
+#[derive(Default)]
+struct Columns<T> {
+    /// Runs, chains, targets, attributes and whatever else is rare.
+    tables: T,
+    /// Hashes and keys, which do not compress.
+    hashes: T,
+    text: T,
+    stroke_kinds: T,
+    stroke_lengths: T,
+    slot_chains: T,
+    slot_numbers: T,
+    effects: T,
+    segments: T,
+    mark_kinds: T,
+    mark_bases: T,
+    fragment_chains: T,
+    fragment_starts: T,
+    fragment_lengths: T,
+    fragment_marks: T,
+}
+
+impl<T> Columns<T> {
+    fn each(&mut self) -> [&mut T; 15] {
+        [
+            &mut self.tables,
+            &mut self.hashes,
+            &mut self.text,
+            &mut self.stroke_kinds,
+            &mut self.stroke_lengths,
+            &mut self.slot_chains,
+            &mut self.slot_numbers,
+            &mut self.effects,
+            &mut self.segments,
+            &mut self.mark_kinds,
+            &mut self.mark_bases,
+            &mut self.fragment_chains,
+            &mut self.fragment_starts,
+            &mut self.fragment_lengths,
+            &mut self.fragment_marks,
+        ]
+    }
+}
+
+// A stroke's kind is in the low two bits of its byte, below these flags.
+const TYPING: u8 = 0;
+const PASTE: u8 = 1;
+const ERASE: u8 = 2;
+const GENERAL: u8 = 3;
+const CONTINUES: u8 = 4;
+/// For an erasure, that it goes forward.
+const REPLACES: u8 = 8;
+const HAS_LEFT: u8 = 16;
+const HAS_RIGHT: u8 = 32;
+/// The right origin is the slot that its chain wrote after the left.
+const RIGHT_IS_NEXT: u8 = 64;
+
+/// Makes a difference small when it is near zero on either side.
+fn delta(value: u32, from: u32) -> u64 {
+    let difference = value.wrapping_sub(from) as i32;
+    u64::from((difference << 1 ^ difference >> 31) as u32)
+}
+
+fn undo_delta(delta: u32, from: u32) -> u32 {
+    from.wrapping_add(delta >> 1 ^ (delta & 1).wrapping_neg())
+}
+
+impl Document {
+    /// The whole history and state, compressed and versioned.
+    pub fn save(&self) -> Vec<u8> {
+        let mut out = [&MAGIC[..], &[FORMAT]].concat();
+        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
+        compressor.include_checksum(true).expect("zstd has checksums");
+        for column in save::columns(self).each() {
+            out.varint(column.len() as u64);
+            out.bytes(&compressor.compress(column).expect("compressing in memory cannot fail"));
+        }
+        out
+    }
+
+    pub fn load(bytes: &[u8]) -> Result<Self, Error> {
+        let mut reader = Reader::new(bytes);
+        if reader.array() != Ok(MAGIC) {
+            return Err(DAMAGED);
+        }
+        if reader.byte()? != FORMAT {
+            return Err(Error::Malformed("a snapshot is in a format that this release does not know"));
+        }
+        let (mut columns, mut context) = (Columns::<Vec<u8>>::default(), zstd::zstd_safe::DCtx::create());
+        for column in columns.each() {
+            let (len, frame) = (reader.varint()?.min(MOST_COLUMN_BYTES), reader.bytes()?);
+            // Memory is taken as the bytes really come, whatever length is claimed.
+            column.reserve_exact((len as usize).min(64 * frame.len()) + 1);
+            let decoder = zstd::stream::read::Decoder::with_context(frame, &mut context);
+            if decoder.take(len + 1).read_to_end(column).ok() != Some(len as usize) {
+                return Err(DAMAGED);
+            }
+        }
+        let mut readers = Columns::<Reader>::default();
+        readers.each().into_iter().zip(columns.each()).for_each(|(reader, column)| *reader = Reader::new(column));
+        if reader.is_empty() { load::document(readers) } else { Err(DAMAGED) }
+    }
+}

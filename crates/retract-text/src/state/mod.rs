@@ -1,0 +1,18 @@
+//! What the history adds up to: the order of the slots, and which of them show.
+
+mod apply;
+mod homes;
+mod marks;
+mod order;
+mod settle;
+mod standings;
+mod stretch;
+mod tree;
+mod watch;
+
+pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
+pub(crate) use settle::Levels;
+pub(crate) use standings::{Standing, Standings};
+pub(crate) use stretch::{OpSet, Point, Stretch};
+pub(crate) use tree::{Cursor, Fragment, Tree};
+pub(crate) use watch::Watch;

@@ -1,0 +1,143 @@
+//! Changes which operations are in effect, and flips the slots that depend on them.
+//!
+//! A revert, an undo, a preview and a look at an older version are all this one step. It touches only the fragments
+//! that those operations wrote or marked.
+
+use smallvec::SmallVec;
+
+use super::{Fragment, MarkKind, OpSet, Standing, Watch};
+use crate::Document;
+use crate::history::{Cuts, cut_of};
+use crate::local::{Effect, Op, Ops, Slots, Target};
+
+/// What has been written about one target.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Levels {
+    /// The greatest that is not absent. Odd means taken back.
+    pub level: u32,
+    pub writes: SmallVec<[(Op, u32); 1]>,
+}
+
+impl Document {
+    pub(crate) fn level(&self, target: u32) -> u32 {
+        self.levels.get(target as usize).map_or(0, |levels| levels.level)
+    }
+
+    pub(super) fn write_level(&mut self, target: u32, op: Op, level: u32, unsettled: &mut Vec<Ops>) {
+        self.levels.resize_with(self.history.targets.len(), Levels::default);
+        let levels = &mut self.levels[target as usize];
+        let named = &self.history.targets[target as usize];
+        if levels.writes.is_empty() && !named.own {
+            self.runs[named.run as usize].targets.push(target);
+        }
+        levels.writes.push((op, level));
+        let level = level.max(levels.level);
+        self.set_level(target, level, unsettled);
+    }
+
+    fn set_level(&mut self, target: u32, level: u32, unsettled: &mut Vec<Ops>) {
+        let old = std::mem::replace(&mut self.levels[target as usize].level, level);
+        if old % 2 != level % 2 {
+            self.hold(&self.history.targets[target as usize].clone(), level % 2 == 1, unsettled);
+        }
+    }
+
+    /// Counts a target as odd, or stops doing so.
+    pub(crate) fn hold(&mut self, target: &Target, held: bool, unsettled: &mut Vec<Ops>) {
+        for ops in self.history.target_ops(target) {
+            let written = self.history.written(ops);
+            let standings = &mut self.history.chains[ops.chain as usize].standings;
+            if target.edits.is_empty() {
+                standings.whole = if held { standings.whole + 1 } else { standings.whole - 1 };
+            } else {
+                standings.hold(ops, written, target.own, held);
+            }
+            unsettled.push(ops);
+        }
+    }
+
+    /// Shows the version that `cuts` describes. No cuts is the present, which every public call returns to.
+    #[inline]
+    pub(crate) fn look_at(&mut self, cuts: Cuts, watch: &mut Watch) {
+        if cuts.is_empty() && self.cuts.is_empty() {
+            return;
+        }
+        let old = std::mem::replace(&mut self.cuts, cuts);
+        let (mut unsettled, mut targets) = (Vec::new(), Vec::new());
+        for chain in old.iter().chain(&self.cuts).map(|op| op.chain) {
+            let held = &mut self.history.chains[chain as usize];
+            let cut = cut_of(&self.cuts, chain);
+            let was = std::mem::replace(&mut held.standings.cut, cut);
+            if was != cut {
+                held.standings.cut_char = if cut == u32::MAX { cut } else { held.chars_before(cut) };
+                let ops = Ops { chain, start: was.min(cut), end: was.max(cut).min(held.next_seq) };
+                unsettled.push(ops);
+                held.each_effect(ops.start..ops.end, |_, effect| {
+                    if let Effect::Level { target, .. } = effect {
+                        targets.push(target);
+                    }
+                });
+            }
+        }
+        targets.sort_unstable();
+        targets.dedup();
+        for target in targets {
+            let writes = self.levels[target as usize].writes.iter();
+            let level = writes.filter(|(op, _)| self.standing(*op) != Standing::Absent).map(|(_, level)| *level).max();
+            self.set_level(target, level.unwrap_or(0), &mut unsettled);
+        }
+        self.settle(&unsettled, watch);
+    }
+
+    /// Brings the text up to date after the standing of some operations changed.
+    pub(crate) fn settle(&mut self, unsettled: &[Ops], watch: &mut Watch) {
+        for slots in self.affected(unsettled) {
+            self.refresh(slots, watch);
+        }
+    }
+
+    /// The slots that depend on some operations, also through covers that they inherit. Brings the heirs up to date.
+    pub(crate) fn affected(&mut self, unsettled: &[Ops]) -> Vec<Slots> {
+        let (mut affected, mut heirs) = (Vec::new(), Vec::new());
+        for &ops in unsettled {
+            affected.push(self.history.written(ops));
+            self.history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| match effect {
+                Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => affected.push(slots),
+                Effect::Inherit(_) => heirs.push(Op { chain: ops.chain, seq }),
+                _ => {}
+            });
+        }
+        while let Some(heir) = heirs.pop() {
+            let upholds = self.acts(MarkKind::Cover, heir);
+            if std::mem::replace(&mut self.marks.lineage.entry(heir).or_default().upholds, upholds) == upholds {
+                continue;
+            }
+            self.history.chain(heir.chain).each_effect(heir.seq..heir.seq + 1, |_, effect| {
+                let Effect::Inherit(from) = effect else { return };
+                let upholders = &mut self.marks.lineage.entry(from).or_default().heirs;
+                upholders.retain(|other| *other != heir);
+                upholders.extend(upholds.then_some(heir));
+                self.history.chain(from.chain).each_effect(from.seq..from.seq + 1, |_, effect| match effect {
+                    Effect::Cover(slots) => affected.push(slots),
+                    Effect::Inherit(_) => heirs.push(from),
+                    _ => {}
+                });
+            });
+        }
+        affected
+    }
+
+    /// Applies the rule to some slots.
+    fn refresh(&mut self, mut slots: Slots, watch: &mut Watch) {
+        while !slots.is_empty() {
+            let stretch = self.stretch(self.tree.find(slots.first()), slots, &OpSet::EMPTY);
+            let (part, written) = (stretch.slots, stretch.writer == Standing::InEffect);
+            let shows = self.marks.shows(stretch.marks, part.start, written, |kind, op| self.acts(kind, op));
+            if shows != stretch.visible {
+                watch.note_flip(&self.history, &self.tree, stretch.at, part);
+                self.tree.update(stretch.at, part, |fragment| fragment.set(Fragment::VISIBLE, shows));
+            }
+            slots.start = part.end;
+        }
+    }
+}

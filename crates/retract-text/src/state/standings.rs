@@ -1,0 +1,95 @@
+//! Which of a chain's operations are in effect.
+
+use std::ops::Range;
+
+use crate::local::{Ops, Slots};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Outside the version that the document is looking at.
+    Absent,
+    InEffect,
+    /// Taken back by its own author, as Ctrl-Z does.
+    Withdrawn,
+    Reverted,
+}
+
+/// How many odd targets hold the operations from `seq` up to the next entry.
+#[derive(Clone, Copy, Debug, Default)]
+struct Holds {
+    seq: u32,
+    /// The first character that they may have written.
+    n: u32,
+    own: u32,
+    others: u32,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Standings {
+    /// Operations from here on are absent.
+    pub cut: u32,
+    pub cut_char: u32,
+    /// How many times the whole run is held. A preview holds it once more.
+    pub whole: u32,
+    parts: Vec<Holds>,
+}
+
+impl Default for Standings {
+    fn default() -> Self {
+        Self { cut: u32::MAX, cut_char: u32::MAX, whole: 0, parts: Vec::new() }
+    }
+}
+
+impl Standings {
+    /// An operation's standing, and operations around it that share it.
+    #[inline]
+    pub fn at(&self, seq: u32) -> (Standing, Range<u32>) {
+        self.find(seq, self.cut, |part| part.seq)
+    }
+
+    /// The standing of a character's writer, and characters around it that share it.
+    #[inline]
+    pub fn at_char(&self, n: u32) -> (Standing, Range<u32>) {
+        self.find(n, self.cut_char, |part| part.n)
+    }
+
+    #[inline]
+    fn find(&self, number: u32, cut: u32, start: impl Fn(&Holds) -> u32) -> (Standing, Range<u32>) {
+        if number >= cut {
+            return (Standing::Absent, cut..u32::MAX);
+        }
+        let after = self.parts.partition_point(|part| start(part) <= number);
+        let holds = after.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
+        let standing = match holds {
+            Holds { own: 1.., .. } => Standing::Withdrawn,
+            Holds { others: 0, .. } if self.whole == 0 => Standing::InEffect,
+            _ => Standing::Reverted,
+        };
+        (standing, start(&holds)..self.parts.get(after).map_or(cut, |next| start(next).min(cut)))
+    }
+
+    /// Counts one more odd target on some operations, or one less.
+    pub fn hold(&mut self, ops: Ops, written: Slots, own: bool, held: bool) {
+        let start = self.boundary(ops.start, written.start);
+        let end = self.boundary(ops.end, written.end);
+        for part in &mut self.parts[start..end] {
+            let count = if own { &mut part.own } else { &mut part.others };
+            *count = if held { *count + 1 } else { *count - 1 };
+        }
+        for index in [end, start] {
+            let before = index.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
+            if (before.own, before.others) == (self.parts[index].own, self.parts[index].others) {
+                self.parts.remove(index);
+            }
+        }
+    }
+
+    /// The index of an entry that starts at `seq`, made if there is none.
+    fn boundary(&mut self, seq: u32, n: u32) -> usize {
+        self.parts.binary_search_by_key(&seq, |part| part.seq).unwrap_or_else(|index| {
+            let before = index.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
+            self.parts.insert(index, Holds { seq, n, ..before });
+            index
+        })
+    }
+}

@@ -1,0 +1,171 @@
+//! Walks the document, hidden text included, in stretches whose slots need no telling apart.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::{Cursor, MarkKind, MarkList, Standing};
+use crate::Document;
+use crate::history::History;
+use crate::local::{Op, Ops, Slot, Slots, Span};
+
+/// Some operations and the slots that they wrote, both in order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OpSet {
+    pub ops: SmallVec<[Ops; 1]>,
+    pub written: SmallVec<[Slots; 1]>,
+}
+
+/// Whether `spans` hold a number, and the numbers around it for which that is the same.
+#[inline]
+fn locate<const OF_OPS: bool>(spans: &[Span<OF_OPS>], chain: u32, number: u32) -> (bool, Range<u32>) {
+    let index = spans.partition_point(|span| (span.chain, span.end) <= (chain, number));
+    let next = spans.get(index).filter(|span| span.chain == chain);
+    if let Some(span) = next.filter(|span| span.start <= number) {
+        return (true, span.start..span.end);
+    }
+    let before = spans[..index].last().filter(|span| span.chain == chain);
+    (false, before.map_or(0, |span| span.end)..next.map_or(u32::MAX, |span| span.start))
+}
+
+impl OpSet {
+    #[allow(clippy::declare_interior_mutable_const)]
+    pub const EMPTY: Self = Self { ops: SmallVec::new_const(), written: SmallVec::new_const() };
+
+    pub fn new(history: &History, ops: impl IntoIterator<Item = Ops>) -> Self {
+        let ops = Ops::normalize(ops);
+        Self { written: Slots::normalize(ops.iter().map(|&ops| history.written(ops))), ops }
+    }
+
+    #[inline]
+    pub fn holds(&self, op: Op) -> bool {
+        locate(&self.ops, op.chain, op.seq).0
+    }
+
+    #[inline]
+    pub fn wrote(&self, slot: Slot) -> bool {
+        locate(&self.written, slot.chain, slot.n).0
+    }
+}
+
+/// The place before slot `n` of a fragment, or its end.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Point {
+    pub at: Cursor,
+    pub n: u32,
+}
+
+/// Slots of one fragment whose writers, and whose markers mark by mark, agree in standing and in being in a set.
+///
+/// Where stretches end depends on the order in which changes arrived. Whatever is written into a change or a report
+/// must come out the same however they are cut.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stretch {
+    pub at: Cursor,
+    pub slots: Slots,
+    pub marks: MarkList,
+    pub visible: bool,
+    pub writer: Standing,
+    /// The set wrote it.
+    pub written: bool,
+}
+
+impl Stretch {
+    pub fn start(&self) -> Point {
+        Point { at: self.at, n: self.slots.start }
+    }
+
+    pub fn end(&self) -> Point {
+        Point { at: self.at, n: self.slots.end }
+    }
+}
+
+impl Document {
+    /// The longest stretch at the start of `slots`, whose first is in the fragment at `at`.
+    #[inline]
+    pub(crate) fn stretch(&self, at: Cursor, slots: Slots, set: &OpSet) -> Stretch {
+        let (fragment, first) = (self.tree.get(at), slots.start);
+        let (writer, same_standing) = self.history.chain(slots.chain).standings.at_char(first);
+        let (written, same_side) = locate(&set.written, slots.chain, first);
+        let mut end = slots.end.min(fragment.slots.end).min(same_standing.end).min(same_side.end);
+        if end > first + 1 {
+            for mark in self.marks.iter(fragment.marks()).filter(|mark| mark.step != 0) {
+                let Op { chain, seq } = mark.op(first);
+                for ops in [self.history.chain(chain).standings.at(seq).1, locate(&set.ops, chain, seq).1] {
+                    end =
+                        end.min(first.saturating_add(if mark.step > 0 { ops.end - seq } else { seq - ops.start + 1 }));
+                }
+            }
+        }
+        Stretch {
+            at,
+            slots: Slots { end, ..slots },
+            marks: fragment.marks(),
+            visible: fragment.visible(),
+            writer,
+            written,
+        }
+    }
+
+    /// The next stretch that is not absent.
+    #[inline]
+    pub(crate) fn stretch_after(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
+        loop {
+            let slots = self.tree.get(at).slots;
+            if n < slots.end.min(self.history.chain(slots.chain).standings.cut_char) {
+                return Some(self.stretch(at, Slots { start: n, ..slots }, set));
+            }
+            at = self.tree.next(at)?;
+            n = self.tree.get(at).slots.start;
+        }
+    }
+
+    /// The previous stretch that is not absent.
+    #[inline]
+    pub(crate) fn stretch_before(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
+        loop {
+            let slots = self.tree.get(at).slots;
+            let mut rest =
+                Slots { end: n.min(slots.end).min(self.history.chain(slots.chain).standings.cut_char), ..slots };
+            while !rest.is_empty() {
+                let stretch = self.stretch(at, rest, set);
+                if stretch.slots.end == rest.end {
+                    return Some(stretch);
+                }
+                rest.start = stretch.slots.end;
+            }
+            (at, n) = (self.tree.prev(at)?, u32::MAX);
+        }
+    }
+
+    /// The stretches from a point on, forwards or backwards.
+    pub(crate) fn stretches<'a>(
+        &'a self,
+        from: Point,
+        forward: bool,
+        set: &'a OpSet,
+    ) -> impl Iterator<Item = Stretch> + 'a {
+        let mut point = from;
+        std::iter::from_fn(move || {
+            let stretch = if forward { self.stretch_after(point, set) } else { self.stretch_before(point, set) }?;
+            point = if forward { stretch.end() } else { stretch.start() };
+            Some(stretch)
+        })
+    }
+
+    pub(crate) fn point_after(&self, slot: Slot) -> Point {
+        Point { at: self.tree.find(slot), n: slot.n + 1 }
+    }
+
+    /// Whether an operation of the set marks a stretch in this way, whatever its standing.
+    #[inline]
+    pub(crate) fn marked_by(&self, stretch: &Stretch, kind: MarkKind, set: &OpSet) -> bool {
+        self.marks.of_kind(stretch.marks, stretch.slots.start, kind).any(|op| set.holds(op))
+    }
+
+    /// Whether a slot would show if just those operations were in effect that `acts` accepts.
+    pub(crate) fn shows_if(&self, slot: Slot, marks: MarkList, acts: impl Fn(MarkKind, Op) -> bool) -> bool {
+        // A writer is in effect on the same terms as a deleter.
+        self.marks.shows(marks, slot.n, acts(MarkKind::Delete, self.history.writer(slot)), acts)
+    }
+}

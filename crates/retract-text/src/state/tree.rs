@@ -1,0 +1,467 @@
+//! Every slot ever inserted, in document order: a B-tree that maps offsets to slots and slots to offsets.
+
+use super::homes::Homes;
+use super::marks::MarkList;
+use crate::local::{ChainIx, Slot, Slots, count_step};
+use crate::{Size, Unit};
+
+// Tests use tiny nodes, so that short histories split them.
+const LEAF: usize = if cfg!(test) { 4 } else { 32 };
+const FAN: usize = if cfg!(test) { 4 } else { 16 };
+const NONE: u32 = u32::MAX;
+
+/// Neighbouring slots that one chain wrote in a row and that are alike in every other way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fragment {
+    pub slots: Slots,
+    /// The marks above three flags.
+    pub meta: u32,
+}
+
+impl Fragment {
+    pub const VISIBLE: u32 = 1;
+    /// Each character takes two UTF-16 units.
+    pub const WIDE: u32 = 2;
+    /// Its last slot has a right child, so text that follows it has siblings to be sorted among.
+    pub const HAS_RIGHT: u32 = 4;
+    pub const FLAG_BITS: u32 = 3;
+
+    pub fn has(&self, flag: u32) -> bool {
+        self.meta & flag != 0
+    }
+
+    pub fn set(&mut self, flag: u32, on: bool) {
+        self.meta = if on { self.meta | flag } else { self.meta & !flag };
+    }
+
+    pub fn visible(&self) -> bool {
+        self.has(Self::VISIBLE)
+    }
+
+    pub fn marks(&self) -> MarkList {
+        self.meta >> Self::FLAG_BITS
+    }
+
+    pub fn set_marks(&mut self, marks: MarkList) {
+        self.meta = self.meta & ((1 << Self::FLAG_BITS) - 1) | marks << Self::FLAG_BITS;
+    }
+
+    /// The size of `chars` of its characters.
+    pub fn measure(&self, chars: u32) -> Size {
+        Size { chars, utf16: chars << u32::from(self.has(Self::WIDE)) }
+    }
+
+    /// What it adds to the text.
+    #[inline]
+    pub fn size(&self) -> Size {
+        self.measure(self.slots.len() * (self.meta & Self::VISIBLE))
+    }
+
+    #[inline]
+    fn holds(&self, slot: Slot) -> bool {
+        self.slots.chain == slot.chain && slot.n.wrapping_sub(self.slots.start) < self.slots.len()
+    }
+
+    fn join(&mut self, next: Self) -> bool {
+        let joins = (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0 && self.slots.join(next.slots);
+        if joins {
+            self.meta = next.meta;
+        }
+        joins
+    }
+}
+
+/// A fragment's place. Any change to the tree outdates it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Cursor {
+    leaf: u32,
+    index: u32,
+}
+
+/// A node's parent, and which of its children it is.
+#[derive(Clone, Copy, Debug)]
+struct Up {
+    parent: u32,
+    rank: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Leaf {
+    /// Empty only in an empty tree.
+    fragments: Vec<Fragment>,
+    up: Up,
+    prev: u32,
+    next: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Inner {
+    sizes: [Size; FAN + 1],
+    children: [u32; FAN + 1],
+    count: usize,
+    up: Up,
+    above_leaves: bool,
+}
+
+impl Inner {
+    fn new(above_leaves: bool) -> Self {
+        let up = Up { parent: NONE, rank: 0 };
+        Self { sizes: [Size::default(); FAN + 1], children: [NONE; FAN + 1], count: 0, up, above_leaves }
+    }
+}
+
+fn sum(sizes: impl Iterator<Item = Size>) -> Size {
+    sizes.fold(Size::default(), |sum, size| sum + size)
+}
+
+/// Slots are never removed, so nodes only split. Leaf 0 is always the first.
+#[derive(Clone, Debug)]
+pub(crate) struct Tree {
+    leaves: Vec<Leaf>,
+    inners: Vec<Inner>,
+    root: u32,
+    last_leaf: u32,
+    size: Size,
+    homes: Homes,
+    /// Where the last change was, which is where the next look-up most often ends.
+    hint: Cursor,
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        let mut root = Inner::new(true);
+        (root.children[0], root.count) = (0, 1);
+        let leaf = Leaf { fragments: Vec::new(), up: Up { parent: 0, rank: 0 }, prev: NONE, next: NONE };
+        let (size, homes, hint) = Default::default();
+        Self { leaves: vec![leaf], inners: vec![root], root: 0, last_leaf: 0, size, homes, hint }
+    }
+}
+
+impl Tree {
+    /// `None` unless the fragments hold each chain's slots, as `chains` gives them, exactly once.
+    pub fn from_fragments(fragments: &[Fragment], chains: &[Slots]) -> Option<Self> {
+        let mut tree = Self::default();
+        let parts = fragments.chunks(LEAF - LEAF / 8);
+        let homes =
+            parts.clone().enumerate().flat_map(|(leaf, part)| part.iter().map(move |one| (one.slots, leaf as u32)));
+        tree.homes = Homes::from_slots(homes, chains)?;
+        tree.leaves.reserve(parts.len());
+        for (index, part) in parts.enumerate() {
+            let leaf = if index == 0 { 0 } else { tree.add_leaf_after(tree.last_leaf, Vec::new()) };
+            tree.leaves[leaf as usize].fragments = part.to_vec();
+            tree.grow(leaf, sum(part.iter().map(Fragment::size)));
+        }
+        Some(tree)
+    }
+
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.leaves.len() * (size_of::<Leaf>() + (LEAF + 8) * size_of::<Fragment>())
+    }
+
+    #[inline]
+    pub fn get(&self, at: Cursor) -> Fragment {
+        self.leaves[at.leaf as usize].fragments[at.index as usize]
+    }
+
+    pub fn first(&self) -> Option<Cursor> {
+        (!self.leaves[0].fragments.is_empty()).then_some(Cursor::default())
+    }
+
+    pub fn last(&self) -> Option<Cursor> {
+        self.last_of(self.last_leaf)
+    }
+
+    fn last_of(&self, leaf: u32) -> Option<Cursor> {
+        Some(Cursor { leaf, index: self.leaves.get(leaf as usize)?.fragments.len().checked_sub(1)? as u32 })
+    }
+
+    #[inline]
+    pub fn next(&self, at: Cursor) -> Option<Cursor> {
+        count_step();
+        let leaf = &self.leaves[at.leaf as usize];
+        if at.index as usize + 1 < leaf.fragments.len() {
+            return Some(Cursor { index: at.index + 1, ..at });
+        }
+        (leaf.next != NONE).then_some(Cursor { leaf: leaf.next, index: 0 })
+    }
+
+    #[inline]
+    pub fn prev(&self, at: Cursor) -> Option<Cursor> {
+        count_step();
+        match at.index.checked_sub(1) {
+            Some(index) => Some(Cursor { index, ..at }),
+            None => self.last_of(self.leaves[at.leaf as usize].prev),
+        }
+    }
+
+    pub fn fragments(&self) -> impl Iterator<Item = &Fragment> {
+        let leaves = std::iter::successors(self.leaves.first(), |leaf| self.leaves.get(leaf.next as usize));
+        leaves.flat_map(|leaf| &leaf.fragments)
+    }
+
+    /// The visible fragment that holds `offset`, which must be inside the text, and the size of the text before it.
+    #[inline]
+    pub fn seek(&self, offset: u32, unit: Unit) -> (Cursor, Size) {
+        count_step();
+        let mut before = Size::default();
+        let mut pass = |size: Size| {
+            let passes = (before + size).get(unit) <= offset;
+            if passes {
+                before = before + size;
+            }
+            passes
+        };
+        let mut inner = &self.inners[self.root as usize];
+        let leaf = loop {
+            let child = inner.children[inner.sizes.iter().take_while(|size| pass(**size)).count()];
+            if inner.above_leaves {
+                break child;
+            }
+            inner = &self.inners[child as usize];
+        };
+        let index = self.leaves[leaf as usize].fragments.iter().take_while(|fragment| pass(fragment.size())).count();
+        (Cursor { leaf, index: index as u32 }, before)
+    }
+
+    /// The slot of the character at `offset`.
+    #[inline]
+    pub fn slot_at(&self, offset: u32) -> (Cursor, Slot) {
+        let (at, before) = self.seek(offset, Unit::Scalar);
+        let slots = self.get(at).slots;
+        (at, Slot { chain: slots.chain, n: slots.start + (offset - before.chars) })
+    }
+
+    #[inline]
+    pub fn find(&self, slot: Slot) -> Cursor {
+        count_step();
+        let near = &self.leaves[self.hint.leaf as usize].fragments;
+        for index in [self.hint.index, self.hint.index.wrapping_sub(1), self.hint.index + 1] {
+            if near.get(index as usize).is_some_and(|fragment| fragment.holds(slot)) {
+                return Cursor { index, ..self.hint };
+            }
+        }
+        let leaf = self.homes.get(slot);
+        let index = self.leaves[leaf as usize].fragments.iter().position(|fragment| fragment.holds(slot));
+        Cursor { leaf, index: index.expect("a slot is in its home leaf") as u32 }
+    }
+
+    /// The size of the text before a fragment.
+    #[inline]
+    pub fn position(&self, at: Cursor) -> Size {
+        let leaf = &self.leaves[at.leaf as usize];
+        let mut before = sum(leaf.fragments[..at.index as usize].iter().map(Fragment::size));
+        let mut up = leaf.up;
+        while let Some(inner) = self.inners.get(up.parent as usize) {
+            before = before + sum(inner.sizes[..up.rank as usize].iter().copied());
+            up = inner.up;
+        }
+        before
+    }
+
+    /// The size of the text before slot `n` of a fragment.
+    pub fn position_in(&self, at: Cursor, n: u32) -> Size {
+        let fragment = self.get(at);
+        self.position(at) + fragment.measure(if fragment.visible() { n - fragment.slots.start } else { 0 })
+    }
+
+    /// A number that grows with a fragment's place in the document, hidden or not.
+    pub fn order(&self, at: Cursor) -> u128 {
+        const INDEX_BITS: u32 = LEAF.ilog2() + 1;
+        let (mut order, mut shift) = (u128::from(at.index), INDEX_BITS);
+        let mut up = self.leaves[at.leaf as usize].up;
+        while let Some(inner) = self.inners.get(up.parent as usize) {
+            (order, shift, up) = (order | u128::from(up.rank) << shift, shift + FAN.ilog2(), inner.up);
+        }
+        order
+    }
+
+    /// Sorts slots into document order.
+    pub fn order_of(&self, slot: Slot) -> (u128, u32) {
+        (self.order(self.find(slot)), slot.n)
+    }
+
+    /// Changes the part of a fragment that holds `slots`.
+    #[inline]
+    pub fn update(&mut self, mut at: Cursor, slots: Slots, change: impl FnOnce(&mut Fragment)) {
+        self.cut(at, slots.end);
+        at.index += u32::from(self.cut(at, slots.start));
+        let fragment = &mut self.leaves[at.leaf as usize].fragments[at.index as usize];
+        let before = fragment.size();
+        change(fragment);
+        let growth = fragment.size() - before;
+        self.grow(at.leaf, growth);
+        self.tidy(at);
+    }
+
+    /// Puts new slots directly after slot `n` of the fragment at a cursor, or at the very start.
+    #[inline]
+    pub fn insert(&mut self, after: Option<(Cursor, u32)>, fragment: Fragment) {
+        let mut at = Cursor::default();
+        if let Some((before, n)) = after {
+            self.cut(before, n + 1);
+            at = Cursor { index: before.index + 1, ..before };
+        }
+        self.homes.append(fragment.slots, at.leaf);
+        self.grow(at.leaf, fragment.size());
+        let fragments = &mut self.leaves[at.leaf as usize].fragments;
+        if let Some((before, _)) = after.filter(|(before, _)| fragments[before.index as usize].join(fragment)) {
+            at = before;
+        } else {
+            insert_fragment(fragments, at.index as usize, fragment);
+        }
+        self.settle(at);
+    }
+
+    /// Notes that the last slot of a fragment has a right child.
+    pub fn note_right_child(&mut self, at: Cursor) {
+        self.leaves[at.leaf as usize].fragments[at.index as usize].set(Fragment::HAS_RIGHT, true);
+    }
+
+    pub fn add_chain(&mut self, chain: ChainIx) {
+        self.homes.add_chain(chain);
+    }
+
+    /// Splits a fragment before slot `n`, unless that is at either end. The leaf may overflow until it is settled.
+    #[inline]
+    fn cut(&mut self, at: Cursor, n: u32) -> bool {
+        let fragments = &mut self.leaves[at.leaf as usize].fragments;
+        let left = &mut fragments[at.index as usize];
+        let inside = left.slots.start < n && n < left.slots.end;
+        if inside {
+            let right = Fragment { slots: Slots { start: n, ..left.slots }, meta: left.meta };
+            left.slots.end = n;
+            left.set(Fragment::HAS_RIGHT, true);
+            insert_fragment(fragments, at.index as usize + 1, right);
+        }
+        inside
+    }
+
+    /// Merges a fragment with like neighbours in its leaf.
+    fn tidy(&mut self, mut at: Cursor) {
+        let fragments = &mut self.leaves[at.leaf as usize].fragments;
+        let index = at.index as usize;
+        if fragments.get(index + 1).copied().is_some_and(|next| fragments[index].join(next)) {
+            fragments.remove(index + 1);
+        }
+        let own = fragments[index];
+        if index > 0 && fragments[index - 1].join(own) {
+            fragments.remove(index);
+            at.index -= 1;
+        }
+        self.settle(at);
+    }
+
+    /// Splits the leaf if it overflows.
+    #[inline]
+    fn settle(&mut self, at: Cursor) {
+        self.hint = at;
+        let fragments = &mut self.leaves[at.leaf as usize].fragments;
+        if fragments.len() > LEAF {
+            let half = fragments.len() / 2;
+            let moved = fragments.split_off(half);
+            fragments.shrink_to_fit();
+            let leaf = self.leaves.len() as u32;
+            moved.iter().for_each(|fragment| self.homes.assign(fragment.slots, leaf));
+            self.add_leaf_after(at.leaf, moved);
+            if let Some(index) = at.index.checked_sub(half as u32) {
+                self.hint = Cursor { leaf, index };
+            }
+        }
+    }
+
+    #[inline]
+    fn grow(&mut self, leaf: u32, growth: Size) {
+        self.size = self.size + growth;
+        let mut up = self.leaves[leaf as usize].up;
+        while let Some(inner) = self.inners.get_mut(up.parent as usize) {
+            inner.sizes[up.rank as usize] = inner.sizes[up.rank as usize] + growth;
+            up = inner.up;
+        }
+    }
+
+    /// Adds a leaf for fragments that were the end of `prev`.
+    fn add_leaf_after(&mut self, prev: u32, fragments: Vec<Fragment>) -> u32 {
+        let (leaf, size) = (self.leaves.len() as u32, sum(fragments.iter().map(Fragment::size)));
+        let Leaf { up, next, .. } = self.leaves[prev as usize];
+        self.leaves.push(Leaf { fragments, up, prev, next });
+        self.leaves[prev as usize].next = leaf;
+        match self.leaves.get_mut(next as usize) {
+            Some(after) => after.prev = leaf,
+            None => self.last_leaf = leaf,
+        }
+        self.add_sibling(up, leaf, size);
+        leaf
+    }
+
+    /// Adds `child` after the node at `up`, which gave it `size`.
+    fn add_sibling(&mut self, up: Up, child: u32, size: Size) {
+        let (inner, rank) = (&mut self.inners[up.parent as usize], up.rank as usize + 1);
+        inner.sizes.copy_within(rank..inner.count, rank + 1);
+        inner.children.copy_within(rank..inner.count, rank + 1);
+        inner.sizes[rank - 1] = inner.sizes[rank - 1] - size;
+        (inner.sizes[rank], inner.children[rank]) = (size, child);
+        inner.count += 1;
+        self.adopt(up.parent, rank);
+        if self.inners[up.parent as usize].count > FAN {
+            self.split_inner(up.parent);
+        }
+    }
+
+    fn split_inner(&mut self, index: u32) {
+        if index == self.root {
+            let mut root = Inner::new(false);
+            let old = &self.inners[index as usize];
+            (root.sizes[0], root.children[0], root.count) = (sum(old.sizes.iter().copied()), index, 1);
+            self.root = self.inners.len() as u32;
+            self.inners.push(root);
+            self.adopt(self.root, 0);
+        }
+        let old = &mut self.inners[index as usize];
+        let mut new = Inner::new(old.above_leaves);
+        let half = old.count / 2;
+        (new.count, old.count) = (old.count - half, half);
+        new.sizes[..new.count].swap_with_slice(&mut old.sizes[half..]);
+        new.children[..new.count].swap_with_slice(&mut old.children[half..]);
+        let (up, size, added) = (old.up, sum(new.sizes.iter().copied()), self.inners.len() as u32);
+        self.inners.push(new);
+        self.adopt(added, 0);
+        self.add_sibling(up, added, size);
+    }
+
+    /// Points a node's children, from `first` on, back at it.
+    fn adopt(&mut self, parent: u32, first: usize) {
+        let Inner { children, count, above_leaves, .. } = self.inners[parent as usize];
+        for (rank, &child) in children.iter().enumerate().take(count).skip(first) {
+            let up =
+                if above_leaves { &mut self.leaves[child as usize].up } else { &mut self.inners[child as usize].up };
+            *up = Up { parent, rank: rank as u32 };
+        }
+    }
+
+    #[cfg(test)]
+    pub fn assert_invariants(&self) {
+        let (mut before, mut last_order) = (Size::default(), None);
+        for at in std::iter::successors(self.first(), |at| self.next(*at)) {
+            let fragment = self.get(at);
+            assert!(!fragment.slots.is_empty());
+            assert!(fragment.slots.each().all(|slot| self.homes.get(slot) == at.leaf));
+            assert_eq!(self.position(at), before);
+            assert!(last_order < Some(self.order(at)));
+            (before, last_order) = (before + fragment.size(), Some(self.order(at)));
+        }
+        assert_eq!(before, self.size);
+    }
+}
+
+/// Grows a leaf in small steps, since doubling would leave most leaves half empty.
+#[inline]
+fn insert_fragment(fragments: &mut Vec<Fragment>, index: usize, fragment: Fragment) {
+    if fragments.len() == fragments.capacity() {
+        fragments.reserve_exact(6);
+    }
+    fragments.insert(index, fragment);
+}

@@ -1,0 +1,15 @@
+//! Tests that need the tiny nodes and blocks of a test build, or a look at the changes' insides.
+
+mod cases;
+mod oracle;
+mod random;
+mod replica;
+mod rules;
+mod work;
+
+use std::cell::Cell;
+
+thread_local! {
+    /// How many steps walks over history and text have taken on this thread.
+    pub static STEPS: Cell<u64> = const { Cell::new(0) };
+}

@@ -1,0 +1,196 @@
+//! The replicated rule as a slow, obvious program: an explicit tree of characters, worked out from the bytes of the
+//! changes alone. It shares only the decoder with the engine.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::change::{Header, Place, Ref, RefSpan, Role, WireEffect, WireOp};
+use crate::codec::Reader;
+use crate::{Change, ChangeId, Hash, RunId};
+
+/// A character or an operation, which knows the one before it in its run.
+struct Numbered {
+    run: RunId,
+    number: u32,
+    prev: Option<usize>,
+    change: usize,
+}
+
+struct Character {
+    value: char,
+    writer: usize,
+    replaces: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Run(RunId),
+    Edits { own: bool, ops: BTreeSet<usize> },
+}
+
+#[derive(Default)]
+struct Effects {
+    deletes: BTreeSet<usize>,
+    covers: BTreeSet<usize>,
+    inherits: Vec<usize>,
+    /// A character, and an operation that may not hide it.
+    keeps: BTreeSet<(usize, usize)>,
+}
+
+struct Held {
+    id: ChangeId,
+    /// The change itself included.
+    past: BTreeSet<usize>,
+    /// The hashes of the changes from its run's opening to it.
+    path: Vec<Hash>,
+    /// The last character and the last operation of its run, as of its end.
+    last: [Option<usize>; 2],
+    edits_text: bool,
+}
+
+const CHARS: usize = 0;
+const OPS: usize = 1;
+
+#[derive(Default)]
+pub struct Oracle {
+    changes: Vec<Held>,
+    numbered: [Vec<Numbered>; 2],
+    characters: Vec<Character>,
+    effects: Vec<Effects>,
+    /// The left and the right children of each character, and of the root.
+    children: BTreeMap<(Option<usize>, bool), Vec<usize>>,
+    levels: BTreeMap<Target, u32>,
+}
+
+impl Oracle {
+    pub fn of(changes: &[Change]) -> Self {
+        let mut oracle = Self::default();
+        changes.iter().for_each(|change| oracle.add(change));
+        oracle
+    }
+
+    fn add(&mut self, change: &Change) {
+        let mut reader = Reader::new(change.bytes());
+        let header = Header::read(&mut reader).unwrap();
+        let find = |id: &ChangeId| self.changes.iter().find(|held| held.id == *id).expect("parents come first");
+        let past =
+            header.parents.iter().flat_map(|parent| &find(parent).past).copied().chain([self.changes.len()]).collect();
+        let mut held = Held { id: change.id(), past, path: Vec::new(), last: [None; 2], edits_text: false };
+        match &header.place {
+            Place::Opens(opening) => held.edits_text = matches!(opening.role, Role::Edits | Role::Import),
+            Place::Follows { prev, is_parent } => {
+                let prev = find(prev);
+                assert!(*is_parent || held.past.is_superset(&prev.past), "a change has seen the one before it");
+                held.past.extend(&prev.past);
+                (held.path, held.last, held.edits_text) = (prev.path.clone(), prev.last, true);
+            }
+        }
+        held.path.push(change.id().hash);
+        self.changes.push(held);
+        while !reader.is_empty() {
+            self.add_op(&WireOp::read(&mut reader, header.place().map(|(run, _)| run)).unwrap());
+        }
+    }
+
+    fn number(&mut self, kind: usize) -> usize {
+        let (change, index) = (self.changes.len() - 1, self.numbered[kind].len());
+        let prev = self.changes[change].last[kind].replace(index);
+        let number = prev.map_or(0, |prev| self.numbered[kind][prev].number + 1);
+        self.numbered[kind].push(Numbered { run: self.changes[change].id.run, number, prev, change });
+        index
+    }
+
+    fn back_from(&self, kind: usize, last: Option<usize>) -> impl Iterator<Item = usize> {
+        std::iter::successors(last, move |&index| self.numbered[kind][index].prev)
+    }
+
+    fn resolve(&self, kind: usize, name: Ref) -> usize {
+        let (all, change) = (&self.numbered[kind], self.changes.last().unwrap());
+        let claims = |index: &usize| {
+            let one = &all[*index];
+            (one.run, one.number) == (name.run.unwrap_or(change.id.run), name.n) && change.past.contains(&one.change)
+        };
+        let mut claimants: Vec<usize> = (0..all.len()).filter(claims).collect();
+        let own = self.back_from(kind, change.last[kind]).find(claims);
+        claimants.sort_by_key(|&index| (Some(index) != own, &self.changes[all[index].change].path));
+        claimants[name.rank as usize]
+    }
+
+    fn resolve_span(&self, kind: usize, span: &RefSpan) -> Vec<usize> {
+        self.back_from(kind, Some(self.resolve(kind, span.last))).take(span.len as usize).collect()
+    }
+
+    fn add_op(&mut self, op: &WireOp) {
+        let (mut effects, mut kept) = (Effects::default(), Vec::new());
+        for effect in &op.effects {
+            match effect {
+                WireEffect::Delete(span) => effects.deletes.extend(self.resolve_span(CHARS, span)),
+                WireEffect::Cover(span) => effects.covers.extend(self.resolve_span(CHARS, span)),
+                WireEffect::Inherit(name) => effects.inherits.push(self.resolve(OPS, *name)),
+                WireEffect::Keep(span) => {
+                    kept = self.resolve_span(CHARS, span);
+                    effects.keeps.extend(kept.iter().map(|&slot| (slot, self.characters[slot].writer)));
+                }
+                WireEffect::Excuse(name) => _ = effects.keeps.insert((kept[0], self.resolve(OPS, *name))),
+                WireEffect::RunLevel(run, level) => self.raise(Target::Run(*run), *level),
+                WireEffect::EditsLevel(spans, level) => {
+                    let ops = spans.iter().flat_map(|span| self.resolve_span(OPS, span)).collect();
+                    self.raise(Target::Edits { own: self.changes.last().unwrap().edits_text, ops }, *level);
+                }
+                WireEffect::Attribute(..) | WireEffect::Close(_) => {}
+            }
+        }
+        let [left, right] = [op.left, op.right].map(|origin| origin.map(|name| self.resolve(CHARS, name)));
+        let (mut anchor, mut replaces) = (if right.is_some() { (right, false) } else { (left, true) }, op.replaces);
+        let writer = self.number(OPS);
+        self.effects.push(effects);
+        for value in op.text.chars() {
+            let slot = self.number(CHARS);
+            self.characters.push(Character { value, writer, replaces });
+            self.children.entry(anchor).or_default().push(slot);
+            (anchor, replaces) = ((Some(slot), true), false);
+        }
+    }
+
+    fn raise(&mut self, target: Target, level: u32) {
+        let known = self.levels.entry(target).or_default();
+        *known = level.max(*known);
+    }
+
+    fn subtree(&self, parent: Option<usize>, order: &mut Vec<usize>) {
+        for right in [false, true] {
+            order.extend(parent.filter(|_| right));
+            let mut children = self.children.get(&(parent, right)).cloned().unwrap_or_default();
+            children.sort_by_key(|&slot| {
+                let one = &self.numbered[CHARS][slot];
+                (!self.characters[slot].replaces, one.run, one.number, &self.changes[one.change].path)
+            });
+            children.into_iter().for_each(|child| self.subtree(Some(child), order));
+        }
+    }
+
+    pub fn text(&self) -> String {
+        let held = |op: usize| {
+            self.levels.iter().filter(|(_, level)| *level % 2 == 1).any(|(target, _)| match target {
+                Target::Run(run) => self.numbered[OPS][op].run == *run,
+                Target::Edits { ops, .. } => ops.contains(&op),
+            })
+        };
+        let in_effect: Vec<usize> = (0..self.effects.len()).filter(|&op| !held(op)).collect();
+        let mut covering: BTreeSet<usize> = in_effect.iter().copied().collect();
+        for op in (0..self.effects.len()).rev() {
+            if covering.contains(&op) {
+                covering.extend(&self.effects[op].inherits);
+            }
+        }
+        let shows = |slot: &usize| {
+            let writer = self.characters[*slot].writer;
+            let deleters = in_effect.iter().filter(|&&op| self.effects[op].deletes.contains(slot));
+            let coverers = covering.iter().filter(|&&op| self.effects[op].covers.contains(slot));
+            let mut against = deleters.chain(coverers).copied().chain(held(writer).then_some(writer));
+            against.all(|op| in_effect.iter().any(|&keeper| self.effects[keeper].keeps.contains(&(*slot, op))))
+        };
+        let mut order = Vec::new();
+        self.subtree(None, &mut order);
+        order.into_iter().filter(shows).map(|slot| self.characters[slot].value).collect()
+    }
+}

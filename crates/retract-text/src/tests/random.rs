@@ -1,0 +1,277 @@
+//! Seeded random histories on three replicas: edits at old bases, forked runs, reverts, undos, snapshots and odd
+//! delivery orders. `RETRACT_SEEDS=from..to` plays other seeds.
+
+use fastrand::Rng;
+
+use super::oracle::Oracle;
+use super::replica::{created, signed};
+use crate::{
+    Change, ChangeId, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection, Signature, Size, Splice,
+    Unit, Version, Written,
+};
+
+const WORDS: [&str; 14] =
+    ["pay", "fee", "30", "600", "1,500", "not", "the", "Buyer", "x", "é", "契約", "👩", "\n", " "];
+
+struct Replica {
+    document: Document,
+    /// The text as its patches build it.
+    patched: Vec<char>,
+    versions: Vec<Version>,
+}
+
+struct World {
+    rng: Rng,
+    replicas: Vec<Replica>,
+    /// Every change, parents first.
+    log: Vec<Change>,
+    runs: Vec<(RunId, usize, Vec<ChangeId>)>,
+    reverts: Vec<RunId>,
+}
+
+impl Replica {
+    fn patch(&mut self, patches: &[Patch]) {
+        for Patch { at, delete, insert, .. } in patches {
+            let range = at.chars as usize..(at.chars + delete.chars) as usize;
+            assert_eq!(Size::of(&self.patched[..range.start].iter().collect::<String>()), *at);
+            assert_eq!(Size::of(&self.patched.splice(range, insert.chars()).collect::<String>()), *delete);
+        }
+        assert_eq!(self.patched.iter().collect::<String>(), self.document.text());
+        self.versions.push(self.document.version());
+    }
+}
+
+fn with_hunks(text: &str, hunks: &[Hunk]) -> String {
+    let mut chars: Vec<char> = text.chars().collect();
+    for hunk in hunks.iter().rev() {
+        let range = hunk.at.chars as usize..hunk.at.chars as usize + hunk.removed.chars().count();
+        assert_eq!(chars.splice(range, hunk.inserted.chars()).collect::<String>(), hunk.removed);
+    }
+    chars.into_iter().collect()
+}
+
+impl World {
+    fn sign(&mut self) -> Signature {
+        signed("author", self.rng.u64(..))
+    }
+
+    fn wrote(&mut self, peer: usize, written: Written) -> ChangeId {
+        self.replicas[peer].patch(&written.patches);
+        self.log.extend(written.change.filter(|change| !self.log.contains(change)));
+        written.id
+    }
+
+    fn word(&mut self) -> &'static str {
+        WORDS[self.rng.usize(..WORDS.len())]
+    }
+
+    /// Splices as people and agents make them, from `caret` on, and the text that they lead to.
+    fn splices(&mut self, text: &mut Vec<char>, mut caret: usize) -> Vec<(usize, usize, String)> {
+        if caret > text.len() || self.rng.u8(..3) == 0 {
+            caret = self.rng.usize(..=text.len());
+        }
+        let delete = [0, 0, 1, 2, 3, 6, 14][self.rng.usize(..7)].min(caret);
+        let (at, old) = (caret - delete, text[caret - delete..caret].iter().collect::<String>());
+        let new = match self.rng.u8(..6) {
+            0 => String::new(),
+            1 => old,
+            2 => [self.word(), " ", self.word()].concat(),
+            _ => self.word().into(),
+        };
+        text.splice(at..caret, new.chars());
+        if self.rng.bool() {
+            return vec![(at, delete, new)];
+        }
+        let forward = self.rng.u8(..4) == 0;
+        let erased = (0..delete).rev().map(|index| (if forward { at } else { at + index }, 1, String::new()));
+        erased.chain(new.chars().enumerate().map(|(index, key)| (at + index, 0, key.into()))).collect()
+    }
+
+    fn edit(&mut self, peer: usize, index: usize) {
+        let (run, caret, _) = self.runs[index];
+        if self.replicas[peer].document.check_open(run).is_err() {
+            return;
+        }
+        let versions = &self.replicas[peer].versions;
+        let age = if self.rng.u8(..4) == 0 { self.rng.usize(..versions.len().min(12)) } else { 0 };
+        let mut base = versions[versions.len() - 1 - age].clone();
+        // A run that was taken back at the base and is in effect again has no text there to check.
+        let history = self.up_to(&base);
+        if history.check_open(run).is_err_and(|error| error != Error::UnknownRun(run)) {
+            return;
+        }
+        let mut text: Vec<char> = history.text().chars().collect();
+        let owned = self.splices(&mut text, caret);
+        let splices: Vec<Splice> =
+            owned.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect();
+        for splices in splices.chunks([1, 1, 3, 100][self.rng.usize(..4)]) {
+            let edit = Edit { run, base: Some(&base), splices, unit: Unit::Scalar, key: None };
+            let written = self.replicas[peer].document.edit(&edit).unwrap();
+            self.retry_elsewhere(&edit, written.id);
+            self.runs[index].2.push(written.id);
+            base = self.wrote(peer, written).into();
+        }
+        self.runs[index].1 = owned.last().map_or(caret, |(at, _, insert)| at + insert.chars().count());
+        assert_eq!(
+            self.replicas[peer].document.text_at(&base).unwrap(),
+            text.iter().collect::<String>(),
+            "an edit shows as typed"
+        );
+    }
+
+    /// The same request gives the same change on a replica that got all changes in another order.
+    fn retry_elsewhere(&mut self, edit: &Edit, id: ChangeId) {
+        if self.rng.u8(..3) == 0 {
+            match self.shuffled().edit(edit) {
+                Err(Error::RunClosed(_) | Error::RunReverted(_)) => {}
+                again => assert_eq!(again.unwrap().id, id, "a retry builds the same change"),
+            }
+        }
+    }
+
+    /// A replica that holds just a version.
+    fn up_to(&self, version: &Version) -> Document {
+        let (mut all, mut part) = (Document::new(), Document::new());
+        self.log.iter().for_each(|change| _ = all.receive(change).unwrap());
+        let seen = self.log.iter().filter(|change| all.includes(version, &change.id().into()).unwrap());
+        seen.for_each(|change| _ = part.receive(change).unwrap());
+        part
+    }
+
+    fn shuffled(&mut self) -> Document {
+        let (mut document, mut waiting) = (Document::new(), self.log.iter().collect::<Vec<_>>());
+        while !waiting.is_empty() {
+            let index = self.rng.usize(..waiting.len().min(24));
+            match document.receive(waiting[index]) {
+                Err(Error::Missing(_)) => {}
+                received => _ = (received.unwrap(), waiting.remove(index)),
+            }
+        }
+        document
+    }
+
+    fn span(&mut self, index: usize) -> Option<(ChangeId, ChangeId)> {
+        let edits = &self.runs[index].2;
+        let first = self.rng.usize(..edits.len().max(1));
+        Some((*edits.get(first)?, edits[self.rng.usize(first..edits.len())]))
+    }
+
+    fn revert(&mut self, peer: usize, index: usize) {
+        let (run, signature) = (self.runs[index].0, self.sign());
+        let passages = self.replicas[peer].document.redline(run).unwrap_or_default();
+        let selection = match (self.rng.u8(..4), self.span(index)) {
+            (0, Some((first, last))) => Selection::Span { first, last },
+            (1, _) => Selection::Passages {
+                run,
+                ids: passages.into_iter().filter(|_| self.rng.bool()).map(|one| one.id).collect(),
+            },
+            _ => Selection::Runs(vec![run]),
+        };
+        let document = &mut self.replicas[peer].document;
+        let before = document.text();
+        let Ok(preview) = document.preview(&selection) else { return };
+        let written = document.revert(&selection, &signature, None).unwrap();
+        assert_eq!(with_hunks(&before, &preview.hunks), document.text(), "a preview is what happens");
+        assert_eq!(document.effect(written.id.run).unwrap(), preview.hunks);
+        let places = |report: Vec<crate::Kept>| {
+            report.into_iter().map(|kept| (kept.kind, kept.text, kept.at)).collect::<Vec<_>>()
+        };
+        assert_eq!(places(document.report(written.id.run).unwrap()), places(preview.kept));
+        if !preview.hunks.is_empty() {
+            let mut undone = document.clone();
+            undone.bring_back(written.id.run);
+            assert_eq!(undone.text(), before, "an undo restores the text exactly");
+        }
+        let revert = self.wrote(peer, written).run;
+        self.reverts.push(revert);
+    }
+
+    fn pull(&mut self, to: usize, from: usize) {
+        let changes = self.replicas[from].document.changes_for(&self.replicas[to].document);
+        let count = if self.rng.bool() { changes.len() } else { self.rng.usize(..=changes.len()) };
+        for change in &changes[..count] {
+            if let Received::Applied(patches) = self.replicas[to].document.receive(change).unwrap() {
+                self.replicas[to].patch(&patches);
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let (peer, index) = (self.rng.usize(..3), self.rng.usize(..self.runs.len().max(1)));
+        let (roll, signature, span) =
+            (self.rng.u8(..100), self.sign(), self.runs.get(index).is_some().then(|| self.span(index)));
+        let document = &mut self.replicas[peer].document;
+        let written = match (roll, span) {
+            (0..4, _) | (_, None) => {
+                let written = document.open_run(&signature, None).unwrap();
+                self.runs.push((written.id.run, usize::MAX, Vec::new()));
+                Ok(written)
+            }
+            (4..50, _) => return self.edit(peer, index),
+            (50..57, _) => return self.revert(peer, index),
+            (57..65, _) if !self.reverts.is_empty() => {
+                let written = document.undo(self.reverts[self.rng.usize(..self.reverts.len())], &signature, None);
+                self.reverts.extend(written.iter().map(|written| written.id.run));
+                written
+            }
+            (65..69, Some(Some((first, last)))) => document.undo_own(&OwnUndo {
+                run: first.run,
+                base: None,
+                first,
+                last,
+                redo: self.rng.u8(..3) == 0,
+                key: None,
+            }),
+            (69, _) => document.close_run(self.runs[index].0, 1),
+            (70..73, _) => return *document = Document::load(&document.save()).unwrap(),
+            _ => {
+                let from = (peer + self.rng.usize(1..3)) % 3;
+                return self.pull(peer, from);
+            }
+        };
+        written.into_iter().for_each(|written| _ = self.wrote(peer, written));
+    }
+
+    fn check_end(&mut self) {
+        let reference = self.shuffled();
+        assert_eq!(reference.text(), Oracle::of(&self.log).text(), "the engine follows the rule");
+        for Replica { document, versions, .. } in &mut self.replicas {
+            assert_eq!(document.text(), Oracle::of(&document.changes_for(&Document::new())).text());
+            document.pull(&reference);
+            document.tree.assert_invariants();
+            document.verify().unwrap();
+            assert_eq!((document.text(), document.version()), (reference.text(), reference.version()));
+            let old = &versions[versions.len() / 2];
+            assert_eq!(
+                with_hunks(&document.text_at(old).unwrap(), &document.hunks_since(old).unwrap()),
+                reference.text()
+            );
+            for &revert in &self.reverts {
+                assert_eq!(document.report(revert), reference.report(revert), "reports are equal");
+                assert_eq!(document.revert_info(revert), reference.revert_info(revert));
+            }
+            self.runs.iter().for_each(|(run, ..)| assert_eq!(document.run(*run), reference.run(*run)));
+        }
+    }
+}
+
+fn play(seed: u64) {
+    let mut rng = Rng::with_seed(seed);
+    let text = (0..8).map(|_| WORDS[rng.usize(..8)]).collect::<Vec<_>>().join(" ");
+    let replica =
+        |document: Document| Replica { patched: text.chars().collect(), versions: vec![document.version()], document };
+    let replicas: Vec<Replica> = (0..3).map(|_| replica(created(&text))).collect();
+    let log = replicas[0].document.changes_for(&Document::new());
+    let mut world = World { rng, replicas, log, runs: Vec::new(), reverts: Vec::new() };
+    (0..120).for_each(|_| world.step());
+    world.check_end();
+}
+
+#[test]
+fn random_histories_follow_the_rule() {
+    let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
+    let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| play(seed)).is_ok(), "seed {seed} fails");
+    }
+}

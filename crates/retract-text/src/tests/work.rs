@@ -1,0 +1,126 @@
+//! Bounds on work, counted in steps over history and text.
+
+use fastrand::Rng;
+
+use super::STEPS;
+use super::replica::created;
+use crate::{Document, RunId};
+
+fn steps(work: impl FnOnce()) -> u64 {
+    let before = STEPS.get();
+    work();
+    STEPS.get() - before
+}
+
+/// Types words and erases slips, in bursts at random places from `floor` on.
+struct Typist {
+    run: RunId,
+    rng: Rng,
+    /// Counted from the end of the text, so that edits before `floor` do not move it.
+    from_end: usize,
+}
+
+impl Typist {
+    fn press(&mut self, document: &mut Document, floor: usize) {
+        let len = document.size().chars as usize;
+        if self.rng.u8(..40) == 0 || self.from_end > len - floor {
+            self.from_end = self.rng.usize(..=(len - floor).min(5_000));
+        }
+        let at = len - self.from_end;
+        match self.rng.u8(..10) {
+            0 if at > floor => document.splice(self.run, at - 1, 1, ""),
+            1 | 2 => document.splice(self.run, at, 0, " "),
+            _ => document.splice(self.run, at, 0, "e"),
+        };
+    }
+}
+
+/// The steps that reverting a 2,000-edit run takes after `history` older operations: writing it, reporting on it and
+/// receiving it. The run is interleaved with 80,000 edits of six others.
+fn revert_after(history: usize) -> u64 {
+    let clause = "The fee is due now. ".repeat(2_000);
+    let mut document = created(&format!("{clause}\n\n"));
+    let typist = |document: &mut Document, seed| Typist {
+        run: document.start("lawyer"),
+        rng: Rng::with_seed(seed),
+        from_end: 0,
+    };
+    for seed in 0..history / 1_000 {
+        let mut typist = typist(&mut document, seed as u64);
+        (0..1_000).for_each(|_| typist.press(&mut document, clause.len() + 2));
+    }
+    let mut lawyers: Vec<Typist> = (0..6).map(|seed| typist(&mut document, seed)).collect();
+    let agent = document.start("agent");
+    for edit in 0..2_000 {
+        document.splice(agent, edit * 20 + 4, 3, "tax");
+        (0..40).for_each(|key| lawyers[key % 6].press(&mut document, clause.len() + 2));
+    }
+    assert!(document.operations() as usize > history + 82_000);
+    let (mut other, rest) = (document.clone(), document.slice(clause.len()..usize::MAX));
+    let count = steps(|| {
+        let written =
+            document.revert(&crate::Selection::Runs(vec![agent]), &super::replica::fresh("reviewer"), None).unwrap();
+        assert_eq!(document.report(written.id.run).unwrap(), []);
+        other.receive(&written.change.unwrap()).unwrap();
+    });
+    assert!([document, other].iter().all(|replica| replica.text() == format!("{clause}{rest}")));
+    count
+}
+
+#[test]
+fn a_revert_does_no_work_in_proportion_to_history() {
+    let (small, large) = (revert_after(3_000), revert_after(3_000_000));
+    assert!(large <= small + small / 10, "{small} steps after 3,000 operations, {large} after 3 million");
+    assert!(large < 2_000 * 150, "{large} steps for 2,000 edits");
+}
+
+/// Asserts that a job ten times as large takes no more than about ten times the steps.
+fn grows_linearly(job: impl Fn(usize)) {
+    let (small, large) = (steps(|| job(1_000)), steps(|| job(10_000)));
+    assert!(large < small * 12, "{small} steps, then {large}");
+}
+
+#[test]
+fn overwriting_one_spot_again_and_again_stays_linear_and_covers_the_original() {
+    grows_linearly(|count| {
+        let mut document = created("Pay within 30 days.");
+        let runs = [document.start("first"), document.start("second")];
+        (0..count).for_each(|turn| _ = document.splice(runs[turn % 2], 11, 2, &(50 + turn % 49).to_string()));
+        let lawyer = document.start("lawyer");
+        document.splice(lawyer, 11, 2, "45");
+        runs.into_iter().for_each(|run| _ = document.take_back(run));
+        assert_eq!(document.text(), "Pay within 45 days.");
+        document.take_back(lawyer);
+        assert_eq!(document.text(), "Pay within 30 days.");
+    });
+}
+
+#[test]
+fn typing_beside_a_long_deletion_stays_linear() {
+    grows_linearly(|count| {
+        let mut document = created("a  b");
+        let (writer, mut rng) = (document.start("writer"), Rng::with_seed(1));
+        (0..count).for_each(|len| _ = document.splice(writer, 2 + rng.usize(..=len), 0, "x"));
+        document.splice(writer, 2, count, "");
+        for _ in 0..count / 10 {
+            let run = document.start("lawyer");
+            document.splice(run, 2, 0, "y");
+            document.splice(run, 2, 1, "");
+        }
+        assert_eq!(document.text(), "a  b");
+    });
+}
+
+#[test]
+fn an_edit_at_an_old_base_costs_only_the_changes_since() {
+    let cost = |history: usize| {
+        let mut document = created("Fees.");
+        let (early, late) = (document.start("early"), document.start("late"));
+        let mut rng = Rng::with_seed(1);
+        (0..history).for_each(|len| _ = document.splice([early, late][len % 2], rng.usize(..=len), 0, "x"));
+        let base = document.version();
+        (0..3).for_each(|index| _ = document.splice(late, index, 0, "y"));
+        steps(|| _ = document.splices(early, Some(&base), &[crate::Splice { at: history + 5, delete: 0, insert: "!" }]))
+    };
+    assert!(cost(100_000) < 2 * cost(100));
+}
