@@ -7,6 +7,7 @@
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Request, Response};
@@ -22,6 +23,8 @@ use crate::disk::Disk;
 use crate::metrics::Metrics;
 use crate::net::forward::{ForwardError, Forwarder, Repeat};
 use crate::net::links::Links;
+
+const STORE_WITHIN: Duration = Duration::from_secs(5);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -104,11 +107,18 @@ impl Core {
         &self.0.gate
     }
 
-    /// Takes effect here at once, and on every other peer as gossip reaches it.
-    pub fn revoke(&self, revocation: Revocation) -> Result<(), Error> {
+    /// Takes effect here at once, and on every other peer as gossip reaches it. Returns when it is on this disk.
+    pub async fn revoke(&self, revocation: Revocation) -> Result<(), Error> {
         self.with(|node, now| node.revoke(now, &revocation.to_string()))?;
         self.0.gate.revoke(revocation);
-        Ok(())
+        let stored = async {
+            while !self.peek(Node::is_roster_stored) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(STORE_WITHIN, stored)
+            .await
+            .map_err(|_| Error::Busy("the revocation is not yet on its disk"))
     }
 
     /// Passes a request on to the first of `peers` that takes it. A request for a WebSocket becomes a tunnel.

@@ -95,6 +95,11 @@ impl Node {
         Ok(())
     }
 
+    /// The roster, with its revocations, would survive a power cut as it is now.
+    pub fn is_roster_stored(&self) -> bool {
+        !self.gossip.unstored && !self.gossip.storing
+    }
+
     pub fn is_revoked(&self, credential: &str) -> bool {
         self.roster.revoked().contains(credential)
     }

@@ -145,7 +145,7 @@ pub(super) async fn revoke(
     };
 
     let token_id = if let Revocation::Id(id) = &revocation { id.clone() } else { String::new() };
-    api.core.revoke(revocation)?;
+    api.core.revoke(revocation).await?;
     Reply::ok(Revoked { token_id })
 }
 
