@@ -64,7 +64,7 @@ pub(crate) struct Comparison {
     /// Compared since the link came up, lost a frame, or either roster changed. From then on `Have` is enough.
     pub trusted: bool,
     /// The shared documents have been marked as checked, for the present placement.
-    noted: bool,
+    pub noted: bool,
     compared_ms: u64,
     own_digest_at_last_beat: u64,
 }

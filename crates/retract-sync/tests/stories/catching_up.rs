@@ -1,0 +1,145 @@
+//! Anti-entropy, and what a peer may say after a start.
+
+use retract_store::{Disk, MemoryDisk};
+use retract_sync::*;
+
+use crate::cluster::Cluster;
+
+const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
+
+#[test]
+fn replicas_agree_soon_after_a_long_partition() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { slice_bytes: 500, ..Tuning::default() });
+    let doc = cluster.create("ada", "");
+    TRIO.into_iter().for_each(|name| cluster.isolate(name));
+    for _ in 0..100 {
+        for name in TRIO {
+            cluster.append(name, doc, name, None, &name[..1]);
+        }
+        cluster.pass(200);
+    }
+    cluster.heal();
+    cluster.pass(2_000);
+    let text = cluster.own_text("ada", doc);
+    assert!(["a", "b", "c"].iter().all(|letter| text.matches(letter).count() == 100), "{text}");
+    assert_eq!(cluster.own_text("ben", doc), text);
+    assert_eq!(cluster.own_text("cyd", doc), text);
+}
+
+#[test]
+fn a_change_goes_round_a_broken_link_while_typing_goes_on() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "");
+    cluster.cut("ada", "cyd");
+    for typed in 0..100 {
+        cluster.append("ada", doc, "lawyer", None, "x");
+        cluster.pass(100);
+        assert!(cluster.own_text("cyd", doc).len() + 10 > typed);
+    }
+}
+
+#[test]
+fn an_old_disk_catches_up_before_it_answers() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    let old = cluster.peer("cyd").disk.durable_copy();
+    cluster.append_saved("cyd", doc, " Now.");
+    cluster.isolate("cyd");
+    cluster.restart_with("cyd", old);
+    assert_eq!(cluster.read("cyd", doc), Err(Error::CatchingUp));
+    assert_eq!(cluster.own_text("cyd", doc), "Pay.");
+    cluster.heal();
+    assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay. Now.");
+}
+
+#[test]
+fn an_empty_disk_never_denies_a_document() {
+    // Ada founded the cluster, so she has nobody to join and cannot know that she was ever in one.
+    for name in ["ada", "cyd"] {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ben", "Pay.");
+        cluster.isolate(name);
+        cluster.restart_with(name, MemoryDisk::default());
+        cluster.pass(5_000);
+        assert_eq!(cluster.read(name, doc), Err(Error::CatchingUp));
+        cluster.heal();
+        cluster.pass(2_000);
+        assert_eq!(cluster.own_text(name, doc), "Pay.");
+    }
+}
+
+#[test]
+fn a_document_is_denied_only_when_all_who_could_hold_it_say_so() {
+    let mut cluster = Cluster::of(&TRIO);
+    assert_eq!(cluster.read("ada", DocId([1; 16])), Err(Error::NoSuchDocument));
+    cluster.isolate("cyd");
+    assert_eq!(cluster.read("ada", DocId([1; 16])), Err(Error::CatchingUp));
+}
+
+#[test]
+fn a_peer_cut_off_after_its_start_still_serves_what_it_had_compared() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    cluster.pass(5_000);
+    cluster.isolate("cyd");
+    cluster.pass(2_000);
+    assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay.");
+    assert_eq!(cluster.node("cyd").replicas(doc).iter().filter(|replica| !replica.in_touch).count(), 2);
+}
+
+#[test]
+fn damage_is_never_served_and_is_mended_from_a_replica() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay within thirty days.");
+    cluster.append_saved("ada", doc, " Now.");
+    cluster.power_off("cyd");
+    let disk = cluster.peer("cyd").disk.clone();
+    for file in disk.list().unwrap() {
+        disk.tamper(&file, |bytes| {
+            if let Some(at) = bytes.windows(6).position(|window| window == b"thirty") {
+                bytes[at] = b'T';
+            }
+        });
+    }
+    cluster.isolate("cyd");
+    cluster.start("cyd");
+    assert_eq!(cluster.read("cyd", doc), Err(Error::CatchingUp));
+    assert_eq!(cluster.node("cyd").status().damaged, 1);
+    cluster.heal();
+    cluster.pass(3_000);
+    cluster.isolate("cyd");
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    assert_eq!(cluster.own_text("cyd", doc), "Pay within thirty days. Now.");
+    assert_eq!(cluster.node("cyd").status().damaged, 0);
+}
+
+#[test]
+fn a_watcher_sees_each_change_once_and_in_order() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "");
+    cluster.node("cyd").watch(doc).unwrap();
+    cluster.append_saved("ada", doc, "one ");
+    cluster.cut("ada", "cyd");
+    cluster.append_saved("ada", doc, "two ");
+    cluster.append_saved("ben", doc, "three");
+    cluster.pass(200);
+    let patches = cluster.peer("cyd").changed.iter().flat_map(|changed| &changed.patches);
+    assert_eq!(patches.map(|patch| patch.insert.as_str()).collect::<String>(), "one two three");
+}
+
+#[test]
+fn a_garbled_frame_only_closes_its_link() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    for frame in [&[][..], &[9, 0, 0, 0, 0], &[1, 0, 0, 0, 0, 200, 1], &[1, 0, 0, 0, 0, 2, 1, 255, 255, 255, 127]] {
+        let (now, ben) = (cluster.now(), cluster.id("ben"));
+        cluster.node("ada").handle_message(now, ben, frame);
+        cluster.pass(1_000);
+    }
+    assert_eq!(cluster.node("ada").counters().bad_frames, 4);
+    cluster.isolate("cyd");
+    cluster.append_saved("ada", doc, " Now.");
+}

@@ -1,0 +1,289 @@
+//! A few peers on a network and disks that do exactly what the story says. Time moves a millisecond at a step.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use retract_store::{MemoryDisk, Options, Store};
+use retract_sync::*;
+use retract_text::{AuthorKind, ChangeId, Key, RunId, Splice, Unit};
+
+pub type Name = &'static str;
+
+pub struct Peer {
+    config: Config,
+    pub disk: MemoryDisk,
+    /// Writes pile up, and nothing is synced.
+    pub disk_stalled: bool,
+    running: Option<(Node, Store<MemoryDisk>)>,
+    done: BTreeMap<Ticket, Result<Outcome, Error>>,
+    pub changed: Vec<Changed>,
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    pub tuning: Tuning,
+    peers: BTreeMap<Name, Peer>,
+    now_ms: u64,
+    /// Both hold each pair in both orders.
+    links: BTreeSet<(Name, Name)>,
+    cuts: BTreeSet<(Name, Name)>,
+    frames: VecDeque<(Name, Name, Vec<u8>)>,
+}
+
+pub fn writer(author: &str) -> Writer {
+    Writer { author: author.to_owned(), kind: AuthorKind::Person }
+}
+
+pub fn creation(doc: DocId, text: &str, key: Option<Key>) -> Need {
+    let content = NewDocument { title: "Terms".into(), text: text.into(), replicas: 3, access: Vec::new() };
+    Need::Create { doc, content, writer: writer("clerk"), key }
+}
+
+impl Cluster {
+    /// Each peer on a machine of its own.
+    pub fn of(names: &[Name]) -> Self {
+        Self::tuned(names, Tuning::default())
+    }
+
+    pub fn tuned(names: &[Name], tuning: Tuning) -> Self {
+        let mut cluster = Self { tuning, ..Self::default() };
+        names.iter().for_each(|name| cluster.add(name, |_| {}));
+        cluster.pass(1_000);
+        cluster
+    }
+
+    /// Starts a new peer, which joins through the first by name.
+    pub fn add(&mut self, name: Name, adjust: impl Fn(&mut Profile)) {
+        let mut me = Profile {
+            id: PeerId::derive(name, name),
+            name: name.into(),
+            machine: name.into(),
+            office: String::new(),
+            address: name.into(),
+            url: String::new(),
+            owner: None,
+        };
+        adjust(&mut me);
+        let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
+        let config = Config { me, join, seed: 0, tuning: self.tuning.clone() };
+        let (disk, done, changed) = Default::default();
+        self.peers.insert(name, Peer { config, disk, disk_stalled: false, running: None, done, changed });
+        self.start(name);
+    }
+
+    pub fn start(&mut self, name: Name) {
+        let now = self.now();
+        let peer = self.peer(name);
+        peer.config.seed += 1;
+        let options = Options { segment_bytes: 32 << 10, ..Options::default() };
+        let (store, recovered) = Store::open(peer.disk.clone(), options).unwrap();
+        peer.running = Some((Node::new(now, peer.config.clone(), recovered), store));
+        peer.done.clear();
+    }
+
+    /// Whatever was not synced is lost.
+    pub fn power_off(&mut self, name: Name) {
+        let peer = self.peer(name);
+        (peer.running, peer.disk, peer.disk_stalled) = (None, peer.disk.durable_copy(), false);
+        for other in self.names() {
+            self.unlink(name, other);
+        }
+    }
+
+    pub fn restart_with(&mut self, name: Name, disk: MemoryDisk) {
+        self.power_off(name);
+        self.peer(name).disk = disk;
+        self.start(name);
+    }
+
+    /// Silently, as a dead switch does.
+    pub fn cut(&mut self, one: Name, other: Name) {
+        self.cuts.extend([(one, other), (other, one)]);
+    }
+
+    pub fn isolate(&mut self, name: Name) {
+        self.names().into_iter().for_each(|other| self.cut(name, other));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    pub fn names(&self) -> Vec<Name> {
+        self.peers.keys().copied().collect()
+    }
+
+    pub fn peer(&mut self, name: Name) -> &mut Peer {
+        self.peers.get_mut(name).unwrap()
+    }
+
+    pub fn node(&mut self, name: Name) -> &mut Node {
+        &mut self.peer(name).running.as_mut().expect("the peer is running").0
+    }
+
+    pub fn id(&self, name: Name) -> PeerId {
+        self.peers[name].config.me.id
+    }
+
+    pub fn now(&self) -> Time {
+        Time { steady_ms: self.now_ms, unix_ms: 1_800_000_000_000 + self.now_ms }
+    }
+
+    /// The running peers that hold the document.
+    pub fn holders(&self, doc: DocId) -> Vec<Name> {
+        let holds = |peer: &Peer| peer.running.as_ref().is_some_and(|(node, _)| node.summary(doc).is_some());
+        self.peers.iter().filter(|(_, peer)| holds(peer)).map(|(name, _)| *name).collect()
+    }
+
+    pub fn pass(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now_ms += 1;
+            let now = self.now();
+            for (from, to, bytes) in std::mem::take(&mut self.frames) {
+                if self.links.contains(&(from, to)) && !self.cuts.contains(&(from, to)) {
+                    let from = self.id(from);
+                    self.node(to).handle_message(now, from, &bytes);
+                }
+            }
+            self.names().into_iter().for_each(|name| self.turn(name));
+        }
+    }
+
+    fn turn(&mut self, name: Name) {
+        let now = self.now();
+        let peer = self.peer(name);
+        let Some((node, store)) = &mut peer.running else { return };
+        if node.next_deadline() <= now.steady_ms {
+            node.handle_tick(now);
+        }
+        if !peer.disk_stalled {
+            store.commit().into_iter().for_each(|completion| node.handle_disk(now, completion));
+            while let Some(job) = store.poll_job() {
+                store.finish(job.run(&peer.disk));
+            }
+        }
+        while let Some(action) = self.node(name).poll_action() {
+            self.act(name, action);
+        }
+    }
+
+    fn act(&mut self, name: Name, action: Action) {
+        let now = self.now();
+        match action {
+            Action::Dial { address } => self.dial(name, &address),
+            Action::Send { peer, bytes } => self.frames.push_back((name, self.name_of(peer), bytes)),
+            Action::Close { peer } => self.unlink(name, self.name_of(peer)),
+            Action::Disk(request) => self.peer(name).running.as_mut().unwrap().1.submit(request),
+            Action::Work(job) => self.node(name).handle_job(now, job.run()),
+            Action::Done { ticket, result } => assert!(self.peer(name).done.insert(ticket, result).is_none()),
+            Action::Changed(changed) => self.peer(name).changed.push(changed),
+            Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
+        }
+    }
+
+    fn name_of(&self, id: PeerId) -> Name {
+        self.names().into_iter().find(|name| self.id(name) == id).unwrap()
+    }
+
+    fn dial(&mut self, from: Name, address: &str) {
+        let now = self.now();
+        let to = self.names().into_iter().find(|name| *name == address).unwrap();
+        if self.peers[to].running.is_none() || self.cuts.contains(&(from, to)) {
+            return self.node(from).handle_dial_failed(now, address);
+        }
+        self.links.extend([(from, to), (to, from)]);
+        for (end, far, dialed) in [(to, from, None), (from, to, Some(address))] {
+            let profile = self.peers[far].config.me.clone();
+            let laptop = |owner| Credential::Laptop { owner, id: profile.name };
+            self.node(end).handle_link_up(now, profile.id, profile.owner.map_or(Credential::Server, laptop), dialed);
+        }
+    }
+
+    fn unlink(&mut self, closer: Name, other: Name) {
+        let (now, id) = (self.now(), self.id(closer));
+        let was_linked = self.links.remove(&(closer, other)) | self.links.remove(&(other, closer));
+        if was_linked && !self.cuts.contains(&(closer, other)) && self.peers[other].running.is_some() {
+            self.node(other).handle_link_down(now, id);
+        }
+    }
+
+    // ---- What clients do ----
+
+    pub fn begin(&mut self, name: Name, need: Need, wait_ms: u64) -> Ticket {
+        let now = self.now();
+        self.node(name).request(now, need, wait_ms)
+    }
+
+    pub fn result(&mut self, name: Name, ticket: Ticket) -> Option<Result<Outcome, Error>> {
+        self.peer(name).done.get(&ticket).cloned()
+    }
+
+    pub fn ask(&mut self, name: Name, need: Need, wait_ms: u64) -> Result<Outcome, Error> {
+        let ticket = self.begin(name, need, wait_ms);
+        for _ in 0..wait_ms + 40_000 {
+            self.pass(1);
+            if let Some(result) = self.result(name, ticket) {
+                return result;
+            }
+        }
+        panic!("{name} never answered");
+    }
+
+    pub fn written(&mut self, name: Name, need: Need, wait_ms: u64) -> Result<ChangeId, Error> {
+        self.ask(name, need, wait_ms).map(|outcome| match outcome {
+            Outcome::Written(change) => change,
+            other => panic!("{name} answered {other:?}"),
+        })
+    }
+
+    pub fn is_saved(&mut self, name: Name, doc: DocId, change: ChangeId) -> bool {
+        self.ask(name, Need::Saved { doc, change }, 1_000).unwrap() == Outcome::Saved(true)
+    }
+
+    /// Saved, and given a moment to reach every home.
+    pub fn create(&mut self, name: Name, text: &str) -> DocId {
+        let doc = self.node(name).new_doc_id();
+        let change = self.written(name, creation(doc, text, None), 1_000).unwrap();
+        assert!(self.is_saved(name, doc, change));
+        self.pass(10);
+        doc
+    }
+
+    pub fn read(&mut self, name: Name, doc: DocId) -> Result<String, Error> {
+        self.ask(name, Need::Open { doc, stale: false }, 1_000)?;
+        Ok(self.own_text(name, doc))
+    }
+
+    /// What the peer has, without making it catch up.
+    pub fn own_text(&mut self, name: Name, doc: DocId) -> String {
+        assert!(self.node(name).summary(doc).is_some(), "{name} has no copy");
+        self.ask(name, Need::Open { doc, stale: true }, 0).unwrap();
+        let now = self.now();
+        self.node(name).read(now, doc, |document| document.text()).unwrap()
+    }
+
+    pub fn open_run(&mut self, name: Name, doc: DocId, author: &str) -> RunId {
+        self.read(name, doc).unwrap();
+        let now = self.now();
+        self.node(name).open_run(now, doc, &writer(author), "", None).unwrap().run
+    }
+
+    /// Adds to the end of the peer's own text. No time passes after the write.
+    pub fn append(&mut self, name: Name, doc: DocId, author: &str, run: Option<RunId>, insert: &str) -> ChangeId {
+        let splices = [Splice { at: self.own_text(name, doc).chars().count(), delete: 0, insert }];
+        let edit = EditRequest { run, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+        let now = self.now();
+        self.node(name).edit(now, doc, &writer(author), &edit).unwrap()
+    }
+
+    pub fn append_saved(&mut self, name: Name, doc: DocId, insert: &str) {
+        let change = self.append(name, doc, "lawyer", None, insert);
+        assert!(self.is_saved(name, doc, change));
+    }
+
+    pub fn survey(&mut self, name: Name, query: Query) -> Survey {
+        match self.ask(name, Need::Survey(query), 3_000) {
+            Ok(Outcome::Surveyed(survey)) => *survey,
+            other => panic!("{name} answered {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Short stories between named peers, each on the real node and the real store.
+
+mod catching_up;
+mod cluster;
+mod laptops;
+mod membership;
+mod memory;
+mod reverting;
+mod saving;

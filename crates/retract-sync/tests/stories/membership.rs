@@ -1,0 +1,162 @@
+//! Placement, repair, joining and draining.
+
+use std::collections::BTreeSet;
+
+use retract_sync::*;
+
+use crate::cluster::{Cluster, Name};
+
+const FIVE: [&str; 5] = ["ada", "ben", "cyd", "dot", "eve"];
+
+fn filled(names: &[Name]) -> (Cluster, Vec<DocId>) {
+    let mut cluster = Cluster::tuned(names, Tuning { grace_ms: 5_000, ..Tuning::default() });
+    let docs = (0..20).map(|number| cluster.create("ada", &format!("Text {number}"))).collect();
+    cluster.pass(5_000);
+    (cluster, docs)
+}
+
+fn assert_three_copies(cluster: &mut Cluster, docs: &[DocId]) {
+    for (number, doc) in docs.iter().enumerate() {
+        let holders = cluster.holders(*doc);
+        assert_eq!(holders.len(), 3, "{doc} is on {holders:?}");
+        for name in holders {
+            assert_eq!(cluster.own_text(name, *doc), format!("Text {number}"));
+        }
+    }
+}
+
+fn short_of_copies(cluster: &mut Cluster) -> u64 {
+    cluster.survey("ada", Query::Status).statuses.iter().map(|status| status.short_of_copies).sum()
+}
+
+#[test]
+fn homes_are_on_different_machines_and_spread_over_offices() {
+    let member = |number: u64| Member {
+        incarnation: 0,
+        state: MemberState::Active,
+        down: false,
+        joined_ms: 0,
+        profile: Profile {
+            id: PeerId(number),
+            name: String::new(),
+            machine: (number / 5).to_string(),
+            office: (number / 5 % 3).to_string(),
+            address: String::new(),
+            url: String::new(),
+            owner: None,
+        },
+    };
+    let ring = Ring::new(&(0..60).map(member).collect::<Vec<_>>());
+    for doc in (0..500).map(|number| DocId::for_key("", &number.to_string())) {
+        let (three, seven) = (ring.homes(doc, 3), ring.homes(doc, 7));
+        assert_eq!(three[..], seven[..3]);
+        assert_eq!(three.iter().map(|peer| peer.0 / 5 % 3).collect::<BTreeSet<_>>().len(), 3);
+        assert_eq!(seven.iter().map(|peer| peer.0 / 5).collect::<BTreeSet<_>>().len(), 7);
+    }
+}
+
+#[test]
+fn a_dead_machines_documents_regain_their_copies_and_return_with_it() {
+    let (mut cluster, docs) = filled(&FIVE);
+    assert_three_copies(&mut cluster, &docs);
+    let lost = cluster.node("eve").status().documents;
+    cluster.power_off("eve");
+    cluster.pass(1_000);
+    assert_eq!(short_of_copies(&mut cluster), lost);
+    assert_eq!(cluster.survey("ada", Query::Status).silent, [cluster.id("eve")]);
+    cluster.pass(8_000);
+    assert_three_copies(&mut cluster, &docs);
+    assert_eq!(short_of_copies(&mut cluster), 0);
+
+    cluster.start("eve");
+    cluster.pass(8_000);
+    assert_three_copies(&mut cluster, &docs);
+    assert_eq!(cluster.node("eve").status().documents, lost);
+}
+
+#[test]
+fn a_peer_that_is_cut_off_declares_nobody_down() {
+    let (mut cluster, _) = filled(&FIVE);
+    cluster.isolate("eve");
+    cluster.pass(15_000);
+    assert!(cluster.node("eve").members().all(|member| !member.down));
+    assert_eq!(cluster.node("ada").members().filter(|member| member.down).count(), 1);
+}
+
+#[test]
+fn a_drained_peer_hands_everything_on_and_leaves() {
+    let (mut cluster, docs) = filled(&FIVE);
+    let (now, eve) = (cluster.now(), cluster.id("eve"));
+    cluster.node("ada").drain(now, eve).unwrap();
+    cluster.pass(5_000);
+    assert_eq!(cluster.node("eve").status().documents, 0);
+    assert_eq!(cluster.node("ben").member(eve).unwrap().state, MemberState::Left);
+    cluster.power_off("eve");
+    assert_three_copies(&mut cluster, &docs);
+}
+
+#[test]
+fn a_departing_peer_keeps_its_copy_until_every_successor_has_it_on_disk() {
+    let (mut cluster, docs) = filled(&FIVE[..4]);
+    let doc = *docs.iter().find(|doc| cluster.holders(**doc) == ["ada", "ben", "cyd"]).unwrap();
+    cluster.peer("dot").disk_stalled = true;
+    let (now, cyd) = (cluster.now(), cluster.id("cyd"));
+    cluster.node("ada").drain(now, cyd).unwrap();
+    cluster.pass(10_000);
+    assert!(cluster.holders(doc).contains(&"cyd"));
+    cluster.peer("dot").disk_stalled = false;
+    cluster.pass(3_000);
+    assert_eq!(cluster.holders(doc), ["ada", "ben", "dot"]);
+}
+
+#[test]
+fn the_last_two_machines_cannot_be_drained() {
+    let mut cluster = Cluster::of(&FIVE[..2]);
+    let (now, ben) = (cluster.now(), cluster.id("ben"));
+    assert!(matches!(cluster.node("ada").drain(now, ben), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_document_is_found_while_all_its_new_homes_are_empty() {
+    let (mut cluster, docs) = filled(&FIVE[..3]);
+    for number in 0..40 {
+        cluster.add(format!("new{number}").leak(), |_| {});
+    }
+    cluster.pass(30);
+    let opens: Vec<Ticket> =
+        docs.iter().map(|&doc| cluster.begin("new39", Need::Open { doc, stale: false }, 5_000)).collect();
+    cluster.pass(6_000);
+    for ticket in opens {
+        assert_eq!(cluster.result("new39", ticket), Some(Ok(Outcome::Ready)));
+    }
+    assert_three_copies(&mut cluster, &docs);
+    assert!(docs.iter().any(|doc| cluster.holders(*doc).iter().all(|name| name.starts_with("new"))));
+}
+
+#[test]
+fn any_peer_lists_every_document_once_by_pages() {
+    let (mut cluster, mut docs) = filled(&FIVE);
+    let (mut listed, mut before) = (Vec::new(), None);
+    for _ in 0..3 {
+        let page = cluster.survey("eve", Query::Documents(Filter { before, limit: 8, ..Filter::default() })).documents;
+        before = page.last().map(|(doc, summary)| (summary.changed_ms, *doc));
+        listed.extend(page.into_iter().map(|(doc, _)| doc));
+    }
+    docs.reverse();
+    assert_eq!(listed, docs);
+}
+
+#[test]
+fn a_revocation_spreads_and_is_stored() {
+    let mut cluster = Cluster::of(&FIVE);
+    cluster.isolate("eve");
+    let now = cluster.now();
+    cluster.node("ada").revoke(now, "token").unwrap();
+    cluster.pass(100);
+    cluster.heal();
+    cluster.pass(3_000);
+    cluster.isolate("eve");
+    cluster.power_off("eve");
+    cluster.start("eve");
+    assert!(cluster.node("eve").is_revoked("token"));
+}

@@ -1,0 +1,59 @@
+//! Idle documents: out of memory, off the network, and back when needed.
+
+use retract_sync::*;
+
+use crate::cluster::Cluster;
+
+const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
+
+fn bytes_sent_in_ten_seconds(cluster: &mut Cluster) -> u64 {
+    let before = cluster.node("ada").counters().bytes_sent;
+    cluster.pass(10_000);
+    cluster.node("ada").counters().bytes_sent - before
+}
+
+#[test]
+fn idle_documents_cost_no_traffic_and_no_loads_at_a_start() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { idle_ms: 1_000, ..Tuning::default() });
+    cluster.create("ada", "First.");
+    cluster.pass(5_000);
+    let with_one = bytes_sent_in_ten_seconds(&mut cluster);
+    let docs: Vec<DocId> = (0..200).map(|number| cluster.create("ada", &format!("Text {number}"))).collect();
+    cluster.pass(5_000);
+    assert_eq!(cluster.node("ada").status().loaded, 0);
+    assert!(bytes_sent_in_ten_seconds(&mut cluster) < with_one * 5 / 4);
+
+    cluster.power_off("ada");
+    cluster.start("ada");
+    cluster.pass(3_000);
+    assert_eq!((cluster.node("ada").status().documents, cluster.node("ada").counters().loads), (201, 0));
+    assert_eq!(cluster.read("ada", docs[7]).unwrap(), "Text 7");
+    assert_eq!(cluster.node("ben").counters().loads, 0);
+}
+
+#[test]
+fn over_budget_only_watched_documents_stay_and_edits_bring_others_back() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { memory_budget_bytes: 0, ..Tuning::default() });
+    let (watched, idle) = (cluster.create("ada", "Watched."), cluster.create("ada", "Idle."));
+    cluster.node("ada").watch(watched).unwrap();
+    cluster.pass(5_000);
+    assert!(cluster.node("ada").is_open(watched) && !cluster.node("ada").is_open(idle));
+    cluster.append_saved("ben", idle, " Woken.");
+    cluster.pass(10);
+    assert_eq!(cluster.own_text("ada", idle), "Idle. Woken.");
+}
+
+#[test]
+fn snapshots_keep_everything_through_a_restart() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { snapshot_after_bytes: 1_000, ..Tuning::default() });
+    let doc = cluster.create("ada", "");
+    for _ in 0..300 {
+        cluster.append_saved("ada", doc, "x");
+        cluster.pass(10);
+    }
+    assert!(cluster.node("ada").counters().snapshots > 1);
+    cluster.isolate("ada");
+    cluster.power_off("ada");
+    cluster.start("ada");
+    assert_eq!(cluster.own_text("ada", doc), "x".repeat(300));
+}

@@ -1,0 +1,141 @@
+//! When a revert waits or is refused, and where runs end.
+
+use retract_sync::*;
+use retract_text::{ChangeId, RunId};
+
+use crate::cluster::{Cluster, Name, writer};
+
+const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
+
+fn revert(doc: DocId, target: Target) -> Need {
+    Need::Revert { doc, target, writer: writer("reviewer"), reason: String::new(), key: None }
+}
+
+/// The agent writes " One." on Ada for all to see, and " Two." after she is cut off.
+fn half_seen_run() -> (Cluster, DocId, RunId, ChangeId) {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    let run = cluster.open_run("ada", doc, "agent");
+    cluster.append("ada", doc, "agent", Some(run), " One.");
+    cluster.read("ben", doc).unwrap();
+    cluster.pass(10);
+    cluster.isolate("ada");
+    let last = cluster.append("ada", doc, "agent", Some(run), " Two.");
+    (cluster, doc, run, last)
+}
+
+fn is_open(cluster: &mut Cluster, name: Name, doc: DocId, run: RunId) -> bool {
+    cluster.read(name, doc).unwrap();
+    let now = cluster.now();
+    cluster.node(name).read(now, doc, |document| document.check_open(run).is_ok()).unwrap()
+}
+
+#[test]
+fn a_refused_revert_has_no_effect_then_or_later() {
+    let (mut cluster, doc, run, last) = half_seen_run();
+    for target in [Target::Run(run), Target::Through(run, last), Target::Span { first: last, last }] {
+        assert!(matches!(cluster.ask("ben", revert(doc, target), 50), Err(Error::MissingChanges(_))));
+    }
+    cluster.heal();
+    cluster.pass(3_000);
+    assert_eq!(cluster.own_text("ben", doc), "Pay. One. Two.");
+}
+
+#[test]
+fn a_revert_waits_for_the_rest_of_the_run() {
+    let (mut cluster, doc, run, _) = half_seen_run();
+    let ticket = cluster.begin("ben", revert(doc, Target::Run(run)), 10_000);
+    cluster.pass(4_000);
+    assert_eq!(cluster.own_text("ben", doc), "Pay. One.");
+    cluster.heal();
+    cluster.pass(2_000);
+    assert!(matches!(cluster.result("ben", ticket), Some(Ok(Outcome::Written(_)))));
+    assert_eq!(cluster.own_text("ada", doc), "Pay.");
+}
+
+#[test]
+fn the_writers_own_peer_knows_where_the_run_ends() {
+    let (mut cluster, doc, run, _) = half_seen_run();
+    cluster.written("ada", revert(doc, Target::Run(run)), 0).unwrap();
+    assert_eq!(cluster.own_text("ada", doc), "Pay.");
+}
+
+#[test]
+fn unseen_edits_arrive_taken_back() {
+    let (mut cluster, doc, run, _) = half_seen_run();
+    cluster.written("ben", revert(doc, Target::IncludeUnseen(run)), 0).unwrap();
+    cluster.heal();
+    cluster.pass(3_000);
+    for name in TRIO {
+        assert_eq!(cluster.own_text(name, doc), "Pay.");
+    }
+}
+
+#[test]
+fn a_revert_asks_the_peer_that_the_writer_moved_to() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    let run = cluster.open_run("ada", doc, "agent");
+    cluster.pass(10);
+    cluster.power_off("ada");
+    cluster.append("cyd", doc, "agent", Some(run), " One.");
+    cluster.pass(10);
+    cluster.written("ben", revert(doc, Target::Run(run)), 1_000).unwrap();
+    assert_eq!(cluster.own_text("ben", doc), "Pay.");
+}
+
+#[test]
+fn an_authors_runs_are_gathered_from_the_replicas_first() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.cut("ada", "cyd");
+    cluster.append_saved("ada", doc, " One.");
+    let of = |author: &str| revert(doc, Target::Author { author: author.into(), since_ms: 0, until_ms: u64::MAX });
+    cluster.written("cyd", of("lawyer"), 5_000).unwrap();
+    assert_eq!(cluster.own_text("cyd", doc), "Pay.");
+    assert_eq!(
+        cluster.ask("cyd", of("clerk"), 5_000),
+        Err(Error::NothingSelected),
+        "the import is not a run of theirs"
+    );
+}
+
+#[test]
+fn typing_is_grouped_until_a_pause_or_until_the_run_is_old() {
+    let tuning = Tuning { run_pause_ms: 3_000, run_length_ms: 10_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
+    let doc = cluster.create("ada", "");
+    let mut runs = Vec::new();
+    for _ in 0..7 {
+        runs.push(cluster.append("ada", doc, "lawyer", None, "x").run);
+        cluster.pass(2_000);
+    }
+    assert!(runs[..5].iter().all(|run| *run == runs[0]) && runs[5] != runs[0] && runs[6] == runs[5]);
+    assert!(!is_open(&mut cluster, "ben", doc, runs[0]) && is_open(&mut cluster, "ben", doc, runs[5]));
+    cluster.pass(3_000);
+    assert!(!is_open(&mut cluster, "ben", doc, runs[5]));
+}
+
+#[test]
+fn an_automatic_run_outlives_a_restart_and_still_ends() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { run_pause_ms: 3_000, ..Tuning::default() });
+    let doc = cluster.create("ada", "");
+    let run = cluster.append("ada", doc, "lawyer", None, "x").run;
+    cluster.pass(10);
+    cluster.power_off("ada");
+    cluster.start("ada");
+    cluster.read("ada", doc).unwrap();
+    assert_eq!(cluster.append("ada", doc, "lawyer", None, "y").run, run);
+    cluster.pass(5_000);
+    assert!(!is_open(&mut cluster, "ben", doc, run));
+}
+
+#[test]
+fn only_its_author_writes_to_a_run() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    let (run, now) = (cluster.open_run("ada", doc, "agent"), cluster.now());
+    let edit = EditRequest { run: Some(run), base: None, splices: &[], unit: Default::default(), key: None };
+    assert_eq!(cluster.node("ada").edit(now, doc, &writer("lawyer"), &edit), Err(Error::NotYourRun(run)));
+    assert_eq!(cluster.node("ada").close_run(now, doc, &writer("lawyer"), run), Err(Error::NotYourRun(run)));
+}

@@ -1,0 +1,136 @@
+//! What "saved" means.
+
+use retract_sync::*;
+use retract_text::Key;
+
+use crate::cluster::{Cluster, creation};
+
+const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
+
+#[test]
+fn a_saved_edit_outlives_its_origin() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.cut("ada", "cyd");
+    cluster.append_saved("ada", doc, " Now.");
+    TRIO.into_iter().for_each(|name| cluster.power_off(name));
+    cluster.start("ben");
+    cluster.start("cyd");
+    assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay. Now.");
+}
+
+#[test]
+fn saving_waits_for_the_origins_disk_and_for_one_other() {
+    for stalled in [&["ada"][..], &["ben", "cyd"]] {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ada", "Pay.");
+        stalled.iter().for_each(|name| cluster.peer(name).disk_stalled = true);
+        let change = cluster.append("ada", doc, "lawyer", None, " Now.");
+        let ticket = cluster.begin("ada", Need::Saved { doc, change }, 5_000);
+        cluster.pass(2_000);
+        assert_eq!(cluster.result("ada", ticket), None);
+        assert_eq!(cluster.own_text("cyd", doc), "Pay. Now.", "the push does not wait for any disk");
+        cluster.peer(stalled[0]).disk_stalled = false;
+        cluster.pass(3);
+        assert_eq!(cluster.result("ada", ticket), Some(Ok(Outcome::Saved(true))));
+    }
+}
+
+#[test]
+fn a_silent_replica_costs_nothing() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.isolate("ben");
+    let before = cluster.now().steady_ms;
+    cluster.append_saved("ada", doc, " Now.");
+    assert!(cluster.now().steady_ms - before < 10);
+}
+
+#[test]
+fn a_peer_alone_takes_edits_and_says_that_they_are_not_saved() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.isolate("ada");
+    let change = cluster.append("ada", doc, "lawyer", None, " Now.");
+    assert_eq!(cluster.ask("ada", Need::Saved { doc, change }, 0), Ok(Outcome::Saved(false)));
+    cluster.pass(10_000);
+    assert_eq!(cluster.node("ada").status().unsaved_changes, 2, "the edit, and the start of its run");
+    assert!(!cluster.is_saved("ada", doc, change), "asking again does not make it saved");
+    cluster.heal();
+    cluster.pass(2_000);
+    assert_eq!(cluster.node("ada").status().unsaved_changes, 0);
+    assert_eq!(cluster.own_text("ben", doc), "Pay. Now.");
+    assert!(cluster.is_saved("ada", doc, change));
+}
+
+#[test]
+fn a_change_found_on_disk_after_a_restart_is_not_taken_for_saved() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.isolate("ada");
+    let change = cluster.append("ada", doc, "lawyer", None, " Now.");
+    cluster.pass(10);
+    cluster.power_off("ada");
+    cluster.start("ada");
+    assert!(!cluster.is_saved("ada", doc, change));
+    cluster.heal();
+    cluster.pass(1_000);
+    assert!(cluster.is_saved("ada", doc, change));
+}
+
+#[test]
+fn a_copy_on_the_same_machine_does_not_count() {
+    let mut cluster = Cluster::of(&TRIO);
+    cluster.add("ada2", |profile| profile.machine = "ada".into());
+    cluster.pass(1_000);
+    let ada = cluster.id("ada");
+    let doc = (0..=255).map(|n| DocId([n; 16])).find(|doc| cluster.node("ada2").route(*doc).peers.contains(&ada));
+    let doc = doc.unwrap();
+    cluster.cut("ada2", "ben");
+    cluster.cut("ada2", "cyd");
+    let change = cluster.written("ada2", creation(doc, "Pay.", None), 0).unwrap();
+    assert!(!cluster.is_saved("ada2", doc, change));
+    assert_eq!(cluster.own_text("ada", doc), "Pay.");
+}
+
+#[test]
+fn a_replica_confirms_only_once_it_has_the_ancestors() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.cut("ada", "cyd");
+    cluster.append_saved("ada", doc, " Now.");
+    cluster.power_off("ada");
+    cluster.append_saved("ben", doc, " Please.");
+    cluster.power_off("ben");
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    assert_eq!(cluster.own_text("cyd", doc), "Pay. Now. Please.");
+}
+
+#[test]
+fn a_failed_disk_confirms_nothing_and_takes_no_requests() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.isolate("cyd");
+    cluster.peer("ben").disk.fail_after(Some(0));
+    let change = cluster.append("ada", doc, "lawyer", None, " Now.");
+    assert!(!cluster.is_saved("ada", doc, change));
+    assert!(matches!(cluster.read("ben", doc), Err(Error::DiskFailed(_))));
+    assert!(!cluster.node("ben").route(doc).local);
+}
+
+#[test]
+fn a_creation_retried_on_another_peer_makes_one_document() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = DocId::for_key("clerk", "k");
+    let create = |text: &str| creation(doc, text, Some(Key::new("clerk", "k", text.as_bytes())));
+    cluster.isolate("ada");
+    cluster.written("ada", create("Pay."), 50).unwrap();
+    cluster.written("ben", create("Pay."), 50).unwrap();
+    cluster.heal();
+    cluster.pass(3_000);
+    for name in TRIO {
+        assert_eq!(cluster.own_text(name, doc), "Pay.");
+    }
+    assert_eq!(cluster.written("cyd", create("Other."), 50), Err(retract_text::Error::KeyReused.into()));
+}
