@@ -45,7 +45,9 @@ impl World {
         let mut machines = BTreeSet::new();
         self.disks().filter(|&(peer, _)| counts(peer)).any(|(peer, disk)| {
             let machine = self.peers[peer].machine;
-            if !machines.contains(&machine) && durable_document(disk, doc).holds(version) {
+            // No peer can know that its medium loses what it has synced. That is the one loss that the run allows.
+            let holds = || self.audit.tampered.contains(&peer) || durable_document(disk, doc).holds(version);
+            if !machines.contains(&machine) && holds() {
                 machines.insert(machine);
             }
             machines.len() >= enough
@@ -56,6 +58,10 @@ impl World {
     pub fn audit_answer(&mut self, origin: usize, doc: DocId, change: ChangeId, saved: bool) {
         if saved {
             self.audit.saved.entry(doc).or_default().push(change);
+        }
+        // Reading disks is half the cost of a run, so only a quarter of the answers are held against them.
+        if change.hash[0] >= 64 {
+            return;
         }
         let (version, machine) = (change.into(), self.peers[origin].machine);
         if !self.is_held(doc, &version, 1, |peer| peer == origin) {

@@ -38,6 +38,17 @@ pub(crate) enum Write {
     Pin(bool),
 }
 
+impl Write {
+    /// For a trace, where the characters would be noise.
+    fn name(&self) -> String {
+        match self {
+            Write::Create { content } => format!("Create with {} replicas", content.replicas),
+            Write::Edit { run, .. } => format!("Edit in {run}"),
+            other => format!("{other:?}"),
+        }
+    }
+}
+
 /// A write with all that its retries repeat.
 #[derive(Clone, Debug)]
 pub(crate) struct Intent {
@@ -130,7 +141,7 @@ impl Call {
             Err(failed) => Err(failed),
         };
         let world = self.sim.world();
-        trace!(world, "p{} {} {:?} since {} ms: {result:?}", self.peer, self.doc, intent.write, self.sent_us / MS);
+        trace!(world, "p{} {} {} since {} ms: {result:?}", self.peer, self.doc, intent.write.name(), self.sent_us / MS);
         result
     }
 
