@@ -117,10 +117,15 @@ impl Node {
         Standing::CaughtUp
     }
 
-    /// A peer that founded a cluster may really be one that lost its disk, whose old neighbours have yet to dial it.
+    /// Peers that lost their disks can find only each other, or nobody, and take that for the whole cluster. So one
+    /// that started empty must have heard of all that it was told to join, and of another machine.
     fn may_deny(&self) -> bool {
         let settled = self.now.steady_ms - self.started_ms >= self.tuning.link_timeout_ms;
-        self.roster.len() > 1 || (settled && self.summaries().next().is_some())
+        let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
+        let own_machine = &self.own_entry().profile.machine;
+        let has_company = self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop());
+        (!self.started_empty || self.contacts.seeds.iter().all(is_known))
+            && (has_company || (settled && self.summaries().next().is_some()))
     }
 
     /// This peer holds all of `peer`'s whole copy.
