@@ -122,7 +122,8 @@ impl Node {
                 if self.poll_replicas(doc, request).waiting {
                     return self.missing(request, || "this peer is still catching up with a replica".to_owned());
                 }
-                let runs: Vec<RunId> = (self.live[&doc].document.runs())
+                let document = &self.live[&doc].document;
+                let mut runs: Vec<RunId> = (document.runs())
                     // The import has no time.
                     .filter(|(_, begun)| {
                         begun.author == *author && ((*since_ms).max(1)..=*until_ms).contains(&begun.time_ms)
@@ -131,6 +132,10 @@ impl Node {
                     .collect();
                 if runs.is_empty() {
                     return Some(Err(Error::NothingSelected));
+                }
+                // The engine does this for several runs. Otherwise an undo would bring back what another revert took.
+                if matches!(runs[..], [run] if document.run(run).is_some_and(|run| run.reverted)) {
+                    runs.clear();
                 }
                 Selection::Runs(runs)
             }
