@@ -1,10 +1,12 @@
 //! Who is responsible for an entry of a report.
 
+use std::cmp::Ordering;
+
 use rustc_hash::FxHashMap;
 
 use crate::local::{Op, Ops};
 use crate::state::Standing;
-use crate::{ChangeId, Document, RunId};
+use crate::{ChangeId, Document};
 
 pub(super) struct Blame<'a> {
     document: &'a Document,
@@ -16,15 +18,18 @@ impl<'a> Blame<'a> {
         Self { document, upholders: FxHashMap::default() }
     }
 
-    fn age(&self, op: Op) -> (u32, RunId, u32) {
-        (self.document.history.clock(op), self.document.history.run_of(op.chain).id, op.seq)
+    /// An order that every replica agrees on, oldest first.
+    fn by_age(&self, a: &Op, b: &Op) -> Ordering {
+        let history = &self.document.history;
+        let age = |op: &Op| (history.clock(*op), history.run_of(op.chain).id, op.seq);
+        age(a).cmp(&age(b)).then_with(|| history.fork_order(a.chain, b.chain))
     }
 
     /// The operation in effect because of which a cover acts: itself, or an heir.
     pub fn upholder(&mut self, cover: Op) -> Op {
         let (mut op, mut passed) = (cover, Vec::new());
         while self.document.standing(op) != Standing::InEffect {
-            let heir = self.document.marks.heirs(op).iter().min_by_key(|&&heir| self.age(heir));
+            let heir = self.document.marks.heirs(op).iter().min_by(|a, b| self.by_age(a, b));
             passed.push(op);
             op = *self.upholders.get(&op).or(heir).expect("a cover that acts is in effect or has an heir");
         }
@@ -53,9 +58,7 @@ impl<'a> Blame<'a> {
         let author = |op: &Op| &history.run_of(op.chain).opening.signature.author;
         ops.sort_unstable();
         ops.dedup();
-        ops.sort_by(|a, b| {
-            (author(a), self.age(*a)).cmp(&(author(b), self.age(*b))).then_with(|| history.fork_order(a.chain, b.chain))
-        });
+        ops.sort_by(|a, b| author(a).cmp(author(b)).then_with(|| self.by_age(a, b)));
         ops.dedup_by_key(|op| author(op));
         ops.iter().map(|op| (author(op).clone(), history.id(history.lv(*op)))).collect()
     }

@@ -13,6 +13,8 @@ use crate::{
 const WORDS: [&str; 14] =
     ["pay", "fee", "30", "600", "1,500", "not", "the", "Buyer", "x", "é", "契約", "👩", "\n", " "];
 
+const ONCE_FAILED: [u64; 4] = [13_735, 20_686, 32_487, 40_331];
+
 struct Replica {
     document: Document,
     /// The text as its patches build it.
@@ -271,7 +273,7 @@ fn play(seed: u64) {
 fn random_histories_follow_the_rule() {
     let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
     let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
+    for seed in (from.parse().unwrap()..to.parse().unwrap()).chain(ONCE_FAILED) {
         assert!(std::panic::catch_unwind(|| play(seed)).is_ok(), "seed {seed} fails");
     }
 }
