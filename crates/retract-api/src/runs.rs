@@ -53,7 +53,7 @@ pub struct Run {
     pub open: bool,
     /// The whole run stands taken back.
     pub reverted: bool,
-    /// The reverts that hold some or all of it now, oldest first.
+    /// The latest reverts that hold some or all of it now, oldest first.
     pub reverted_by: Vec<Signed>,
     /// It is typing that the peer grouped.
     pub automatic: bool,

@@ -20,8 +20,7 @@ impl Core {
         let (mut state, now) = (self.state(), self.0.clock.now());
         let mut requests = Vec::new();
         self.drain(&mut state, now, &mut requests);
-        self.rooms().flush(&mut state.node, now);
-        self.drain(&mut state, now, &mut requests);
+        self.rooms().flush();
         if !requests.is_empty() {
             self.0.disk.submit(requests);
         }

@@ -90,18 +90,21 @@ impl Node {
     pub fn automatic_run(&mut self, now: Time, doc: DocId, writer: &Writer) -> Result<RunId, Error> {
         self.enter(now);
         self.document(doc)?;
-        let live = &self.live[&doc];
-        let current = live.activity.automatic.get(&writer.author).copied().filter(|run| {
-            let due = live.activity.runs.get(run).is_none_or(|recent| self.is_due(recent));
-            !due && live.document.check_open(*run).is_ok()
-        });
-        if let Some(run) = current {
+        if let Some(run) = self.current_run(doc, writer) {
             return Ok(run);
         }
         let signature = Signature { automatic: true, ..self.sign(now, writer, "") };
         let run = self.write(now, doc, |document| document.open_run(&signature, None))?.run;
         self.live.entry(doc).and_modify(|live| _ = live.activity.automatic.insert(signature.author, run));
         Ok(run)
+    }
+
+    fn current_run(&self, doc: DocId, writer: &Writer) -> Option<RunId> {
+        let live = &self.live[&doc];
+        live.activity.automatic.get(&writer.author).copied().filter(|run| {
+            let due = live.activity.runs.get(run).is_none_or(|recent| self.is_due(recent));
+            !due && live.document.check_open(*run).is_ok()
+        })
     }
 
     /// On `Text(Missing)` or `Text(UnknownRun)`, wait for `Need::Version` or `Need::Run` and try again.
@@ -112,7 +115,12 @@ impl Node {
             Some(run) => check_author(document, run, writer).map(|()| run)?,
             None => match edit.key.map(|key| document.written_with(key)).transpose()?.flatten() {
                 Some(first) => return Ok(first),
-                None => self.automatic_run(now, doc, writer)?,
+                None => {
+                    if self.current_run(doc, writer).is_none() {
+                        self.document(doc)?.check_edit(edit.base, edit.splices, edit.unit)?;
+                    }
+                    self.automatic_run(now, doc, writer)?
+                }
             },
         };
         let EditRequest { base, splices, unit, key, .. } = *edit;

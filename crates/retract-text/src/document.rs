@@ -108,7 +108,7 @@ impl Document {
         Ok(hunks)
     }
 
-    fn cuts_at(&self, version: &Version) -> Result<Cuts, Error> {
+    pub(crate) fn cuts_at(&self, version: &Version) -> Result<Cuts, Error> {
         Ok(self.history.cuts(&self.history.find_version(version)?))
     }
 

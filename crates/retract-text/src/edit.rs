@@ -39,7 +39,7 @@ impl Document {
         if !footing.path.forks() {
             allowed.clone()?;
         }
-        let may_split_pairs = self.check_splices(edit)?;
+        let may_split_pairs = self.check_splices(edit.splices, edit.unit)?;
         if let [_, _, ..] = edit.splices {
             return self.edit_many(footing, edit, may_split_pairs, allowed);
         }
@@ -108,19 +108,29 @@ impl Document {
 
     /// Checks that every splice is in range. Returns whether one might split a surrogate pair.
     #[inline]
-    fn check_splices(&self, edit: &Edit) -> Result<bool, Error> {
+    fn check_splices(&self, splices: &[Splice], unit: Unit) -> Result<bool, Error> {
         let mut wide = self.size().chars != self.size().utf16;
-        let (mut len, mut bytes) = (self.size().get(edit.unit) as usize, 0);
-        for (index, splice) in edit.splices.iter().enumerate() {
+        let (mut len, mut bytes) = (self.size().get(unit) as usize, 0);
+        for (index, splice) in splices.iter().enumerate() {
             let (end, size) = (splice.at.saturating_add(splice.delete), Size::of(splice.insert));
             if end > len {
                 return Err(Error::OutOfRange { edit: index, end, len });
             }
-            len = len - splice.delete + size.get(edit.unit) as usize;
+            len = len - splice.delete + size.get(unit) as usize;
             (wide, bytes) = (wide || size.chars != size.utf16, bytes + splice.insert.len());
         }
-        self.check_room(bytes, edit.splices.len())?;
-        Ok(wide && edit.unit == Unit::Utf16)
+        self.check_room(bytes, splices.len())?;
+        Ok(wide && unit == Unit::Utf16)
+    }
+
+    /// Whether splices are in range at `base`, for a caller that would otherwise open a run for nothing.
+    pub fn check_edit(&mut self, base: Option<&Version>, splices: &[Splice], unit: Unit) -> Result<(), Error> {
+        if let Some(base) = base {
+            self.look_at(self.cuts_at(base)?, &mut Watch::Nothing);
+        }
+        let checked = self.check_splices(splices, unit);
+        self.look_at_present();
+        checked.map(drop)
     }
 
     /// Keeps every counter well inside its type, also after merging with replicas that are as full.

@@ -174,11 +174,7 @@ impl Document {
         }
         let names_at =
             |seq: Option<u32>| ends.iter().filter(move |op| Some(op.seq) == seq).map(|&op| history.id(history.lv(op)));
-        let state = &self.runs[index as usize];
-        let writes = state.targets.iter().flat_map(|&target| &self.levels[target as usize].writes);
-        let mut reverts: Vec<_> = writes.map(|(op, _)| history.run_of(op.chain)).collect();
-        reverts.sort_by_key(|revert| (revert.opening.signature.time_ms, revert.id));
-        reverts.dedup_by_key(|revert| revert.id);
+
         Some(RunInfo {
             run,
             signature: history.run(index).opening.signature.clone(),
@@ -187,10 +183,20 @@ impl Document {
             edits,
             inserted,
             deleted,
-            closed_ms: state.closed_ms,
+            closed_ms: self.runs[index as usize].closed_ms,
             reverted: self.is_reverted(index),
-            reverts: reverts.iter().map(|revert| revert.id).collect(),
+            reverts: self.reverts_of(run),
         })
+    }
+
+    /// The reverts and undos that name a run or a part of it, oldest first. Costs in proportion to their number.
+    pub fn reverts_of(&self, run: RunId) -> Vec<RunId> {
+        let targets = self.find_edit_run(run).into_iter().flat_map(|index| &self.runs[index as usize].targets);
+        let writes = targets.flat_map(|&target| &self.levels[target as usize].writes);
+        let mut reverts: Vec<_> = writes.map(|(op, _)| self.history.run_of(op.chain)).collect();
+        reverts.sort_by_key(|revert| (revert.opening.signature.time_ms, revert.id));
+        reverts.dedup_by_key(|revert| revert.id);
+        reverts.iter().map(|revert| revert.id).collect()
     }
 }
 

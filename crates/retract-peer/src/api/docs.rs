@@ -153,15 +153,15 @@ pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<R
     set_attribute(&handle, attribute::ACCESS, &authors, key, request.wait_ms).await
 }
 
-pub fn write_attribute(
+pub fn write_attributes(
     node: &mut Node,
     now: Time,
     handle: &Handle,
-    attribute: (&str, &str),
+    attributes: &[(&str, &str)],
     key: Option<Key>,
 ) -> Result<ChangeId> {
     let signature = node.sign(now, &handle.caller.writer(), "");
-    Ok(node.write(now, handle.doc, |document| document.set_attributes(&[attribute], &signature, key))?)
+    Ok(node.write(now, handle.doc, |document| document.set_attributes(attributes, &signature, key))?)
 }
 
 async fn set_attribute(
@@ -172,7 +172,7 @@ async fn set_attribute(
     wait: Option<u64>,
 ) -> Result<Reply<Receipt>> {
     handle.caller.require_writer()?;
-    let change = handle.with(|node, now| write_attribute(node, now, handle, (name, value), key)).await?;
+    let change = handle.with(|node, now| write_attributes(node, now, handle, &[(name, value)], key)).await?;
     let saved = handle.saved(change, wait_ms(wait)).await?;
     Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
 }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use retract_api::{Code, Place, Places, Receipt, Settle, Settlement};
-use retract_sync::{EditRequest, Node, Time};
-use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RunId, Splice, Unit};
+use retract_sync::{EditRequest, Node};
+use retract_text::{Document, Kept, KeptKind, Key, Passage, RunId, Splice, Unit, Version};
 
-use super::docs::write_attribute;
+use super::docs::write_attributes;
 use super::edits;
 use super::extract::{Body, Name, Reply, check_name, wait_ms};
 use super::failure::{Failure, Result};
@@ -21,7 +21,7 @@ struct Unsettled {
 }
 
 /// In document order. Reverts that name the same whole runs share a report, so only the first of them is asked.
-fn unsettled(document: &mut Document) -> Result<Vec<Unsettled>> {
+fn unsettled(document: &Document) -> Result<Vec<Unsettled>> {
     let standing = document.reverts().filter_map(|revert| document.revert_info(revert)).filter(views::is_standing);
     let mut whole = BTreeSet::new();
     let reverts: Vec<_> = standing.filter(|info| !info.whole || whole.insert(info.runs.clone())).collect();
@@ -72,51 +72,60 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
     // In one step, so that two people who settle a place on this peer cannot both edit it.
     let edit_and_mark = |node: &mut Node, now| {
-        let edit = mend(node, now, &handle, &place, request.action, key)?;
-        let mark = (format!("{SETTLED}{place}"), handle.caller.author());
-        Ok((edit, write_attribute(node, now, &handle, (&mark.0, mark.1), key)?))
+        let Plan { splice, places } =
+            node.read(now, handle.doc, |document| plan(document, &place, request.action, key))??;
+        let edit = splice.map(|(at, delete, insert)| {
+            let splices = [Splice { at: at as usize, delete: delete as usize, insert: &insert }];
+            let edit = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+            edits::apply(node, now, handle.doc, &handle.caller.writer(), &edit)
+        });
+        let names: Vec<String> = places.iter().map(|place| format!("{SETTLED}{place}")).collect();
+        let marks: Vec<_> = names.iter().map(|name| (name.as_str(), handle.caller.author())).collect();
+        Ok((edit.transpose()?, write_attributes(node, now, &handle, &marks, key)?))
     };
     let (edit, mark) = handle.with(edit_and_mark).await?;
     let wait = wait_ms(request.wait_ms);
     let saved = tokio::try_join!(handle.saved(edit.unwrap_or(mark), wait), handle.saved(mark, wait))? == (true, true);
-    Reply::written(saved, Receipt { version: retract_text::Version::from(mark).to_string(), saved })
+    Reply::written(saved, Receipt { version: Version::from(mark).to_string(), saved })
 }
 
-/// Makes the edit that the settlement calls for, if any.
-fn mend(
-    node: &mut Node,
-    now: Time,
-    handle: &Handle,
-    place: &str,
-    action: Settlement,
-    key: Option<Key>,
-) -> Result<Option<ChangeId>> {
-    let plan = node.read(now, handle.doc, |document| {
-        if key.map(|key| document.written_with(key)).transpose()?.flatten().is_some() {
-            return Ok(None);
-        }
-        if let Some(author) = document.attribute(&format!("{SETTLED}{place}")) {
-            let taken = Failure::new(Code::Conflict, format!("{author} has already settled this place"));
-            return if action == Settlement::Leave { Ok(None) } else { Err(taken) };
-        }
-        let found = unsettled(document)?.into_iter().find(|each| each.kept.id == place);
-        plan(found.ok_or_else(|| Failure::new(Code::NotFound, "no such place is marked"))?, action)
-    })??;
-    let Some((at, delete, insert)) = plan else { return Ok(None) };
-    let splices = [Splice { at: at as usize, delete: delete as usize, insert: &insert }];
-    let edit = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
-    edits::apply(node, now, handle.doc, &handle.caller.writer(), &edit).map(Some)
+/// What a settlement comes to.
+struct Plan {
+    /// An offset, the length to delete there and the text to insert.
+    splice: Option<(u32, u32, String)>,
+    /// The marks to take off.
+    places: Vec<String>,
 }
 
-/// The offset, the length to delete and the text to insert.
-fn plan(Unsettled { kept, passage, .. }: Unsettled, action: Settlement) -> Result<Option<(u32, u32, String)>> {
+fn plan(document: &Document, place: &str, action: Settlement, key: Option<Key>) -> Result<Plan> {
+    let is_retry = key.map(|key| document.written_with(key)).transpose()?.flatten().is_some();
+    let settled_by = document.attribute(&format!("{SETTLED}{place}"));
+    if is_retry || (settled_by.is_some() && action == Settlement::Leave) {
+        return Ok(Plan { splice: None, places: vec![place.to_owned()] });
+    }
+    if let Some(author) = settled_by {
+        return Err(Failure::new(Code::Conflict, format!("{author} has already settled this place")));
+    }
+    let all = unsettled(document)?;
+    let found = all.iter().find(|each| each.kept.id == place);
+    let Unsettled { kept, passage, .. } =
+        found.ok_or_else(|| Failure::new(Code::NotFound, "no such place is marked"))?;
     let shows = matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded);
+    let alone = |splice| Ok(Plan { splice, places: vec![place.to_owned()] });
     match (action, passage) {
-        (Settlement::Leave, _) => Ok(None),
-        (Settlement::Remove, _) if shows => Ok(Some((kept.at.chars, kept.text.chars().count() as u32, String::new()))),
-        (Settlement::Remove, Some(passage)) => Ok(Some((passage.at.chars, passage.len.chars, String::new()))),
-        (Settlement::Restore, Some(passage)) => Ok(Some((passage.at.chars, passage.len.chars, passage.original))),
-        (Settlement::Restore, None) if kept.kind == KeptKind::NotRestored => Ok(Some((kept.at.chars, 0, kept.text))),
+        (Settlement::Leave, _) => alone(None),
+        (Settlement::Remove, _) if shows => {
+            alone(Some((kept.at.chars, kept.text.chars().count() as u32, String::new())))
+        }
+        (Settlement::Restore, None) if kept.kind == KeptKind::NotRestored => {
+            alone(Some((kept.at.chars, 0, kept.text.clone())))
+        }
         (_, None) => Err(Failure::new(Code::Conflict, "this place can only be left as it is, or edited by hand")),
+        // Writing over the whole passage decides its other places too.
+        (_, Some(whole)) => {
+            let insert = if action == Settlement::Restore { whole.original.clone() } else { String::new() };
+            let places = all.iter().filter(|each| each.passage == *passage).map(|each| each.kept.id.clone()).collect();
+            Ok(Plan { splice: Some((whole.at.chars, whole.len.chars, insert)), places })
+        }
     }
 }

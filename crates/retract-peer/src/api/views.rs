@@ -13,6 +13,9 @@ pub const SETTLED: &str = "settled/";
 /// How much text is given on each side of a hunk or a passage, before it is cut to whole words.
 const CONTEXT_CHARS: usize = 48;
 
+/// A run's `reverted_by` looks this far back, so that a run reverted a thousand times costs no more to describe.
+const LATEST_REVERTS: usize = 32;
+
 pub fn unit(unit: api::Unit) -> Unit {
     match unit {
         api::Unit::Scalar => Unit::Scalar,
@@ -70,12 +73,16 @@ pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
 
 /// The reverts that hold some or all of a run now.
 pub fn reverted_by(document: &Document, run: RunId) -> Vec<api::Signed> {
-    document.run(run).map_or_else(Vec::new, |info| standing(document, &info.reverts))
+    standing(document, &document.reverts_of(run))
 }
 
 fn standing(document: &Document, reverts: &[RunId]) -> Vec<api::Signed> {
     let stands = |revert: &&RunId| document.revert_info(**revert).is_some_and(|info| is_standing(&info));
-    reverts.iter().filter(stands).filter_map(|&revert| signed(document, revert)).collect()
+    reverts[reverts.len().saturating_sub(LATEST_REVERTS)..]
+        .iter()
+        .filter(stands)
+        .filter_map(|&revert| signed(document, revert))
+        .collect()
 }
 
 /// Whether this revert, or undo of an undo, is one of those that hold its edits now.

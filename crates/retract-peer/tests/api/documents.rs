@@ -107,8 +107,8 @@ fn a_write_on_a_lone_peer_is_kept_but_not_called_saved() {
     let mut cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);
     cluster.settled_text(&doc);
-    assert_eq!(cluster.admin(0).get("/v1/cluster").ok()["documents"], 1);
-    eventually("all is safe", || (cluster.admin(0).get("/v1/cluster").ok()["safe"] == true).then_some(()));
+    let is_safe = |status: &serde_json::Value| status["safe"] == true && status["documents"] == 1;
+    eventually("all is safe", || Some(cluster.admin(0).get("/v1/cluster").ok()).filter(is_safe));
     cluster.stop(1);
     cluster.stop(2);
     let ada = cluster.person(0, "ada");

@@ -24,7 +24,8 @@ fn a_request_is_all_or_nothing() {
     let cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);
     let (ada, edits) = (cluster.person(0, "ada"), format!("{doc}/edits"));
-    let quotes = json!([{"find": "one year", "replace": "two years"}, {"find": "law of Englund", "replace": "x"}]);
+    let quotes =
+        json!([{"find": "one year", "replace": "two years"}, {"find": "The law of Englund governs", "replace": "x"}]);
     let error = ada.post(&edits, json!({"edits": quotes})).refused(409, "no_match");
     assert_eq!(error["edit"], 1);
     assert!(string(&error["passages"][0]["text"]).contains("England"));

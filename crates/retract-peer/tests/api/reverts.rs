@@ -54,7 +54,7 @@ fn a_run_is_previewed_reverted_and_restored_from_other_peers() {
 
     ada.post(&format!("{doc}/reverts/{}/undo", string(&undone["revert"])), json!({})).ok();
     assert_eq!(cluster.settled_text(&doc), CONTRACT);
-    assert_eq!(column(&ada.get(&format!("{doc}/runs/{run}")).ok()["reverted_by"], "author"), json!(["ada"]));
+    assert_eq!(ada.get(&revert).ok()["state"], "reverted");
 }
 
 #[test]

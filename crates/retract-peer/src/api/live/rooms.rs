@@ -23,9 +23,21 @@ pub struct Rooms(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    clients: HashMap<DocId, Vec<Client>>,
+    rooms: HashMap<DocId, Room>,
     /// Documents on which an answer has been queued since the last flush.
     answering: Vec<DocId>,
+}
+
+struct Room {
+    clients: Vec<Client>,
+    /// The version that every client's mirror has reached.
+    version: String,
+}
+
+impl Room {
+    fn client(&mut self, outbox: &Arc<Outbox>) -> Option<&mut Client> {
+        self.clients.iter_mut().find(|client| Arc::ptr_eq(&client.outbox, outbox))
+    }
 }
 
 pub(super) struct Client {
@@ -49,12 +61,12 @@ impl Client {
     }
 
     /// Sends the first `count` answers, none of which has a change still to come.
-    fn send_answers(&mut self, count: usize, version: &dyn Fn() -> String) {
+    fn send_answers(&mut self, count: usize, version: &str) {
         for answer in self.answers.drain(..count) {
             match answer {
                 Answer::Line(line) => self.outbox.push(&[&line]),
                 Answer::Change { n, id } => {
-                    let rest = lines::change_fields(&version(), id.run, self.caller.author(), &[], self.unit);
+                    let rest = lines::change_fields(version, id.run, self.caller.author(), &[], self.unit);
                     self.outbox.push(&[lines::CHANGE, &lines::own_fields(n, id, true), &rest]);
                 }
             }
@@ -66,33 +78,29 @@ impl Rooms {
     /// Tells everyone on the document of a change.
     pub fn changed(&self, node: &mut Node, now: Time, changed: Changed) {
         let mut state = self.state();
-        let Some(clients) = state.clients.get_mut(&changed.doc) else { return };
+        let Some(room) = state.rooms.get_mut(&changed.doc) else { return };
         // Only a change without patches can restrict the document, and nothing after it may reach those shut out.
         if changed.patches.is_empty() {
-            check_all(node, changed.doc, clients);
+            check_all(node, changed.doc, &room.clients);
         }
-        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, clients)) {
-            clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
+        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, room)) {
+            room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
         }
     }
 
     /// Sends the answers that are still waiting. Call it after each drain of the node.
-    pub fn flush(&self, node: &mut Node, now: Time) {
-        let State { clients, answering } = &mut *self.state();
+    pub fn flush(&self) {
+        let State { rooms, answering } = &mut *self.state();
         for doc in answering.drain(..) {
-            for client in clients.get_mut(&doc).into_iter().flatten().filter(|client| !client.answers.is_empty()) {
-                match node.read(now, doc, |document| document.version()) {
-                    Ok(version) => client.send_answers(client.answers.len(), &|| version.to_string()),
-                    Err(error) => client.outbox.fail(error.into()),
-                }
-            }
+            let Some(Room { clients, version }) = rooms.get_mut(&doc) else { continue };
+            clients.iter_mut().for_each(|client| client.send_answers(client.answers.len(), version));
         }
     }
 
     /// The document's access list has changed, or this peer is no longer one of its replicas.
     pub fn moved(&self, node: &Node, doc: DocId) {
         let state = self.state();
-        let Some(clients) = state.clients.get(&doc) else { return };
+        let Some(Room { clients, .. }) = state.rooms.get(&doc) else { return };
         check_all(node, doc, clients);
         if !node.route(doc).local {
             let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::replicas(node, doc) });
@@ -102,16 +110,18 @@ impl Rooms {
 
     /// Passes on a line that another replica broadcast, if it is what it should be.
     pub fn presence(&self, doc: DocId, bytes: &[u8]) {
-        if let Ok(message @ PeerMessage::Presence(_)) = serde_json::from_slice(bytes) {
+        if let Some(room) = self.state().rooms.get(&doc)
+            && let Ok(message @ PeerMessage::Presence(_)) = serde_json::from_slice(bytes)
+        {
             let line = lines::line(&message);
-            self.state().clients.get(&doc).into_iter().flatten().for_each(|client| client.outbox.push(&[&line]));
+            room.clients.iter().for_each(|client| client.outbox.push(&[&line]));
         }
     }
 
     /// Ends the connections whose tokens the gate no longer accepts.
     pub fn revoked(&self, gate: &Gate) {
         let now_ms = crate::now_ms();
-        for client in self.state().clients.values().flatten() {
+        for client in self.state().rooms.values().flat_map(|room| &room.clients) {
             if let Err(denied) = gate.recheck(&client.caller.0, now_ms) {
                 client.outbox.fail(denied.into());
             }
@@ -120,30 +130,30 @@ impl Rooms {
 
     /// How many clients are connected.
     pub fn connections(&self) -> usize {
-        self.state().clients.values().map(Vec::len).sum()
+        self.state().rooms.values().map(|room| room.clients.len()).sum()
     }
 
-    pub(super) fn join(&self, doc: DocId, client: Client) {
+    /// The node must have been drained, and `version` be its present one.
+    pub(super) fn join(&self, doc: DocId, version: String, client: Client) {
         let mut state = self.state();
-        let clients = state.clients.entry(doc).or_default();
+        let Room { clients, .. } = state.rooms.entry(doc).or_insert(Room { clients: Vec::new(), version });
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.outbox.push(&[line]));
         clients.push(client);
     }
 
     pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {
         let mut state = self.state();
-        let Some(clients) = state.clients.get_mut(&doc) else { return };
+        let Some(Room { clients, .. }) = state.rooms.get_mut(&doc) else { return };
         clients.retain(|client| !Arc::ptr_eq(&client.outbox, outbox));
         if clients.is_empty() {
-            state.clients.remove(&doc);
+            state.rooms.remove(&doc);
         }
     }
 
     /// Queues an answer. One with a change must be queued while the node is still locked from making it.
     pub(super) fn answer(&self, doc: DocId, outbox: &Arc<Outbox>, answer: Answer) {
-        let State { clients, answering } = &mut *self.state();
-        let mut clients = clients.get_mut(&doc).into_iter().flatten();
-        let Some(client) = clients.find(|client| Arc::ptr_eq(&client.outbox, outbox)) else { return };
+        let State { rooms, answering } = &mut *self.state();
+        let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return };
         match answer {
             Answer::Line(line) if client.answers.is_empty() => outbox.push(&[&line]),
             answer => {
@@ -157,7 +167,7 @@ impl Rooms {
 
     /// Shows one client's cursor to the others on this peer.
     pub(super) fn show(&self, doc: DocId, outbox: &Arc<Outbox>, line: &str) {
-        for client in self.state().clients.get_mut(&doc).into_iter().flatten() {
+        for client in self.state().rooms.get_mut(&doc).into_iter().flat_map(|room| &mut room.clients) {
             if Arc::ptr_eq(&client.outbox, outbox) {
                 client.presence = Some(line.to_owned());
             } else {
@@ -179,13 +189,13 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
     }
 }
 
-fn announce(document: &Document, changed: &Changed, clients: &mut [Client]) {
+fn announce(document: &Document, changed: &Changed, room: &mut Room) {
     let Changed { id, patches, .. } = changed;
     let version = changed.version.to_string();
     let author = document.signature(id.run).map_or("", |signature| &signature.author);
     let notices = notices(document, id.run, patches.is_empty());
     let mut by_unit = [None, None];
-    for client in clients {
+    for client in &mut room.clients {
         let unit = client.unit;
         let fields =
             by_unit[unit as usize].get_or_insert_with(|| lines::change_fields(&version, id.run, author, patches, unit));
@@ -194,17 +204,16 @@ fn announce(document: &Document, changed: &Changed, clients: &mut [Client]) {
             _ => None,
         });
         match own {
-            // Earlier answers go first. If one is a repeat, it must name a version that the client's mirror has, so
-            // the change is sent as anyone's and all are answered after it.
-            Some((index, n)) if client.answers.iter().take(index).all(|answer| matches!(answer, Answer::Line(_))) => {
-                client.send_answers(index, &String::new);
+            Some((index, n)) => {
+                client.send_answers(index, &room.version);
                 client.answers.pop_front();
                 client.outbox.push(&[lines::CHANGE, &lines::own_fields(n, *id, false), fields]);
             }
-            _ => client.outbox.push(&[lines::CHANGE, fields]),
+            None => client.outbox.push(&[lines::CHANGE, fields]),
         }
         notices.iter().for_each(|notice| client.outbox.push(&[notice]));
     }
+    room.version = version;
 }
 
 /// What a change means besides its patches.
