@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
-use crate::access::{Claims, Credential};
+use crate::access::Claims;
 use crate::clock::{Clock, random};
 use crate::disk::Disk;
 use crate::handle::{Shared, State};
@@ -94,10 +94,7 @@ async fn assemble(
     config: Config,
     pages: impl FnOnce(&str) -> Router,
 ) -> Result<(Core, UnboundedReceiver<Vec<Completion>>), StartError> {
-    let laptop = match &config.credential {
-        Credential::Laptop(key) => Some(key.token().to_owned()),
-        Credential::Cluster(_) => None,
-    };
+    let laptop = config.credential.laptop_token();
     let in_folder = |error| StartError::Store(config.dir.clone(), error);
     let folder = lock(&config.dir).await.map_err(in_folder)?;
     let http = HttpServer::bind(&config.http, &config.transport).await?;
@@ -119,7 +116,7 @@ async fn assemble(
     profile.name = config.name.unwrap_or_else(|| format!("{}-{:.4}", profile.machine, profile.id.to_string()));
     log_start(&profile, &recovered);
 
-    let (clock, metrics, secure) = (Clock::start(), Metrics::new(), Secure::new(config.credential.link_tls()?));
+    let (clock, metrics, secure) = (Clock::start(), Metrics::new(), Secure::new(&config.credential)?);
     let seed = u64::from_le_bytes(random());
     let settings = retract_sync::Config { me: profile.clone(), join: config.join, seed, tuning: config.tuning };
     let node = Node::new(clock.now(), settings, recovered);
@@ -130,7 +127,7 @@ async fn assemble(
         state: Mutex::new(State { node, waiting: Default::default() }),
         touched: Notify::new(),
         rooms: Default::default(),
-        links: Links::new(secure.clone(), profile.id, laptop),
+        links: Links::new(secure.clone(), profile.id),
         forwarder: Forwarder::new(secure.clone()),
         workers: Semaphore::new(WORKERS),
         profile,

@@ -128,6 +128,14 @@ impl Credential {
         }
     }
 
+    /// The owner's token, if this is a laptop's credential.
+    pub fn laptop_token(&self) -> Option<&str> {
+        match self {
+            Self::Cluster(_) => None,
+            Self::Laptop(key) => Some(&key.token),
+        }
+    }
+
     /// The TLS settings of this peer's links. A server makes itself a new certificate at every start.
     pub(crate) fn link_tls(&self) -> Result<tls::LinkTls, rustls::Error> {
         match self {

@@ -14,9 +14,16 @@ const MAX_QUEUED: usize = 32 << 20;
 /// A buffer that one large frame has grown past this is given back, so that idle links stay small.
 const KEPT_CAPACITY: usize = 64 << 10;
 
-pub fn put_frame(out: &mut Vec<u8>, frame: &[u8]) {
+fn put_frame(out: &mut Vec<u8>, frame: &[u8]) {
     out.extend_from_slice(&(frame.len() as u32).to_le_bytes());
     out.extend_from_slice(frame);
+}
+
+pub async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    put_frame(&mut bytes, frame);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
 }
 
 /// Reads one small frame and nothing after it.

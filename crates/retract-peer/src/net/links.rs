@@ -8,31 +8,28 @@ use std::time::{Duration, Instant};
 use retract_sync::{Credential, PeerId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 
-use super::frames::{Outbox, put_frame, read_frame, read_frames};
-use super::secure::{HANDSHAKE_TIMEOUT, Purpose, Secure, Stream, certificate};
+use super::frames::{Outbox, read_frame, read_frames, write_frame};
+use super::secure::{HANDSHAKE_TIMEOUT, Purpose, Secure, Stream, refusal};
 use crate::Core;
-use crate::access::{Claims, Gate, Revocation, tls};
+use crate::access::{Claims, Gate, Revocation};
 use crate::clock::{now_ms, random};
 
-const MAX_HELLO: usize = 16 << 10;
+const MAX_HELLO: usize = 256;
 
 /// Two links to one peer that come up within this time were dialled at once. It is below the node's link timeout,
 /// so a later one means that the other end has given the first up.
 const CROSSING: Duration = Duration::from_secs(2);
 
 /// The first frame each way.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Hello {
     peer: PeerId,
     /// Random at each start.
     start: u64,
     /// Counts the sender's connections.
     serial: u64,
-    /// A laptop's token, which its certificate must name.
-    laptop: Option<String>,
 }
 
 /// A laptop's name follows from its credential, so that it cannot claim another peer's.
@@ -59,8 +56,8 @@ struct Link {
 }
 
 impl Links {
-    pub fn new(secure: Secure, peer: PeerId, laptop: Option<String>) -> Self {
-        let hello = Hello { peer, start: u64::from_le_bytes(random()), serial: 0, laptop };
+    pub fn new(secure: Secure, peer: PeerId) -> Self {
+        let hello = Hello { peer, start: u64::from_le_bytes(random()), serial: 0 };
         Self { secure, hello, serial: AtomicU64::new(0), open: Mutex::default() }
     }
 
@@ -89,27 +86,23 @@ impl Links {
         }
     }
 
-    async fn greet(&self, stream: &mut Stream, gate: &Gate, dialled: bool) -> io::Result<Link> {
-        let ours = Hello { serial: self.serial.fetch_add(1, Ordering::Relaxed), ..self.hello.clone() };
-        let mut bytes = Vec::new();
-        put_frame(&mut bytes, &postcard::to_stdvec(&ours).map_err(io::Error::other)?);
+    /// The dialler speaks first, so that nothing is said to one that turns out to be refused.
+    async fn greet(&self, stream: &mut Stream, laptop: Option<Arc<Claims>>, dialled: bool) -> io::Result<Link> {
+        let ours = Hello { serial: self.serial.fetch_add(1, Ordering::Relaxed), ..self.hello };
+        let encoded = postcard::to_stdvec(&ours).map_err(io::Error::other)?;
         if dialled {
-            stream.write_all(&bytes).await?;
-            stream.flush().await?;
+            write_frame(stream, &encoded).await?;
         }
         let theirs = tokio::time::timeout(HANDSHAKE_TIMEOUT, read_frame(stream, MAX_HELLO)).await??;
-        let theirs: Hello = postcard::from_bytes(&theirs).map_err(io::Error::other)?;
-        let laptop = theirs.laptop.map(|token| gate.verify(&token, now_ms())).transpose().map_err(refusal)?;
-        let certified = tls::belongs_to(certificate(stream), laptop.as_ref().map(|claims| claims.id.as_str()));
-        if !certified || laptop.as_ref().is_some_and(|claims| laptop_id(claims) != theirs.peer) {
-            return Err(refusal("its certificate is not that of the peer it claims to be"));
+        let theirs: Hello = postcard::from_bytes(&theirs).map_err(refusal)?;
+        if laptop.as_ref().is_some_and(|claims| laptop_id(claims) != theirs.peer) {
+            return Err(refusal("a laptop claims another peer's name"));
         }
         if theirs.peer == ours.peer && theirs.start != ours.start {
             return Err(refusal("another process has this peer's name; was its folder copied?"));
         }
         if !dialled {
-            stream.write_all(&bytes).await?;
-            stream.flush().await?;
+            write_frame(stream, &encoded).await?;
         }
         Ok(Link {
             peer: theirs.peer,
@@ -146,16 +139,12 @@ impl Links {
     }
 }
 
-fn refusal(reason: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
-}
-
 /// Makes one attempt, and then carries the link for as long as it lasts.
 pub async fn dial(core: Core, address: String) {
     let links = &core.0.links;
     let greeted = async {
         let mut stream = links.secure.dial(&address, Purpose::Replication).await?;
-        links.greet(&mut stream, core.gate(), true).await.map(|link| (stream, link))
+        links.greet(&mut stream, None, true).await.map(|link| (stream, link))
     };
     match Box::pin(greeted).await {
         Ok((stream, link)) => carry(&core, stream, link, Some(&address)).await,
@@ -166,8 +155,8 @@ pub async fn dial(core: Core, address: String) {
     }
 }
 
-pub async fn answer(core: &Core, mut stream: Stream) -> io::Result<()> {
-    let link = core.0.links.greet(&mut stream, core.gate(), false).await?;
+pub async fn answer(core: &Core, mut stream: Stream, laptop: Option<Arc<Claims>>) -> io::Result<()> {
+    let link = core.0.links.greet(&mut stream, laptop, false).await?;
     carry(core, stream, link, None).await;
     Ok(())
 }

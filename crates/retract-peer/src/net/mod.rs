@@ -10,8 +10,8 @@ pub mod secure;
 use axum::Router;
 use tokio::net::TcpListener;
 
-use crate::Core;
-use secure::{Purpose, Secure};
+use crate::{Core, now_ms};
+use secure::{Admitted, Purpose, Secure};
 
 /// Connections to the peers' port that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1_024;
@@ -22,12 +22,17 @@ pub async fn serve_peers(core: Core, listener: TcpListener, secure: Secure, api:
         let (core, secure, api) = (core.clone(), secure.clone(), api.clone());
         async move {
             let from = socket.peer_addr().map(|address| address.to_string()).unwrap_or_default();
-            let accepted = Box::pin(secure.accept(socket)).await;
+            let accepted = Box::pin(secure.accept(socket, core.gate())).await;
             drop(permit);
             let served = match accepted {
-                Ok((stream, Purpose::Replication)) => Box::pin(links::answer(&core, stream)).await,
-                Ok((stream, Purpose::Forwarding)) => {
-                    Box::pin(forward::serve(stream, api)).await;
+                Ok(Admitted { stream, purpose: Purpose::Replication, laptop }) => {
+                    Box::pin(links::answer(&core, stream, laptop)).await
+                }
+                Ok(Admitted { stream, purpose: Purpose::Forwarding, laptop }) => {
+                    let gate = core.clone();
+                    let welcome =
+                        move || laptop.as_ref().is_none_or(|claims| gate.gate().recheck(claims, now_ms()).is_ok());
+                    Box::pin(forward::serve(stream, api, welcome)).await;
                     Ok(())
                 }
                 Err(error) => Err(error),

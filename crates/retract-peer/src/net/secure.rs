@@ -1,20 +1,25 @@
 //! Opens and accepts the TLS connections between peers. Both uses share the `--listen` port.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::pki_types::CertificateDer;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::access::tls::{LinkTls, server_name};
+use super::frames::{read_frame, write_frame};
+use crate::access::tls::{LinkTls, belongs_to, server_name};
+use crate::access::{Claims, Credential, Gate};
+use crate::clock::now_ms;
 
 /// TCP would wait 1, 2, 4 and then 8 s between its own attempts, which outlasts a healed partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_000);
 
 /// Long, because a machine that starts with its whole office has many handshakes waiting for its one core.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const MAX_TOKEN: usize = 16 << 10;
 
 pub type Stream = TlsStream<TcpStream>;
 
@@ -36,16 +41,27 @@ impl Purpose {
     }
 }
 
+/// A connection from a server of this cluster, or from one of its laptops.
+pub struct Admitted {
+    pub stream: Stream,
+    pub purpose: Purpose,
+    pub laptop: Option<Arc<Claims>>,
+}
+
 #[derive(Clone)]
 pub struct Secure {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    /// The first frame of each dial: a laptop's token, which its certificate names, or nothing for a server.
+    token: Arc<str>,
 }
 
 impl Secure {
-    pub fn new(mut tls: LinkTls) -> Self {
-        tls.server.alpn_protocols = Purpose::ALL.map(|purpose| purpose.protocol().to_vec()).into();
-        Self { connector: std::sync::Arc::new(tls.client).into(), acceptor: std::sync::Arc::new(tls.server).into() }
+    pub fn new(credential: &Credential) -> Result<Self, rustls::Error> {
+        let LinkTls { client, mut server } = credential.link_tls()?;
+        server.alpn_protocols = Purpose::ALL.map(|purpose| purpose.protocol().to_vec()).into();
+        let token = credential.laptop_token().unwrap_or_default().into();
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), token })
     }
 
     /// Succeeds only if a server of this cluster answers at `address`.
@@ -55,80 +71,92 @@ impl Secure {
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&resolved[..])).await??;
         socket.set_nodelay(true)?;
         let handshake = self.connector.with_alpn(vec![purpose.protocol().to_vec()]).connect(server_name(), socket);
-        Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??.into();
+        write_frame(&mut stream, self.token.as_bytes()).await.map(|()| stream)
     }
 
-    /// Succeeds only if the dialler holds a certificate of this cluster.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Purpose)> {
+    /// Succeeds only if the dialler holds a certificate of this cluster and, if that is a laptop's, its token is good.
+    pub async fn accept(&self, socket: TcpStream, gate: &Gate) -> io::Result<Admitted> {
         socket.set_nodelay(true)?;
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
-        let agreed = stream.get_ref().1.alpn_protocol();
-        let purpose = Purpose::ALL.into_iter().find(|purpose| Some(purpose.protocol()) == agreed);
-        Ok((stream.into(), purpose.ok_or_else(|| io::Error::other("the dialler named no protocol"))?))
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        let token = timeout(HANDSHAKE_TIMEOUT, read_frame(&mut stream, MAX_TOKEN)).await??;
+        let token = std::str::from_utf8(&token).map_err(refusal)?;
+        let laptop = (!token.is_empty()).then(|| gate.verify(token, now_ms())).transpose().map_err(refusal)?;
+        let session = stream.get_ref().1;
+        let certificate = &session.peer_certificates().expect("the handshake requires a certificate")[0];
+        if !belongs_to(certificate, laptop.as_ref().map(|claims| claims.id.as_str())) {
+            return Err(refusal("its certificate is not that of the peer it claims to be"));
+        }
+        let purpose = Purpose::ALL.into_iter().find(|purpose| Some(purpose.protocol()) == session.alpn_protocol());
+        Ok(Admitted { purpose: purpose.ok_or_else(|| refusal("it named no protocol"))?, stream: stream.into(), laptop })
     }
 }
 
-pub fn certificate(stream: &Stream) -> &CertificateDer<'static> {
-    &stream.get_ref().1.peer_certificates().expect("both ends require a certificate")[0]
+/// The kind of error that TLS gives for a bad certificate, which sets a refusal apart from a peer that is down.
+pub fn refusal(reason: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::access::tls::belongs_to;
-    use crate::access::{Claims, ClusterKey, Credential, Kind};
+    use crate::access::{ClusterKey, Kind, Revocation};
 
-    fn settings(credential: Credential) -> LinkTls {
-        credential.link_tls().unwrap()
+    fn server(key: &ClusterKey) -> Secure {
+        Secure::new(&Credential::Cluster(key.clone())).unwrap()
     }
 
-    /// What the dialler and the acceptor each make of the other.
-    async fn meet(dialler: LinkTls, acceptor: LinkTls) -> (io::Result<Stream>, io::Result<Stream>) {
+    fn laptop(key: &ClusterKey, claims: &Claims) -> Secure {
+        Secure::new(&Credential::Laptop(key.enrol_laptop(claims))).unwrap()
+    }
+
+    /// Whether the dialler accepts the other end, and as which laptop it is admitted there.
+    async fn meet(dialler: &Secure, acceptor: &Secure, gate: &Gate) -> (bool, Result<Option<String>, io::ErrorKind>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let (dialler, acceptor) = (Secure::new(dialler), Secure::new(acceptor));
-        let accept = async { acceptor.accept(listener.accept().await?.0).await.map(|(stream, _)| stream) };
-        tokio::join!(dialler.dial(&address, Purpose::Replication), accept)
+        let accept = async { acceptor.accept(listener.accept().await?.0, gate).await };
+        let (dialled, accepted) = tokio::join!(dialler.dial(&address, Purpose::Replication), accept);
+        let owner = |admitted: Admitted| admitted.laptop.map(|claims| claims.author.clone());
+        (dialled.is_ok(), accepted.map(owner).map_err(|error| error.kind()))
     }
+
+    const REFUSED: Result<Option<String>, io::ErrorKind> = Err(io::ErrorKind::InvalidData);
 
     #[tokio::test]
     async fn two_servers_of_one_cluster_know_each_other() {
-        let key = Credential::Cluster(ClusterKey::generate());
-        let (dialled, accepted) = meet(settings(key.clone()), settings(key)).await;
-        assert!(belongs_to(certificate(&dialled.unwrap()), None));
-        assert!(belongs_to(certificate(&accepted.unwrap()), None));
+        let key = ClusterKey::generate();
+        assert_eq!(meet(&server(&key), &server(&key), &key.gate()).await, (true, Ok(None)));
     }
 
     #[tokio::test]
     async fn a_dialler_that_trusts_the_cluster_still_needs_its_certificate() {
-        let ours = settings(Credential::Cluster(ClusterKey::generate()));
-        let foreign = settings(Credential::Cluster(ClusterKey::generate())).client.client_auth_cert_resolver;
+        let key = ClusterKey::generate();
+        let foreign = server(&ClusterKey::generate()).connector.config().client_auth_cert_resolver.clone();
         let anonymous = rustls::ClientConfig::builder_with_provider(crate::access::tls::provider())
             .with_safe_default_protocol_versions()
             .unwrap()
-            .with_root_certificates(Arc::new(rustls::RootCertStore::empty()))
+            .with_root_certificates(rustls::RootCertStore::empty())
             .with_no_client_auth();
         for certificates in [foreign, anonymous.client_auth_cert_resolver] {
-            let mut stranger = ours.clone();
-            stranger.client.client_auth_cert_resolver = certificates;
-            let (_, accepted) = meet(stranger, ours.clone()).await;
-            assert_eq!(accepted.unwrap_err().kind(), io::ErrorKind::InvalidData);
+            let mut config = rustls::ClientConfig::clone(server(&key).connector.config());
+            config.client_auth_cert_resolver = certificates;
+            let stranger = Secure { connector: Arc::new(config).into(), ..server(&key) };
+            assert_eq!(meet(&stranger, &server(&key), &key.gate()).await.1, REFUSED);
         }
     }
 
     #[tokio::test]
-    async fn a_laptop_passes_only_as_itself_and_only_when_dialling() {
+    async fn a_laptop_passes_only_as_itself_only_when_dialling_and_only_until_revoked() {
         let (key, claims) = (ClusterKey::generate(), Claims::new("ada", Kind::Person));
-        let laptop = settings(Credential::Laptop(key.enrol_laptop(&claims)));
-        let server = settings(Credential::Cluster(key));
-        let accepted = meet(laptop.clone(), server.clone()).await.1.unwrap();
-        assert!(belongs_to(certificate(&accepted), Some(&claims.id)));
-        assert!(!belongs_to(certificate(&accepted), Some(&Claims::new("bo", Kind::Person).id)));
-        assert!(!belongs_to(certificate(&accepted), None));
-        assert_eq!(meet(server, laptop).await.0.unwrap_err().kind(), io::ErrorKind::InvalidData);
+        let (ada, server, gate) = (laptop(&key, &claims), server(&key), key.gate());
+        assert_eq!(meet(&ada, &server, &gate).await, (true, Ok(Some("ada".to_owned()))));
+        for token in [String::new(), key.sign(&Claims::new("bo", Kind::Person))] {
+            assert_eq!(meet(&Secure { token: token.into(), ..ada.clone() }, &server, &gate).await.1, REFUSED);
+        }
+        assert!(!meet(&server, &ada, &gate).await.0);
+        gate.revoke(Revocation::Id(claims.id));
+        assert_eq!(meet(&ada, &server, &gate).await.1, REFUSED);
     }
 }

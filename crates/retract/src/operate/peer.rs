@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use retract_peer::Peer;
-use retract_peer::access::Credential;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -35,7 +34,7 @@ impl Args {
         log_to_stderr(settings.log_level()?);
         allow_many_connections();
         let config = settings.into_config()?;
-        let credential = config.credential.clone();
+        let owner = config.credential.laptop_token().map(str::to_owned);
         let mut signals = Signals::catch()?;
         let peer = Peer::start(config, crate::extra_routes)?;
         if self.supervised {
@@ -43,8 +42,8 @@ impl Args {
             signals.interrupt(stdin_closed());
         } else {
             // Only to a terminal: a service's output ends up in a log, where a token does not belong.
-            if let (Credential::Laptop(key), true) = (credential, std::io::stdout().is_terminal()) {
-                println!("Open the editor: {}", editor_link(&peer.profile().url, key.token(), None));
+            if let Some(token) = owner.filter(|_| std::io::stdout().is_terminal()) {
+                println!("Open the editor: {}", editor_link(&peer.profile().url, &token, None));
             }
             signals.interrupt(std::future::pending::<()>());
         }

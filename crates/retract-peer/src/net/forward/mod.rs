@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Body;
 use axum::http::{HeaderValue, Method, Request, Response, StatusCode, Version, header};
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -195,11 +196,17 @@ async fn open(secure: &Secure, address: &str) -> io::Result<SendRequest<Body>> {
     Ok(sender)
 }
 
-/// Answers the requests that another peer passes on, until it hangs up.
-pub async fn serve(stream: Stream, router: Router) {
+/// Answers the requests that another peer passes on, until it hangs up. All are declined once it is not `welcome`.
+pub async fn serve(stream: Stream, router: Router, welcome: impl Fn() -> bool) {
     let service = hyper::service::service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(Forwarded);
-        router.clone().oneshot(request)
+        let answer = welcome().then(|| router.clone().oneshot(request));
+        async move {
+            match answer {
+                Some(answer) => answer.await,
+                None => Ok(StatusCode::MISDIRECTED_REQUEST.into_response()),
+            }
+        }
     });
     let served = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

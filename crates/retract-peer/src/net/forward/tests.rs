@@ -15,7 +15,7 @@ use crate::access::{ClusterKey, Credential};
 use crate::net::http::HttpServer;
 
 fn secure(key: &ClusterKey) -> Secure {
-    Secure::new(Credential::Cluster(key.clone()).link_tls().unwrap())
+    Secure::new(&Credential::Cluster(key.clone())).unwrap()
 }
 
 struct Replica {
@@ -43,12 +43,12 @@ impl Replica {
         let slow = async || tokio::time::sleep((PING_AFTER + PING_TIMEOUT) * 2).await;
         let router = Router::new().route("/", post(answer)).route("/slow", post(slow)).route("/live", any(echo));
 
-        let (inner, secure) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), secure(key));
+        let (inner, secure, gate) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), secure(key), key.gate());
         let (address, silent) = wire(inner.local_addr().unwrap()).await;
         tokio::spawn(async move {
             while let Ok((socket, _)) = inner.accept().await {
-                if let Ok((stream, _)) = secure.accept(socket).await {
-                    tokio::spawn(serve(stream, router.clone()));
+                if let Ok(admitted) = secure.accept(socket, &gate).await {
+                    tokio::spawn(serve(admitted.stream, router.clone(), || true));
                 }
             }
         });
