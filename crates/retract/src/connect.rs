@@ -27,7 +27,7 @@ pub struct Connection {
     dir: Option<PathBuf>,
     /// Who you are on the `retract up` cluster [default: your login name, or `agent` for MCP]
     #[arg(long = "as", value_name = "NAME", conflicts_with = "token", value_parser = operate::name)]
-    author: Option<String>,
+    identity: Option<String>,
 }
 
 impl Connection {
@@ -52,7 +52,7 @@ impl Connection {
         let usual = || if kind == Kind::Agent { "agent".into() } else { operate::login_name() };
         let token = match &self.token {
             Some(token) => token.clone(),
-            None => operate::mint(&local.key_file, &self.author.clone().unwrap_or_else(usual), kind)?,
+            None => operate::mint(&local.key_file, &self.identity.clone().unwrap_or_else(usual), kind)?,
         };
         Ok(Client::new(if self.url.is_empty() { &local_urls } else { &self.url }, &token)?)
     }

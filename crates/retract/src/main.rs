@@ -66,3 +66,8 @@ fn as_api_error(error: &anyhow::Error) -> api::Error {
 fn extra_routes(own_url: &str) -> axum::Router {
     editor::routes().merge(mcp::routes(own_url))
 }
+
+#[test]
+fn the_arguments_of_every_command_fit_together() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}
