@@ -184,3 +184,15 @@ fn concurrent_attribute_writes_agree_and_a_later_one_wins() {
         [("tag/a", "1"), ("title", "Later")]
     );
 }
+
+#[test]
+fn an_edit_is_refused_at_a_base_where_its_run_stands_taken_back() {
+    let mut document = created("a b");
+    let run = document.start("agent");
+    document.splice(run, 0, 0, "X");
+    let revert = document.take_back(run);
+    let base = document.version();
+    document.bring_back(revert);
+    let refused = document.edit(&edit(run, &base, &[Splice { at: 0, delete: 0, insert: "Y" }]));
+    assert_eq!((refused.err(), document.text().as_str()), (Some(Error::RunReverted(run)), "Xa b"));
+}
