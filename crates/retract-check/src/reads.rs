@@ -46,15 +46,15 @@ pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdic
 
 /// For each run, and apart for the span of it that was reverted, marks in the order of writing that nobody deleted.
 /// A replica holds a beginning of the run, all in effect or not at all, so it shows a beginning of each list.
-fn run_witnesses<'a>(history: &History<'a>, standing: &Standing) -> Vec<(&'a str, Vec<char>)> {
+fn run_witnesses<'a>(history: &History<'a>, standing: &Standing<'a>) -> Vec<(&'a str, Vec<char>)> {
     // While a run stands reverted, whoever overwrites a stretch may cover the run's marks in it for good.
-    let mut deleters = BTreeMap::<usize, BTreeSet<&str>>::new();
+    let mut deleters = BTreeMap::<usize, BTreeSet<_>>::new();
     for mark in history.marks.values() {
-        deleters.entry(mark.stretch).or_default().extend(mark.deleters.iter().map(|&e| history.edit(e).run.as_str()));
+        deleters.entry(mark.stretch).or_default().extend(mark.deleters.iter().map(|&e| standing.group_of(history, e)));
     }
     let mut lists = Vec::new();
     for (&run, edits) in &history.runs {
-        let coverable = |mark: &char| deleters[&history.marks[mark].stretch].iter().any(|&other| other != run);
+        let coverable = |mark: &char| deleters[&history.marks[mark].stretch].iter().any(|&other| other != (run, true));
         let (selected, others): (Vec<usize>, Vec<usize>) =
             chain(history, edits).into_iter().partition(|&edit| standing.target_of(history, edit).is_some());
         let witnesses = |edits: Vec<usize>| edits.into_iter().flat_map(|edit| history.witnesses(edit));

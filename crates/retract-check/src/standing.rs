@@ -35,6 +35,8 @@ impl From<bool> for Answer {
     }
 }
 
+pub(crate) type Group<'a> = (&'a str, bool);
+
 /// The edits of a run that reviewers asked to take back.
 pub(crate) struct Target {
     /// Indexes into the document's edits; only those of the run are meant.
@@ -58,6 +60,11 @@ impl<'a> Standing<'a> {
         let reverted = |edit| this.target_of(history, edit).map_or(Answer::No, |target| target.reverted);
         this.in_effect = (0..history.edits.len()).map(|edit| this.landed[edit].min(!reverted(edit))).collect();
         this
+    }
+
+    /// Edits that are taken back together: a run, or the part of one inside or outside a reverted span.
+    pub fn group_of(&self, history: &History<'a>, edit: usize) -> Group<'a> {
+        (&history.edit(edit).run, self.target_of(history, edit).is_some())
     }
 
     pub fn target_of(&self, history: &History, edit: usize) -> Option<&Target> {

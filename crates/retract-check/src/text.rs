@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::faults::Timeline;
 use crate::history::{History, Mark, marks_of};
-use crate::standing::{Answer, Standing};
+use crate::standing::{Answer, Group, Standing};
 use crate::verdict::Named;
 use crate::{Promise, Verdict, is_mark};
 
@@ -46,7 +46,7 @@ fn should_show(mark: &Mark, standing: &Standing) -> Answer {
 }
 
 /// For each stretch, the runs that may have deleted something in it.
-fn overwriters<'a>(history: &History<'a>, standing: &Standing) -> BTreeMap<usize, BTreeSet<&'a str>> {
+fn overwriters<'a>(history: &History<'a>, standing: &Standing<'a>) -> BTreeMap<usize, BTreeSet<Group<'a>>> {
     let mut runs = BTreeMap::<_, BTreeSet<_>>::new();
     for mark in history.marks.values() {
         let deleters = mark.deleters.iter();
@@ -56,7 +56,9 @@ fn overwriters<'a>(history: &History<'a>, standing: &Standing) -> BTreeMap<usize
                 || standing.in_effect[edit] > Answer::No
                 || standing.targets.get(history.edit(edit).run.as_str()).is_some_and(|it| it.reverted < Answer::Yes)
         };
-        runs.entry(mark.stretch).or_default().extend(deleters.filter(may_stand).map(|&e| history.edit(e).run.as_str()));
+        runs.entry(mark.stretch)
+            .or_default()
+            .extend(deleters.filter(may_stand).map(|&e| standing.group_of(history, e)));
     }
     runs
 }
@@ -68,12 +70,12 @@ fn may_be_covered(
     history: &History,
     standing: &Standing,
     mark: &Mark,
-    overwriters: &BTreeMap<usize, BTreeSet<&str>>,
+    overwriters: &BTreeMap<usize, BTreeSet<Group>>,
 ) -> bool {
     let attempted = |&&edit: &&usize| {
         standing.target_of(history, edit).is_some() && history.attempts_on(&history.edit(edit).run).next().is_some()
     };
-    let others = |&edit: &usize| overwriters[&mark.stretch].iter().any(|&run| run != history.edit(edit).run);
+    let others = |&edit: &usize| overwriters[&mark.stretch].iter().any(|&it| it != standing.group_of(history, edit));
     mark.writer.iter().chain(&mark.deleters).filter(attempted).any(others)
 }
 
