@@ -24,11 +24,7 @@ pub(crate) enum Write {
     },
     OpenRun,
     CloseRun(RunId),
-    Edit {
-        run: RunId,
-        base: Version,
-        splices: Vec<(usize, usize, String)>,
-    },
+    Edit(Edit),
     /// The peer first waits until it holds `after`.
     Revert {
         target: Target,
@@ -38,12 +34,25 @@ pub(crate) enum Write {
     Pin(bool),
 }
 
+#[derive(Clone, Debug)]
+pub(crate) struct Edit {
+    pub run: RunId,
+    pub base: Version,
+    /// Each an offset, a length to delete and a text to insert.
+    pub splices: Vec<(usize, usize, String)>,
+    /// The writer's text afterwards.
+    pub expected: String,
+}
+
 impl Write {
     /// For a trace, where the characters would be noise.
     fn name(&self) -> String {
         match self {
             Write::Create { content } => format!("Create with {} replicas", content.replicas),
-            Write::Edit { run, .. } => format!("Edit in {run}"),
+            Write::Edit(Edit { run, base, splices, .. }) => format!(
+                "Edit in {run} at {base} {:?}",
+                splices.iter().map(|(at, delete, insert)| (at, delete, insert.chars().count())).collect::<Vec<_>>()
+            ),
             other => format!("{other:?}"),
         }
     }
@@ -158,21 +167,7 @@ impl Call {
                 self.need(Need::Run { doc, run }).await?;
                 self.on_node(|node, now| node.close_run(now, doc, &writer, run)).await
             }
-            Write::Edit { run, base, splices } => {
-                let splices: Vec<_> =
-                    splices.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect();
-                let edit =
-                    EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit: Unit::Scalar, key };
-                self.open().await?;
-                use retract_text::Error::{Missing, UnknownRun};
-                match self.on_node(|node, now| node.edit(now, doc, &writer, &edit)).await {
-                    Err(Failed::Refused(Error::Text(Missing(_) | UnknownRun(_)))) => {}
-                    result => return result,
-                }
-                self.need(Need::Run { doc, run }).await?;
-                self.need(Need::Version { doc, version: base.clone() }).await?;
-                self.on_node(|node, now| node.edit(now, doc, &writer, &edit)).await
-            }
+            Write::Edit(edit) => self.edit(&writer, key, &edit).await,
             Write::Revert { target, after } => {
                 if let Some(version) = after {
                     self.need(Need::Version { doc, version }).await?;
@@ -188,6 +183,27 @@ impl Call {
                 .await
             }
         }
+    }
+
+    async fn edit(&self, writer: &Writer, key: Option<Key>, edit: &Edit) -> Result<ChangeId, Failed> {
+        use retract_text::Error::{Missing, UnknownRun};
+        let (doc, Edit { run, base, splices, expected }) = (self.doc, edit);
+        let splices: Vec<_> = splices.iter().map(|&(at, delete, ref insert)| Splice { at, delete, insert }).collect();
+        let request = EditRequest { run: Some(*run), base: Some(base), splices: &splices, unit: Unit::Scalar, key };
+        let apply = |node: &mut Node, now| {
+            let change = node.edit(now, doc, writer, &request)?;
+            let text = node.read(now, doc, |document| document.text_at(&change.into()))??;
+            assert!(text == *expected, "{change} of {doc} does not name its base with its splices applied");
+            Ok(change)
+        };
+        self.open().await?;
+        match self.on_node(apply).await {
+            Err(Failed::Refused(Error::Text(Missing(_) | UnknownRun(_)))) => {}
+            result => return result,
+        }
+        self.need(Need::Run { doc, run: *run }).await?;
+        self.need(Need::Version { doc, version: base.clone() }).await?;
+        self.on_node(apply).await
     }
 
     /// Reads the text, and lists the runs at the same moment. `after` is a write's key and its change.

@@ -7,7 +7,7 @@ use retract_check::{self as check, Action, Event, Outcome};
 use retract_sync::{DocId, NewDocument, Target, Writer};
 use retract_text::{AuthorKind, ChangeId, Key, RunId, Version};
 
-use crate::calls::{Accepted, Call, Failed, Intent, Write};
+use crate::calls::{Accepted, Call, Edit, Failed, Intent, Write};
 use crate::scenario::Scenario;
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND};
@@ -90,7 +90,7 @@ impl Desk {
 
     fn intent(&self, author: &str, key: &str, write: Write) -> Rc<Intent> {
         // The live protocol sends edits without a key: equal content is enough to make a retry one change.
-        let keyed = !matches!(write, Write::Edit { .. }) || self.sim.chance(0.5);
+        let keyed = !matches!(write, Write::Edit(_)) || self.sim.chance(0.5);
         let writer = Writer { author: author.into(), kind: AuthorKind::Agent };
         Rc::new(Intent { writer, key: keyed.then(|| Key::new(author, key, b"")), write })
     }
@@ -181,7 +181,8 @@ impl Desk {
             let (splices, described) =
                 (0..self.sim.draw(0..6).max(3) - 2).map(|_| self.splice(&mut text, &mut cursor)).unzip();
             let key = self.new_key();
-            let edit = self.intent(author, &key, Write::Edit { run, base, splices });
+            let edit =
+                self.intent(author, &key, Write::Edit(Edit { run, base, splices, expected: text.iter().collect() }));
             let (author, follows, splices): (String, _, Vec<_>) = (author.into(), last.map(|it| it.0), described);
             let recorded_key = key.clone();
             let describe: Describe = Rc::new(move |call, result| {

@@ -117,6 +117,9 @@ impl World {
     }
 
     pub fn fail(&mut self, why: String) {
+        for peer in &self.peers {
+            trace!(self, "{} ends with {:?}", peer.name(), peer.node().map(retract_sync::Node::status));
+        }
         self.failure.get_or_insert(format!("at {} ms: {why}", self.now / MS));
     }
 }
