@@ -109,7 +109,10 @@ export class Company {
   start(view: EditorView): void {
     this.view = view;
     this.doc.onMessage.add((message) => this.hear(message));
-    this.timers = [setInterval(() => this.pointSoon(), REPEAT_MS), setInterval(() => this.show(), 1000)];
+    this.timers = [
+      setInterval(() => this.pointSoon(), REPEAT_MS),
+      setInterval(() => this.doc.session.whenCaughtUp(() => this.show()), 1000),
+    ];
     this.pointSoon();
   }
 
