@@ -1,5 +1,7 @@
 //! Writes a run's edits, on the text as their author saw it.
 
+use std::ops::Range;
+
 use smallvec::smallvec;
 
 use crate::change::Bytes;
@@ -154,14 +156,26 @@ impl Document {
             if splice.delete == 0 { start } else { self.scalar_offset((splice.at + splice.delete) as u32, unit)? };
         Some(match policy::plan(self, burst, path.run, start..end, splice.insert) {
             Plan::Write(operation) => operation,
-            Plan::Retype => {
-                let target = self.history.intern(Target { run: path.run, edits: burst.set.ops.clone(), own: true });
-                Operation {
-                    continues: true,
-                    ..Operation::with([Effect::Level { target, level: self.level(target) | 1 }])
-                }
-            }
+            Plan::Restate { range, text } => self.restate(burst, path.run, range, &text),
         })
+    }
+
+    /// An operation that takes a burst back and makes one splice of the text without it.
+    fn restate(&mut self, burst: &Burst, run: RunIx, range: Range<u32>, text: &str) -> Operation<'static> {
+        let (target, continues) =
+            (Target { run, edits: burst.set.ops.clone(), own: true }, range.is_empty() && text.is_empty());
+        let mut operation = Operation { continues, ..Operation::default() };
+        if !continues {
+            self.suppose(std::slice::from_ref(&target), true, &mut Watch::Nothing);
+            let Plan::Write(planned) = policy::plan(self, &Burst::default(), run, range, text) else {
+                unreachable!("an empty burst has nothing to restate")
+            };
+            operation = Operation { text: planned.text.into_owned().into(), ..planned };
+            self.suppose(std::slice::from_ref(&target), false, &mut Watch::Nothing);
+        }
+        let target = self.history.intern(target);
+        operation.effects.insert(0, Effect::Level { target, level: self.level(target) | 1 });
+        operation
     }
 
     /// The burst that ends just before `path`, from the cache if it is there.

@@ -37,14 +37,9 @@ impl Document {
     /// What a revert would do now.
     pub fn preview(&mut self, selection: &Selection) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
-        let hold = |document: &mut Self, held: bool, watch: &mut Watch| {
-            let mut unsettled = Vec::new();
-            targets.iter().for_each(|target| document.hold(target, held, &mut unsettled));
-            document.settle(&unsettled, watch);
-        };
-        hold(self, true, &mut Watch::Nothing);
+        self.suppose(&targets, true, &mut Watch::Nothing);
         let kept = self.kept(targets.iter().map(|target| (target, true)));
-        Ok(Preview { hunks: self.hunks_undone_by(|document, watch| hold(document, false, watch)), kept })
+        Ok(Preview { hunks: self.hunks_undone_by(|document, watch| document.suppose(&targets, false, watch)), kept })
     }
 
     /// What a revert or an undo removed and restored when it was made. Costs in proportion to the changes since.

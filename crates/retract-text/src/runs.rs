@@ -166,8 +166,12 @@ impl Document {
                     span = Some([span.map_or(ops.start, |[first, _]| first), ops.end - 1]);
                 }
             });
-            held.each_effect(held.numbers::<true>(), |_, effect| {
-                deleted += if let Effect::Delete(slots) = effect { slots.len() } else { 0 };
+            // An edit that takes a burst back deletes again what the burst had deleted.
+            let mut restating = None;
+            held.each_effect(held.numbers::<true>(), |seq, effect| match effect {
+                Effect::Level { .. } => restating = Some(seq),
+                Effect::Delete(slots) if restating != Some(seq) => deleted += slots.len(),
+                _ => {}
             });
             inserted += held.text.len() as u32;
             ends.extend(span.into_iter().flatten().map(|seq| Op { chain, seq }));

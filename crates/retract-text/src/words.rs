@@ -10,9 +10,18 @@ pub(crate) fn is_letter(c: char) -> bool {
     }
 }
 
-/// Joins the letters on its two sides, as in `1,000.50` and `Buyer's`.
-pub(crate) fn is_joiner(c: char) -> bool {
-    matches!(c, '.' | ',' | '\'' | '’')
+/// Whether `c` makes one word of its neighbours, as in `1,000.50` and `Buyer's`.
+fn joins(left: char, c: char, right: char) -> bool {
+    match c {
+        ',' => left.is_numeric() && right.is_numeric(),
+        _ => is_letter(left) && is_letter(right) && !is_separator(c),
+    }
+}
+
+/// No word holds it.
+#[inline]
+pub(crate) fn is_separator(c: char) -> bool {
+    !is_letter(c) && !matches!(c, '.' | ',' | '\'' | '’')
 }
 
 /// Whether a place is inside a word, given the characters on each side of it, nearest first.
@@ -21,8 +30,8 @@ pub(crate) fn inside_word(mut before: impl Iterator<Item = char>, mut after: imp
     let (Some(left), Some(right)) = (before.next(), after.next()) else { return false };
     match (is_letter(left), is_letter(right)) {
         (true, true) => true,
-        (true, false) => is_joiner(right) && after.next().is_some_and(is_letter),
-        (false, true) => is_joiner(left) && before.next().is_some_and(is_letter),
+        (true, false) => after.next().is_some_and(|beyond| joins(left, right, beyond)),
+        (false, true) => before.next().is_some_and(|beyond| joins(beyond, left, right)),
         (false, false) => false,
     }
 }

@@ -4,7 +4,7 @@ use crate::history::History;
 use crate::history::chain::Body;
 use crate::local::{Effect, Op, Operation, Ops, Slot, Slots};
 use crate::state::OpSet;
-use crate::words::is_letter;
+use crate::words::{is_letter, is_separator};
 
 /// A function of the burst's operations alone, so that every replica finds the same one.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +22,10 @@ pub(crate) struct Burst {
     pub replaces: bool,
     /// Its last edit only typed, and ended in a letter. More typing cannot change what it keeps or covers.
     pub settled: bool,
+    /// What is left of its text holds more than one word.
+    pub spaced: bool,
+    /// It covers or keeps something.
+    pub pins: bool,
     /// It added up to nothing and took itself back.
     pub retyped: bool,
 }
@@ -75,11 +79,13 @@ impl Burst {
                     self.caret.get_or_insert(slots.first());
                 }
                 Effect::Level { .. } => self.retyped = operation.continues,
+                Effect::Cover(_) | Effect::Inherit(_) | Effect::Keep(_) => self.pins = true,
                 _ => {}
             }
         }
         self.replaces |= self.deleted > 0 || operation.origins.replaces;
         self.settled = operation.text.chars().next_back().is_some_and(is_letter);
+        self.spaced = (self.spaced && self.typed > self.erased) || operation.text.contains(is_separator);
         if !operation.text.is_empty() {
             let written: Slots = history.written(op.into());
             if !self.set.written.last_mut().is_some_and(|typed| typed.join(written)) {
@@ -92,11 +98,5 @@ impl Burst {
     #[inline]
     pub fn typed_among(&self, slots: Slots) -> u32 {
         self.set.written.iter().map(|typed| typed.overlap(slots)).sum()
-    }
-
-    /// Whether typing `chars` more would make its text as long as what it deleted.
-    #[inline]
-    pub fn evens_out(&self, chars: u32) -> bool {
-        self.typed + chars == self.erased + self.deleted
     }
 }

@@ -29,8 +29,11 @@ const LONGEST_WORD: usize = 32;
 
 pub(crate) enum Plan<'a> {
     Write(Operation<'a>),
-    /// Take the burst back.
-    Retype,
+    /// Take the burst back, and make this splice of the text without it instead.
+    Restate {
+        range: Range<u32>,
+        text: String,
+    },
 }
 
 /// Plans replacing `range` of the text with `text`. `burst` ends with the run's previous operation.
@@ -57,27 +60,32 @@ pub(crate) fn plan<'a>(document: &Document, burst: &Burst, run: RunIx, range: Ra
     operation.continues = at_caret.is_some() || goes_on(document, burst, &range);
 
     // Most keystrokes go on typing or erase a slip, and settle nothing about anyone else's text.
-    let may_retype = |text: &str| range.is_empty() && burst.deleted > 0 && burst.evens_out(text.chars().count() as u32);
+    let own = |effect: &Effect| matches!(effect, Effect::Delete(slots) if burst.typed_among(*slots) == slots.len());
+    let only_own = operation.continues && operation.effects.iter().all(own);
+    let may_restate = only_own && retype::is_possible(burst, range.end - range.start, &operation.text);
     let decided = !burst.replaces || burst.settled || burst.typed as usize > 2 * LONGEST_WORD;
-    if let Some((at, slot)) = at_caret.filter(|_| range.is_empty() && decided && !may_retype(&operation.text)) {
+    if let Some((at, slot)) = at_caret.filter(|_| range.is_empty() && decided && !may_restate) {
         operation.origins = place::origins_after(document, Some((Point { at, n: slot.n + 1 }, slot)), false);
         return Plan::Write(operation);
     }
-    let own = |effect: &Effect| matches!(effect, Effect::Delete(slots) if burst.typed_among(*slots) == slots.len());
-    if operation.continues && operation.text.is_empty() && operation.effects.iter().all(own) {
+    let erases = only_own && operation.text.is_empty();
+    if erases && !may_restate {
         return Plan::Write(operation);
     }
 
     let fresh = Burst::default();
-    let (burst, may_retype) = if operation.continues { (burst, may_retype(&operation.text)) } else { (&fresh, false) };
+    let burst = if operation.continues { burst } else { &fresh };
     let point = match last_deleted.or(burst.caret) {
         Some(slot) => Some(document.point_after(slot)),
         None => point_before_offset(document, range.start),
     };
     let mut window = Window::new(document, burst, run, point, range.end - range.start, !operation.text.is_empty());
     window.read_core();
-    if may_retype && retype::retypes(&window, &operation.text) {
-        return Plan::Retype;
+    if let Some(plan) = may_restate.then(|| retype::restate(&window, range.start, &operation.text)).flatten() {
+        return plan;
+    }
+    if erases {
+        return Plan::Write(operation);
     }
     if !operation.text.is_empty() {
         operation.origins = place::place(&mut window, left.map(|(_, slot)| slot));

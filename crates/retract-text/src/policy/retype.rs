@@ -1,39 +1,60 @@
-//! Retype: a burst that adds up to nothing takes itself back.
+//! Retype: a burst that adds up to less than its keystrokes takes itself back, and says again what it adds up to.
 //!
-//! Otherwise one backspace too many, typed again, would save an agent's word from the revert.
+//! Otherwise one backspace too many, typed again, would save an agent's word from the revert, and so would a slip
+//! that was typed over it and erased.
 
 use std::ops::Range;
 
-use super::Burst;
-use super::window::{State, Window};
+use super::window::{Piece, State, Window};
+use super::{Burst, Plan};
 use crate::Document;
-use crate::local::{Effect, Slot};
+use crate::local::{Effect, Op, Slot};
 use crate::state::{MarkKind, Standing};
+use crate::words::is_separator;
 
-/// Whether `text` finishes typing exactly what the burst deleted, and taking the burst back would show just that.
-pub(super) fn retypes(window: &Window, text: &str) -> bool {
+/// A longer deletion is restated only if it is typed again whole. Each restatement deletes the rest once more.
+const LONGEST_RESTATED: u32 = 256;
+
+/// Whether typing `text`, or erasing so many of the burst's own characters, could call for a restatement.
+#[inline]
+pub(super) fn is_possible(burst: &Burst, erased: u32, text: &str) -> bool {
+    if burst.deleted == 0 {
+        return false;
+    }
+    let left = burst.typed + text.chars().count() as u32 - burst.erased - erased;
+    let ends_first_word = || !burst.spaced && text.contains(is_separator);
+    left == burst.deleted
+        || (burst.deleted <= LONGEST_RESTATED && if left == 0 { burst.pins } else { ends_first_word() })
+}
+
+/// What the burst adds up to once `text` is typed at offset `at`, if that is less than it has claimed: its text is
+/// gone, or starts with whole words of what it deleted.
+pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'a>> {
     let (burst, core) = (window.burst, window.core.clone());
     let spelled = |range, state| {
         window.pieces(range).filter(move |piece| piece.state == state).flat_map(|piece| window.chars(piece))
     };
-    let gone = || spelled(core.clone(), State::Taken);
-    let touched_by_others = || {
-        let mut typed = window.pieces(core.clone()).filter(|piece| piece.stretch.written);
-        typed.any(|piece| {
-            let mut markers = window.document.marks.iter(piece.stretch.marks).map(|mark| mark.op(piece.slots().start));
-            markers.any(|op| !burst.set.holds(op) && window.document.standing(op) != Standing::Absent)
-        })
+    let (old, new) =
+        (|| spelled(core.clone(), State::Taken), || spelled(core.start..0, State::Typed).chain(text.chars()));
+    let shared = old().zip(new()).take_while(|(old, new)| old == new).map(|(old, _)| old);
+    let words = shared.enumerate().filter(|(_, c)| is_separator(*c)).last().map_or(0, |(index, _)| index + 1);
+    let lead = if old().eq(new()) { burst.deleted } else { words as u32 };
+    let own = || window.pieces(core.clone()).filter(|piece| piece.stretch.written);
+    let untouched = |piece: &Piece| {
+        let mut markers = window.document.marks.iter(piece.stretch.marks).map(|mark| mark.op(piece.slots().start));
+        markers.all(|op| burst.set.holds(op) || window.document.standing(op) == Standing::Absent)
     };
-    spelled(core.start..0, State::Typed).chain(text.chars()).eq(gone())
-        && gone().count() == burst.deleted as usize
-        && window
-            .pieces(core.clone())
-            .filter(|piece| piece.stretch.written)
-            .map(|piece| piece.slots().len())
-            .sum::<u32>()
-            == burst.typed
-        && !touched_by_others()
-        && nothing_leans_on(window.document, burst)
+    let applies = (lead > 0 || new().next().is_none())
+        && old().count() == burst.deleted as usize
+        && own().map(|piece| piece.slots().len()).sum::<u32>() == burst.typed
+        && spelled(0..core.end, State::Typed).next().is_none()
+        && own().all(untouched)
+        && nothing_leans_on(window.document, burst);
+    let start = || at - spelled(core.start..0, State::Typed).count() as u32;
+    applies.then(|| Plan::Restate {
+        range: start() + lead..start() + burst.deleted,
+        text: new().skip(lead as usize).collect(),
+    })
 }
 
 /// Whether, without the burst, what it deleted would show and what it covered or kept would stay as it is.
@@ -55,7 +76,7 @@ fn nothing_leans_on(document: &Document, burst: &Burst) -> bool {
                     document.standing(from) == Standing::InEffect || document.marks.heirs(from).len() > 1
                 }
                 _ => true,
-            } && document.marks.heirs(crate::local::Op { chain: ops.chain, seq }).is_empty();
+            } && document.marks.heirs(Op { chain: ops.chain, seq }).is_empty();
         });
     }
     free

@@ -4,7 +4,7 @@ use super::Touched;
 use crate::Document;
 use crate::local::{Op, Slot, Slots};
 use crate::state::{MarkKind, OpSet, Point, Standing, Stretch};
-use crate::words::{is_joiner, is_letter, joined_at};
+use crate::words::{is_letter, is_separator, joined_at};
 
 /// How far a word is followed from a place, in characters.
 const WORD_REACH: usize = 64;
@@ -109,8 +109,7 @@ impl Finder<'_> {
                 let (chain, slots) = (self.document.history.chain(stretch.slots.chain), &mut stretch.slots);
                 let nth = |count: u32| chain.char(if forward { slots.start + count } else { slots.end - 1 - count });
                 let reach = if stretch.visible { slots.len().min(room) } else { 0 };
-                let stop =
-                    (0..reach).find(|&count| !is_letter(nth(count)) && !is_joiner(nth(count)) || count + 1 == room);
+                let stop = (0..reach).find(|&count| is_separator(nth(count)) || count + 1 == room);
                 match stop {
                     Some(count) if forward => slots.end = slots.start + count + 1,
                     Some(count) => slots.start = slots.end - count - 1,

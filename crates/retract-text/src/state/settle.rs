@@ -42,8 +42,15 @@ impl Document {
         }
     }
 
+    /// Shows the text as if some targets were odd, or stops doing so.
+    pub(crate) fn suppose(&mut self, targets: &[Target], held: bool, watch: &mut Watch) {
+        let mut unsettled = Vec::new();
+        targets.iter().for_each(|target| self.hold(target, held, &mut unsettled));
+        self.settle(&unsettled, watch);
+    }
+
     /// Counts a target as odd, or stops doing so.
-    pub(crate) fn hold(&mut self, target: &Target, held: bool, unsettled: &mut Vec<Ops>) {
+    fn hold(&mut self, target: &Target, held: bool, unsettled: &mut Vec<Ops>) {
         for ops in self.history.target_ops(target) {
             let written = self.history.written(ops);
             let standings = &mut self.history.chains[ops.chain as usize].standings;
