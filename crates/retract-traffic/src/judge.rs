@@ -78,3 +78,45 @@ pub(crate) fn judge_revert(ledger: &Ledger, page: &Page, report: &[Kept]) -> Vec
     }
     faults
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::words::chars;
+
+    /// The agent turns "not pay 30" into "pay 60", and a lawyer types `typed` over or after the number. `result` is
+    /// what a revert is said to give, with the agent's text in angle brackets and the lawyer's in square ones.
+    fn faults(overwrites: bool, typed: &str, result: &str) -> Vec<(FaultKind, String)> {
+        let (mut ledger, mut page) = Ledger::new(chars("Do not pay 30 days"));
+        ledger.agent_edits(&mut page, 3..7, &[]);
+        ledger.agent_edits(&mut page, 7..9, &chars("60"));
+        ledger.note_words(&page.text(), &(7..9));
+        let range = if overwrites { 7..9 } else { 9..9 };
+        ledger.lawyer_edits(&mut page, range.clone(), range, &chars(typed));
+        ledger.note_words(&page.text(), &(7..7 + typed.len()));
+
+        let (mut text, mut hand) = (Vec::new(), None);
+        for c in result.chars() {
+            match c {
+                '<' => hand = Some(Hand::Agent),
+                '[' => hand = Some(Hand::Lawyer),
+                '>' | ']' => hand = None,
+                _ => text.push((c, hand)),
+            }
+        }
+        let faults = judge_revert(&ledger, &ledger.page_of(&text).unwrap(), &[]);
+        faults.into_iter().map(|fault| (fault.kind, fault.word)).collect()
+    }
+
+    #[test]
+    fn wrong_reverts_are_caught_and_right_ones_pass() {
+        let one = |kind, word: &str| vec![(kind, word.to_owned())];
+        assert_eq!(faults(true, "45", "Do not pay [45] days"), []);
+        assert_eq!(faults(true, "45", "Do not pay 30[45] days"), one(FaultKind::Invented, "3045"));
+        assert_eq!(faults(true, "45", "Do pay [45] days"), one(FaultKind::Unrestored, "not"));
+        assert_eq!(faults(false, " more", "Do not pay 30[ more] days"), []);
+        assert_eq!(faults(false, " more", "Do not pay [ more] days"), one(FaultKind::Unrestored, "30"));
+        assert_eq!(faults(true, "", "Do not pay  days"), one(FaultKind::Unrestored, "30"));
+        assert_eq!(faults(true, "45 ", "Do not pay [45 ]<60> days"), one(FaultKind::LeftBehind, "60"));
+    }
+}

@@ -54,7 +54,7 @@ impl Page {
         (0..self.0.len()).filter(|&index| self.0[index].deleted.is_none()).collect()
     }
 
-    pub fn splice(&mut self, hand: Hand, range: Range<usize>, new: &[char]) {
+    fn splice(&mut self, hand: Hand, range: Range<usize>, new: &[char]) {
         let indexes = self.indexes();
         indexes[range.clone()].iter().for_each(|&index| self.0[index].deleted = Some(hand));
         let at = indexes[..range.end].last().map_or(0, |index| index + 1);
@@ -79,15 +79,14 @@ impl Page {
         self.places().into_iter().map(|place| offset(place.start)..offset(place.end)).collect()
     }
 
-    /// Marks the cells of every word that a lawyer has cut into or typed into.
+    /// Marks the cells of every word that a lawyer has cut into or typed into. Here only spaces part words.
     fn altered_words(&self) -> Vec<bool> {
         let seen: Vec<usize> = (0..self.0.len()).filter(|&index| self.0[index].deleted != Some(Hand::Agent)).collect();
         let mut altered = vec![false; self.0.len()];
-        for word in words(&seen.iter().map(|&index| self.0[index].c).collect::<Vec<_>>()) {
-            let cells = seen[word].iter().copied();
-            let by_lawyer = |cell: Cell| cell.deleted.is_some() || cell.origin == Origin::Written(Hand::Lawyer);
-            if cells.clone().any(|index| by_lawyer(self.0[index])) {
-                cells.for_each(|index| altered[index] = true);
+        let by_lawyer = |cell: Cell| cell.deleted.is_some() || cell.origin == Origin::Written(Hand::Lawyer);
+        for word in seen.split(|&index| self.0[index].c.is_whitespace()) {
+            if word.iter().any(|&index| by_lawyer(self.0[index])) {
+                word.iter().for_each(|&index| altered[index] = true);
             }
         }
         altered
@@ -99,6 +98,8 @@ pub(crate) struct Ledger {
     pub original: Vec<char>,
     /// For each original character: a lawyer erased it, even if only to type it again.
     pub erased: Vec<bool>,
+    /// For each original character: the agent deleted it.
+    cut: Vec<bool>,
     /// For each original character: a lawyer deleted it for good, or overwrote its place.
     pub overwritten: Vec<bool>,
     /// For each original character: a lawyer deleted some of what the agent put in its place.
@@ -113,11 +114,18 @@ impl Ledger {
         let page = Page(original.iter().enumerate().map(cell).collect());
         let none = vec![false; original.len()];
         let written = BTreeSet::new();
-        (Self { original, erased: none.clone(), overwritten: none.clone(), disturbed: none, written }, page)
+        let (erased, cut, overwritten) = (none.clone(), none.clone(), none.clone());
+        (Self { original, erased, cut, overwritten, disturbed: none, written }, page)
     }
 
     pub fn note_words(&mut self, text: &[char], spot: &Range<usize>) {
         self.written.extend(words(text).into_iter().filter(|word| touch(word, spot)).map(|word| spell(&text[word])));
+    }
+
+    pub fn agent_edits(&mut self, page: &mut Page, range: Range<usize>, new: &[char]) {
+        let shown: Vec<Cell> = page.shown().copied().collect();
+        originals(&shown[range.clone()]).for_each(|index| self.cut[index] = true);
+        page.splice(Hand::Agent, range, new);
     }
 
     /// A lawyer's keys erased `erased` and added up to replacing `range` by `new`.
@@ -140,6 +148,8 @@ impl Ledger {
         for place in page.places() {
             if self.is_overwritten(page, &place, &altered) {
                 originals(&page.0[place]).for_each(|index| self.overwritten[index] = true);
+            } else {
+                self.note_deleted_copies(&page.0[place]);
             }
         }
     }
@@ -159,9 +169,24 @@ impl Ledger {
         if cells.iter().zip(&altered[place.clone()]).any(stands) {
             return false;
         }
-        let wrote = cells.iter().any(|cell| cell.origin == Origin::Written(Hand::Lawyer) && cell.deleted.is_none());
+        let wrote = cells.iter().any(|cell| cell.origin == Origin::Written(Hand::Lawyer));
         let disturbed = originals(cells).any(|index| self.disturbed[index]);
         deleted_sides == sides.iter().flatten().count() || (disturbed && (wrote || deleted_sides > 0))
+    }
+
+    /// A lawyer who deletes a word that the agent only wrote again has deleted the original word, for all they know.
+    fn note_deleted_copies(&mut self, place: &[Cell]) {
+        let (agents, cut): (Vec<Cell>, Vec<Cell>) = (
+            place.iter().copied().filter(|cell| cell.is_agents() && cell.deleted != Some(Hand::Agent)).collect(),
+            place.iter().copied().filter(|cell| matches!(cell.origin, Origin::Original(_))).collect(),
+        );
+        let [written, original] = [&agents, &cut].map(|cells| cells.iter().map(|cell| cell.c).collect::<Vec<_>>());
+        for copy in words(&written).into_iter().filter(|word| agents[word.clone()].iter().any(|c| c.deleted.is_some()))
+        {
+            for word in words(&original).into_iter().filter(|word| original[word.clone()] == written[copy.clone()]) {
+                originals(&cut[word]).for_each(|index| self.overwritten[index] = true);
+            }
+        }
     }
 
     /// Whether the original character must be there after a revert.
@@ -177,7 +202,7 @@ impl Ledger {
         let gone = |index: usize| Cell {
             c: self.original[index],
             origin: Origin::Original(index),
-            deleted: Some(if self.erased[index] { Hand::Lawyer } else { Hand::Agent }),
+            deleted: Some(if self.erased[index] && self.overwritten[index] { Hand::Lawyer } else { Hand::Agent }),
         };
         let (mut cells, mut next) = (Vec::new(), 0);
         for &(c, hand) in text {
@@ -191,8 +216,8 @@ impl Ledger {
         Some(Page(cells))
     }
 
-    /// Which characters of the original `part` is: the reading that lacks the fewest that are owed, and then has the
-    /// fewest gaps, of which as few as possible cut a word.
+    /// Which characters of the original `part` is: the reading that lacks the fewest that nobody deleted, then the
+    /// fewest that are owed, and then has the fewest gaps, of which as few as possible cut a word.
     fn embed(&self, part: &[char]) -> Option<Vec<usize>> {
         const NEVER: u32 = u32::MAX / 2;
         let original = &self.original;
@@ -202,14 +227,15 @@ impl Ledger {
                 at > 0 && original[at - 1].is_alphanumeric() && original.get(at).is_some_and(|c| c.is_alphanumeric());
             2 + u32::from(cuts)
         };
+        let lack =
+            |at: usize| 1000 * u32::from(self.is_owed(at)) + 50_000 * u32::from(!self.erased[at] && !self.cut[at]);
         // The least cost of the rest, after so many characters taken and skipped, by whether the last was skipped.
         let mut cost = vec![[NEVER; 2]; (part.len() + 1) * (skips + 1)];
         let cell = |taken: usize, skipped: usize| taken * (skips + 1) + skipped;
         let moves = |cost: &[[u32; 2]], taken: usize, skipped: usize, in_gap: bool| {
             let at = taken + skipped;
             let take = (part.get(taken) == Some(&original[at])).then(|| cost[cell(taken + 1, skipped)][0]);
-            let skip =
-                (skipped < skips).then(|| cost[cell(taken, skipped + 1)][1] + 1000 * u32::from(self.is_owed(at)));
+            let skip = (skipped < skips).then(|| cost[cell(taken, skipped + 1)][1] + lack(at));
             let (close, open) = if in_gap { (edge(at), 0) } else { (0, edge(at)) };
             (take.map_or(NEVER, |rest| rest + close), skip.map_or(NEVER, |rest| rest + open))
         };

@@ -148,15 +148,14 @@ impl Player {
         }
 
         let (page, new) = (&mut self.pages[peer], chars(&action.new));
+        let extra = if let Manner::Backspace(extra) = action.manner { extra.min(range.start) } else { 0 };
         if action.by == Writer::Agent {
-            strokes.iter().for_each(|s| page.splice(Hand::Agent, s.at..s.at + s.delete, &chars(&s.insert)));
+            strokes.iter().for_each(|s| self.ledger.agent_edits(page, s.at..s.at + s.delete, &chars(&s.insert)));
         } else {
-            let extra = if let Manner::Backspace(extra) = action.manner { extra.min(range.start) } else { 0 };
             self.ledger.lawyer_edits(page, range.start - extra..range.end, range.clone(), &new);
-            self.ledger.note_words(&page.text(), &(range.start - extra..range.start));
             self.lawyer_keys += changes.len();
         }
-        self.ledger.note_words(&page.text(), &(range.start..range.start + new.len()));
+        self.ledger.note_words(&page.text(), &(range.start.saturating_sub(extra + 1)..range.start + new.len() + 1));
         if !self.apart {
             self.pages[1 - peer] = self.pages[peer].clone();
         }

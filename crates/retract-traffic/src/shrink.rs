@@ -41,8 +41,8 @@ fn simplifications(story: &Story) -> Vec<Story> {
         with(None);
         if let Step::Edit(action) = step {
             let plainer = match action.manner {
-                Manner::Paste | Manner::Quote => vec![],
-                Manner::Stream | Manner::Backspace(0) => vec![Manner::Paste],
+                Manner::Paste | Manner::Quote | Manner::Stream => vec![],
+                Manner::Backspace(0) => vec![Manner::Paste],
                 _ => vec![Manner::Paste, Manner::Backspace(0)],
             };
             plainer.into_iter().for_each(|manner| with(Some(Step::Edit(Action { manner, ..action.clone() }))));
