@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-/// Hands one sample to the parent process.
+/// Hands one sample to the parent process. NaN says that the engine cannot do this.
 pub fn report(figure: &str, value: f64) {
     println!("{figure}\t{value}");
 }
@@ -33,15 +33,14 @@ impl Samples {
         self.figures.entry(figure.to_owned()).or_default().push(value);
     }
 
-    /// Runs this program with other arguments, and takes what it reports until it ends or `limit` has passed.
+    /// Runs this program with other arguments, and takes what it reports until it ends or is silent for `limit`.
     pub fn gather(&mut self, arguments: &[&str], limit: Duration) -> Result<()> {
         let mut child = Command::new(std::env::current_exe()?).args(arguments).stdout(Stdio::piped()).spawn()?;
         let output = BufReader::new(child.stdout.take().context("the child has no output")?);
         let (sender, lines) = channel();
         std::thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
-        let deadline = Instant::now() + limit;
         loop {
-            match lines.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            match lines.recv_timeout(limit) {
                 Ok(line) => match line.split_once('\t').and_then(|(figure, value)| Some((figure, value.parse().ok()?)))
                 {
                     Some((figure, value)) => self.add(figure, value),
@@ -68,7 +67,7 @@ impl Samples {
     }
 
     pub fn median(&self, figure: &str) -> Option<f64> {
-        self.sorted(figure).map(|values| values[values.len() / 2])
+        self.sorted(figure).map(|values| values[values.len() / 2]).filter(|value| !value.is_nan())
     }
 
     /// The median, with the range if the samples differ.
@@ -76,6 +75,9 @@ impl Samples {
         let Some(values) = self.sorted(figure) else {
             return self.failure.clone().unwrap_or("cannot".to_owned());
         };
+        if values[0].is_nan() {
+            return "cannot".to_owned();
+        }
         let [low, median, high] = [0, values.len() / 2, values.len() - 1].map(|index| round(values[index]));
         if low == high { median } else { format!("{median} ({low}–{high})") }
     }

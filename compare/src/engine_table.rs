@@ -1,5 +1,6 @@
 //! The engine table: reverts, edits, opening, memory and disk.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -8,12 +9,12 @@ use anyhow::Result;
 use crate::cells::{Samples, name_of, print_header, print_row, report, round, timed};
 use crate::engines::{Engine, Name, Splice, Update};
 use crate::heap::held_megabytes;
-use crate::workload::{RECENT, Recordings, Tangle, check, splices, tangle, text_of};
+use crate::workload::{AGENT, RECENT, Recordings, Tangle, check, splices, tangle, text_of};
 
 const BIG: usize = 3_000_000;
 /// An engine that is slower than this at the typing rows is judged by the keys that it got through.
 const TYPING_TIME: Duration = Duration::from_secs(5);
-const PART_LIMIT: Duration = Duration::from_secs(600);
+const SAMPLE_LIMIT: Duration = Duration::from_secs(120);
 
 /// The rows that one process measures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -62,7 +63,7 @@ pub fn run(recordings: &Path, engines: &[Name], parts: &[Part], repeats: usize) 
         for (name, samples) in columns.iter_mut().filter(|(name, _)| *part != Part::Growth || name == "retract") {
             eprintln!("measuring {name}: {}", name_of(part));
             let arguments = ["part", &recordings.to_string_lossy(), name, &name_of(part), &repeats.to_string()];
-            samples.gather(&arguments, PART_LIMIT)?;
+            samples.gather(&arguments, SAMPLE_LIMIT)?;
         }
     }
     let names = columns.iter().map(|(name, _)| name.clone());
@@ -150,15 +151,18 @@ fn remote<E: Engine>(keys: &[Splice], repeats: usize) -> Result<()> {
     Ok(())
 }
 
-/// Times a revert with the encoding of its change, and checks the text. `None` if the replica cannot revert.
-fn revert<E: Engine>(figure: &str, tangle: &mut Tangle<E>, replica: usize) -> Result<Option<Vec<Update>>> {
-    let replica = &mut tangle.replicas[replica];
-    let (updates, time) = timed(|| replica.revert(&tangle.run).map(|()| replica.take_updates()));
-    if updates.is_some() {
-        check(replica, &tangle.reverted)?;
-        report(figure, time);
+/// Times the revert, with the encoding of its change, on some replicas. Returns one's change, unless they cannot.
+///
+/// The texts are checked only afterwards: reading a long one would push the next replica out of the caches.
+fn revert<E: Engine>(figure: &str, tangle: &mut Tangle<E>, replicas: Range<usize>) -> Result<Option<Vec<Update>>> {
+    let replicas = &mut tangle.replicas[replicas];
+    let revert = |replica: &mut E| timed(|| replica.revert(&tangle.run).map(|()| replica.take_updates()));
+    let results: Vec<_> = replicas.iter_mut().map(revert).collect();
+    for (replica, (updates, time)) in replicas.iter().zip(&results) {
+        check(replica, if updates.is_some() { &tangle.reverted } else { &tangle.text })?;
+        report(figure, if updates.is_some() { *time } else { f64::NAN });
     }
-    Ok(updates)
+    Ok(results.into_iter().find_map(|(updates, _)| updates))
 }
 
 fn big<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
@@ -167,18 +171,15 @@ fn big<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
     report("disk", first.size_on_disk() as f64 / 1e6);
     let history = first.save();
     drop(first);
-    for repeat in 0..repeats {
+    let mut unreverted = tangle::<E>(recordings, &history, &text)?;
+    report("disk all", unreverted.replicas[0].size_on_disk() as f64 / 1e6);
+    open(&mut unreverted, repeats)?;
+    drop(unreverted);
+    for _ in 0..repeats {
         let mut tangle = tangle::<E>(recordings, &history, &text)?;
-        if repeat == 0 {
-            report("disk all", tangle.replicas[0].size_on_disk() as f64 / 1e6);
-            open(&mut tangle, repeats)?;
-        }
-        let agent = tangle.replicas.len() - 1;
-        let Some(updates) = revert("revert own", &mut tangle, agent)? else { break };
-        for replica in 0..agent / 2 {
-            revert("revert other", &mut tangle, replica)?;
-        }
-        for replica in &mut tangle.replicas[agent / 2..agent] {
+        revert("revert other", &mut tangle, 0..3)?;
+        let Some(updates) = revert("revert own", &mut tangle, AGENT..AGENT + 1)? else { break };
+        for replica in &mut tangle.replicas[3..AGENT] {
             let ((), time) = timed(|| updates.iter().for_each(|update| replica.receive(update)));
             check(replica, &tangle.reverted)?;
             report("apply", time);
@@ -206,7 +207,7 @@ fn open<E: Engine>(tangle: &mut Tangle<E>, repeats: usize) -> Result<()> {
         check(&replica, &format!("x{}", if reverted.is_some() { &tangle.reverted } else { &tangle.text }))?;
         report("open", opening);
         report("memory", memory);
-        reverted.inspect(|()| report("open revert", opening + reverting));
+        report("open revert", reverted.map_or(f64::NAN, |()| opening + reverting));
     }
     Ok(())
 }
@@ -217,10 +218,7 @@ fn growth<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
         let history = first.save();
         drop(first);
         for _ in 0..repeats {
-            let mut tangle = tangle::<E>(recordings, &history, &text)?;
-            for replica in 0..3 {
-                revert(figure, &mut tangle, replica)?;
-            }
+            revert(figure, &mut tangle::<E>(recordings, &history, &text)?, 0..3)?;
         }
     }
     Ok(())

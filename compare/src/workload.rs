@@ -15,6 +15,8 @@ const KEYS_PER_RUN: usize = 2_000;
 
 const RUN_EDITS: usize = 2_000;
 const AUTHORS: usize = 6;
+/// The agent's replica comes after the authors'.
+pub const AGENT: usize = AUTHORS;
 const OTHER_EDITS: usize = 80_000;
 const ZONE_GAP: usize = 1_000;
 
@@ -150,7 +152,6 @@ pub fn rewording(text: &str, edits: usize) -> Vec<Splice<'static>> {
 
 /// Seven replicas after an agent's run, and what their text must be.
 pub struct Tangle<E: Engine> {
-    /// The last is the agent's.
     pub replicas: Vec<E>,
     pub run: E::Run,
     pub text: String,
@@ -167,7 +168,7 @@ pub fn tangle<E: Engine>(recordings: &Recordings, history: &[u8], text: &str) ->
 
     let mut replicas: Vec<E> = (0..=AUTHORS).map(|author| E::open(history, author as u64 + 1)).collect();
     replicas.iter_mut().for_each(E::share);
-    replicas[AUTHORS].begin_tracked_run();
+    replicas[AGENT].begin_tracked_run();
     let (mut zone, mut run) = (String::new(), E::Run::default());
     for round in 0..E::EXCHANGES {
         let part = |all: &[Splice<'static>]| {
@@ -175,11 +176,11 @@ pub fn tangle<E: Engine>(recordings: &Recordings, history: &[u8], text: &str) ->
         };
         for (author, replica) in replicas.iter_mut().enumerate() {
             let start = author * (ZONE_GAP + zone.len());
-            let splices = part(if author == AUTHORS { &rewording } else { &typing });
+            let splices = part(if author == AGENT { &rewording } else { &typing });
             splices.into_iter().for_each(|splice| replica.edit(Splice { at: start + splice.at, ..splice }));
         }
         if round == E::EXCHANGES - 1 {
-            run = replicas[AUTHORS].end_tracked_run();
+            run = replicas[AGENT].end_tracked_run();
         }
         apply(&mut zone, &part(&typing));
         exchange(&mut replicas);
@@ -188,9 +189,7 @@ pub fn tangle<E: Engine>(recordings: &Recordings, history: &[u8], text: &str) ->
     let above: String = (0..AUTHORS).map(|author| zone.clone() + &above[author * ZONE_GAP..][..ZONE_GAP]).collect();
     let mut reworded = below.to_owned();
     apply(&mut reworded, &rewording);
-    let tangle = Tangle { replicas, run, text: above.clone() + reworded.as_str(), reverted: above + below };
-    tangle.replicas.iter().try_for_each(|replica| check(replica, &tangle.text))?;
-    Ok(tangle)
+    Ok(Tangle { replicas, run, text: above.clone() + reworded.as_str(), reverted: above + below })
 }
 
 pub fn exchange<E: Engine>(replicas: &mut [E]) {
