@@ -217,6 +217,8 @@ pub struct Status {
     /// Changes written here that no second machine has confirmed, and the age of the oldest.
     pub unsaved_changes: u64,
     pub oldest_unsaved_ms: u64,
+    /// The few documents whose changes have waited longest, and for how long.
+    pub unsaved_examples: Vec<(DocId, u64)>,
     /// Documents on which this peer knows that it is behind, and for how long it has been.
     pub behind: u64,
     pub lag_ms: u64,

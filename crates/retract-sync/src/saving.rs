@@ -106,14 +106,13 @@ impl Saving {
         self.pending.get(&doc).is_some_and(|pending| !pending.recent.is_empty())
     }
 
-    /// How many changes written here are not saved, and when the oldest was written.
-    pub fn unsaved(&self) -> (u64, Option<u64>) {
-        let count = |pending: &Pending| {
-            pending.recent.iter().filter(|change| change.written).count() as u64
-                + pending.older.as_ref().map_or(0, |older| older.count)
-        };
-        let written = self.pending.values().filter(|pending| count(pending) > 0);
-        (self.pending.values().map(count).sum(), written.filter_map(Pending::since_ms).min())
+    /// Each document with changes written here that are not saved: when the oldest was written, and how many there are.
+    pub fn unsaved(&self) -> impl Iterator<Item = (u64, DocId, u64)> {
+        self.pending.iter().filter_map(|(doc, pending)| {
+            let count = pending.recent.iter().filter(|change| change.written).count() as u64
+                + pending.older.as_ref().map_or(0, |older| older.count);
+            Some((pending.since_ms().filter(|_| count > 0)?, *doc, count))
+        })
     }
 }
 

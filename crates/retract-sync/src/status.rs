@@ -9,7 +9,8 @@ impl Node {
     /// Looks at every summary.
     pub fn status(&self) -> Status {
         let now_ms = self.now.steady_ms;
-        let (unsaved_changes, oldest_unsaved) = self.saving.unsaved();
+        let mut unsaved: Vec<_> = self.saving.unsaved().collect();
+        unsaved.sort_unstable();
         let mut lags: Vec<(DocId, u64)> = (self.pulls.lags())
             .filter(|(doc, version, _)| !self.holds(*doc, version))
             .map(|(doc, _, since_ms)| (doc, since_ms))
@@ -27,8 +28,13 @@ impl Node {
             first_home_of: held().filter(|(_, entry)| self.reports_on(entry)).count() as u64,
             loaded: self.live.len() as u64,
             memory_bytes: self.residency.memory_bytes as u64,
-            unsaved_changes,
-            oldest_unsaved_ms: oldest_unsaved.map_or(0, |since_ms| now_ms - since_ms),
+            unsaved_changes: unsaved.iter().map(|(_, _, count)| count).sum(),
+            oldest_unsaved_ms: unsaved.first().map_or(0, |(since_ms, ..)| now_ms - since_ms),
+            unsaved_examples: unsaved
+                .iter()
+                .take(EXAMPLES)
+                .map(|(since_ms, doc, _)| (*doc, now_ms - since_ms))
+                .collect(),
             behind: lags.len() as u64,
             lag_ms,
             short_of_copies: short.len() as u64,

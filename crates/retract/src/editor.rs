@@ -10,10 +10,6 @@ use axum::routing::get;
 #[folder = "../../web/dist"]
 struct Files;
 
-/// Only our own scripts run, so a document's text cannot. The page connects to other peers when its own one dies.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self' 'unsafe-inline'; font-src 'self'; \
-    img-src 'self' data:; connect-src http: https: ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-
 pub fn routes() -> Router {
     Router::new()
         .route("/", get(async |headers: HeaderMap| serve("index.html", &headers)))
@@ -31,14 +27,8 @@ fn serve(path: &str, request: &HeaderMap) -> Response {
     };
     let hash = file.metadata.sha256_hash();
     let tag = format!("\"{:x}\"", u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes")));
-    let headers = [
-        (header::CONTENT_TYPE, file.metadata.mimetype()),
-        (header::ETAG, &tag),
-        (header::CACHE_CONTROL, "no-cache"),
-        (header::CONTENT_SECURITY_POLICY, POLICY),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (header::REFERRER_POLICY, "no-referrer"),
-    ];
+    let headers =
+        [(header::CONTENT_TYPE, file.metadata.mimetype()), (header::ETAG, &tag), (header::CACHE_CONTROL, "no-cache")];
     if request.get(header::IF_NONE_MATCH).is_some_and(|known| *known == *tag) {
         return (StatusCode::NOT_MODIFIED, headers).into_response();
     }

@@ -1,6 +1,6 @@
 //! The caller, the cluster's state, and what an operator does to it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use axum::extract::State;
 use retract_api::{
@@ -54,8 +54,11 @@ pub(super) async fn status(State(api): State<Api>, caller: Caller) -> Result<Rep
     let Survey { statuses, .. } = survey(&api, Query::Status).await?;
     let by_peer: HashMap<PeerId, &Status> = statuses.iter().map(|status| (status.peer, status)).collect();
     let (mut peers, at_risk): (Vec<_>, _) = api.core.peek(|node| {
-        let examples = statuses.iter().flat_map(|status| &status.short_examples);
-        let at_risk = examples.filter_map(|&doc| at_risk(node, &caller, doc, &by_peer)).take(MAX_AT_RISK).collect();
+        let stuck = statuses.iter().flat_map(|status| &status.unsaved_examples);
+        let stuck: BTreeSet<DocId> = stuck.filter(|(_, ms)| *ms >= UNSAVED_TOO_LONG_MS).map(|(doc, _)| *doc).collect();
+        let short: BTreeSet<DocId> = statuses.iter().flat_map(|status| &status.short_examples).copied().collect();
+        let describe = |&doc| at_risk(node, &caller, doc, stuck.contains(&doc), &by_peer);
+        let at_risk = stuck.iter().chain(short.difference(&stuck)).filter_map(describe).take(MAX_AT_RISK).collect();
         (node.members().map(|member| peer_status(member, by_peer.get(&member.id()).copied())).collect(), at_risk)
     });
     peers.sort_by(|a: &PeerStatus, b| (&a.machine, &a.peer).cmp(&(&b.machine, &b.peer)));
@@ -94,14 +97,20 @@ fn peer_status(member: &Member, status: Option<&Status>) -> PeerStatus {
 }
 
 /// Only a copy here tells a document's title and who may read it. An admin is shown the others by ID.
-fn at_risk(node: &Node, caller: &Caller, doc: DocId, answered: &HashMap<PeerId, &Status>) -> Option<DocAtRisk> {
+fn at_risk(
+    node: &Node,
+    caller: &Caller,
+    doc: DocId,
+    unsaved: bool,
+    answered: &HashMap<PeerId, &Status>,
+) -> Option<DocAtRisk> {
     let summary = node.summary(doc);
     summary.map_or(caller.is_admin(), |summary| caller.may_read(doc, summary)).then(|| DocAtRisk {
         id: doc.to_string(),
         title: summary.map_or_else(String::new, |summary| summary.title.clone()),
         copies: node.replicas(doc).iter().filter(|replica| answered.contains_key(&replica.peer)).count() as u32,
         wanted: summary.map_or(MIN_REPLICAS as u32, |summary| summary.replicas.into()),
-        unsaved: false,
+        unsaved,
     })
 }
 

@@ -27,7 +27,7 @@ impl Action for Status {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (began, mut shown) = (Instant::now(), String::new());
         let mut status = context.client.status().await?;
-        while status.unsaved + status.short_of_copies > 0
+        while (status.short_of_copies > 0 || status.at_risk.iter().any(|doc| doc.unsaved))
             && self.wait.is_some_and(|wait| began.elapsed().as_secs() < wait)
         {
             if shown != verdict(&status) {
@@ -52,7 +52,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
         let (documents, peers) =
             (count(status.documents, "document"), count(servers().filter(|peer| peer.up).count(), "peer"));
         return format!(
-            "{} {documents} on {peers}, with every edit saved and every copy in place.",
+            "{} {documents} on {peers}. Every copy is in place, and no edit is held up.",
             paint(GOOD, "Safe.")
         );
     }
@@ -60,7 +60,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
         (servers().filter(|peer| !peer.up).count() as u64, "peer", "down"),
         (servers().filter(|peer| peer.disk_failure.is_some()).count() as u64, "peer", "unable to write"),
         (status.peers.iter().map(|peer| peer.damaged).sum(), "document", "with a damaged copy"),
-        (status.unsaved, "document", "with edits on one machine only"),
+        (status.unsaved, "change", "on one machine only"),
         (status.short_of_copies, "document", "short of copies"),
     ];
     let troubles =

@@ -44,10 +44,10 @@ async fn status_says_when_edits_are_not_safe() {
     cluster.cut(true);
     let edits = vec![api::Edit::Quote(api::Quote { find: "30".into(), replace: "60".into(), clause: None })];
     assert!(!doc.edit(api::EditRequest { edits, wait_ms: Some(100), ..Default::default() }).await.unwrap().saved);
-    status_where(&cluster, 0, |status| status.unsaved == 1).await;
+    status_where(&cluster, 0, |status| status.at_risk.iter().any(|doc| doc.unsaved)).await;
     let printed = fail(&mut cluster.command(0, "admin", &["status"]), 3);
-    assert!(printed.contains("2 peers down, 1 document with edits on one machine only"), "{printed}");
-    assert!(printed.contains("Terms"), "{printed}");
+    assert!(printed.contains("2 peers down") && printed.contains("changes on one machine only"), "{printed}");
+    assert!(printed.contains("1 of 3  unsaved  Terms"), "{printed}");
 
     cluster.cut(false);
     assert_eq!(cluster.agreed(doc.id(), 0..3, CONVERGENCE).await.text, "Pay within 60 days.");
