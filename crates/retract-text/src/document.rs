@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
+use crate::history::Outlook;
 use crate::history::{Cuts, History};
 use crate::local::Slots;
 use crate::policy::Burst;
@@ -16,6 +17,8 @@ pub(crate) struct RunState {
     pub targets: Vec<u32>,
     /// The burst of the last edit written here. Only a cache: it follows from the history.
     pub burst: Option<Box<Burst>>,
+    /// What that edit's writer had seen. A cache too.
+    pub outlook: Option<Box<Outlook>>,
 }
 
 /// One replica of one document.

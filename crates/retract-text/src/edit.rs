@@ -213,12 +213,14 @@ impl Document {
     pub(crate) fn footing(&mut self, run: RunIx, base: Option<&Version>) -> Result<Footing, Error> {
         let history = &self.history;
         let mut parents = base.map_or_else(|| Ok(history.graph.heads.clone()), |base| history.find_version(base))?;
-        let (mut cuts, opening) = (history.cuts(&parents), history.opening(run));
+        let outlook = &mut self.runs[run as usize].outlook;
+        let (mut cuts, opening) = (history.cuts_after(&parents, outlook.take()), history.opening(run));
         if let Some(cut) = cuts.iter_mut().find(|cut| **cut == opening) {
             cut.seq = 1;
             parents.push(history.lv(opening));
             cuts.retain(|cut| cut.seq < history.chain(cut.chain).next_seq);
         }
+        *outlook = history.outlook(&parents, &cuts);
         self.look_at(cuts, &mut Watch::Nothing);
         Ok(Footing { path: Path::after(&self.history, self.tip(run)), parents })
     }

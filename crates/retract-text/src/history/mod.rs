@@ -6,6 +6,7 @@ mod chars;
 pub(crate) mod graph;
 mod hashes;
 mod naming;
+mod outlook;
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,7 @@ use chain::Chain;
 use graph::{Graph, Lvs, Segment};
 pub(crate) use hashes::Hashes;
 pub(crate) use naming::{Namer, Path, Resolver};
+pub(crate) use outlook::Outlook;
 
 use crate::change::{Opening, Role};
 use crate::ids::tag_of;

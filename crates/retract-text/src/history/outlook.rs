@@ -1,0 +1,67 @@
+//! What a writer had seen at its last edit, from which what it has seen at its next follows cheaply.
+//!
+//! A writer that is k changes behind would otherwise cost k steps for each edit. An overloaded peer puts all its
+//! writers further behind, which would make it slower still.
+
+use std::collections::BinaryHeap;
+
+use super::graph::Lvs;
+use super::{Cuts, History, cut_of};
+use crate::local::{Lv, Op, count_step};
+
+/// A version, with what the replica held beyond it when its history had `len` operations.
+#[derive(Clone, Debug)]
+pub(crate) struct Outlook {
+    heads: Lvs,
+    len: Lv,
+    cuts: Cuts,
+}
+
+impl History {
+    /// `None` for the present, which costs nothing to work out again.
+    pub fn outlook(&self, heads: &Lvs, cuts: &Cuts) -> Option<Box<Outlook>> {
+        (!cuts.is_empty()).then(|| Box::new(Outlook { heads: heads.clone(), len: self.graph.len, cuts: cuts.clone() }))
+    }
+
+    /// As [`History::cuts`]. If one of `heads` was written at `earlier`, this costs only what has happened since.
+    #[inline]
+    pub fn cuts_after(&self, heads: &[Lv], earlier: Option<Box<Outlook>>) -> Cuts {
+        let helps = |earlier: &Outlook| {
+            let written_there = |&head: &Lv| earlier.heads.iter().all(|lv| self.graph.parents(head).contains(lv));
+            heads.iter().any(|&head| head < earlier.len) && heads.iter().any(written_there)
+        };
+        match earlier {
+            Some(earlier) if helps(&earlier) => self.advance(*earlier, heads),
+            _ => self.cuts(heads),
+        }
+    }
+
+    /// `heads` include all of `earlier`.
+    fn advance(&self, earlier: Outlook, heads: &[Lv]) -> Cuts {
+        let (graph, mut unseen) = (&self.graph, earlier.cuts);
+        let mut arrived = earlier.len;
+        while arrived < graph.len {
+            count_step();
+            let first = graph.op(arrived);
+            if let Err(place) = unseen.binary_search_by_key(&first.chain, |cut| cut.chain) {
+                unseen.insert(place, first);
+            }
+            arrived = graph.segment_end(graph.segment_of(arrived));
+        }
+        let (mut cuts, mut queue) = (unseen.clone(), BinaryHeap::from(heads.to_vec()));
+        while let Some(top) = queue.pop() {
+            count_step();
+            let (index, Op { chain, seq }) = (graph.segment_of(top), graph.op(top));
+            while queue.peek().is_some_and(|lv| *lv >= graph.segments[index].lv) {
+                queue.pop();
+            }
+            if seq >= cut_of(&unseen, chain) {
+                let place = cuts.binary_search_by_key(&chain, |cut| cut.chain).expect("the chain has a cut");
+                cuts[place].seq = cuts[place].seq.max(seq + 1);
+                queue.extend(graph.segment_parents(index));
+            }
+        }
+        cuts.retain(|cut| cut.seq < self.chain(cut.chain).next_seq);
+        cuts
+    }
+}
