@@ -14,8 +14,9 @@ use support::{Client, Cluster, string};
 
 const REPEATS: usize = 7;
 const RUN_EDITS: usize = 2_000;
-/// Typed before the history moves on to another place and run.
-const BURST: usize = 500;
+/// The keystrokes in one run of typing, and at one place in the text.
+const STINT: usize = 500;
+const BURST: usize = 25;
 
 /// A document with its history, and the names that the calls need.
 struct Subject {
@@ -36,20 +37,21 @@ fn contract(clauses: usize) -> String {
 /// Types bursts at scattered places in the second half, and backspaces over most of each.
 fn type_history(cluster: &Cluster, doc: &str, keystrokes: usize) {
     let mut live = cluster.person(0, "typist").live(doc);
-    for burst in 0..keystrokes / BURST {
-        let n = (burst * (BURST + 1)) as u64;
+    for stint in 0..keystrokes / STINT {
+        let n = (stint * (STINT + 1)) as u64;
         live.open_run(n);
         let half = live.mirror.len() / 2;
-        let at = half + burst * 7_919 % half;
-        let typed = BURST / 2 + 10;
-        let splice = |key: usize| match key.checked_sub(typed) {
-            None => json!({"at": at + key, "insert": if key % 6 == 5 { " " } else { "w" }}),
-            Some(back) => json!({"at": at + typed - back - 1, "delete": 1}),
+        let splice = |key: usize| {
+            let (at, key, typed) = (half + (stint * STINT + key) / BURST * 7_919 % half, key % BURST, BURST / 2 + 1);
+            match key.checked_sub(typed) {
+                None => json!({"at": at + key, "insert": if key % 6 == 5 { " " } else { "w" }}),
+                Some(back) => json!({"at": at + typed - back - 1, "delete": 1}),
+            }
         };
         let edit = |key| json!({"edit": {"n": n + 1 + key as u64, "base": (key == 0).then_some(&live.version), "splices": [splice(key)]}});
-        let edits: Vec<Value> = (0..BURST).map(edit).collect();
+        let edits: Vec<Value> = (0..STINT).map(edit).collect();
         live.send(&edits);
-        live.await_saved(n + BURST as u64);
+        live.await_saved(n + STINT as u64);
     }
 }
 
@@ -118,7 +120,7 @@ fn time_calls(
         ("read at the first version", format!("?at={first_version}")),
         ("changes since the first version", format!("/changes?since={first_version}")),
         ("outline", "/outline".to_owned()),
-        ("one clause", "/clauses/7".to_owned()),
+        ("one clause", "/clauses/22".to_owned()),
         ("search", "/search?q=lot+7+within".to_owned()),
         ("authorship", "/authorship".to_owned()),
         ("list runs", "/runs".to_owned()),

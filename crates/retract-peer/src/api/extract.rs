@@ -123,9 +123,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Body<T> {
         // Windows tools start a UTF-8 file with a byte order mark.
         let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
         let parsed = match json.trim_ascii_start().first() {
-            None => serde_json::from_slice(b"{}"),
+            None if json.is_empty() => serde_json::from_slice(b"{}"),
             Some(b'{') => serde_json::from_slice(json),
-            Some(_) => return Err(Failure::bad("the body must be a JSON object in UTF-8")),
+            _ => return Err(Failure::bad("the body must be a JSON object in UTF-8")),
         };
         parsed.map(Self).map_err(|error| Failure::bad(format!("the body is not valid: {error}")))
     }
@@ -202,7 +202,7 @@ pub fn parse_period(since: Option<&Time>, until: Option<&Time>) -> Result<(u64, 
 
 pub fn check_name(field: &str, text: &str) -> Result<()> {
     if text.len() > limits::NAME_CHARS && text.chars().nth(limits::NAME_CHARS).is_some() {
-        return Err(Failure::new(Code::TooLarge, format!("`{field}` is over {} characters", limits::NAME_CHARS)));
+        return Err(Failure::bad(format!("`{field}` is over {} characters", limits::NAME_CHARS)));
     }
     Ok(())
 }

@@ -99,7 +99,7 @@ fn a_document_may_reach_its_limit_but_not_pass_it() {
     let ada = cluster.person(0, "ada");
     let full = "word ".repeat(limits::DOCUMENT_CHARS / 5);
     ada.post("/v1/docs", json!({"title": "T", "text": format!("{full}x")})).refused(413, "too_large");
-    ada.post("/v1/docs", json!({"title": "T".repeat(limits::NAME_CHARS + 1)})).refused(413, "too_large");
+    ada.post("/v1/docs", json!({"title": "T".repeat(limits::NAME_CHARS + 1)})).refused(400, "bad_request");
     let made = ada
         .post("/v1/docs", json!({"title": "\u{6f22}".repeat(limits::NAME_CHARS), "text": full, "wait_ms": 25_000}))
         .status(201);
