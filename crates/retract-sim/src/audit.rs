@@ -108,11 +108,24 @@ impl World {
         allowed
     }
 
-    /// The running peers that any running holder of the document takes for its replicas.
+    /// The running peers that any holder of the document takes for its homes, and the laptops that all homes and the
+    /// laptop itself take for pinned. One that has lost its disk no longer knows what it pinned.
     pub fn replicas(&self, doc: DocId) -> BTreeSet<usize> {
-        let holders = self.peers.iter().filter_map(|peer| peer.node()).filter(|node| node.summary(doc).is_some());
-        let named = holders.flat_map(|node| node.replicas(doc)).map(|replica| self.network.by_id[&replica.peer]);
-        named.filter(|&peer| self.peers[peer].process.is_some()).collect()
+        let named = |peer: usize, pinned: bool| {
+            let node = self.peers[peer].node().filter(|node| node.summary(doc).is_some());
+            let replicas = node.into_iter().flat_map(move |node| node.replicas(doc));
+            replicas.filter(move |it| it.pinned == pinned).map(|it| self.network.by_id[&it.peer])
+        };
+        let homes = (0..self.peers.len()).flat_map(|peer| named(peer, false));
+        let homes: BTreeSet<usize> = homes.filter(|&peer| self.peers[peer].process.is_some()).collect();
+        let is_pinned = |&peer: &usize| homes.iter().chain([&peer]).all(|&it| named(it, true).any(|pin| pin == peer));
+        (0..self.peers.len()).filter(is_pinned).chain(homes.iter().copied()).collect()
+    }
+
+    /// How many of the peers that are gone for good some other peer has given up on.
+    pub fn declared_dead(&self) -> usize {
+        let is_down = |id| self.peers.iter().filter_map(|peer| peer.node()?.member(id)).any(|member| member.down);
+        self.peers.iter().filter(|peer| peer.process.is_none() && is_down(peer.id())).count()
     }
 
     /// Looks at disks, because a read would make a lagging replica catch up.

@@ -94,12 +94,21 @@ impl Scenario {
 
         sim.sleep_until(self.faults_until).await;
         sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;
-        let healed = sim.now();
+        let (mut healed, mut dead) = (sim.now(), sim.world().declared_dead());
         trace!(sim.world(), "all faults have ended");
-        sim.wait_for(u64::MAX, 50 * MS, |_| desks.iter().all(|desk| Rc::strong_count(desk) == 1)).await;
-
-        // The last write gets a moment to spread, if it came long after the heal.
-        sim.sleep_until((healed + CONVERGENCE).max(sim.now() + 2 * SECOND)).await;
+        let mut written = healed;
+        sim.wait_for(u64::MAX, 50 * MS, |world| {
+            if desks.iter().any(|desk| Rc::strong_count(desk) > 1) {
+                written = world.now;
+            }
+            // Giving up on a dead machine makes new, empty homes, so the clock starts again.
+            if world.declared_dead() > dead {
+                (healed, dead) = (world.now, world.declared_dead());
+            }
+            // The last write gets a moment to spread, if it came long after the heal.
+            world.now >= (healed + CONVERGENCE).max(written + 2 * SECOND)
+        })
+        .await;
         let divergence = sim.world().find_divergence();
         divergence.into_iter().for_each(|why| sim.world().fail(format!("5 s after the heal, {why}")));
 
