@@ -107,7 +107,7 @@ impl Node {
         let heard_all = !poll.unreachable && !self.ring.may_be_stranded(doc);
         if !entry.is_created() {
             let damaged = self.live[&doc].salvage.is_some();
-            return if heard_all && !damaged && self.may_deny() { Standing::Nowhere } else { Standing::CutOff };
+            return if heard_all && !damaged { self.standing_without_copy(doc) } else { Standing::CutOff };
         }
         if !heard_all && !entry.checked.iter().any(vouched) {
             return Standing::CutOff;
@@ -117,15 +117,22 @@ impl Node {
         Standing::CaughtUp
     }
 
-    /// Peers that lost their disks can find only each other, or nobody, and take that for the whole cluster. So one
-    /// that started empty must have heard of all that it was told to join, and of another machine.
-    fn may_deny(&self) -> bool {
-        let settled = self.now.steady_ms - self.started_ms >= self.tuning.link_timeout_ms;
+    /// What it means that every peer asked has no copy.
+    fn standing_without_copy(&self, doc: DocId) -> Standing {
+        // Peers that lost their disks or rosters can find only each other, and take that for the whole cluster. So
+        // such a peer must have heard of all that it was told to join, and the rest get time to dial it.
         let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
         let own_machine = &self.own_entry().profile.machine;
         let has_company = self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop());
-        (!self.started_empty || self.contacts.seeds.iter().all(is_known))
-            && (has_company || (settled && self.summaries().next().is_some()))
+        let knows_cluster = (!self.started_bare || self.contacts.seeds.iter().all(is_known))
+            && (has_company || self.summaries().next().is_some());
+        if !knows_cluster || self.ring.may_be_on_a_down_peer(doc) {
+            Standing::CutOff
+        } else if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {
+            Standing::Waiting
+        } else {
+            Standing::Nowhere
+        }
     }
 
     /// This peer holds all of `peer`'s whole copy.

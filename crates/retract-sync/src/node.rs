@@ -41,8 +41,8 @@ pub struct Node {
     pub(crate) tuning: Tuning,
     pub(crate) now: Time,
     pub(crate) started_ms: u64,
-    /// The disk held no document at the start.
-    pub(crate) started_empty: bool,
+    /// The disk held no document, or no roster, at the start.
+    pub(crate) started_bare: bool,
     random: blake3::OutputReader,
     /// A logical clock. It starts at random, so that an answer meant for an earlier life matches nothing.
     pub(crate) clock: Mark,
@@ -86,7 +86,7 @@ impl Node {
             tuning,
             now,
             started_ms: now.steady_ms,
-            started_empty: recovered.docs.is_empty(),
+            started_bare: recovered.docs.is_empty() || !recovered.blobs.contains_key(roster::BLOB),
             random: blake3::Hasher::new().update(&seed.to_le_bytes()).update(&me.id.0.to_le_bytes()).finalize_xof(),
             clock: 0,
             first_mark: 0,

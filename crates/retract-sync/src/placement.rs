@@ -96,9 +96,18 @@ impl Ring {
     /// Every server that is not down and may hold the document, likeliest first: its homes, then the homes that it
     /// had when the cluster was smaller. Those are few, since each is among the oldest passed so far on the walk.
     pub(crate) fn possible_holders(&self, doc: DocId) -> Vec<PeerId> {
-        let mut found = self.homes(doc, MAX_REPLICAS).into_vec();
+        self.holders(doc, false).iter().map(|seat| seat.peer).collect()
+    }
+
+    /// Whether a server that was given up on may hold the document, perhaps its last copy.
+    pub(crate) fn may_be_on_a_down_peer(&self, doc: DocId) -> bool {
+        self.holders(doc, true).iter().any(|seat| seat.down)
+    }
+
+    fn holders(&self, doc: DocId, with_down: bool) -> Vec<&Seat> {
+        let mut found = self.choose(doc, MAX_REPLICAS, |seat| seat.can_be_home || (with_down && seat.down)).into_vec();
         let mut oldest = SmallVec::<[&Seat; MIN_REPLICAS + 1]>::new();
-        for seat in self.walk(doc.scrambled()).filter(|seat| !seat.down) {
+        for seat in self.walk(doc.scrambled()).filter(|seat| with_down || !seat.down) {
             let younger = |other: &&Seat| other.machine == seat.machine && other.joined_ms <= seat.joined_ms;
             let rank = oldest.partition_point(|other| other.joined_ms <= seat.joined_ms);
             let was_home = rank < MIN_REPLICAS && !oldest.iter().any(younger);
@@ -107,8 +116,8 @@ impl Ring {
                 oldest.insert(rank, seat);
                 oldest.truncate(MIN_REPLICAS);
             }
-            if (was_home || self.seats.len() <= ASK_ALL) && !found.contains(&seat.peer) {
-                found.push(seat.peer);
+            if (was_home || self.seats.len() <= ASK_ALL) && found.iter().all(|other| other.peer != seat.peer) {
+                found.push(seat);
             }
         }
         found
