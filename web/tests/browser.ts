@@ -118,17 +118,17 @@ export class World {
   private browser!: Browser;
   private errors: string[] = [];
 
-  static forEachTest(peers = 3): World {
+  static forEachTest({ machines = 3, grace = "1h" } = {}): World {
     const world = new World();
-    beforeEach(() => world.start(peers));
+    beforeEach(() => world.start(machines, grace));
     afterEach(() => world.stop());
     return world;
   }
 
-  private async start(peers: number): Promise<void> {
+  private async start(machines: number, grace: string): Promise<void> {
     this.errors = [];
     [this.cluster, this.browser] = await Promise.all([
-      Cluster.start(peers),
+      Cluster.start(machines, grace),
       chromium.launch({ executablePath: findChromium() }),
     ]);
   }

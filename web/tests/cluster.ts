@@ -2,10 +2,10 @@
 
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { vi } from "vitest";
+import { expect } from "vitest";
 import { Client } from "../src/api/client";
 import type { AuthorKind, Doc, Splice } from "../src/api/types";
 
@@ -19,7 +19,6 @@ interface Peer {
 }
 
 const BUILDS = ["release", "debug"].map((profile) => join(import.meta.dirname, "../../target", profile, "retract"));
-const PATIENCE = { timeout: 60_000, interval: 50 };
 
 function binary(): string {
   const path = process.env.RETRACT_BIN ?? BUILDS.find(existsSync);
@@ -28,20 +27,26 @@ function binary(): string {
 }
 
 export class Cluster {
-  private constructor(
-    private readonly dir: string,
-    private readonly key: string,
-    readonly peers: Peer[],
-    private readonly children: ChildProcess[],
-  ) {}
+  readonly peers: Peer[] = [];
+  private readonly children: ChildProcess[] = [];
+  private readonly dir = mkdtempSync(join(tmpdir(), "retract-editor-"));
+  private readonly key = join(this.dir, "key");
 
-  /** With three peers every one is a replica of every document, so a tab is served by the peer that it opened. */
-  static async start(peers = 3): Promise<Cluster> {
-    const dir = mkdtempSync(join(tmpdir(), "retract-editor-"));
-    const up = spawn(binary(), ["up", "--dir", dir, "--peers", String(peers), "--port", "0"], { stdio: "ignore" });
-    const text = await vi.waitFor(() => readFileSync(join(dir, "cluster.json"), "utf8"), PATIENCE);
-    const file = JSON.parse(text) as { key_file: string; peers: Peer[] };
-    return new Cluster(dir, file.key_file, file.peers, [up]);
+  private constructor(private readonly grace: string) {}
+
+  /**
+   * With three machines every one is a replica of every document, so a tab is served by the peer that it opened.
+   * `grace` is how long a machine may be down before its documents are copied elsewhere.
+   */
+  static async start(machines: number, grace: string): Promise<Cluster> {
+    const cluster = new Cluster(grace);
+    execFileSync(binary(), ["init", cluster.key]);
+    for (let added = 0; added < machines; added++) await cluster.addMachine();
+    for (const { url } of cluster.peers) {
+      const health = () => fetch(`${url}/v1/health`).then((reply) => reply.json());
+      await expect.poll(health).toMatchObject({ ready: true, peers: machines });
+    }
+    return cluster;
   }
 
   token(author: string, kind: AuthorKind = "person"): string {
@@ -70,7 +75,7 @@ export class Cluster {
   }
 
   async addMachine(): Promise<void> {
-    const name = `added${this.peers.length}`;
+    const name = `machine${this.peers.length}`;
     const peer = { name, machine: name, url: "", listen: "127.0.0.1:0", dir: join(this.dir, name), pid: 0 };
     await this.run(peer);
     this.peers.push(peer);
@@ -79,7 +84,8 @@ export class Cluster {
   private async run(peer: Peer): Promise<void> {
     const { dir, name, machine, listen, url } = peer;
     const http = url ? new URL(url).host : "127.0.0.1:0";
-    const flags = { dir, name, machine, listen, http, key: this.key, join: this.peers.map((p) => p.listen).join() };
+    const others = this.peers.length ? { join: this.peers.map((other) => other.listen).join() } : {};
+    const flags = { dir, name, machine, listen, http, key: this.key, grace: this.grace, ...others };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
     this.children.push(child);

@@ -4,7 +4,7 @@ import { type Tab, World } from "./browser";
 import { CONTRACT } from "./contract";
 
 // Five peers, so that some tabs reach a document through a peer that does not hold it.
-const world = World.forEachTest(5);
+const world = World.forEachTest({ machines: 5 });
 
 async function upload(tab: Tab, name: string, buffer: Buffer): Promise<void> {
   const [chooser] = await Promise.all([tab.page.waitForEvent("filechooser"), tab.button("Import").click()]);

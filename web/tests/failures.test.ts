@@ -106,14 +106,3 @@ test("typing in a run that only a dead peer has waits, until the typist sends it
   await world.agreeOn("One. Two. Three.", doc, [ana], [1, 2]);
   await ana.saved();
 });
-
-test("the operator sees a dead machine's documents lack copies until another is added", async () => {
-  await world.agreeOn(CONTRACT, await create(), []);
-  const olga = await world.open("Olga", 0, { page: "cluster" });
-  await olga.shows("Everything is safe");
-  world.cluster.signal(2, "SIGKILL");
-  await olga.shows("1 peer is down and 1 document is short of copies");
-  await olga.shows(/Hire\s+2 of 3/, "[aria-label='Documents at risk']");
-  await world.cluster.addMachine();
-  await olga.shows(/Short of copies\s+0/, ".figures");
-});

@@ -54,7 +54,7 @@ test("a tangled revert has one effect and one report, tells the agent, and marks
   await expect.poll(() => ana.text()).toContain("every single other");
 
   for (const tab of [ana, ben]) await tab.button(/^drafter Agent Working/).click();
-  const buttons = [ana, ben].map((tab) => tab.button(/^Take back \d changes, keep \d$/));
+  const buttons = [ana, ben].map((tab) => tab.button("Take back 4 changes, keep 2"));
   for (const button of buttons) await button.waitFor();
   // Both are pressed before either page can hear of the other's revert.
   const handles = await Promise.all(buttons.map((button) => button.elementHandle()));
@@ -62,13 +62,13 @@ test("a tangled revert has one effect and one report, tells the agent, and marks
 
   const reverted = replaced(CONTRACT, [
     ["30 days", "45 days"],
-    ["or fraud.", "or fraud. single"],
+    ["or fraud.", "or fraud single."],
   ]);
   await world.agreeOn(reverted, doc, tabs);
   await expect(run.replace("noon", "dusk")).rejects.toMatchObject({ code: "run_reverted" });
   for (const tab of tabs) {
     await tab.shows(
-      /Cleo changed this place, so “30” does not come back[^]*Cleo wrote “ ?single ?”/,
+      /Cleo wrote over “60”, so “30” does not come back[^]*Cleo wrote “ ?single ?”/,
       "[aria-label='Places to settle']",
     );
     await tab.shows(/single\s*Stranded/, ".cm-content");
@@ -77,7 +77,7 @@ test("a tangled revert has one effect and one report, tells the agent, and marks
   await cleo.page.locator(".kept-card", { hasText: "Stranded" }).getByRole("button", { name: "Remove it" }).click();
   await world.agreeOn(CONTRACT.replace("30 days", "45 days"), doc, tabs);
   await ana.page
-    .locator(".kept-card", { hasText: "Not restored" })
+    .locator(".kept-card", { hasText: "Overwritten" })
     .getByRole("button", { name: "Put the original back" })
     .click();
   await world.agreeOn(CONTRACT, doc, tabs);

@@ -46,15 +46,15 @@ test("a review can be done by keyboard alone, and each of its screens is accessi
 
   await tabTo(ana, /favour the Owner/);
   await ana.press("Enter");
-  await ana.shows("Take back 5 changes, keep");
+  await ana.shows("Take back 4 changes, keep");
   await inspect(ana, "review");
   await tabTo(ana, /Redline/);
   await ana.press("ArrowRight");
   await ana.shows("at two percent", ".cm-content");
   await inspect(ana, "after-revert");
-  await tabTo(ana, /Take back 5 changes/);
+  await tabTo(ana, /Take back 4 changes/);
   await ana.press("Enter");
-  await ana.shows(/Took back 5 changes[^]*to settle/i, ".review");
+  await ana.shows(/Took back 4 changes[^]*to settle/i, ".review");
   await inspect(ana, "receipt");
   await tabTo(ana, /Undo/);
   await ana.press("Enter");

@@ -54,7 +54,7 @@ test("Ctrl-Z takes back only one's own typing, and redo brings it back", async (
     ["Control+z", first],
     ["Control+z", bens],
     ["Control+z", bens],
-    ["Control+Shift+z", first],
+    ["Control+Shift+Z", first],
   ] as const) {
     await ana.press(keys);
     await world.agreeOn(text, doc, tabs);
@@ -88,7 +88,7 @@ test("emoji, CJK and an input method work while a colleague types on the same li
   await compose("か");
   await ben.place("👩‍⚖️");
   await ben.type("🎉好");
-  await expect.poll(() => ana.text()).toContain("🎉好");
+  await world.agreeOn("👩‍⚖️🎉好 契約 𠮷か end\n", doc, [ben]);
   await compose("かい");
   await compose("かいしゃ");
   await ime.send("Input.insertText", { text: "会社" });

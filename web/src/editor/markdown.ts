@@ -29,13 +29,13 @@ class Styler {
 
   constructor(
     private readonly state: EditorState,
-    private readonly focused: boolean,
+    private readonly editing: boolean,
   ) {}
 
   /** Markers show only while the caret touches what they mark. */
   private markers(from: number, to: number): Decoration {
     const { head } = this.state.selection.main;
-    return this.focused && head >= from && head <= to ? marker : hidden;
+    return this.editing && head >= from && head <= to ? marker : hidden;
   }
 
   block(line: Line): void {
@@ -73,9 +73,9 @@ class Styler {
   }
 }
 
-function style(view: EditorView): DecorationSet {
+function style(view: EditorView, editing: boolean): DecorationSet {
   const { doc } = view.state;
-  const styler = new Styler(view.state, view.hasFocus);
+  const styler = new Styler(view.state, editing);
   let last = 0;
   for (const { from, to } of view.visibleRanges) {
     for (let at = from; at <= to;) {
@@ -94,16 +94,19 @@ function style(view: EditorView): DecorationSet {
 export const markdown = ViewPlugin.fromClass(
   class {
     decorations: DecorationSet;
+    /** A page that has just opened has its caret at the title, but nobody is editing that yet. */
+    private touched = false;
 
     constructor(view: EditorView) {
-      this.decorations = style(view);
+      this.decorations = style(view, false);
     }
 
     update(update: ViewUpdate): void {
+      this.touched ||= update.selectionSet;
       // Redrawing the line under an input method would end its composition.
       if (update.view.composing) this.decorations = this.decorations.map(update.changes);
       else if (update.docChanged || update.viewportChanged || update.selectionSet || update.focusChanged) {
-        this.decorations = style(update.view);
+        this.decorations = style(update.view, this.touched && update.view.hasFocus);
       }
     }
   },

@@ -73,6 +73,17 @@ function ownUndo(doc: LiveDocument): Extension {
   ];
 }
 
+/** Rewriting the line under an input method makes the browser commit a half-composed word, so others wait for it. */
+function shieldComposition({ session }: LiveDocument): Extension {
+  const release = (_event: Event, view: EditorView) =>
+    void setTimeout(() => session.hold(view.hasFocus && view.compositionStarted), 50);
+  return EditorView.domEventObservers({
+    compositionstart: () => session.hold(true),
+    compositionend: release,
+    blur: release,
+  });
+}
+
 function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
   for (const tr of update.transactions) {
     if (!tr.docChanged || tr.annotation(fromPeer)) continue;
@@ -100,6 +111,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
         { key: "Mod-i", run: wrap("_") },
       ]),
       ownUndo(doc),
+      shieldComposition(doc),
       page("Document text"),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
       EditorView.updateListener.of((update) => sendTyping(doc, update)),

@@ -27,7 +27,7 @@ function rowsOf({ sections: signal, review }: Workspace): Row[] {
   const at = (item: { at: number }) => rowOf[sectionIndex(sections, item.at)] ?? { changes: 0, places: 0 };
   const study = review.study.value;
   for (const passage of study?.passages ?? []) if (!passage.reverted) at(passage).changes++;
-  const places = new Map([...review.places.value, ...(study?.kept ?? [])].map((place) => [place.id, place]));
+  const places = new Map([...review.places.value, ...(study?.spots ?? [])].map((place) => [place.kept.id, place]));
   for (const place of places.values()) at(place).places++;
   return rows;
 }

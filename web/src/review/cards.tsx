@@ -2,19 +2,15 @@
 
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import type { Kept, Passage, Run } from "../api/types";
+import type { Run } from "../api/types";
 import { withoutMarkers } from "../editor/outline";
-import { count, list, shorten, when } from "../ui/format";
+import { count, shorten, when } from "../ui/format";
 import { Avatar, Icon, IconButton } from "../ui/parts";
-import { KEPT_LABELS } from "./redline";
 import type { Receipt, Review } from "./review";
+import { explanation, quoted, type Spot, spotLabel, spotsOf } from "./spots";
 
 export function labelOf(run: Run): string {
   return run.label || (run.kind === "agent" ? "Edits" : "Typing");
-}
-
-function quoted(text: string): string {
-  return shorten(withoutMarkers(text), 240).replace(/\s*\n\s*/g, " ¶ ");
 }
 
 function clausesOf(names: string[]): string {
@@ -75,31 +71,16 @@ export function Difference(props: { before: string; removed: string; inserted: s
   );
 }
 
-function explanation({ kind, text, by }: Kept): string {
-  const who = list(by.map(({ author }) => author)) || "Someone";
-  const words = `“${shorten(quoted(text), 80)}”`;
-  return {
-    not_restored: `${who} changed this place, so ${words} does not come back.`,
-    already_removed: `${who} had already removed ${words}.`,
-    not_removed: `${words} stays, as part of a word that ${who} changed.`,
-    stranded: `${who} wrote ${words} inside the run's text. It stays.`,
-  }[kind];
-}
-
-export function KeptCard(props: {
-  place: Kept;
-  passage?: Passage | null;
-  goTo: () => void;
-  children?: ComponentChildren;
-}) {
-  const { place, passage } = props;
+export function SpotCard(props: { review: Review; spot: Spot; children?: ComponentChildren }) {
+  const { review, spot } = props;
+  const { passage } = spot;
   const versions = passage && { Original: passage.original, "The run wrote": passage.written, Now: passage.present };
   return (
     <li class="kept-card">
-      <button class="plain" onClick={props.goTo} title="Show on the page">
-        <span class="badge amber">{KEPT_LABELS[place.kind]}</span>{" "}
+      <button class="plain" onClick={() => review.goTo(spot.at)} title="Show on the page">
+        <span class="badge amber">{spotLabel(spot)}</span>{" "}
         {passage?.clause && <span class="muted">{clausesOf([passage.clause])}</span>}{" "}
-        <span class="what">{explanation(place)}</span>
+        <span class="what">{explanation(spot)}</span>
       </button>
       {versions && (
         <dl>
@@ -125,7 +106,8 @@ function headline({ reply, subject, reverting }: Receipt): string {
 
 export function ReceiptCard({ review, receipt }: { review: Review; receipt: Receipt }) {
   const { reply, subject, reverting } = receipt;
-  const { revert, kept } = reply;
+  const { revert } = reply;
+  const kept = spotsOf(reply.kept);
   const card = useRef<HTMLElement>(null);
   useLayoutEffect(() => card.current!.focus(), [revert]);
   const standing = reply.state === "reverted";
@@ -151,7 +133,7 @@ export function ReceiptCard({ review, receipt }: { review: Review; receipt: Rece
       {standing && kept.length > 0 && (
         <ul class="kept-list">
           {kept.slice(0, 5).map((place) => (
-            <li key={place.id}>{explanation(place)}</li>
+            <li key={place.kept.id}>{explanation(place)}</li>
           ))}
           {kept.length > 5 && <li>And {kept.length - 5} more.</li>}
         </ul>

@@ -4,7 +4,7 @@ import { useSignal } from "@preact/signals";
 import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
 import { Switch } from "../ui/parts";
-import { KeptCard, ReceiptCard, RunSummary } from "./cards";
+import { ReceiptCard, RunSummary, SpotCard } from "./cards";
 import { History } from "./history";
 import { StudyPanel } from "./study";
 
@@ -19,12 +19,7 @@ function Places({ space: { review, doc } }: { space: Workspace }) {
       <h3 class="label">{count(places.length, "place")} to settle</h3>
       <ul class="stack">
         {places.slice(0, MOST_PLACES).map((place) => (
-          <KeptCard
-            key={place.revert + place.id}
-            place={place}
-            passage={place.passage}
-            goTo={() => review.goTo(place.at)}
-          >
+          <SpotCard key={place.kept.id} review={review} spot={place}>
             {!doc.readOnly.value && (
               <div class="row">
                 <button onClick={() => review.settle(place, "leave")}>Leave it</button>
@@ -34,7 +29,7 @@ function Places({ space: { review, doc } }: { space: Workspace }) {
                 )}
               </div>
             )}
-          </KeptCard>
+          </SpotCard>
         ))}
       </ul>
     </section>

@@ -3,17 +3,10 @@
 import { presentableDiff } from "@codemirror/merge";
 import type { Range } from "@codemirror/state";
 import { Decoration, type DecorationSet } from "@codemirror/view";
-import type { Hunk, Kept, Passage } from "../api/types";
+import type { Hunk, Passage } from "../api/types";
 import { markSet, Words } from "../editor/marks";
 import { withoutMarkers } from "../editor/outline";
-import { changeSet } from "../sync/changes";
-
-export const KEPT_LABELS: Record<Kept["kind"], string> = {
-  not_restored: "Not restored",
-  already_removed: "Already removed",
-  not_removed: "Not removed",
-  stranded: "Stranded",
-};
+import { type Spot, spotLabel } from "./spots";
 
 const inserted = Decoration.mark({ tagName: "ins", class: "run-inserted" });
 const touched = Decoration.mark({ class: "run-touched" });
@@ -64,22 +57,14 @@ export function previewMarks(hunks: readonly Hunk[]): DecorationSet {
   );
 }
 
-/** A preview gives its places in the text as it would be. This gives them in the text as it is. */
-export function placesNow(places: readonly Kept[], hunks: readonly Hunk[], length: number): Kept[] {
-  const edits = hunks.map(({ at, removed, inserted: insert }) => ({ from: at, to: at + removed.length, insert }));
-  const back = changeSet(edits, length).invertedDesc;
-  return places.map((place) => {
-    const at = back.mapPos(place.at, 1);
-    return { ...place, at, len: Math.max(0, back.mapPos(place.at + place.len, -1) - at) };
-  });
-}
-
 /** Amber, and labelled in words, so that colour is never the only sign. */
-export function keptMarks(places: readonly Kept[]): DecorationSet {
+export function spotMarks(spots: readonly Spot[]): DecorationSet {
   return markSet(
-    places.flatMap(({ kind, at, len }) => [
-      Decoration.widget({ widget: new Words("span", "kept-label", KEPT_LABELS[kind]), side: 1 }).range(at + len),
-      ...(len ? [kept.range(at, at + len)] : []),
+    spots.flatMap((spot) => [
+      Decoration.widget({ widget: new Words("span", "kept-label", spotLabel(spot)), side: 1 }).range(
+        spot.at + spot.len,
+      ),
+      ...(spot.len ? [kept.range(spot.at, spot.at + spot.len)] : []),
     ]),
   );
 }

@@ -5,22 +5,25 @@ import { Decoration, type EditorView } from "@codemirror/view";
 import { batch, signal } from "@preact/signals";
 import { ApiError, messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type { Kept, Passage, Place, Redline, RevertReply, Run, Selection, Settlement } from "../api/types";
+import type { Passage, Place, Redline, RevertReply, Run, Selection, Settlement } from "../api/types";
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import { warnIfUnsaved } from "../pages/files";
 import type { LiveDocument } from "../sync/document";
 import { Refresher } from "../ui/refresher";
-import { keptMarks, placesNow, previewMarks, runMarks } from "./redline";
+import { previewMarks, runMarks, spotMarks } from "./redline";
+import { beforeHunks, onScreen, type Spot, spotsOf, touch } from "./spots";
 
 export const MODES = { now: "Now", redline: "Redline", after: "After revert" };
 export type Mode = keyof typeof MODES;
 
-/** A run under review. The offsets in `passages` and `kept` are those of the screen when it was loaded. */
+/** A run under review. The offsets in `passages` and `spots` are those of the screen when it was loaded. */
 export interface Study {
   run: Run;
   passages: Passage[];
-  kept: Kept[];
+  spots: Spot[];
+  /** How many passages a revert would change. Others have written over the rest. */
+  changes: number;
   /** The version that the preview saw. */
   version: string;
 }
@@ -46,15 +49,11 @@ const previewLayer = new Marks();
 const placeLayer = new Marks();
 const access = new Compartment();
 
-function onScreen<Item extends { at: number }>(items: readonly Item[], way: ChangeDesc): Item[] {
-  return items.map((item) => ({ ...item, at: way.mapPos(item.at) }));
-}
-
 export class Review {
   readonly selected = signal<string | undefined>(undefined);
   readonly mode = signal<Mode>("redline");
   readonly study = signal<Study | undefined>(undefined);
-  readonly places = signal<Place[]>([]);
+  readonly places = signal<Spot[]>([]);
   readonly receipt = signal<Receipt | undefined>(undefined);
   readonly refusal = signal<Refusal | undefined>(undefined);
   readonly busy = signal(false);
@@ -131,24 +130,31 @@ export class Review {
     }
   }
 
-  private setStudy({ run, passages }: Redline, way: ChangeDesc, preview: RevertReply, previewWay: ChangeDesc): void {
+  private setStudy(redline: Redline, way: ChangeDesc, preview: RevertReply, previewWay: ChangeDesc): void {
+    const { run } = redline;
     if (run.run !== this.selected.value) return;
     const { hunks = [], version } = preview;
     const [mode, first] = [this.mode.value, !this.study.value];
-    const kept = run.reverted ? [] : placesNow(preview.kept, hunks, previewWay.length);
-    const marks =
-      mode === "after" ? previewMarks(hunks).map(previewWay) : runMarks(passages, mode === "redline").map(way);
-    runLayer.set(this.view, marks);
-    const marked = new Set(this.places.value.map((place) => place.id));
-    previewLayer.set(
-      this.view,
-      keptMarks(kept.filter((place) => mode !== "now" && !marked.has(place.id))).map(previewWay),
+    const passages = onScreen(redline.passages, way);
+    const kept = onScreen(run.reverted ? [] : beforeHunks(preview.kept, hunks, previewWay.length), previewWay);
+    const spots = spotsOf(kept, (entry) => passages.find((passage) => touch(passage, entry)));
+    const affected = onScreen(
+      hunks.map(({ at, removed }) => ({ at, len: removed.length })),
+      previewWay,
     );
+    const stays = (passage: Passage) =>
+      passage.present !== passage.written && !affected.some((hunk) => touch(hunk, passage));
+    const changes = passages.filter((passage) => !passage.reverted && !stays(passage)).length;
+    const marks =
+      mode === "after" ? previewMarks(hunks).map(previewWay) : runMarks(redline.passages, mode === "redline").map(way);
+    runLayer.set(this.view, marks);
+    const marked = new Set(this.places.value.map((spot) => spot.kept.id));
+    previewLayer.set(this.view, spotMarks(spots.filter((spot) => mode !== "now" && !marked.has(spot.kept.id))));
     batch(() => {
-      this.study.value = { run, version, passages: onScreen(passages, way), kept: onScreen(kept, previewWay) };
+      this.study.value = { run, version, passages, spots, changes };
       if (first) this.refusal.value = undefined;
     });
-    if (first) this.bringIntoView(this.study.value!.passages);
+    if (first) this.bringIntoView(passages);
   }
 
   /** Scrolls only if none of the run is on screen, so that clicking its text leaves the page still. */
@@ -170,8 +176,11 @@ export class Review {
     );
     if (!places.length && !this.places.value.length) return true;
     return this.doc.at([version], ([way]) => {
-      placeLayer.set(this.view, keptMarks(places).map(way!));
-      this.places.value = onScreen(places, way!);
+      this.places.value = onScreen(
+        spotsOf(places, (place) => place.passage),
+        way!,
+      );
+      placeLayer.set(this.view, spotMarks(this.places.value));
     });
   }
 
@@ -210,9 +219,13 @@ export class Review {
     });
   }
 
-  settle(place: Place, action: Settlement): void {
+  settle({ kept, overwritten }: Spot, action: Settlement): void {
+    const { client, route } = this.doc;
+    const settle = (id: string, action: Settlement) =>
+      client.write<{ saved: boolean }>(route + path`/places/${id}/settle`, { action });
     this.act(async () => {
-      warnIfUnsaved(await this.doc.client.write(this.doc.route + path`/places/${place.id}/settle`, { action }));
+      if (overwritten) await settle(overwritten.id, "leave");
+      warnIfUnsaved(await settle(kept.id, action));
       this.placing.poke(true);
     });
   }

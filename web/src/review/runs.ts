@@ -9,7 +9,7 @@ import { notify } from "../ui/notices";
 import { Refresher } from "../ui/refresher";
 
 const PAGE = 30;
-/** Reading the passages of a larger run, such as an import, only to name its clauses is not worth the transfer. */
+/** Reading the passages of a larger run only to name its clauses is not worth the transfer. */
 const MOST_CHARACTERS = 100_000;
 
 /** The newest entries of a list, as many as the user has asked for. */
@@ -92,9 +92,9 @@ export class Runs {
   }
 
   private async nameClauses(): Promise<void> {
-    for (const { run, edits, inserted, deleted, open, automatic } of this.runs.entries.value ?? []) {
+    for (const { run, edits, inserted, deleted, open, automatic, label } of this.runs.entries.value ?? []) {
       // Every viewer would otherwise read the passages of every typist, all the time.
-      if (open && automatic) continue;
+      if ((open && automatic) || label === "Import") continue;
       if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
       const { passages } = await this.doc.client.get<Redline>(this.doc.route + path`/runs/${run}/passages`);
       const names = [

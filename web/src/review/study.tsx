@@ -8,7 +8,7 @@ import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
 import { count, when } from "../ui/format";
 import { Icon, IconButton, Switch } from "../ui/parts";
-import { Difference, KeptCard, RunSummary } from "./cards";
+import { Difference, RunSummary, SpotCard } from "./cards";
 import { MODES, type Review, type Study } from "./review";
 
 const FIRST_ROWS = 100;
@@ -79,7 +79,8 @@ function Changes({
   );
 }
 
-function Confirm({ review, study: { run, passages, kept } }: { review: Review; study: Study }) {
+function Confirm({ review, study }: { review: Review; study: Study }) {
+  const { run, spots: kept } = study;
   const reason = useSignal("");
   const holder = run.reverted ? run.reverted_by.at(-1) : undefined;
   if (holder) {
@@ -95,7 +96,7 @@ function Confirm({ review, study: { run, passages, kept } }: { review: Review; s
       </div>
     );
   }
-  const changes = count(passages.filter((passage) => !passage.reverted).length, "change");
+  const changes = count(study.changes, "change");
   const submit = (event: Event) => {
     event.preventDefault();
     review.takeBack({ run: run.run }, `${changes} by ${run.author}`, reason.value);
@@ -142,20 +143,15 @@ function Details({ space, run }: { space: Workspace; run: Run }) {
 
 function Preview({ space, study }: { space: Workspace; study: Study }) {
   const { review, doc } = space;
-  const { run, passages, kept } = study;
+  const { run, passages, spots: kept } = study;
   const limit = useSignal(FIRST_ROWS);
   let rows = limit.value;
   return (
     <>
       {kept.length > 0 && <h3 class="label">A revert would keep {count(kept.length, "place")}</h3>}
       <ul class="stack">
-        {kept.slice(0, limit.value).map((place) => (
-          <KeptCard
-            key={place.id}
-            place={place}
-            passage={passages.find(({ at, len }) => place.at >= at && place.at <= at + len)}
-            goTo={() => review.goTo(place.at)}
-          />
+        {kept.slice(0, limit.value).map((spot) => (
+          <SpotCard key={spot.kept.id} review={review} spot={spot} />
         ))}
       </ul>
       <h3 class="label">{count(passages.length, "change")}</h3>

@@ -48,6 +48,7 @@ export class Session implements LinkEvents {
   private opening?: { n: number; run?: string };
   /** After a reconnection drafts go at their own old base, so that the peer merges them and nothing is guessed. */
   private recovering = false;
+  private holding = false;
   private undoing = false;
   private timer?: ReturnType<typeof setTimeout>;
   private waiters: (() => void)[] = [];
@@ -104,6 +105,12 @@ export class Session implements LinkEvents {
     if (outcome !== "asked") this.events.changed(outcome, true);
     this.advance();
     return "done";
+  }
+
+  /** Keeps others' changes off the screen for now. Typing still goes out, each edit based on the one before. */
+  hold(holding: boolean): void {
+    this.holding = holding;
+    if (!holding) this.advance();
   }
 
   point(cursor: Cursor | null): void {
@@ -226,7 +233,7 @@ export class Session implements LinkEvents {
 
   private thaw(index: number): void {
     this.mirror!.predict(this.outbox.thaw(index, this.mirror!.sent));
-    this.recovering = false;
+    this.recovering = this.holding = false;
   }
 
   private openRun(): void {
@@ -278,7 +285,7 @@ export class Session implements LinkEvents {
   }
 
   private catchUp(): void {
-    if (!this.idle || (this.recovering && this.outbox.drafts.length)) return;
+    if (!this.idle || this.holding || (this.recovering && this.outbox.drafts.length)) return;
     const mirror = this.mirror!;
     this.recovering = false;
     this.obstacle = undefined;

@@ -18,11 +18,18 @@ export function list(names: string[]): string {
 
 const HUES = 10;
 
-/** The class that gives an author the same colour for everyone. */
+const hues = new Map<string, number>();
+
+/** The class that colours an author: the same for everyone, unless this tab already uses that colour for another. */
 export function hueOf(author: string): string {
-  let hash = 0;
-  for (const character of author) hash = (Math.imul(hash, 31) + character.codePointAt(0)!) >>> 0;
-  return `hue-${hash % HUES}`;
+  if (!hues.has(author)) {
+    let hue = 0;
+    for (const character of author) hue = (hue * 31 + character.codePointAt(0)!) % 9973;
+    const taken = new Set(hues.values());
+    while (taken.size < HUES && taken.has(hue % HUES)) hue++;
+    hues.set(author, hue % HUES);
+  }
+  return `hue-${hues.get(author)!}`;
 }
 
 /** The start and the end of a long text. */

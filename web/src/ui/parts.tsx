@@ -47,8 +47,8 @@ export function IconButton(props: { icon: keyof typeof ICONS; label: string; pre
 export function Avatar({ author, kind }: { author: string; kind: AuthorKind }) {
   const initials = author.split(/[\s._-]+/, 2).map((word) => [...word][0]?.toUpperCase());
   return (
-    <span class={`avatar ${hueOf(author)} ${kind}`} aria-hidden="true">
-      {kind === "agent" ? <Icon name="agent" /> : initials}
+    <span class={`avatar ${hueOf(author)} ${kind}`} aria-hidden="true" data-initials={initials.join("")}>
+      {kind === "agent" && <Icon name="agent" />}
     </span>
   );
 }
@@ -82,7 +82,7 @@ export function Menu(props: { label: string; face: ComponentChildren; children: 
     const vertical = bottom > innerHeight - 220 ? `bottom:${innerHeight - top + 4}px` : `top:${bottom + 4}px`;
     popover.current!.style.cssText = `${vertical};right:${innerWidth - right}px`;
   };
-  const close = ({ target }: Event) => (target as Element).closest("button, a") && popover.current!.hidePopover();
+  const close = ({ target }: Event) => (target as Element).closest("button, a") && popover.current?.hidePopover();
   return (
     <>
       <button type="button" class="quiet square" aria-label={props.label} popovertarget={id} onClick={place}>
