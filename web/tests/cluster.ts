@@ -84,7 +84,9 @@ export class Cluster {
   private async run(peer: Peer): Promise<void> {
     const { dir, name, machine, listen, url } = peer;
     const http = url ? new URL(url).host : "127.0.0.1:0";
-    const others = this.peers.length ? { join: this.peers.map((other) => other.listen).join() } : {};
+    const others: Record<string, string> = this.peers.length
+      ? { join: this.peers.map((other) => other.listen).join() }
+      : {};
     const flags = { dir, name, machine, listen, http, key: this.key, grace: this.grace, ...others };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
