@@ -110,7 +110,7 @@ def time_commands(cluster: Cluster, doc: str, run: str, folder: Path, times: Tim
         for name in ["print", "outline", "runs", "share"]:
             command(name, doc)
         command("list")
-        command("status")
+        command("status --wait 5")
         command("print --clause 14", doc)
         command("search", doc, "sales tax")
         command("export", doc, file, "--force")

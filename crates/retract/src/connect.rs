@@ -74,14 +74,17 @@ fn unknown(message: String) -> anyhow::Error {
     retract_client::Error::from(api::Error::new(Code::NotFound, message)).into()
 }
 
+fn listed(entries: &[(String, String)]) -> String {
+    entries.iter().take(10).map(|(id, about)| format!("\n  {id}  {}", line(about))).collect()
+}
+
 /// The one entry that `name` matched. Each entry is an ID and a description.
 fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<String> {
     match matches.len() {
         0 => Err(unknown(format!("there is no {what} {name:?}"))),
         1 => Ok(matches.remove(0).0),
         _ => {
-            let listed = matches.iter().take(10).map(|(id, about)| format!("\n  {id}  {}", line(about)));
-            let message = format!("{name:?} could be any of these {what}s:{}", listed.collect::<String>());
+            let message = format!("{name:?} could be any of these {what}s:{}", listed(&matches));
             Err(retract_client::Error::from(api::Error::new(Code::Ambiguous, message)).into())
         }
     }
@@ -102,12 +105,18 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     let (by_prefix, by_title) = tokio::join!(client.docs(&by_prefix), client.docs(&by_title));
     let (mut docs, by_title) = (found(by_prefix)?.unwrap_or_default().docs, by_title?);
     let titled = |doc: &api::DocSummary| doc.title.to_lowercase() == name.to_lowercase() && !doc.id.starts_with(name);
-    docs.extend(by_title.docs.into_iter().filter(titled));
+    docs.extend(by_title.docs.iter().filter(|doc| titled(doc)).cloned());
+    let entries = |docs: Vec<api::DocSummary>| docs.into_iter().map(|doc| (doc.id, doc.title)).collect::<Vec<_>>();
     if docs.is_empty() && !by_title.unreachable.is_empty() {
         let silent = by_title.unreachable.join(", ");
         return Err(unknown(format!("no peer that answered has a document {name:?}; these did not answer: {silent}")));
+    } else if docs.is_empty() && !by_title.docs.is_empty() {
+        return Err(unknown(format!(
+            "no document has that ID or whole title; these come close:{}",
+            listed(&entries(by_title.docs))
+        )));
     }
-    let doc = client.doc(only("document", name, docs.into_iter().map(|doc| (doc.id, doc.title)).collect())?);
+    let doc = client.doc(only("document", name, entries(docs))?);
     let doc = doc.reading(read);
     let about = doc.brief().await?;
     Ok((doc, about))

@@ -97,9 +97,9 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Step> {
 fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
     let (code, advice, excerpts) = match &error {
         QuoteError::Empty => return Failure::bad("`find` is empty"),
-        QuoteError::NoMatch { nearest } => (Code::NoMatch, "`passages` has the nearest as they are now", nearest),
+        QuoteError::NoMatch { nearest } => (Code::NoMatch, "these passages are the nearest, as they are now", nearest),
         QuoteError::Ambiguous { candidates, .. } => {
-            (Code::Ambiguous, "quote more of one of `passages`, or name its clause", candidates)
+            (Code::Ambiguous, "quote more of one of these passages, or name its clause", candidates)
         }
     };
     let (outline, text) = (retract_prose::outline(text), Text::new(text.to_owned()));

@@ -31,7 +31,10 @@ pub fn read_text(path: &Path) -> Result<String> {
 /// The heading that the text starts with, or else the file's name.
 pub fn title_of(text: &str, path: &Path) -> String {
     let first = text.trim_start_matches('\u{feff}').trim_start().split(['\n', '\r']).next().unwrap_or_default();
-    let heading = first.strip_prefix("# ").map(|heading| heading.trim_matches(|c: char| c == '*' || c.is_whitespace()));
+    let heading = first
+        .strip_prefix('#')
+        .filter(|rest| rest.starts_with(char::is_whitespace))
+        .map(|heading| heading.trim_matches(|c: char| c == '*' || c.is_whitespace()));
     match heading.filter(|heading| !heading.is_empty() && heading.chars().count() <= api::limits::NAME_CHARS) {
         Some(heading) => heading.into(),
         None if path == "-" => "Untitled".into(),

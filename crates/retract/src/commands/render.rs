@@ -13,8 +13,10 @@ pub fn error(error: &api::Error) {
     error.passages.iter().for_each(|passage| anstream::eprintln!("{}", excerpt(passage)));
 }
 
-/// `marked` is already safe to show.
+/// `marked` is already safe to show. The words around it stop at the ends of its paragraph.
 pub fn in_context(before: &str, marked: &str, after: &str) -> String {
+    let before = before.rsplit(['\n', '\r']).next().unwrap_or_default().trim_start();
+    let after = after.split(['\n', '\r']).next().unwrap_or_default().trim_end();
     format!("{}{marked}{}", paint(FAINT, line(before)), paint(FAINT, line(after)))
 }
 

@@ -110,6 +110,7 @@ fn handle(passage: &api::Passage) -> String {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("selection").required(true).args(["run", "author", "first"]))]
 #[command(group = clap::ArgGroup::new("part").args(["clause", "change", "through", "include_unseen"]).conflicts_with_all(["author", "first"]))]
+#[command(override_usage = "retract revert [OPTIONS] <DOC> <RUN | --author AUTHOR | --first ID --last ID>")]
 pub struct Revert {
     #[command(flatten)]
     doc: DocName,
