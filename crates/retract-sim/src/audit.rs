@@ -43,7 +43,10 @@ impl World {
     /// Whether `enough` machines hold or held the version, on the peers that `counts` accepts.
     fn is_held(&self, doc: DocId, version: &Version, enough: usize, counts: impl Fn(usize) -> bool) -> bool {
         let mut machines = BTreeSet::new();
-        self.disks().filter(|&(peer, _)| counts(peer)).any(|(peer, disk)| {
+        // Reading a disk is slow, so the likely ones come first.
+        let is_likely = |peer: usize| self.peers[peer].node().is_some_and(|node| node.summary(doc).is_some());
+        let likely = self.disks().filter(|&(peer, _)| is_likely(peer));
+        likely.chain(self.disks()).filter(|&(peer, _)| counts(peer)).any(|(peer, disk)| {
             let machine = self.peers[peer].machine;
             // No peer can know that its medium loses what it has synced. That is the one loss that the run allows.
             let holds = || self.audit.tampered.contains(&peer) || durable_document(disk, doc).holds(version);

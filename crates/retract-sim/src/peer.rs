@@ -213,6 +213,7 @@ impl World {
         let counters = node.counters();
         self.count("snapshots", counters.snapshots);
         self.count("evictions", counters.evictions);
+        self.count("documents moved as snapshots", counters.transfers);
         self.count("handoffs", counters.handoffs);
         self.count("frames", counters.frames_sent);
         if counters.bad_frames > 0 {

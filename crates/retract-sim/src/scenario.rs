@@ -51,6 +51,7 @@ impl Scenario {
             idle_ms: one_of(rng, &[1_000, usual.idle_ms]),
             snapshot_after_bytes: one_of(rng, &[300, 2_000, usual.snapshot_after_bytes]),
             slice_bytes: one_of(rng, &[1_000, 4_000, usual.slice_bytes]),
+            transfer_operations: one_of(rng, &[20, usual.transfer_operations]),
             background_pulls: one_of(rng, &[2, usual.background_pulls]),
             orphan_bytes: one_of(rng, &[300, usual.orphan_bytes]),
             ..usual

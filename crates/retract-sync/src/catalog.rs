@@ -8,7 +8,7 @@ use retract_text::Version;
 use crate::contacts::Reach;
 use crate::ids::mix;
 use crate::placement::Peers;
-use crate::wire::{DocMessage, Mark};
+use crate::wire::{DocMessage, Mark, Quality};
 use crate::{Action, DocId, MIN_REPLICAS, MemberState, Node, PeerId, Replica, Route, Summary};
 
 /// Stored in place of a summary while a copy is partial, so that a restart does not take it for a whole one.
@@ -29,7 +29,7 @@ pub(crate) struct Entry {
     pub summary_is_old: bool,
     /// The copy is damaged, or is arriving for the first time. It is not offered as proof of anything.
     pub partial: bool,
-    /// The copy was fetched, so its newest changes may be with former homes.
+    /// The copy was fetched from one not known to be current, so its newest changes may be with former homes.
     pub fetched: bool,
     pub role: Role,
     /// The other homes, then the pins.
@@ -72,6 +72,14 @@ impl Entry {
     /// The summary describes a whole copy.
     pub fn is_sound(&self) -> bool {
         self.is_created() && !self.partial && !self.summary_is_old
+    }
+
+    pub fn quality(&self) -> Quality {
+        match (self.partial, self.fetched || self.checked.is_empty()) {
+            (true, _) => Quality::Partial,
+            (false, true) => Quality::Whole,
+            (false, false) => Quality::Current,
+        }
     }
 
     pub fn homes(&self) -> &[PeerId] {
@@ -119,7 +127,8 @@ impl Node {
             let far = self.member(*peer).is_none_or(|member| member.profile.office != *office);
             (failing, far, mix(peer.0 ^ self.me.0.rotate_left(1) ^ doc.scrambled()))
         });
-        Route { local: replica && self.disk.failure.is_none(), peers: peers.into_vec() }
+        let filling = self.transfers.is_receiving(doc) || (self.pulls.is_streaming(doc) && self.docs[&doc].partial);
+        Route { local: replica && !filling && self.disk.failure.is_none(), peers: peers.into_vec() }
     }
 
     /// Homes, then pins.

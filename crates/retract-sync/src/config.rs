@@ -31,6 +31,8 @@ pub struct Tuning {
     pub snapshot_after_bytes: usize,
     /// Catch-up moves this much per round trip. More is faster, and delays live edits on the same link.
     pub slice_bytes: usize,
+    /// A history this long goes to a new replica as a snapshot. A shorter one is not worth the extra round trips.
+    pub transfer_operations: u64,
     /// How many documents catch up in the background at once.
     pub background_pulls: usize,
     /// Changes that wait for their parents, over all documents. Past this they are dropped and fetched again.
@@ -53,6 +55,7 @@ impl Default for Tuning {
             idle_ms: 120_000,
             snapshot_after_bytes: 1 << 20,
             slice_bytes: 64 << 10,
+            transfer_operations: 5_000,
             background_pulls: 48,
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,

@@ -125,6 +125,7 @@ impl Node {
     fn forget_link(&mut self, peer: PeerId) {
         if self.links.remove(peer).is_some() {
             self.pulls.forget(peer);
+            self.transfers.forget(peer);
         }
     }
 

@@ -247,4 +247,6 @@ pub struct Counters {
     pub evictions: u64,
     pub snapshots: u64,
     pub handoffs: u64,
+    /// Documents received as a snapshot.
+    pub transfers: u64,
 }

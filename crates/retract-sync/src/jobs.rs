@@ -6,9 +6,9 @@ use retract_store::Stored;
 use retract_text::{Change, Document, Error, Head};
 
 use crate::wire::Mark;
-use crate::{DocId, Summary};
+use crate::{DocId, PeerId, Summary};
 
-/// Builds a document from its stored bytes, or makes a snapshot of one.
+/// Builds a document from its stored bytes, makes a snapshot of one, or checks another peer's.
 pub struct Job(pub(crate) Work);
 
 pub struct JobResult(pub(crate) Product);
@@ -16,11 +16,15 @@ pub struct JobResult(pub(crate) Product);
 pub(crate) enum Work {
     Build { doc: DocId, stored: Stored },
     Snapshot { plan: SnapshotPlan, document: Box<Document> },
+    Export { doc: DocId, to: PeerId, mark: Mark, document: Box<Document> },
+    Check { doc: DocId, bytes: Vec<u8> },
 }
 
 pub(crate) enum Product {
     Built { doc: DocId, built: Box<Built> },
     Snapshot { plan: SnapshotPlan, bytes: Vec<u8> },
+    Exported { doc: DocId, to: PeerId, mark: Mark, bytes: Vec<u8> },
+    Checked { doc: DocId, bytes: Vec<u8>, built: Option<Box<Built>> },
 }
 
 pub(crate) struct SnapshotPlan {
@@ -46,8 +50,21 @@ impl Job {
         JobResult(match self.0 {
             Work::Build { doc, stored } => Product::Built { doc, built: Box::new(build(stored)) },
             Work::Snapshot { plan, document } => Product::Snapshot { plan, bytes: document.save() },
+            Work::Export { doc, to, mark, document } => Product::Exported { doc, to, mark, bytes: document.save() },
+            Work::Check { doc, bytes } => Product::Checked { doc, built: check(&bytes), bytes },
         })
     }
+}
+
+fn check(snapshot: &[u8]) -> Option<Box<Built>> {
+    let document =
+        Document::load(snapshot).ok().filter(|document| document.is_created() && document.verify().is_ok())?;
+    Some(Box::new(Built {
+        summary: Summary::of(&document),
+        document,
+        snapshot_bytes: snapshot.len(),
+        ..Built::default()
+    }))
 }
 
 fn build(stored: Stored) -> Built {

@@ -29,6 +29,7 @@ mod saving;
 mod status;
 mod summary;
 mod survey;
+mod transfer;
 mod wire;
 
 pub use config::{Config, Tuning};

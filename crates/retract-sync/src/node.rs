@@ -17,6 +17,7 @@ use crate::residency::{Live, Residency};
 use crate::roster::{self, Roster};
 use crate::saving::Saving;
 use crate::survey::Surveys;
+use crate::transfer::Transfers;
 use crate::wire::{self, DocMessage, Mark, Message};
 use crate::{Action, Config, Counters, DocId, PeerId, Ring, Time, Tuning};
 
@@ -72,6 +73,7 @@ pub struct Node {
     pub(crate) digests: Digests,
     pub(crate) saving: Saving,
     pub(crate) pulls: Pulls,
+    pub(crate) transfers: Transfers,
     pub(crate) mending: Mending,
     pub(crate) handoffs: Handoffs,
     pub(crate) requests: Requests,
@@ -110,6 +112,7 @@ impl Node {
             digests: Digests::default(),
             saving: Saving::default(),
             pulls: Pulls::default(),
+            transfers: Transfers::default(),
             mending: Mending::default(),
             handoffs: Handoffs::default(),
             requests: Requests::default(),
@@ -203,6 +206,7 @@ impl Node {
         self.follow_roster();
         self.tick_links();
         self.chase_unsaved();
+        self.review_transfers();
         self.repeat_pulls();
         self.review_surveys();
         self.advance_all_requests();
@@ -215,7 +219,8 @@ impl Node {
             Completion::Loaded { doc, stored } => self.on_loaded(DocId(doc), stored),
             Completion::SnapshotWanted { doc } => self.want_snapshot(DocId(doc)),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
-            Completion::BlobStored { .. } | Completion::SnapshotStored { .. } => {}
+            Completion::BlobStored { .. } => {}
+            Completion::SnapshotStored { doc, .. } => self.on_snapshot_stored(DocId(doc)),
             Completion::Failed { reason } => {
                 self.disk.failure.get_or_insert(reason);
                 self.stop_confirming();
@@ -275,7 +280,7 @@ impl Node {
         let needs_document = match &message {
             DocMessage::Push { .. } => self.disk.failure.is_none(),
             DocMessage::Pull { known, .. } => self.pull_needs_document(doc, known),
-            DocMessage::Warm => self.docs.contains_key(&doc),
+            DocMessage::Warm | DocMessage::AskPart { offset: 0, .. } => self.docs.contains_key(&doc),
             _ => false,
         };
         if needs_document && !self.ensure_loaded(doc) {
@@ -285,13 +290,17 @@ impl Node {
             DocMessage::Pull { mark, .. } if !self.link_may_touch(from, doc) => self.say_absent(from, doc, mark),
             _ if !self.link_may_touch(from, doc) => {}
             // A partial copy may lack the change that restricted the document. The laptop will ask again.
-            DocMessage::Pull { .. } if !self.links.is_server(from) && self.is_partial_copy(doc) => {}
+            DocMessage::Pull { .. } | DocMessage::AskPart { .. }
+                if !self.links.is_server(from) && self.is_partial_copy(doc) => {}
             DocMessage::Push { mark, change } => self.on_push(from, doc, mark, change),
             DocMessage::Stored { mark } => self.on_stored(from, doc, mark),
             DocMessage::Confirm { mark, version } => self.on_confirm(from, doc, mark, version),
             DocMessage::Confirmed { mark } => self.on_confirmed(from, doc, mark),
             DocMessage::Have { version } => self.on_have(from, doc, version),
-            DocMessage::Pull { mark, known } => self.on_pull(from, doc, mark, &known),
+            DocMessage::Pull { mark, known, takes_snapshot } => self.on_pull(from, doc, mark, &known, takes_snapshot),
+            DocMessage::Bulky => self.on_bulky(from, doc),
+            DocMessage::AskPart { mark, offset } => self.on_ask_part(from, doc, mark, offset),
+            DocMessage::Part { mark, offset, total, part } => self.on_part(from, doc, mark, (offset, total), part),
             DocMessage::More => self.on_more(from, doc),
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
             DocMessage::Absent { mark, homes } => self.on_absent(from, doc, mark, homes),

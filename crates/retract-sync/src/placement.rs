@@ -108,6 +108,11 @@ impl Ring {
         let mut found = self.choose(doc, MAX_REPLICAS, |seat| seat.can_be_home || (with_down && seat.down)).into_vec();
         let mut oldest = SmallVec::<[&Seat; MIN_REPLICAS + 1]>::new();
         for seat in self.walk(doc.scrambled()).filter(|seat| with_down || !seat.down) {
+            if self.seats.len() > ASK_ALL
+                && oldest.get(MIN_REPLICAS - 1).is_some_and(|third| third.joined_ms <= seat.joined_ms)
+            {
+                continue;
+            }
             let younger = |other: &&Seat| other.machine == seat.machine && other.joined_ms <= seat.joined_ms;
             let rank = oldest.partition_point(|other| other.joined_ms <= seat.joined_ms);
             let was_home = rank < MIN_REPLICAS && !oldest.iter().any(younger);

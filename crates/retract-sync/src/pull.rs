@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use crate::apply::Arrival;
 use crate::contacts::Reach;
 use crate::ids::{all_peers_of, mix};
-use crate::wire::{DocMessage, Mark, Slice};
+use crate::wire::{DocMessage, Mark, Quality, Slice};
 use crate::{DocId, MIN_REPLICAS, Node, PeerId};
 
 /// A change that is missing is usually on its way, so a pull waits this long first.
@@ -105,6 +105,10 @@ impl Pulls {
         self.cursors.extract_if(all_peers_of(doc), |_, _| true).for_each(drop);
     }
 
+    pub fn is_streaming(&self, doc: DocId) -> bool {
+        self.active.range(all_peers_of(doc)).any(|(_, pull)| pull.streaming)
+    }
+
     fn is_streaming_from_other(&self, doc: DocId, peer: PeerId) -> bool {
         self.active.range(all_peers_of(doc)).any(|(key, pull)| key.1 != peer && pull.streaming)
     }
@@ -153,11 +157,13 @@ impl Node {
     pub(crate) fn repeat_pulls(&mut self) {
         let now_ms = self.now.steady_ms;
         self.pulls.cursors.retain(|_, cursor| now_ms - cursor.used_ms < ABANDON_MS);
-        self.pulls.active.retain(|_, pull| now_ms - pull.progress_ms < ABANDON_MS);
+        self.pulls
+            .active
+            .retain(|(doc, _), pull| now_ms - pull.progress_ms < ABANDON_MS || self.transfers.is_receiving(*doc));
         let stalled = |pull: &Pull| pull.sent_ms.is_some_and(|sent_ms| now_ms - sent_ms >= pull.repeat_ms);
         let due = self.pulls.active.iter().filter(|(_, pull)| stalled(pull)).map(|(key, _)| *key);
         for (doc, peer) in due.collect::<Vec<_>>() {
-            if !self.pulls.is_streaming_from_other(doc, peer) {
+            if !self.pulls.is_streaming_from_other(doc, peer) && !self.transfers.is_receiving(doc) {
                 self.send_pull(doc, peer);
             }
         }
@@ -209,12 +215,12 @@ impl Node {
     }
 
     fn send_pull(&mut self, doc: DocId, peer: PeerId) {
-        let mark = self.mark();
+        let (mark, takes_snapshot) = (self.mark(), self.would_take_snapshot(doc));
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, peer)), self.live.get(&doc)) else { return };
         // Backing off keeps repeats from adding to whatever makes the answer slow.
         pull.repeat_ms = (pull.repeat_ms + pull.repeat_ms / 4).clamp(REPEAT_MS, 4 * REPEAT_MS);
         (pull.sent_ms, pull.streaming) = (Some(self.now.steady_ms), false);
-        self.links.tell(peer, doc, DocMessage::Pull { mark, known: live.document.landmarks() });
+        self.links.tell(peer, doc, DocMessage::Pull { mark, known: live.document.landmarks(), takes_snapshot });
     }
 
     fn is_awaited(&self, doc: DocId, peer: PeerId, mark: Mark) -> bool {
@@ -232,7 +238,7 @@ impl Node {
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, from)), self.live.get(&doc)) else { return };
         match slice.end {
             Some(end) if live.document.holds(&end) => {
-                self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true }, !slice.partial);
+                self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true }, slice.quality);
             }
             // A slice was lost or refused. The pull is repeated when its time comes.
             Some(_) => {}
@@ -249,17 +255,20 @@ impl Node {
     pub(crate) fn on_absent(&mut self, from: PeerId, doc: DocId, mark: Mark, homes: u64) {
         // With different rosters, this peer may be asking in the wrong place. It asks again until they agree.
         if self.is_awaited(doc, from, mark) && homes == self.homes_digest(doc) {
-            self.end_pull(doc, from, Answer { mark, has_copy: false }, false);
+            self.end_pull(doc, from, Answer { mark, has_copy: false }, Quality::Partial);
         }
     }
 
-    fn end_pull(&mut self, doc: DocId, peer: PeerId, answer: Answer, whole: bool) {
+    fn end_pull(&mut self, doc: DocId, peer: PeerId, answer: Answer, quality: Quality) {
         let Some(pull) = self.pulls.active.remove(&(doc, peer)) else { return };
         if let Some(live) = self.live.get_mut(&doc) {
             live.answers.insert(peer, answer);
         }
-        if whole {
+        if quality != Quality::Partial {
             self.note_checked(doc, peer);
+        }
+        if quality == Quality::Current && self.links.is_server(peer) {
+            self.docs.entry(doc).and_modify(|entry| entry.fetched = false);
         }
         // The answer settles all that the peer claimed before it was asked, even if it has lost some since.
         if self.pulls.lags.get(&(doc, peer)).is_some_and(|lag| lag.noted < answer.mark) {
@@ -290,14 +299,18 @@ impl Node {
         })
     }
 
-    pub(crate) fn on_pull(&mut self, from: PeerId, doc: DocId, mark: Mark, known: &[Head]) {
+    pub(crate) fn on_pull(&mut self, from: PeerId, doc: DocId, mark: Mark, known: &[Head], takes_snapshot: bool) {
         let Some(entry) = self.docs.get(&doc).filter(|entry| entry.is_created()) else {
             return self.say_absent(from, doc, mark);
         };
         let Some(live) = self.live.get(&doc) else {
-            let slice = Slice { mark, changes: Vec::new(), end: Some(entry.summary.version.clone()), partial: false };
+            let slice =
+                Slice { mark, changes: Vec::new(), end: Some(entry.summary.version.clone()), quality: entry.quality() };
             return self.links.tell(from, doc, DocMessage::Slice(slice));
         };
+        if takes_snapshot && live.document.operations() >= self.tuning.transfer_operations {
+            return self.links.tell(from, doc, DocMessage::Bulky);
+        }
         let (backlog, end) = (live.document.backlog(known), live.document.version());
         self.pulls.cursors.insert((doc, from), Cursor { mark, backlog, end, used_ms: 0 });
         self.on_more(from, doc);
@@ -313,7 +326,7 @@ impl Node {
             changes.extend(next.iter().map(|change| ByteBuf::from(change.bytes())));
         }
         let end = cursor.backlog.is_empty().then(|| cursor.end.clone());
-        let slice = Slice { mark: cursor.mark, changes, end, partial: self.docs[&doc].partial };
+        let slice = Slice { mark: cursor.mark, changes, end, quality: self.docs[&doc].quality() };
         if slice.end.is_none() {
             self.pulls.cursors.insert((doc, from), Cursor { used_ms: self.now.steady_ms, ..cursor });
         }

@@ -37,6 +37,7 @@ pub(crate) struct Live {
     pub salvage: Option<Vec<Change>>,
     pub summary_is_stored: bool,
     pub wants_snapshot: bool,
+    pub transfer_failed: bool,
     pub tail_bytes: usize,
     snapshot_bytes: usize,
 }
@@ -114,11 +115,13 @@ impl Node {
         self.enter(now);
         match result.0 {
             Product::Built { doc, built } => self.on_built(doc, *built),
+            Product::Exported { doc, to, mark, bytes } => self.on_exported(doc, to, mark, bytes),
+            Product::Checked { doc, bytes, built } => self.on_transfer_checked(doc, bytes, built),
             Product::Snapshot { plan, bytes } => self.on_snapshot_made(plan, bytes),
         }
     }
 
-    fn on_built(&mut self, doc: DocId, built: Built) {
+    pub(crate) fn on_built(&mut self, doc: DocId, built: Built) {
         let (Some(loading), Some(entry)) = (self.residency.loading.remove(&doc), self.docs.get_mut(&doc)) else {
             return;
         };
@@ -188,7 +191,8 @@ impl Node {
             }
             live.wants_snapshot = false;
             // A snapshot would throw away stored changes that may be the only copies.
-            if live.salvage.is_some() || self.disk.failure.is_some() {
+            // And one of an empty copy would be taken for that of a transfer.
+            if live.salvage.is_some() || !entry.is_created() || self.disk.failure.is_some() {
                 continue;
             }
             (entry.snapshot_job, live.tail_bytes) = (Some(mark), 0);
@@ -249,7 +253,8 @@ impl Node {
     }
 
     fn evict(&mut self, doc: DocId) {
-        if self.pulls.involves(doc) || self.saving.is_recent(doc) || self.end_all_runs(doc) {
+        let moving = self.pulls.involves(doc) || self.transfers.is_receiving(doc);
+        if moving || self.saving.is_recent(doc) || self.end_all_runs(doc) {
             return;
         }
         let (Some(entry), Some(live)) = (self.docs.get(&doc), self.live.get(&doc)) else { return };

@@ -74,14 +74,30 @@ pub(crate) enum DocMessage<'a> {
     Have {
         version: Version,
     },
-    /// Asks for all that is not among `known` or their ancestors. Answered by `Slice` or `Absent`.
+    /// Asks for all that is not among `known` or their ancestors. Answered by `Slice` or `Absent`, or by `Bulky`
+    /// if the sender `takes_snapshot`.
     Pull {
         mark: Mark,
         known: Vec<Head>,
+        takes_snapshot: bool,
     },
     /// Asks for the next slice.
     More,
     Slice(Slice),
+    /// The history is long: fetch it with `AskPart`.
+    Bulky,
+    /// Asks for a snapshot, from `offset` on. A new `mark` asks for a new snapshot.
+    AskPart {
+        mark: Mark,
+        offset: u64,
+    },
+    Part {
+        mark: Mark,
+        offset: u64,
+        total: u64,
+        #[serde(borrow)]
+        part: &'a Bytes,
+    },
     /// The sender has no copy. `homes` digests where it thinks the document lives.
     Absent {
         mark: Mark,
@@ -98,8 +114,18 @@ pub(crate) struct Slice {
     pub changes: Vec<ByteBuf>,
     /// On the last slice: what the sender held when asked.
     pub end: Option<Version>,
-    /// The sender's own copy is damaged or still arriving.
-    pub partial: bool,
+    pub quality: Quality,
+}
+
+/// What a copy is good for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Quality {
+    /// Damaged, or still arriving.
+    Partial,
+    /// Whole, but it may be from an old disk.
+    Whole,
+    /// Compared with another replica's since its peer started.
+    Current,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -143,3 +143,22 @@ fn a_garbled_frame_only_closes_its_link() {
     cluster.isolate("cyd");
     cluster.append_saved("ada", doc, " Now.");
 }
+
+#[test]
+fn a_long_history_reaches_an_empty_disk_as_a_snapshot_while_typing_goes_on() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { transfer_operations: 100, slice_bytes: 20, ..Tuning::default() });
+    let doc = cluster.create("ada", "");
+    (0..200).for_each(|_| cluster.append_saved("ada", doc, "x"));
+    cluster.restart_with("cyd", MemoryDisk::default());
+    for _ in 0..20 {
+        cluster.pass(100);
+        cluster.append_saved("ada", doc, "y");
+    }
+    let counters = cluster.node("cyd").counters();
+    assert!(counters.transfers == 1 && counters.changes_received <= 20, "{counters:?}");
+    cluster.pass(10);
+    cluster.isolate("cyd");
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    assert_eq!(cluster.own_text("cyd", doc), "x".repeat(200) + &"y".repeat(20));
+}
