@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_store::MemoryDisk;
-use retract_sync::DocId;
+use retract_store::{MemoryDisk, Store};
+use retract_sync::{DocId, Node, Time};
 use retract_text::{ChangeId, Document, Version};
 
+use crate::peer::Peer;
 use crate::world::{World, trace};
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(crate) struct Audit {
     destroyed: Vec<(usize, MemoryDisk)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
+    /// The machine that is gone for good.
+    pub dead: Option<usize>,
 }
 
 pub(crate) fn durable_document(disk: &MemoryDisk, doc: DocId) -> Document {
@@ -105,12 +108,27 @@ impl World {
             }
             rest.is_empty()
         };
-        let allowed = self.audit.saved.iter().all(is_safe);
+        let allowed = self.audit.saved.iter().all(is_safe) && self.roster_is_safe(machine);
         if allowed {
             let on_machine = self.peers.iter().enumerate().filter(|(_, peer)| peer.machine == machine);
             self.audit.destroyed.extend(on_machine.map(|(number, peer)| (number, peer.disk.durable_copy())));
         }
         allowed
+    }
+
+    /// Peers that have all forgotten their cluster cannot tell that from founding one. So a machine that lost data
+    /// must have stored the next victim's roster before that one may lose it.
+    fn roster_is_safe(&self, machine: usize) -> bool {
+        let stored_roster = |peer: &Peer| {
+            let recovered = Store::open(peer.disk.durable_copy(), peer.store.clone()).map(|(_, found)| found);
+            let node = Node::new(Time::default(), peer.config.clone(), recovered.unwrap_or_default());
+            self.peers.iter().map(Peer::id).filter(|&id| node.member(id).is_some()).collect::<BTreeSet<_>>()
+        };
+        let at_stake: BTreeSet<_> =
+            self.peers.iter().filter(|it| it.machine == machine).flat_map(stored_roster).collect();
+        let victims: BTreeSet<usize> = self.audit.destroyed.iter().map(|&(peer, _)| peer).collect();
+        let mut earlier = victims.into_iter().map(|peer| &self.peers[peer]).filter(|peer| peer.machine != machine);
+        earlier.all(|peer| self.audit.dead == Some(peer.machine) || stored_roster(peer).is_superset(&at_stake))
     }
 
     /// The running peers that any holder of the document takes for its homes, and the laptops that all homes and the

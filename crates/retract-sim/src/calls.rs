@@ -81,13 +81,15 @@ pub(crate) struct Call {
     doc: DocId,
     wait_ms: u64,
     sent_us: u64,
+    /// The caller accepts the peer's own copy, as a laptop's editor does.
+    stale: bool,
 }
 
 impl Call {
     /// To exactly this peer.
     pub fn to(sim: &Sim, peer: usize, doc: DocId, wait_ms: u64) -> Call {
         let start = sim.world().peers[peer].starts;
-        Call { sim: sim.clone(), peer, start, doc, wait_ms, sent_us: sim.now() }
+        Call { sim: sim.clone(), peer, start, doc, wait_ms, sent_us: sim.now(), stale: false }
     }
 
     /// To the peer that `entry` passes the request on to. Now and then it takes its last resort, and serves it itself.
@@ -97,8 +99,9 @@ impl Call {
         let route = world.peers[entry].node().map(|node| node.route(doc)).filter(|route| !route.local && !last_resort);
         let mut others = route.into_iter().flat_map(|route| route.peers).map(|id| world.network.by_id[&id]);
         let peer = others.find(|&other| world.can_connect(entry, other)).unwrap_or(entry);
+        let stale = world.peers[peer].is_laptop();
         drop(world);
-        Call::to(sim, peer, doc, wait_ms)
+        Call { stale, ..Call::to(sim, peer, doc, wait_ms) }
     }
 
     /// The call as the checker's record has it, ending now.
@@ -133,10 +136,8 @@ impl Call {
         }
     }
 
-    /// A laptop's editor accepts its own copy.
     async fn open(&self) -> Result<Outcome, Failed> {
-        let stale = self.sim.world().peers[self.peer].is_laptop();
-        self.need(Need::Open { doc: self.doc, stale }).await
+        self.need(Need::Open { doc: self.doc, stale: self.stale }).await
     }
 
     /// Only a refusal before the change is made counts as one.
@@ -222,10 +223,12 @@ impl Call {
         let (text, version, runs) = self.on_node(|node, now| node.read(now, self.doc, look)).await?;
         let (call, characters) = (self.ended(), text.chars().collect());
         let read = check::Read { call: call.clone(), after: after.map(|it| it.0), version: version.to_string(), text };
-        self.sim
-            .world()
-            .record
-            .extend([check::Event::Read(read), check::Event::Listing(check::Listing { call, runs })]);
+        if !self.stale {
+            self.sim
+                .world()
+                .record
+                .extend([check::Event::Read(read), check::Event::Listing(check::Listing { call, runs })]);
+        }
         Ok((characters, version))
     }
 

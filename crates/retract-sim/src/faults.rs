@@ -70,7 +70,6 @@ pub(crate) struct Nemesis {
     scenario: Rc<Scenario>,
     /// Machines that a fault has taken for itself, for a while or for good.
     taken: RefCell<BTreeSet<usize>>,
-    has_killed_for_good: Cell<bool>,
     /// Damage can lie unnoticed in an idle file, so it counts as one machine's loss for the whole run.
     rotting: Cell<Option<usize>>,
 }
@@ -114,8 +113,8 @@ impl World {
 
 impl Nemesis {
     pub fn new(sim: &Sim, scenario: &Rc<Scenario>) -> Rc<Self> {
-        let (taken, has_killed_for_good, rotting) = Default::default();
-        Rc::new(Nemesis { sim: sim.clone(), scenario: scenario.clone(), taken, has_killed_for_good, rotting })
+        let (taken, rotting) = Default::default();
+        Rc::new(Nemesis { sim: sim.clone(), scenario: scenario.clone(), taken, rotting })
     }
 
     pub async fn run(self: Rc<Self>) {
@@ -313,7 +312,7 @@ impl Nemesis {
             self.last_a_while().await;
         }
         let allowed = self.rotting.get().is_none_or(|rotting| rotting == machine)
-            && (fault != Death || (!self.has_killed_for_good.get() && self.may_leave(machine, peers)));
+            && (fault != Death || (self.sim.world().audit.dead.is_none() && self.may_leave(machine, peers)));
         if !allowed || !self.sim.world().may_destroy(machine) {
             return None;
         }
@@ -329,7 +328,7 @@ impl Nemesis {
             world.peers[peer].disk = replacements.remove(0);
         });
         if fault == Death {
-            self.has_killed_for_good.set(true);
+            self.sim.world().audit.dead = Some(machine);
             self.sim.sleep_until(self.scenario.faults_until).await;
         } else {
             self.restart(peers, true).await;
