@@ -25,7 +25,7 @@ use network::Network;
 pub use scale::{Scale, measure_scale};
 use scenario::Scenario;
 use tasks::Sim;
-use world::{MS, SECOND, World};
+use world::{MS, SECOND, World, trace};
 
 /// Far longer than any run needs, so reaching it means that something hangs.
 const TIME_LIMIT: u64 = 300 * SECOND;
@@ -61,6 +61,7 @@ fn play(seed: u64, tracing: bool) -> Result<Passed, String> {
     }
     let verdict = retract_check::check(&world.record);
     if !verdict.passed() {
+        world.record.iter().for_each(|event| trace!(world, "{event:?}"));
         return Err(format!("the checker says:\n{verdict}"));
     }
     for (promise, name) in Promise::ALL.into_iter().zip(PROMISES) {

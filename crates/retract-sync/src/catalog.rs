@@ -203,8 +203,10 @@ impl Node {
         let was = std::mem::replace(&mut entry.role, role);
         (entry.others, entry.other_homes, entry.altered) = (others, other_homes, altered);
         if was == Role::Guest && role != Role::Guest && !entry.checked.is_empty() {
-            // Nobody pushed to it while it was a guest.
+            // Nobody pushed to it while it was a guest, so what it heard then says nothing about now.
             entry.caught_up = false;
+            entry.checked.clear();
+            self.live.entry(doc).and_modify(|live| live.answers.clear());
         }
         self.count_in_digests(doc);
         if role == Role::Guest && was != Role::Guest {
