@@ -71,21 +71,43 @@ class Typist {
   }
 }
 
-test(`three browsers type at once through cut sockets and reloads (seed ${SEED})`, { timeout: 600_000 }, async () => {
-  const doc = await world.cluster.author("Ines").create("Random", "\n\n\n");
-  const tabs = await Promise.all(["Ana", "Ben", "Cleo"].map((name, peer) => world.open(name, peer, { doc }, true)));
-  tabs.forEach((tab, index) => (tab.network.delayMs = index * 8));
-  // Two blocks of CJK, and one beyond the basic plane, whose characters take two UTF-16 units.
-  const typists = [0x4e00, 0x7000, 0x20000].map((alphabet, index) => new Typist(tabs[index]!, alphabet));
-  await Promise.all(typists.map((typist) => typist.work()));
-  for (const tab of tabs) await tab.saved();
+/** Kills one peer after another, and starts each again, until the typing is over. */
+async function killPeers(typing: Promise<unknown>): Promise<void> {
+  const random = generator(SEED);
+  const over = typing.then(
+    () => true,
+    () => true,
+  );
+  const pause = (ms: number) => new Promise<false>((resolve) => setTimeout(resolve, ms, false));
+  while (!(await Promise.race([over, pause(500 + random(1500))]))) {
+    const peer = random(3);
+    world.cluster.signal(peer, "SIGKILL");
+    await pause(100 + random(500));
+    await world.cluster.restart(peer);
+  }
+}
 
-  const expected = typists.flatMap((typist) => [...typist.standing]).sort();
-  await expect.poll(async () => [...(await tabs[0]!.text()).replaceAll("\n", "")].sort()).toEqual(expected);
-  await expect.poll(async () => new Set(await world.cluster.texts(doc)).size).toBe(1);
-  const text = (await world.cluster.texts(doc))[0]!;
-  await world.agreeOn(text, doc, tabs);
-  const swapped = ([first, second]: [string, string]) =>
-    text.includes(second) && text.indexOf(first) > text.indexOf(second);
-  expect(typists.flatMap((typist) => typist.pairs.filter(swapped))).toEqual([]);
-});
+test(
+  `three browsers type through cut sockets, reloads and killed peers (seed ${SEED})`,
+  { timeout: 600_000 },
+  async () => {
+    const doc = await world.cluster.author("Ines").create("Random", "\n\n\n");
+    const tabs = await Promise.all(["Ana", "Ben", "Cleo"].map((name, peer) => world.open(name, peer, { doc }, true)));
+    tabs.forEach((tab, index) => (tab.network.delayMs = index * 8));
+    // Two blocks of CJK, and one beyond the basic plane, whose characters take two UTF-16 units.
+    const typists = [0x4e00, 0x7000, 0x20000].map((alphabet, index) => new Typist(tabs[index]!, alphabet));
+    for (const { page } of tabs) await page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+    const typing = Promise.all(typists.map((typist) => typist.work()));
+    await Promise.all([typing, killPeers(typing)]);
+    for (const tab of tabs) await tab.saved();
+
+    const expected = typists.flatMap((typist) => [...typist.standing]).sort();
+    await expect.poll(async () => [...(await tabs[0]!.text()).replaceAll("\n", "")].sort()).toEqual(expected);
+    await expect.poll(async () => new Set(await world.cluster.texts(doc)).size).toBe(1);
+    const text = (await world.cluster.texts(doc))[0]!;
+    await world.agreeOn(text, doc, tabs);
+    const swapped = ([first, second]: [string, string]) =>
+      text.includes(second) && text.indexOf(first) > text.indexOf(second);
+    expect(typists.flatMap((typist) => typist.pairs.filter(swapped))).toEqual([]);
+  },
+);

@@ -17,6 +17,7 @@ export interface Replica {
   peer: string;
   machine: string;
   url: string;
+  in_touch: boolean;
 }
 
 export interface Doc {
@@ -169,7 +170,7 @@ export interface Sweep {
   unreachable: string[];
 }
 
-export interface PeerStatus extends Replica {
+export interface PeerStatus extends Omit<Replica, "in_touch"> {
   office: string;
   up: boolean;
   draining: boolean;

@@ -31,8 +31,10 @@ export interface Request {
   count: number;
   /** A peer has applied it. */
   answered: boolean;
-  /** It was sent on an earlier connection too, so a peer that cannot be reached may hold it. */
-  resent: boolean;
+  /** The peer that it last went to, unless that one refused it. */
+  sentTo?: string;
+  /** The peers of earlier connections that may hold it. While there are any, changing it could double it. */
+  holders: string[];
   /** The peer that last answered could not take it. */
   refused?: boolean;
   /** Its number on the present connection. */
@@ -96,7 +98,7 @@ export class Outbox {
   /** Turns the first draft into a request, unless it adds up to nothing. `text` is what it applies to, if known. */
   freeze(run: string, text?: Text): { request: Request; changes?: ChangeSet } | undefined {
     const draft = this.drafts[0]!;
-    const common = { run, base: this.base!, count: draft.count, answered: false, resent: false };
+    const common = { run, base: this.base!, count: draft.count, answered: false, holders: [] };
     if ("undo" in draft) {
       const { undo, redo } = draft;
       const span = undo.spans.at(redo ? draft.done : -1 - draft.done);

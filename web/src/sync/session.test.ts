@@ -40,9 +40,9 @@ class Script {
     return this;
   }
 
-  welcome(text: string, version: string): this {
+  welcome(text: string, version: string, peer = "first"): this {
     return this.hear({
-      welcome: { text, version, patches: [], title: "", authors: null, replicas: [], peer: "", read_only: false },
+      welcome: { text, version, patches: [], title: "", authors: null, replicas: [], peer, read_only: false },
     });
   }
 
@@ -126,7 +126,7 @@ test("typing that no peer has seen is rebased when its base turns out to be lost
   const script = new Script().welcome("lost kept", "v0");
   script.session.lost();
   await script.type(9, "!");
-  script.welcome("kept", "w0").refuse("missing_changes").openRun("r2");
+  script.welcome("kept", "w0", "second").refuse("missing_changes").welcome("kept", "w0").openRun("r2");
   expect(script.screen.toString()).toBe("kept!");
   expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 4, insert: "!" }] });
 });
@@ -136,11 +136,23 @@ test("typing that a dead peer may hold is never rebased unasked", async () => {
   await script.type(3, " two");
   script.answer("c1", "v1", { at: 3, insert: " two" }).other("v2", { at: 0, insert: "lost " });
   script.session.lost();
-  script.welcome("one", "w0").refuse("missing_changes");
+  script.welcome("one", "w0", "second").refuse("missing_changes");
   expect(script.session.obstacle?.lacking).toBe(true);
   expect(script.screen.toString()).toBe("lost one two");
   script.session.sendAfresh();
-  script.welcome("one", "w0").openRun("r2");
+  script.welcome("one", "w0", "third").openRun("r2");
+  expect(script.screen.toString()).toBe("one two");
+  expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 3, insert: " two" }] });
+});
+
+test("typing that its peer lost in a crash is sent afresh, once that peer has asked every replica", async () => {
+  const script = new Script().welcome("lost one", "v0");
+  await script.type(8, " two");
+  script.answer("c1", "v1", { at: 8, insert: " two" }).session.lost();
+  script.welcome("one", "w0", "second").refuse("missing_changes");
+  script.welcome("one", "w0", "first").refuse("missing_changes");
+  script.welcome("one", "w0", "second").openRun("r2");
+  expect(script.session.obstacle).toBeUndefined();
   expect(script.screen.toString()).toBe("one two");
   expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 3, insert: " two" }] });
 });

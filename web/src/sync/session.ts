@@ -44,6 +44,7 @@ export class Session implements LinkEvents {
   /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
   private showing = false;
   private n = 0;
+  private peer = { name: "", reachesAll: false };
   private unanswered: Request[] = [];
   private opening?: { n: number; run?: string };
   /** After a reconnection drafts go at their own old base, so that the peer merges them and nothing is guessed. */
@@ -134,7 +135,7 @@ export class Session implements LinkEvents {
     const index = this.outbox.requests.findIndex((request) => request.refused);
     if (index < 0 || !this.showing) return;
     this.wire.drop();
-    this.thaw(index);
+    this.mirror!.predict(this.outbox.thaw(index, this.mirror!.sent));
     this.obstacle = undefined;
     this.events.moved();
   }
@@ -172,14 +173,15 @@ export class Session implements LinkEvents {
     this.advance();
   }
 
-  private welcome({ text, patches, version }: Welcome): void {
+  private welcome({ text, patches, version, peer, replicas }: Welcome): void {
+    this.peer = { name: peer, reachesAll: replicas.every((replica) => replica.in_touch) };
     if (text === null) this.mirror!.patch(patches, version);
     else if (this.showing) this.mirror!.replace(text, version);
     else this.mirror = new Mirror(textOf(text), version);
     this.online = true;
-    this.recovering = this.outbox.base !== undefined;
+    this.recovering = true;
     for (const request of this.outbox.requests) {
-      request.resent = true;
+      if (request.sentTo) request.holders = [...new Set([...request.holders, request.sentTo])];
       this.send(request);
     }
   }
@@ -208,7 +210,7 @@ export class Session implements LinkEvents {
     this.opening = undefined;
     this.outbox.run = run;
     const request = this.outbox.flight;
-    if (request) this.send(Object.assign(request, { run, resent: false }));
+    if (request) this.sendFirst(Object.assign(request, { run, holders: [] }));
   }
 
   private saved(n: number): void {
@@ -224,16 +226,15 @@ export class Session implements LinkEvents {
     if (request && !request.answered) {
       if (ended) return this.openRun();
       if ("redo" in request.body) return void this.outbox.requests.pop();
-      if (missing && !request.resent && this.showing) return this.thaw(this.outbox.requests.length - 1);
     }
-    if (request) request.refused = true;
+    if (request) {
+      Object.assign(request, { refused: true, sentTo: undefined });
+      // A peer that had it, and now finds it on no replica, lost it in a crash before it spread.
+      if (this.peer.reachesAll) request.holders = request.holders.filter((peer) => peer !== this.peer.name);
+      if (missing && !request.holders.length && this.showing) return this.sendAfresh();
+    }
     this.obstacle = { code, message, lacking: request !== undefined && (missing || ended) };
     this.wire.drop();
-  }
-
-  private thaw(index: number): void {
-    this.mirror!.predict(this.outbox.thaw(index, this.mirror!.sent));
-    this.recovering = this.holding = false;
   }
 
   private openRun(): void {
@@ -242,12 +243,18 @@ export class Session implements LinkEvents {
     this.wire.send({ open: { n: this.n, automatic: true } });
   }
 
+  /** Stores it first: after a crash, a draft that a peer already had would go as a new edit. */
+  private sendFirst(request: Request): void {
+    request.sentTo = this.peer.name;
+    this.events.moved();
+    this.send(request);
+  }
+
   private send(request: Request): void {
     const { run, base, body } = request;
     const n = (request.n = ++this.n);
     this.unanswered.push(request);
-    // Stored before it is first sent: after a crash, a draft that a peer already had would go as a new edit.
-    if (!request.resent) this.events.moved();
+    request.sentTo = this.peer.name;
     this.wire.send("splices" in body ? { edit: { n, run, base, ...body } } : { undo: { n, run, base, ...body } });
   }
 
@@ -281,11 +288,12 @@ export class Session implements LinkEvents {
   private sendDraft(run: string): void {
     const frozen = this.outbox.freeze(run, this.sent);
     if (frozen?.changes && this.showing) this.mirror!.predict(frozen.changes);
-    if (frozen) this.send(frozen.request);
+    if (frozen) this.sendFirst(frozen.request);
   }
 
   private catchUp(): void {
-    if (!this.idle || this.holding || (this.recovering && this.outbox.drafts.length)) return;
+    const chaining = this.holding || (this.recovering && this.outbox.drafts.length > 0);
+    if (!this.idle || (chaining && this.outbox.base !== undefined)) return;
     const mirror = this.mirror!;
     this.recovering = false;
     this.obstacle = undefined;
