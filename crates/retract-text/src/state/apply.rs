@@ -81,8 +81,9 @@ impl Document {
             let fragment = self.tree.get(at);
             let part = Slots { end: slots.end.min(fragment.slots.end), ..slots };
             let marks = self.marks.push(Mark { next: fragment.marks(), ..mark });
-            if hides && fragment.visible() {
-                watch.note_flip(&self.history, &self.tree, at, part);
+            if hides && fragment.visible() && watch.is_on() {
+                let offset = self.tree.position_in(at, part.start);
+                watch.note(&self.history, part, fragment.measure(part.len()), false, offset);
             }
             self.tree.update(at, part, |fragment| {
                 fragment.set_marks(marks);

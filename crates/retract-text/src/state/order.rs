@@ -32,8 +32,8 @@ impl Document {
             fragment.set(Fragment::VISIBLE, visible);
             fragment.set(Fragment::WIDE, wide);
             fragment.set(Fragment::HAS_RIGHT, split.is_some());
-            if visible {
-                let at = || after.map_or_else(Default::default, |(at, n)| self.tree.position_in(at, n + 1));
+            if visible && watch.is_on() {
+                let at = after.map_or_else(Default::default, |(at, n)| self.tree.position_in(at, n + 1));
                 watch.note(&self.history, fragment.slots, fragment.size(), true, at);
             }
             self.tree.insert(after, fragment);

@@ -5,10 +5,10 @@
 
 use smallvec::SmallVec;
 
-use super::{Fragment, MarkKind, OpSet, Standing, Watch};
-use crate::Document;
+use super::{Cursor, Fragment, MarkKind, OpSet, Standing, Watch};
 use crate::history::{Cuts, cut_of};
-use crate::local::{Effect, Op, Ops, Slots, Target};
+use crate::local::{Effect, Op, Ops, Slots, Target, count_step};
+use crate::{Document, Size};
 
 /// What has been written about one target.
 #[derive(Clone, Debug, Default)]
@@ -98,8 +98,12 @@ impl Document {
 
     /// Brings the text up to date after the standing of some operations changed.
     pub(crate) fn settle(&mut self, unsettled: &[Ops], watch: &mut Watch) {
-        for slots in self.affected(unsettled) {
-            self.refresh(slots, watch);
+        let affected = self.affected(unsettled);
+        watch.expect(affected.len());
+        let mut revised = Vec::new();
+        for (first, chosen) in self.tree.leaves_holding(&affected) {
+            self.revise(first, chosen, &mut revised, watch);
+            self.tree.replace_leaf(first, &revised);
         }
     }
 
@@ -134,17 +138,33 @@ impl Document {
         affected
     }
 
-    /// Applies the rule to some slots.
-    fn refresh(&mut self, mut slots: Slots, watch: &mut Watch) {
-        while !slots.is_empty() {
-            let stretch = self.stretch(self.tree.find(slots.first()), slots, &OpSet::EMPTY);
-            let (part, written) = (stretch.slots, stretch.writer == Standing::InEffect);
-            let shows = self.marks.shows(stretch.marks, part.start, written, |kind, op| self.acts(kind, op));
-            if shows != stretch.visible {
-                watch.note_flip(&self.history, &self.tree, stretch.at, part);
-                self.tree.update(stretch.at, part, |fragment| fragment.set(Fragment::VISIBLE, shows));
+    /// Applies the rule to the fragments of a leaf whose bits are set in `chosen`, and gives all its fragments anew.
+    fn revise(&self, first: Cursor, chosen: u64, revised: &mut Vec<Fragment>, watch: &mut Watch) {
+        let mut at = if watch.is_on() { self.tree.position(first) } else { Size::default() };
+        // Only a fragment that was looked at can newly merge, with the one before it or the one after.
+        let may_merge = chosen | chosen << 1;
+        revised.clear();
+        for (index, &whole) in self.tree.leaf(first).iter().enumerate() {
+            let mut rest = whole;
+            while !rest.slots.is_empty() {
+                let mut part = rest;
+                if chosen >> index & 1 == 1 {
+                    count_step();
+                    let (writer, end) = self.even_start(&rest, &OpSet::EMPTY);
+                    part.slots.end = end;
+                    part.set(Fragment::HAS_RIGHT, end < whole.slots.end || whole.has(Fragment::HAS_RIGHT));
+                    let acts = |kind, op| self.acts(kind, op);
+                    let shows = self.marks.shows(part.marks(), part.slots.start, writer == Standing::InEffect, acts);
+                    if shows != part.visible() {
+                        watch.note(&self.history, part.slots, part.measure(part.slots.len()), shows, at);
+                        part.set(Fragment::VISIBLE, shows);
+                    }
+                }
+                (at, rest.slots.start) = (at + part.size(), part.slots.end);
+                if may_merge >> index & 1 == 0 || !revised.last_mut().is_some_and(|last| last.join(part)) {
+                    revised.push(part);
+                }
             }
-            slots.start = part.end;
         }
     }
 }

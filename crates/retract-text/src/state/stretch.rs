@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{Cursor, MarkKind, MarkList, Standing};
+use super::{Cursor, Fragment, MarkKind, MarkList, Standing};
 use crate::Document;
 use crate::history::History;
 use crate::local::{Op, Ops, Slot, Slots, Span};
@@ -81,30 +81,32 @@ impl Stretch {
 }
 
 impl Document {
-    /// The longest stretch at the start of `slots`, whose first is in the fragment at `at`.
-    #[inline]
-    pub(crate) fn stretch(&self, at: Cursor, slots: Slots, set: &OpSet) -> Stretch {
-        let (fragment, first) = (self.tree.get(at), slots.start);
-        let (writer, same_standing) = self.history.chain(slots.chain).standings.at_char(first);
-        let (written, same_side) = locate(&set.written, slots.chain, first);
-        let mut end = slots.end.min(fragment.slots.end).min(same_standing.end).min(same_side.end);
-        if end > first + 1 {
+    /// The standing of the writer of a fragment's first slot, and where the stretch that starts there ends.
+    #[inline(always)]
+    pub(super) fn even_start(&self, fragment: &Fragment, set: &OpSet) -> (Standing, u32) {
+        let Slots { chain, start, end } = fragment.slots;
+        let (writer, same_standing) = self.history.chain(chain).standings.at_char(start);
+        let mut end = end.min(same_standing.end).min(locate(&set.written, chain, start).1.end);
+        if end > start + 1 {
             for mark in self.marks.iter(fragment.marks()).filter(|mark| mark.step != 0) {
-                let Op { chain, seq } = mark.op(first);
+                let Op { chain, seq } = mark.op(start);
                 for ops in [self.history.chain(chain).standings.at(seq).1, locate(&set.ops, chain, seq).1] {
                     end =
-                        end.min(first.saturating_add(if mark.step > 0 { ops.end - seq } else { seq - ops.start + 1 }));
+                        end.min(start.saturating_add(if mark.step > 0 { ops.end - seq } else { seq - ops.start + 1 }));
                 }
             }
         }
-        Stretch {
-            at,
-            slots: Slots { end, ..slots },
-            marks: fragment.marks(),
-            visible: fragment.visible(),
-            writer,
-            written,
-        }
+        (writer, end)
+    }
+
+    /// The longest stretch at the start of `slots`, whose first is in the fragment at `at`.
+    #[inline]
+    pub(crate) fn stretch(&self, at: Cursor, mut slots: Slots, set: &OpSet) -> Stretch {
+        let fragment = self.tree.get(at);
+        slots.end = slots.end.min(fragment.slots.end);
+        let (writer, end) = self.even_start(&Fragment { slots, ..fragment }, set);
+        let (marks, visible, written) = (fragment.marks(), fragment.visible(), set.wrote(slots.first()));
+        Stretch { at, slots: Slots { end, ..slots }, marks, visible, writer, written }
     }
 
     /// The next stretch that is not absent.

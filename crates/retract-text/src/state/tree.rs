@@ -62,7 +62,8 @@ impl Fragment {
         self.slots.chain == slot.chain && slot.n.wrapping_sub(self.slots.start) < self.slots.len()
     }
 
-    fn join(&mut self, next: Self) -> bool {
+    #[inline]
+    pub fn join(&mut self, next: Self) -> bool {
         let joins = (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0 && self.slots.join(next.slots);
         if joins {
             self.meta = next.meta;
@@ -316,6 +317,50 @@ impl Tree {
         self.settle(at);
     }
 
+    /// The leaves that hold some slots, in document order: each one's first fragment, and a bit for each that holds any.
+    pub fn leaves_holding(&self, spans: &[Slots]) -> Vec<(Cursor, u64)> {
+        let (mut leaves, mut last) = (Vec::<(Cursor, u64)>::new(), self.hint);
+        for &(mut slots) in spans {
+            while !slots.is_empty() {
+                // Edits mostly move forwards, so the next slots tend to be a little further on in the same leaf.
+                let further =
+                    self.leaf(last).iter().skip(last.index as usize).position(|next| next.holds(slots.first()));
+                last = further.map_or_else(
+                    || self.find(slots.first()),
+                    |step| Cursor { index: last.index + step as u32, ..last },
+                );
+                match leaves.last_mut() {
+                    Some((first, chosen)) if first.leaf == last.leaf => *chosen |= 1 << last.index,
+                    _ => leaves.push((Cursor { index: 0, ..last }, 1 << last.index)),
+                }
+                slots.start = self.get(last).slots.end;
+            }
+        }
+        leaves.sort_by_cached_key(|(first, _)| self.order(*first));
+        leaves.dedup_by(|(next, more), (first, chosen)| {
+            *chosen |= if next == first { *more } else { 0 };
+            next == first
+        });
+        leaves
+    }
+
+    /// All fragments of the leaf that a cursor is in.
+    #[inline]
+    pub fn leaf(&self, at: Cursor) -> &[Fragment] {
+        &self.leaves[at.leaf as usize].fragments
+    }
+
+    /// Gives a leaf the same slots in other fragments. Cursors into other leaves stay valid.
+    pub fn replace_leaf(&mut self, at: Cursor, revised: &[Fragment]) {
+        let leaf = &mut self.leaves[at.leaf as usize];
+        leaf.fragments.clear();
+        leaf.fragments.reserve_exact(revised.len());
+        leaf.fragments.extend_from_slice(revised);
+        let before = self.inners[leaf.up.parent as usize].sizes[leaf.up.rank as usize];
+        self.grow(at.leaf, sum(revised.iter().map(Fragment::size)) - before);
+        self.settle(at);
+    }
+
     /// Notes that the last slot of a fragment has a right child.
     pub fn note_right_child(&mut self, at: Cursor) {
         self.leaves[at.leaf as usize].fragments[at.index as usize].set(Fragment::HAS_RIGHT, true);
@@ -359,15 +404,17 @@ impl Tree {
     #[inline]
     fn settle(&mut self, at: Cursor) {
         self.hint = at;
-        let fragments = &mut self.leaves[at.leaf as usize].fragments;
-        if fragments.len() > LEAF {
-            let half = fragments.len() / 2;
-            let moved = fragments.split_off(half);
-            fragments.shrink_to_fit();
+        while self.leaves[at.leaf as usize].fragments.len() > LEAF {
+            let fragments = &mut self.leaves[at.leaf as usize].fragments;
+            let kept = fragments.len() - LEAF / 2;
+            let moved = fragments.split_off(kept);
+            if kept <= LEAF {
+                fragments.shrink_to_fit();
+            }
             let leaf = self.leaves.len() as u32;
             moved.iter().for_each(|fragment| self.homes.assign(fragment.slots, leaf));
             self.add_leaf_after(at.leaf, moved);
-            if let Some(index) = at.index.checked_sub(half as u32) {
+            if let Some(index) = at.index.checked_sub(kept as u32) {
                 self.hint = Cursor { leaf, index };
             }
         }
