@@ -6,8 +6,7 @@ use retract_store::Request;
 use retract_text::{Change, ChangeId, Document, Head, Patch, Received, Written};
 use serde_bytes::Bytes;
 
-use crate::catalog::Role;
-use crate::wire::{DocMessage, Mark};
+use crate::wire::{DocMessage, Mark, Urgency};
 use crate::{Action, Changed, DocId, Error, Node, PeerId, Time};
 
 /// By then a pull has fetched an orphan's parents, or will fetch the orphan with them.
@@ -15,10 +14,18 @@ const ORPHAN_MS: u64 = 10_000;
 /// What a waiting change costs besides its own bytes.
 const ORPHAN_OVERHEAD_BYTES: usize = 200;
 
-/// A change from elsewhere. `push` is set if it came live from its origin, which awaits an answer.
+/// A change came live from its origin, which awaits an answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Pushed {
+    pub origin: PeerId,
+    pub mark: Mark,
+    pub urgency: Urgency,
+}
+
+/// A change from elsewhere.
 pub(crate) struct Arrival {
     pub change: Change,
-    pub push: Option<(PeerId, Mark)>,
+    pub push: Option<Pushed>,
 }
 
 impl Arrival {
@@ -110,19 +117,30 @@ impl Node {
         let Some(change) = written.change else { return written.id };
         self.counters.changes_written += 1;
         self.record(doc, &change, written.patches, Some(self.me));
-        let mark = self.note_unsaved(doc, written.id.head());
-        let entry = &self.docs[&doc];
-        self.links.tell_each(&entry.others, doc, DocMessage::Push { mark, change: Bytes::new(change.bytes()) });
-        if entry.role == Role::Guest || entry.fingerprint == 0 {
-            entry.others.clone().into_iter().for_each(|peer| self.want(peer));
-        }
+        self.push(doc, &change);
         // A retry elsewhere can have built this very change first, and others can have built on it.
         let children = self.take_orphans(doc, written.id.head());
         self.receive(doc, children);
         written.id
     }
 
-    pub(crate) fn on_push(&mut self, from: PeerId, doc: DocId, mark: Mark, bytes: &[u8]) {
+    fn push(&mut self, doc: DocId, change: &Change) {
+        let usual = if self.saving.is_busy() { Urgency::Usual } else { Urgency::Sole };
+        let mark = self.note_unsaved(doc, change.id().head());
+        let entry = &self.docs[&doc];
+        let confirmers = self.confirmers(entry.homes());
+        for peer in &entry.others {
+            let urgency = if confirmers.as_ref().is_none_or(|two| two.contains(peer)) { usual } else { Urgency::Spare };
+            self.links.tell(*peer, doc, DocMessage::Push { mark, urgency, change: Bytes::new(change.bytes()) });
+        }
+        if entry.fingerprint == 0 {
+            // The document is not in any digest, so nothing else keeps these links up.
+            entry.others.clone().into_iter().for_each(|peer| self.want(peer));
+        }
+    }
+
+    pub(crate) fn on_push(&mut self, doc: DocId, push: Pushed, bytes: &[u8]) {
+        let from = push.origin;
         let Ok(change) = Change::decode(bytes) else {
             self.counters.bad_frames += 1;
             return;
@@ -130,7 +148,7 @@ impl Node {
         let Some(live) = self.live.get_mut(&doc) else { return };
         live.use_now(self.now);
         let (id, was_empty) = (change.id(), live.document.operations() == 0 && live.salvage.is_none());
-        self.receive(doc, [Arrival { change, push: Some((from, mark)) }]);
+        self.receive(doc, [Arrival { change, push: Some(push) }]);
         if !self.holds(doc, &id.into()) {
             self.note_lag(doc, from, id.into(), false);
         } else if was_empty {
@@ -150,7 +168,7 @@ impl Node {
                 Ok(Received::Applied(patches)) => {
                     grew = true;
                     self.counters.changes_received += 1;
-                    self.record(doc, &arrival.change, patches, arrival.push.map(|(origin, _)| origin));
+                    self.record(doc, &arrival.change, patches, arrival.push.map(|push| push.origin));
                     freed.extend(self.take_orphans(doc, arrival.change.id().head()));
                 }
                 Ok(Received::Duplicate) => {}
@@ -163,8 +181,8 @@ impl Node {
                     continue;
                 }
             }
-            if let Some((origin, mark)) = arrival.push {
-                self.confirm_when_durable(origin, doc, DocMessage::Stored { mark });
+            if let Some(Pushed { origin, mark, urgency }) = arrival.push {
+                self.confirm_when_durable(origin, doc, DocMessage::Stored { mark, urgency });
             }
         }
         if grew {

@@ -40,6 +40,8 @@ pub(crate) struct Entry {
     /// Servers whose whole copy this peer has held at some time since its start.
     pub checked: Peers,
     pub caught_up: bool,
+    /// When this peer saw the document being created, if it did.
+    pub made_ms: Option<u64>,
     /// The ticket of the last append, and the logical time of the last change to the copy or its placement.
     pub appended: u64,
     pub altered: Mark,
@@ -59,6 +61,7 @@ impl Entry {
             fingerprint: 0,
             checked: Peers::new(),
             caught_up: false,
+            made_ms: None,
             appended: 0,
             altered: 0,
             snapshot_job: None,

@@ -147,7 +147,7 @@ impl Node {
     /// The document was made a moment ago, by `origin`, so there is nothing to catch up on elsewhere.
     pub(crate) fn note_new_document(&mut self, doc: DocId, origin: PeerId) {
         if let Some(entry) = self.docs.get_mut(&doc) {
-            entry.fetched = false;
+            (entry.fetched, entry.made_ms) = (false, Some(self.now.steady_ms));
             entry.checked.push(origin);
             entry.caught_up = origin == self.me;
             self.note_whole(doc);

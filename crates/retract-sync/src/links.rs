@@ -1,9 +1,9 @@
 //! The open links, and the frame that is being filled for each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::entropy::Comparison;
-use crate::wire::{self, Beat, DocMessage, Message};
+use crate::wire::{self, Beat, DocMessage, Message, Urgency};
 use crate::{Action, Credential, DocId, PeerId};
 
 /// A frame goes out once it is this full, so that one link's bulk does not sit in one allocation.
@@ -19,7 +19,9 @@ pub(crate) struct Link {
     /// The frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
     sent: u32,
+    sent_ms: u64,
     frame: Vec<u8>,
+    due_ms: Option<u64>,
 }
 
 impl Link {
@@ -32,7 +34,9 @@ impl Link {
             comparison: Comparison::default(),
             expected: 0,
             sent: 0,
+            sent_ms: 0,
             frame: Vec::new(),
+            due_ms: None,
         }
     }
 
@@ -49,15 +53,46 @@ impl Link {
     }
 }
 
-#[derive(Default)]
+/// How soon a message has to leave. Packets are scarcer than CPU time, so what can wait shares a frame.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Haste {
+    Now,
+    /// Now if the link has been quiet, and otherwise one pace after its last frame.
+    Paced,
+    /// With the next frame, or after this many milliseconds.
+    Within(u64),
+}
+
+fn haste(message: &Message) -> Haste {
+    match message {
+        Message::Doc(_, message) => match message {
+            DocMessage::Push { urgency: Urgency::Sole, .. } | DocMessage::Stored { urgency: Urgency::Sole, .. } => {
+                Haste::Now
+            }
+            DocMessage::Stored { urgency: Urgency::Spare, .. } | DocMessage::Have { .. } => Haste::Within(150),
+            DocMessage::Push { .. } | DocMessage::Stored { .. } => Haste::Paced,
+            DocMessage::Presence(_) => Haste::Within(30),
+            _ => Haste::Now,
+        },
+        Message::Beat(_) => Haste::Within(150),
+        _ => Haste::Now,
+    }
+}
+
 pub(crate) struct Links {
     pub open: BTreeMap<PeerId, Link>,
-    /// The links with a frame begun, in the order of their first message.
-    filling: VecDeque<PeerId>,
+    pub now_ms: u64,
+    pace_ms: u64,
+    /// The links with a frame begun, by when it has to leave.
+    due: BTreeSet<(u64, PeerId)>,
     full: VecDeque<(PeerId, Vec<u8>)>,
 }
 
 impl Links {
+    pub fn new(now_ms: u64, pace_ms: u64) -> Self {
+        Self { open: BTreeMap::new(), now_ms, pace_ms, due: BTreeSet::new(), full: VecDeque::new() }
+    }
+
     pub fn is_server(&self, peer: PeerId) -> bool {
         self.open.get(&peer).is_some_and(Link::is_server)
     }
@@ -69,11 +104,18 @@ impl Links {
             link.frame.reserve(256);
             wire::begin_frame(&mut link.frame, link.sent);
             link.sent = link.sent.wrapping_add(1);
-            self.filling.push_back(peer);
         }
         wire::put(&mut link.frame, message);
+        let due_ms = match haste(message) {
+            Haste::Now => 0,
+            Haste::Paced => link.sent_ms + self.pace_ms,
+            Haste::Within(ms) => self.now_ms + ms,
+        };
         if link.frame.len() >= FULL_FRAME_BYTES {
             self.full.push_back((peer, std::mem::take(&mut link.frame)));
+        } else if link.due_ms.is_none_or(|sooner_ms| due_ms < sooner_ms) {
+            link.due_ms.replace(due_ms).inspect(|later_ms| _ = self.due.remove(&(*later_ms, peer)));
+            self.due.insert((due_ms, peer));
         }
     }
 
@@ -89,16 +131,25 @@ impl Links {
     }
 
     pub fn remove(&mut self, peer: PeerId) -> Option<Link> {
+        let link = self.open.remove(&peer)?;
         self.full.retain(|(other, _)| *other != peer);
-        self.open.remove(&peer)
+        link.due_ms.inspect(|due_ms| _ = self.due.remove(&(*due_ms, peer)));
+        Some(link)
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.due.first().map(|(due_ms, _)| *due_ms)
     }
 
     pub fn poll_frame(&mut self) -> Option<Action> {
         if let Some((peer, bytes)) = self.full.pop_front() {
             return Some(Action::Send { peer, bytes });
         }
-        while let Some(peer) = self.filling.pop_front() {
-            if let Some(link) = self.open.get_mut(&peer).filter(|link| !link.frame.is_empty()) {
+        while self.next_deadline()? <= self.now_ms {
+            let (_, peer) = self.due.pop_first()?;
+            let link = self.open.get_mut(&peer).expect("a closed link has nothing due");
+            (link.due_ms, link.sent_ms) = (None, self.now_ms);
+            if !link.frame.is_empty() {
                 return Some(Action::Send { peer, bytes: std::mem::take(&mut link.frame) });
             }
         }

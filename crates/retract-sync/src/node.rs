@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use retract_store::{Completion, Recovered};
 
+use crate::apply::Pushed;
 use crate::catalog::{Changes, Entry};
 use crate::catch_up::Mending;
 use crate::contacts::Contacts;
@@ -85,6 +86,7 @@ impl Node {
         let Config { me, join, seed, tuning } = config;
         let mut node = Self {
             me: me.id,
+            links: Links::new(now.steady_ms, tuning.pace_ms),
             tuning,
             now,
             started_ms: now.steady_ms,
@@ -102,7 +104,6 @@ impl Node {
             roster: recovered.blobs.get(roster::BLOB).and_then(|bytes| Roster::decode(bytes)).unwrap_or_default(),
             ring: Ring::default(),
             gossip: Gossip::default(),
-            links: Links::default(),
             contacts: Contacts::default(),
             docs: BTreeMap::new(),
             live: BTreeMap::new(),
@@ -154,6 +155,7 @@ impl Node {
     /// Callers on several threads can read the clock in one order and arrive in another.
     pub(crate) fn enter(&mut self, now: Time) {
         self.now = Time { steady_ms: now.steady_ms.max(self.now.steady_ms), ..now };
+        self.links.now_ms = self.now.steady_ms;
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -168,8 +170,8 @@ impl Node {
 
     /// When to call `handle_tick`, on the steady clock.
     pub fn next_deadline(&self) -> u64 {
-        let waits = self.saving.next_deadline().into_iter().chain(self.requests.next_deadline());
-        waits.fold(self.next_tick_ms(), u64::min)
+        let deadlines = [self.saving.next_deadline(), self.requests.next_deadline(), self.links.next_deadline()];
+        deadlines.into_iter().flatten().fold(self.next_tick_ms(), u64::min)
     }
 
     fn next_tick_ms(&self) -> u64 {
@@ -292,8 +294,10 @@ impl Node {
             // A partial copy may lack the change that restricted the document. The laptop will ask again.
             DocMessage::Pull { .. } | DocMessage::AskPart { .. }
                 if !self.links.is_server(from) && self.is_partial_copy(doc) => {}
-            DocMessage::Push { mark, change } => self.on_push(from, doc, mark, change),
-            DocMessage::Stored { mark } => self.on_stored(from, doc, mark),
+            DocMessage::Push { mark, urgency, change } => {
+                self.on_push(doc, Pushed { origin: from, mark, urgency }, change)
+            }
+            DocMessage::Stored { mark, .. } => self.on_stored(from, doc, mark),
             DocMessage::Confirm { mark, version } => self.on_confirm(from, doc, mark, version),
             DocMessage::Confirmed { mark } => self.on_confirmed(from, doc, mark),
             DocMessage::Have { version } => self.on_have(from, doc, version),

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::Role;
 use crate::wire::{DocMessage, Mark};
-use crate::{DocId, Error, Node, Outcome, PeerId, Ticket};
+use crate::{DocId, Error, MAX_REPLICAS, Node, Outcome, PeerId, Ticket};
 
 /// A push that goes unanswered this long is followed by a `Confirm`, which needs no earlier message to have arrived.
 const CONFIRM_AFTER_MS: u64 = 250;
@@ -167,6 +167,20 @@ impl Node {
     fn is_second_machine(&self, peer: PeerId) -> bool {
         let own = &self.own_entry().profile.machine;
         self.links.is_server(peer) && self.member(peer).is_some_and(|member| member.profile.machine != *own)
+    }
+
+    /// Of more than two homes, the two whose answers are wanted at once: healthy ones, in this office if possible.
+    /// With two, one that dies or stalls still costs nothing.
+    pub(crate) fn confirmers(&self, homes: &[PeerId]) -> Option<[PeerId; 2]> {
+        if homes.len() <= 2 {
+            return None;
+        }
+        let mut ranked = SmallVec::<[PeerId; MAX_REPLICAS]>::from_slice(homes);
+        let office = &self.own_entry().profile.office;
+        let is_far = |peer: PeerId| self.member(peer).is_none_or(|member| member.profile.office != *office);
+        ranked.retain(|peer| self.is_healthy(*peer) && self.is_second_machine(*peer));
+        ranked.sort_by_key(|peer| is_far(*peer));
+        ranked.first_chunk().copied()
     }
 
     pub(crate) fn on_stored(&mut self, from: PeerId, doc: DocId, mark: Mark) {

@@ -4,6 +4,7 @@ use crate::catalog::{Entry, Role};
 use crate::{Counters, DocId, Node, PeerId, Status};
 
 const EXAMPLES: usize = 20;
+const NEW_MS: u64 = 2_000;
 
 impl Node {
     /// Looks at every summary.
@@ -53,7 +54,9 @@ impl Node {
     /// A home counts as a copy only once it has been seen to hold the document, so the number of short documents
     /// falls as a new machine fills, not as it joins.
     fn other_copies<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a PeerId> {
-        entry.homes().iter().filter(|home| self.is_healthy(**home) && entry.checked.contains(home))
+        // The homes of a new document tell each other of their copies within a second.
+        let just_made = entry.made_ms.is_some_and(|made_ms| self.now.steady_ms - made_ms < NEW_MS);
+        entry.homes().iter().filter(move |home| self.is_healthy(**home) && (just_made || entry.checked.contains(home)))
     }
 
     /// Of the homes that are in touch, the one with the lowest ID reports.

@@ -54,12 +54,14 @@ pub(crate) enum DocMessage<'a> {
     /// A change just written at the sender. Answered by `Stored`.
     Push {
         mark: Mark,
+        urgency: Urgency,
         #[serde(borrow)]
         change: &'a Bytes,
     },
     /// A home has the pushed change and its ancestors on disk.
     Stored {
         mark: Mark,
+        urgency: Urgency,
     },
     /// All that the sender holds. Answered by `Confirmed`, after fetching what is missing.
     Confirm {
@@ -115,6 +117,16 @@ pub(crate) struct Slice {
     /// On the last slice: what the sender held when asked.
     pub end: Option<Version>,
     pub quality: Quality,
+}
+
+/// How much a save depends on one push and its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Urgency {
+    /// The origin has nothing else in flight, so holding it back would batch nothing and only slow a lone writer.
+    Sole,
+    Usual,
+    /// Two other homes will answer at once.
+    Spare,
 }
 
 /// What a copy is good for.
