@@ -2,9 +2,12 @@
 
 use std::io;
 use std::sync::Mutex;
+use std::time::Instant;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+
+use super::pacer::Pacer;
 
 pub const MAX_FRAME: usize = 64 << 20;
 
@@ -73,16 +76,19 @@ impl Outbox {
         if queued.len() > MAX_QUEUED || frame.len() > MAX_FRAME {
             return Err(Overflow);
         }
+        if queued.is_empty() {
+            self.filled.notify_one();
+        }
         put_frame(&mut queued, frame);
-        self.filled.notify_one();
         Ok(())
     }
 
     /// Writes until the stream fails.
-    pub async fn drain_into(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut batch = Vec::new();
+    pub async fn drain_into(&self, mut stream: impl AsyncWrite + Unpin, pacer: &Pacer) -> io::Result<()> {
+        let (mut batch, mut written) = (Vec::new(), Instant::now());
         loop {
             self.filled.notified().await;
+            pacer.link_turn(&mut written).await;
             std::mem::swap(&mut batch, &mut self.queued.lock().expect("no holder of the lock panics"));
             stream.write_all(&batch).await?;
             stream.flush().await?;

@@ -33,6 +33,20 @@ pub(crate) struct Graph {
     pub heads: Lvs,
 }
 
+/// The last item of the leading ones that pass a test, which the first does. Gallops back from the end, since recent
+/// changes are asked for most.
+#[inline]
+pub(crate) fn last_where<T>(items: &[T], passes: impl Fn(&T) -> bool) -> usize {
+    let (mut high, mut step) = (items.len(), 1);
+    loop {
+        let low = high.saturating_sub(step);
+        if low == 0 || passes(&items[low]) {
+            return low + items[low + 1..high].partition_point(passes);
+        }
+        (high, step) = (low, step * 4);
+    }
+}
+
 impl Graph {
     /// Adds a change of `count` operations. Returns the index of its segment if it starts one.
     pub fn push(&mut self, first: Op, count: u32, parents: &[Lv]) -> Option<u32> {
@@ -58,16 +72,8 @@ impl Graph {
         self.segments.len() as u32 - 1
     }
 
-    /// Gallops back from the newest segment, since recent changes are asked for most.
     pub fn segment_of(&self, lv: Lv) -> usize {
-        let (mut high, mut step) = (self.segments.len(), 1);
-        loop {
-            let low = high.saturating_sub(step);
-            if self.segments[low].lv <= lv {
-                return low + self.segments[low + 1..high].partition_point(|segment| segment.lv <= lv);
-            }
-            (high, step) = (low, step * 4);
-        }
+        last_where(&self.segments, |segment| segment.lv <= lv)
     }
 
     pub fn segment_end(&self, index: usize) -> Lv {

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 pub use backlog::Backlog;
 use chain::Chain;
-use graph::{Graph, Lvs, Segment};
+use graph::{Graph, Lvs, Segment, last_where};
 pub(crate) use hashes::Hashes;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
@@ -141,12 +141,7 @@ impl History {
     fn segment(&self, op: Op) -> &Segment {
         let segments = &self.chain(op.chain).segments;
         let at = |index: u32| &self.graph.segments[index as usize];
-        let last = at(*segments.last().expect("a chain with operations has a segment"));
-        if last.seq <= op.seq {
-            last
-        } else {
-            at(segments[segments.partition_point(|&index| at(index).seq <= op.seq) - 1])
-        }
+        at(segments[last_where(segments, |&index| at(index).seq <= op.seq)])
     }
 
     pub fn lv(&self, op: Op) -> Lv {

@@ -9,7 +9,7 @@ mod rooms;
 mod session;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{FromRequestParts, Request, State};
@@ -22,13 +22,14 @@ use retract_api::{Code, Read, limits};
 use retract_sync::DocId;
 use tokio::time::timeout;
 
-use self::outbox::Outbox;
+use self::outbox::{Outbox, Urgency};
 pub use self::rooms::Rooms;
 use self::session::Session;
 use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{Api, relay};
+use crate::net::pacer::Pacer;
 use crate::now_ms;
 
 /// The library clears its whole read buffer before each read, so a large one costs time as well as memory.
@@ -36,6 +37,8 @@ const READ_BUFFER_BYTES: usize = 2 << 10;
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// How long a closing connection gets to take its last lines.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
+/// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
+const ECHO_WAIT: Duration = Duration::from_millis(10);
 const HEARTBEAT: Duration = Duration::from_secs(5);
 
 pub(super) async fn connect(State(api): State<Api>, request: Request) -> Result<Response> {
@@ -62,7 +65,7 @@ async fn serve(api: Api, doc: DocId, socket: WebSocket) {
         let first = timeout(HELLO_WAIT, session::next_frame(&mut frames)).await;
         let Some(first) = first.map_err(|_| Failure::new(Code::Unauthorized, "no hello came"))?? else { return Ok(()) };
         let (hello, rest) = first.split_once('\n').unwrap_or((&first, ""));
-        let (handle, hello) = greet(api, doc, hello).await?;
+        let (handle, hello) = greet(api.clone(), doc, hello).await?;
         Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
     };
     tokio::select! {
@@ -70,7 +73,7 @@ async fn serve(api: Api, doc: DocId, socket: WebSocket) {
         biased;
         result = read => if let Err(failure) = result { outbox.fail(failure) },
         () = outbox.closed() => {}
-        _ = write(&outbox, &mut sink) => return,
+        _ = write(&outbox, &mut sink, &api.core.0.pacer) => return,
     }
     let farewell = async {
         if let Some(lines) = outbox.take() {
@@ -95,13 +98,19 @@ async fn greet(api: Api, doc: DocId, line: &str) -> Result<(Handle, Hello)> {
 }
 
 /// Sends all that has gathered as one frame, so that a busy connection costs fewer system calls per message.
-async fn write(outbox: &Outbox, sink: &mut SplitSink<WebSocket, Message>) -> Result<(), axum::Error> {
+async fn write(outbox: &Outbox, sink: &mut SplitSink<WebSocket, Message>, pacer: &Pacer) -> Result<(), axum::Error> {
+    let mut written = Instant::now();
     let mut heartbeat = tokio::time::interval_at(tokio::time::Instant::now() + HEARTBEAT, HEARTBEAT);
     loop {
         tokio::select! {
             biased;
-            lines = outbox.lines() => sink.send(Message::text(lines)).await?,
+            () = outbox.holds(Urgency::Echo) => {}
             _ = heartbeat.tick() => outbox.send(&PeerMessage::Pong {}),
+        }
+        timeout(ECHO_WAIT, outbox.holds(Urgency::News)).await.ok();
+        pacer.client_turn(&mut written).await;
+        if let Some(lines) = outbox.take() {
+            sink.send(Message::text(lines)).await?;
         }
     }
 }

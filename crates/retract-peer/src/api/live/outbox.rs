@@ -16,6 +16,8 @@ pub struct Outbox(Mutex<State>);
 #[derive(Default)]
 struct State {
     lines: String,
+    /// That of the most urgent line.
+    urgency: Option<Urgency>,
     closed: bool,
     /// The connection's one task, while it has nothing to write.
     idle: Option<Waker>,
@@ -23,9 +25,25 @@ struct State {
     task: Option<Waker>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A client's own change, which is on its screen already.
+    Echo,
+    News,
+}
+
 impl Outbox {
     /// Adds one message, given in pieces. One of any size is taken unless the client is already too far behind.
     pub fn push(&self, pieces: &[&str]) {
+        self.add(pieces, Urgency::News);
+    }
+
+    /// As [`Outbox::push`], for a line that can wait for the news that it is saved.
+    pub fn echo(&self, pieces: &[&str]) {
+        self.add(pieces, Urgency::Echo);
+    }
+
+    fn add(&self, pieces: &[&str], urgency: Urgency) {
         let mut state = self.state();
         if state.closed {
             return;
@@ -39,6 +57,7 @@ impl Outbox {
             state.lines.push('\n');
         }
         pieces.iter().for_each(|piece| state.lines.push_str(piece));
+        state.urgency = state.urgency.max(Some(urgency));
         if let Some(task) = state.idle.take() {
             task.wake();
         }
@@ -64,19 +83,22 @@ impl Outbox {
     }
 
     pub fn take(&self) -> Option<String> {
-        Some(std::mem::take(&mut self.state().lines)).filter(|lines| !lines.is_empty())
+        let mut state = self.state();
+        state.urgency = None;
+        Some(std::mem::take(&mut state.lines)).filter(|lines| !lines.is_empty())
     }
 
-    pub async fn lines(&self) -> String {
+    /// Waits until it holds a line that is at least this urgent.
+    pub async fn holds(&self, urgency: Urgency) {
         poll_fn(|context| {
             let mut state = self.state();
-            if state.lines.is_empty() {
-                state.idle = Some(context.waker().clone());
-                return Poll::Pending;
+            if state.urgency >= Some(urgency) {
+                return Poll::Ready(());
             }
-            Poll::Ready(std::mem::take(&mut state.lines))
+            state.idle = Some(context.waker().clone());
+            Poll::Pending
         })
-        .await
+        .await;
     }
 
     pub async fn closed(&self) {

@@ -207,7 +207,7 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room) {
             Some((index, n)) => {
                 client.send_answers(index, &room.version);
                 client.answers.pop_front();
-                client.outbox.push(&[lines::CHANGE, &lines::own_fields(n, *id, false), fields]);
+                client.outbox.echo(&[lines::CHANGE, &lines::own_fields(n, *id, false), fields]);
             }
             None => client.outbox.push(&[lines::CHANGE, fields]),
         }

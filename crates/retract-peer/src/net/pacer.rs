@@ -1,0 +1,86 @@
+//! Trades a few milliseconds for fewer packets, and only when the peer is busy.
+//!
+//! A packet costs the kernel and the network more than the edit in it costs the peer. While live sockets are written
+//! to more often than a budget allows, each socket leaves a gap after a write, and what gathers meanwhile shares the
+//! next one. A quiet socket, and any socket of a quiet peer, is written to at once.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// The gap grows or shrinks by one step after each window.
+const WINDOW: Duration = Duration::from_millis(20);
+const STEP: Duration = Duration::from_millis(1);
+
+pub struct Pacer {
+    /// Writes to live sockets in a window, and the longest gap in steps, and how many times shorter a link's is.
+    knobs: [u32; 3],
+    state: Mutex<State>,
+}
+
+struct State {
+    window: Instant,
+    writes: u32,
+    steps: u32,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        let trial = std::env::var("RETRACT_PACE").ok();
+        let trial = trial.and_then(|text| text.split(',').flat_map(str::parse).collect::<Vec<_>>().try_into().ok());
+        Self { knobs: trial.unwrap_or([20, 6, 3]), state: Mutex::new(State { window: now, writes: 0, steps: 0 }) }
+    }
+
+    /// Waits until a client's socket that was last written to at `last` may be written to again, and counts that write.
+    pub async fn client_turn(&self, last: &mut Instant) {
+        wait(last, self.gap(Instant::now(), 1)).await;
+    }
+
+    /// A save crosses a link twice, so its gap is shorter.
+    pub async fn link_turn(&self, last: &mut Instant) {
+        wait(last, self.gap(Instant::now(), 0) / self.knobs[2]).await;
+    }
+
+    fn gap(&self, now: Instant, writes: u32) -> Duration {
+        let mut state = self.state.lock().expect("no holder of the lock panics");
+        let elapsed = now.saturating_duration_since(state.window);
+        if elapsed >= WINDOW {
+            let windows = elapsed.div_duration_f32(WINDOW) as u32;
+            let over = state.writes > self.knobs[0].saturating_mul(windows);
+            let steps = if over { self.knobs[1].min(state.steps + 1) } else { state.steps.saturating_sub(windows) };
+            *state = State { window: now, writes: 0, steps };
+        }
+        state.writes += writes;
+        STEP * state.steps
+    }
+}
+
+/// Timers fire on the next whole millisecond, so a wait of less than half of one is skipped and the rest are centred.
+async fn wait(last: &mut Instant, gap: Duration) {
+    let due = *last + gap.saturating_sub(STEP / 2);
+    *last = Instant::now();
+    if due > *last {
+        tokio::time::sleep_until(due.into()).await;
+        *last = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn there_is_a_gap_only_while_the_budget_is_exceeded() {
+        let mut now = Instant::now();
+        let pacer = Pacer::new(now);
+        let mut after_a_second_of = |writes_a_second: u32| {
+            let write = |_| {
+                now += Duration::from_secs(1) / writes_a_second;
+                pacer.gap(now, 1)
+            };
+            (0..writes_a_second).map(write).fold(Duration::ZERO, |_, gap| gap)
+        };
+        assert_eq!(after_a_second_of(900), Duration::ZERO);
+        assert_eq!(after_a_second_of(5_000), STEP * 6);
+        assert_eq!(after_a_second_of(2), Duration::ZERO);
+    }
+}
