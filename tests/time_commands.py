@@ -1,4 +1,4 @@
-"""Times every client command and MCP tool on a small and on a huge document. `./test` does not run it.
+"""Times every client command and MCP tool on a small, a huge and a crowded document. `./test` does not run it.
 
 cargo build --release && RETRACT_BIN=target/release/retract .venv/bin/pytest -s tests/time_commands.py
 """
@@ -11,6 +11,7 @@ import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,9 +33,10 @@ class Size:
     copies: int
     keystrokes: int
     between: int
+    crowd: int = 0
 
 
-SIZES = [Size("small", 1, 0, 0), Size("huge", 300, 3_000_000, 40)]
+SIZES = [Size("small", 1, 0, 0), Size("huge", 300, 3_000_000, 40), Size("crowded", 1, 0, 0, 20_000)]
 
 
 class Times(defaultdict[str, list[float]]):
@@ -89,6 +91,13 @@ def build(cluster: Cluster, size: Size) -> tuple[str, str]:
     places, version = [found.start() for found in re.finditer(r"\n\n", text)], made["version"]
     for _ in range(size.keystrokes // 10_000):
         version = lawyer.write(afterthoughts(places, 10_000, chance), version)
+
+    def crowd(index: int) -> None:
+        lawyer.post("runs", {"label": f"Task {index}"})
+        lawyer.post(f"{cluster.urls[0]}/v1/docs", {"title": f"Contract {index}", "text": "Fees are due."})
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(crowd, range(size.crowd)))
     words = [word for word in re.finditer(r"(?<= )[a-z]{4,}(?= )", text) if word[0] != "hours"]
     for word in words[::3][:AGENT_EDITS]:
         version = agent.write([{"at": word.start(), "delete": len(word[0]), "insert": word[0].upper()}], version)
