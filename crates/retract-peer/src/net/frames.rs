@@ -2,12 +2,9 @@
 
 use std::io;
 use std::sync::Mutex;
-use std::time::Instant;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-
-use super::pacer::Pacer;
 
 pub const MAX_FRAME: usize = 64 << 20;
 
@@ -84,11 +81,10 @@ impl Outbox {
     }
 
     /// Writes until the stream fails.
-    pub async fn drain_into(&self, mut stream: impl AsyncWrite + Unpin, pacer: &Pacer) -> io::Result<()> {
-        let (mut batch, mut written) = (Vec::new(), Instant::now());
+    pub async fn drain_into(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut batch = Vec::new();
         loop {
             self.filled.notified().await;
-            pacer.link_turn(&mut written).await;
             std::mem::swap(&mut batch, &mut self.queued.lock().expect("no holder of the lock panics"));
             stream.write_all(&batch).await?;
             stream.flush().await?;

@@ -179,7 +179,7 @@ async fn carry(core: &Core, stream: Stream, link: Link, dialled: Option<&str>) {
     let ended = tokio::select! {
         biased;
         () = link.closing.notified() => Ok(()),
-        ended = link.outbox.drain_into(writer, &core.0.pacer) => ended,
+        ended = link.outbox.drain_into(writer) => ended,
         ended = read_frames(reader, |frame| core.with(|node, now| node.handle_message(now, peer, frame))) => ended,
     };
     tracing::info!(%peer, reason = ended.err().map_or("closed here".to_owned(), |error| error.to_string()), "link down");

@@ -12,8 +12,8 @@ const WINDOW: Duration = Duration::from_millis(20);
 const STEP: Duration = Duration::from_millis(1);
 
 pub struct Pacer {
-    /// Writes to live sockets in a window, and the longest gap in steps, and how many times shorter a link's is.
-    knobs: [u32; 3],
+    /// Writes to live sockets in a window, and the longest gap in steps.
+    knobs: [u32; 2],
     state: Mutex<State>,
 }
 
@@ -27,20 +27,15 @@ impl Pacer {
     pub fn new(now: Instant) -> Self {
         let trial = std::env::var("RETRACT_PACE").ok();
         let trial = trial.and_then(|text| text.split(',').flat_map(str::parse).collect::<Vec<_>>().try_into().ok());
-        Self { knobs: trial.unwrap_or([20, 6, 3]), state: Mutex::new(State { window: now, writes: 0, steps: 0 }) }
+        Self { knobs: trial.unwrap_or([20, 6]), state: Mutex::new(State { window: now, writes: 0, steps: 0 }) }
     }
 
     /// Waits until a client's socket that was last written to at `last` may be written to again, and counts that write.
     pub async fn client_turn(&self, last: &mut Instant) {
-        wait(last, self.gap(Instant::now(), 1)).await;
+        wait(last, self.gap(Instant::now())).await;
     }
 
-    /// A save crosses a link twice, so its gap is shorter.
-    pub async fn link_turn(&self, last: &mut Instant) {
-        wait(last, self.gap(Instant::now(), 0) / self.knobs[2]).await;
-    }
-
-    fn gap(&self, now: Instant, writes: u32) -> Duration {
+    fn gap(&self, now: Instant) -> Duration {
         let mut state = self.state.lock().expect("no holder of the lock panics");
         let elapsed = now.saturating_duration_since(state.window);
         if elapsed >= WINDOW {
@@ -49,7 +44,7 @@ impl Pacer {
             let steps = if over { self.knobs[1].min(state.steps + 1) } else { state.steps.saturating_sub(windows) };
             *state = State { window: now, writes: 0, steps };
         }
-        state.writes += writes;
+        state.writes += 1;
         STEP * state.steps
     }
 }
@@ -75,7 +70,7 @@ mod tests {
         let mut after_a_second_of = |writes_a_second: u32| {
             let write = |_| {
                 now += Duration::from_secs(1) / writes_a_second;
-                pacer.gap(now, 1)
+                pacer.gap(now)
             };
             (0..writes_a_second).map(write).fold(Duration::ZERO, |_, gap| gap)
         };
