@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use retract_api::{AuthorKind, Doc};
 
@@ -125,20 +126,24 @@ async fn check_text(bench: &Bench, document: Document) {
             break;
         }
     }
-    for url in &replicas {
-        let deadline = now_us() + 5 * SECOND_US;
-        let outcome = loop {
-            let (outcome, why) = match bench.http.get::<Doc>(url, &path).await {
-                Ok(doc) if doc.text == *expected => break Count::TextRight,
-                Ok(doc) => (Count::TextWrong, corpus::first_difference(expected, &doc.text)),
-                Err(failure) => (Count::TextUnread, failure.to_string()),
-            };
-            if now_us() > deadline {
-                bench.results().note(format!("{} on {url}: {why}", document.id));
-                break outcome;
-            }
-            sleep_ms(500).await;
+    let deadline_us = now_us() + 5 * SECOND_US;
+    let copies = loop {
+        let copies = join_all(replicas.iter().map(|url| bench.http.get::<Doc>(url, &path))).await;
+        if now_us() > deadline_us || copies.iter().all(|copy| copy.as_ref().is_ok_and(|doc| doc.text == *expected)) {
+            break copies;
+        }
+        sleep_ms(500).await;
+    };
+    let agreed = |doc: &Doc| copies.iter().all(|copy| copy.as_ref().is_ok_and(|other| other.version == doc.version));
+    let mut results = bench.results();
+    for (url, copy) in replicas.iter().zip(&copies) {
+        let (count, why) = match copy {
+            Ok(doc) if doc.text == *expected => (Count::TextRight, None),
+            Ok(doc) if agreed(doc) => (Count::TextWrong, Some(corpus::first_difference(expected, &doc.text))),
+            Ok(doc) => (Count::TextBehind, Some(corpus::first_difference(expected, &doc.text))),
+            Err(failure) => (Count::TextUnread, Some(failure.to_string())),
         };
-        bench.results().count(outcome);
+        results.count(count);
+        why.into_iter().for_each(|why| results.note(count, format!("{} on {url}: {why}", document.id)));
     }
 }

@@ -12,7 +12,7 @@ use crate::clock::SECOND_US;
 
 /// A failure is recorded as this wait, an hour, so that it counts in every percentile.
 pub(super) const NEVER_US: u64 = 3_600 * SECOND_US;
-const NOTES: usize = 12;
+const NOTES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Wait {
@@ -60,6 +60,8 @@ pub(super) enum Count {
     TextUnknown,
     TextRight,
     TextWrong,
+    /// Not the expected text, on replicas that do not hold the same changes.
+    TextBehind,
     TextUnread,
 }
 
@@ -114,7 +116,8 @@ pub struct Results {
     slow_documents: BTreeMap<usize, u64>,
     /// When the last edit that took over five seconds was saved and shown. After a heal, the replicas agreed then.
     caught_up_us: u64,
-    notes: Vec<String>,
+    /// A few examples of what was counted.
+    notes: BTreeMap<Count, Vec<String>>,
 }
 
 impl Results {
@@ -166,9 +169,10 @@ impl Results {
         *self.counts.entry(count).or_default() += 1;
     }
 
-    pub(super) fn note(&mut self, note: String) {
-        if self.notes.len() < NOTES {
-            self.notes.push(note);
+    pub(super) fn note(&mut self, count: Count, note: String) {
+        let notes = self.notes.entry(count).or_default();
+        if notes.len() < NOTES {
+            notes.push(note);
         }
     }
 
@@ -183,12 +187,15 @@ impl Results {
         merge(&mut self.counts, other.counts, |into, from| *into += from);
         merge(&mut self.slow_peers, other.slow_peers, |into, from| *into += from);
         merge(&mut self.slow_documents, other.slow_documents, |into, from| *into += from);
-        other.notes.into_iter().for_each(|note| self.note(note));
+        for (count, notes) in other.notes {
+            notes.into_iter().for_each(|note| self.note(count, note));
+        }
     }
 
     /// Some replicas were checked, and none had the wrong text.
     pub fn text_is_right(&self) -> bool {
-        self.counts.contains_key(&Count::TextRight) && !self.counts.contains_key(&Count::TextWrong)
+        let any = |count| self.counts.contains_key(&count);
+        any(Count::TextRight) && !any(Count::TextWrong) && !any(Count::TextBehind)
     }
 
     pub fn failures(&self) -> u64 {
@@ -232,7 +239,7 @@ impl fmt::Display for Results {
             writeln!(f, "the last edit that took over 5 s was done at {:.2}", self.caught_up_us as f64 / 1e6)?;
         }
         writeln!(f, "{:?}", self.counts)?;
-        self.notes.iter().try_for_each(|note| writeln!(f, "note: {note}"))
+        self.notes.iter().try_for_each(|(count, notes)| notes.iter().try_for_each(|it| writeln!(f, "{count:?}: {it}")))
     }
 }
 

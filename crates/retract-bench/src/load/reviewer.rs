@@ -36,11 +36,10 @@ pub(super) async fn take_back(visit: Arc<Visit>, agent: Arc<str>, mut replica: u
                 // Nobody else has touched the agent's clause.
                 if reply.state != State::Reverted || !reply.kept.is_empty() {
                     results.count(Count::TextWrong);
-                    results.note(format!(
-                        "{id}: the revert of {run} says {:?}, {:.300?}",
-                        reply.state,
-                        reply.kept.first()
-                    ));
+                    results.note(
+                        Count::TextWrong,
+                        format!("{id}: the revert of {run} says {:?}, {:.300?}", reply.state, reply.kept.first()),
+                    );
                 }
                 return;
             }

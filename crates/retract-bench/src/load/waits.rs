@@ -116,7 +116,7 @@ impl Waits {
         self.lost_us = Some(now_us());
         let mut results = self.bench.results();
         results.count(Count::ConnectionsLost);
-        results.note(why);
+        results.note(Count::ConnectionsLost, why);
         drop(results);
         if let Some(witness) = witness {
             self.witnesses &= !(1 << witness);
