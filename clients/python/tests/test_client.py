@@ -118,7 +118,10 @@ def test_a_sweep_takes_an_author_back_in_every_document(cluster: Cluster) -> Non
 
 
 def test_every_field_of_a_reply_is_in_the_spec(cluster: Cluster) -> None:
-    schemas = urllib3.request("GET", f"{cluster.urls[0]}/v1/openapi.json").json()["components"]["schemas"]
+    headers = {"Authorization": f"Bearer {cluster.token('ann', 'person').strip()}"}
+    schemas = urllib3.request("GET", f"{cluster.urls[0]}/v1/openapi.json", headers=headers).json()["components"][
+        "schemas"
+    ]
 
     def properties(name: str) -> set[str]:
         parts = schemas[name].get("allOf", [schemas[name]])
