@@ -82,7 +82,8 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
         }
         (from, room) = ((next.old + next.len, next.new + next.len), next.len + back);
     }
-    hunks
+    // A removal merged with an addition can end in the same space on both sides.
+    hunks.into_iter().map(|hunk| trim(old, new, hunk)).filter(|hunk| hunk.size() > 0).collect()
 }
 
 /// The bytes of whole lines that both texts start and end with. A small edit of a long text then costs one comparison.
