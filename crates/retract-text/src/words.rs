@@ -14,7 +14,7 @@ pub(crate) fn is_letter(c: char) -> bool {
 fn joins(left: char, c: char, right: char) -> bool {
     match c {
         ',' => left.is_numeric() && right.is_numeric(),
-        _ => is_letter(left) && is_letter(right) && !is_separator(c),
+        _ => is_letter(left) && is_letter(right) && !is_separator(c) && left.is_numeric() == right.is_numeric(),
     }
 }
 

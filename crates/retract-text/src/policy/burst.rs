@@ -26,8 +26,12 @@ pub(crate) struct Burst {
     pub spaced: bool,
     /// It covers or keeps something.
     pub pins: bool,
-    /// It added up to nothing and took itself back.
+    /// Its last edit restated what came before it, and wrote nothing.
     pub retyped: bool,
+    /// How its first and its latest deletion of others' text start. One of the two is how all that it deleted starts.
+    initials: Option<[char; 2]>,
+    /// How what is left of its own text starts.
+    initial: Option<char>,
 }
 
 impl Burst {
@@ -70,15 +74,21 @@ impl Burst {
         if !self.set.ops.last_mut().is_some_and(|ops| ops.join(op.into())) {
             self.set.ops.push(op.into());
         }
-        self.caret = None;
+        (self.caret, self.retyped) = (None, false);
         for effect in &operation.effects {
             match *effect {
                 Effect::Delete(slots) => {
                     let own = self.typed_among(slots);
                     (self.erased, self.deleted) = (self.erased + own, self.deleted.saturating_add(slots.len() - own));
+                    if self.caret.is_none() && own == 0 {
+                        let initial = history.char(slots.first());
+                        self.initials.get_or_insert([initial; 2])[1] = initial;
+                    }
                     self.caret.get_or_insert(slots.first());
                 }
-                Effect::Level { .. } => self.retyped = operation.continues,
+                Effect::Level { .. } => {
+                    self.retyped = operation.text.is_empty() && (operation.continues || operation.effects.len() > 1)
+                }
                 Effect::Cover(_) | Effect::Inherit(_) | Effect::Keep(_) => self.pins = true,
                 _ => {}
             }
@@ -86,6 +96,9 @@ impl Burst {
         self.replaces |= self.deleted > 0 || operation.origins.replaces;
         self.settled = operation.text.chars().next_back().is_some_and(is_letter);
         self.spaced = (self.spaced && self.typed > self.erased) || operation.text.contains(is_separator);
+        if self.typed == self.erased {
+            self.initial = operation.text.chars().next();
+        }
         if !operation.text.is_empty() {
             let written: Slots = history.written(op.into());
             if !self.set.written.last_mut().is_some_and(|typed| typed.join(written)) {
@@ -93,6 +106,13 @@ impl Burst {
             }
             (self.typed, self.caret) = (self.typed + written.len(), Some(written.last()));
         }
+    }
+
+    /// Whether its text, once `text` is typed, may start as what it deleted does.
+    #[inline]
+    pub fn echoes_with(&self, text: &str) -> bool {
+        let initial = self.initial.or(text.chars().next());
+        self.initials.zip(initial).is_some_and(|(initials, initial)| initials.contains(&initial))
     }
 
     #[inline]

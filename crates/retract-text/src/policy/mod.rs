@@ -39,7 +39,7 @@ pub(crate) enum Plan<'a> {
 /// Plans replacing `range` of the text with `text`. `burst` ends with the run's previous operation.
 #[inline]
 pub(crate) fn plan<'a>(document: &Document, burst: &Burst, run: RunIx, range: Range<u32>, text: &'a str) -> Plan<'a> {
-    let (range, text) = narrow(document, burst, range, text);
+    let (range, text) = narrow(document, burst, run, range, text);
     let mut operation = Operation { text, ..Operation::default() };
     if range.is_empty() && operation.text.is_empty() {
         return Plan::Write(operation);
@@ -101,12 +101,18 @@ pub(crate) fn plan<'a>(document: &Document, burst: &Burst, run: RunIx, range: Ra
 
 /// Narrow: a replacement leaves out the whole words that it shares with the old text at either end.
 #[inline]
-fn narrow<'a>(document: &Document, burst: &Burst, mut range: Range<u32>, text: &'a str) -> (Range<u32>, Cow<'a, str>) {
+fn narrow<'a>(
+    document: &Document,
+    burst: &Burst,
+    run: RunIx,
+    mut range: Range<u32>,
+    text: &'a str,
+) -> (Range<u32>, Cow<'a, str>) {
     let mut text = Cow::Borrowed(text);
     let old = |range: &Range<u32>| document.slice(range.start as usize..range.end as usize);
     if burst.retyped
         && range.is_empty()
-        && let Some(retyped) = retype::carried_on(document, burst, range.start, &text)
+        && let Some(retyped) = retype::carried_on(document, run, range.start, &text)
     {
         (text, range) = (Cow::Owned(old(&retyped) + &text), retyped);
     }

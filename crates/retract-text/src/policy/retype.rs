@@ -6,13 +6,15 @@
 use std::ops::Range;
 
 use super::window::{Piece, State, Window};
-use super::{Burst, Plan};
+use super::{Burst, LONGEST_WORD, Plan};
 use crate::Document;
-use crate::local::{Effect, Op, Slot};
+use crate::local::{Effect, Op, RunIx, Slot};
 use crate::state::{MarkKind, Standing};
-use crate::words::is_separator;
+use crate::words::{inside_word, is_separator};
 
-/// A longer deletion is restated only if it is typed again whole. Each restatement deletes the rest once more.
+/// A longer deletion is restated only if it is typed again whole. Each restatement deletes the rest once more, which
+/// can be afforded further at the pace of keys than at that of an agent's tokens.
+const LONGEST_RESTATED_BY_KEY: u32 = 2_048;
 const LONGEST_RESTATED: u32 = 256;
 
 /// Whether typing `text`, or erasing so many of the burst's own characters, could call for a restatement.
@@ -22,9 +24,9 @@ pub(super) fn is_possible(burst: &Burst, erased: u32, text: &str) -> bool {
         return false;
     }
     let left = burst.typed + text.chars().count() as u32 - burst.erased - erased;
-    let ends_first_word = || !burst.spaced && text.contains(is_separator);
-    left == burst.deleted
-        || (burst.deleted <= LONGEST_RESTATED && if left == 0 { burst.pins } else { ends_first_word() })
+    let ends_first_word = || !burst.spaced && (text.contains(is_separator) || burst.echoes_with(text));
+    let longest = if text.chars().nth(1).is_none() { LONGEST_RESTATED_BY_KEY } else { LONGEST_RESTATED };
+    left == burst.deleted || (burst.deleted <= longest && if left == 0 { burst.pins } else { ends_first_word() })
 }
 
 /// What the burst adds up to once `text` is typed at offset `at`, if that is less than it has claimed: its text is
@@ -38,7 +40,13 @@ pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'
         (|| spelled(core.clone(), State::Taken), || spelled(core.start..0, State::Typed).chain(text.chars()));
     let shared = old().zip(new()).take_while(|(old, new)| old == new).map(|(old, _)| old);
     let words = shared.enumerate().filter(|(_, c)| is_separator(*c)).last().map_or(0, |(index, _)| index + 1);
-    let lead = if old().eq(new()) { burst.deleted } else { words as u32 };
+    let typed = new().count();
+    let ends_word = || old().take(typed).eq(new()) && !inside_word(new().rev(), old().skip(typed));
+    let lead = if ends_word() { typed } else { words } as u32;
+    // Text that someone wrote into the burst's own would be left without it, and no report could say why.
+    let clock = |op| window.document.history.clock(op);
+    let began = burst.set.ops.first().map(|ops| clock(Op { chain: ops.chain, seq: ops.start }));
+    let older = |piece: &Piece| Some(clock(window.document.history.writer(piece.slots().last()))) < began;
     let own = || window.pieces(core.clone()).filter(|piece| piece.stretch.written);
     let untouched = |piece: &Piece| {
         let mut markers = window.document.marks.iter(piece.stretch.marks).map(|mark| mark.op(piece.slots().start));
@@ -49,6 +57,7 @@ pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'
         && own().map(|piece| piece.slots().len()).sum::<u32>() == burst.typed
         && spelled(0..core.end, State::Typed).next().is_none()
         && own().all(untouched)
+        && window.pieces(core.clone()).filter(|piece| piece.state == State::Taken).all(older)
         && nothing_leans_on(window.document, burst);
     let start = || at - spelled(core.start..0, State::Typed).count() as u32;
     applies.then(|| Plan::Restate {
@@ -82,15 +91,18 @@ fn nothing_leans_on(document: &Document, burst: &Burst) -> bool {
     free
 }
 
-/// The text that the burst just retyped, if typing `text` at `at` goes on from it: `60` retyped, on to `600`.
-pub(super) fn carried_on(document: &Document, burst: &Burst, at: u32, text: &str) -> Option<Range<u32>> {
-    let range = at.checked_sub(burst.deleted)?..at;
-    let mut same = text.starts_with(char::is_alphanumeric);
-    document.each_visible(if same { range.clone() } else { 0..0 }, |slots| {
+/// The word that the run just retyped, if typing `text` at `at` goes on from it: `60` retyped, on to `600`.
+pub(super) fn carried_on(document: &Document, run: RunIx, at: u32, text: &str) -> Option<Range<u32>> {
+    let withdrawn =
+        |op: Op| document.history.chain(op.chain).run == run && document.standing(op) == Standing::Withdrawn;
+    let reach = if text.starts_with(char::is_alphanumeric) { LONGEST_WORD as u32 } else { 0 };
+    let mut len = 0;
+    document.each_visible(at.saturating_sub(reach)..at, |slots| {
         let marks = document.tree.get(document.tree.find(slots.first())).marks();
-        same &= slots
-            .each()
-            .all(|slot| document.marks.of_kind(marks, slot.n, MarkKind::Delete).any(|op| burst.set.holds(op)));
+        for slot in slots.each() {
+            let retyped = document.marks.of_kind(marks, slot.n, MarkKind::Delete).any(withdrawn);
+            len = if retyped && !is_separator(document.history.char(slot)) { len + 1 } else { 0 };
+        }
     });
-    same.then_some(range)
+    (len > 0).then(|| at - len..at)
 }

@@ -27,8 +27,23 @@ impl Touched {
 impl Document {
     /// The operations of some targets, without those that their own author withdrew.
     fn scope<'a>(&self, targets: impl Iterator<Item = &'a Target>) -> OpSet {
+        self.ops_if(targets, |standing| standing != Standing::Withdrawn)
+    }
+
+    fn ops_if<'a>(&self, targets: impl Iterator<Item = &'a Target>, wanted: impl Fn(Standing) -> bool) -> OpSet {
         let all = targets.flat_map(|target| self.history.target_ops(target)).flat_map(|ops| self.standings_of(ops));
-        OpSet::new(&self.history, all.filter(|(standing, _)| *standing != Standing::Withdrawn).map(|(_, ops)| ops))
+        OpSet::new(&self.history, all.filter(|(standing, _)| wanted(*standing)).map(|(_, ops)| ops))
+    }
+
+    /// Some slots, each once, as stretches.
+    fn stretches_of<'a>(&'a self, slots: Vec<Slots>, set: &'a OpSet) -> impl Iterator<Item = Stretch> + 'a {
+        Slots::normalize(slots).into_iter().flat_map(move |mut slots| {
+            std::iter::from_fn(move || {
+                let stretch = (!slots.is_empty()).then(|| self.stretch(self.tree.find(slots.first()), slots, set))?;
+                slots.start = stretch.slots.end;
+                Some(stretch)
+            })
+        })
     }
 
     /// Everything that a set of edits wrote or deleted, in document order.
@@ -41,15 +56,12 @@ impl Document {
                 }
             });
         }
-        let mut touched = Vec::new();
-        for mut slots in Slots::normalize(named) {
-            while !slots.is_empty() {
-                let stretch = self.stretch(self.tree.find(slots.first()), slots, scope);
-                let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
-                touched.push(Touched { stretch, deleted, at: self.offset_of(&stretch) });
-                slots.start = stretch.slots.end;
-            }
-        }
+        let describe = |stretch| Touched {
+            stretch,
+            deleted: self.marked_by(&stretch, MarkKind::Delete, scope),
+            at: self.offset_of(&stretch),
+        };
+        let mut touched: Vec<_> = self.stretches_of(named, scope).map(describe).collect();
         touched.sort_by_cached_key(|one| (self.tree.order(one.stretch.at), one.stretch.slots.start));
         touched
     }

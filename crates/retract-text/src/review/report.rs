@@ -1,7 +1,7 @@
 //! What a revert or an undo left alone. Nothing is frozen: a report is a function of the changes held.
 
 use super::blame::Blame;
-use super::{Touched, stranded};
+use super::stranded;
 use crate::local::{Op, Target};
 use crate::state::{MarkKind, OpSet, Standing, Stretch};
 use crate::{Document, Error, Kept, KeptKind, RunId};
@@ -25,10 +25,18 @@ impl Document {
     pub(crate) fn kept<'a>(&self, targets: impl Iterator<Item = (&'a Target, bool)> + Clone) -> Vec<Kept> {
         let (mut entries, mut blame) = (Vec::new(), Blame::new(self));
         for reverted in [true, false] {
-            let scope = self.scope(targets.clone().filter(|target| target.1 == reverted).map(|target| target.0));
+            let chosen = targets.clone().filter(|target| target.1 == reverted).map(|target| target.0);
+            let scope = self.scope(chosen.clone());
             let touched = self.touched(&scope);
-            entries.extend(touched.iter().filter_map(|one| self.departure(one, &scope, reverted, &mut blame)));
-            entries.extend(stranded::find(self, &scope, &touched, reverted).into_iter().map(|stretch| Entry {
+            entries.extend(
+                touched.iter().filter_map(|one| self.departure(one.stretch, one.deleted, &scope, reverted, &mut blame)),
+            );
+            // Text that its own writer withdrew still shows where someone else kept it meanwhile.
+            let withdrawn = self.ops_if(chosen, |standing| reverted && standing == Standing::Withdrawn);
+            let kept = self.stretches_of(withdrawn.written.to_vec(), &withdrawn).filter(|stretch| stretch.visible);
+            entries.extend(kept.filter_map(|one| self.departure(one, false, &scope, true, &mut blame)));
+            let stranded = self.stretches_of(stranded::find(self, &scope, &touched, reverted), &withdrawn);
+            entries.extend(stranded.filter(|stretch| !stretch.written).map(|stretch| Entry {
                 kind: KeptKind::Stranded,
                 stretch,
                 by: [stretch.slots.first(), stretch.slots.last()].map(|slot| self.history.writer(slot)).into(),
@@ -51,10 +59,18 @@ impl Document {
     }
 
     /// How a stretch departs from the plain inverse of the edits, if it does.
-    fn departure(&self, touched: &Touched, scope: &OpSet, reverted: bool, blame: &mut Blame) -> Option<Entry> {
-        let Touched { stretch, deleted, .. } = *touched;
-        let should_show = deleted == reverted;
-        if stretch.written == deleted || (should_show && stretch.visible) {
+    fn departure(
+        &self,
+        stretch: Stretch,
+        deleted: bool,
+        scope: &OpSet,
+        reverted: bool,
+        blame: &mut Blame,
+    ) -> Option<Entry> {
+        // What the edits wrote and deleted themselves should show neither with them nor without them.
+        let should_show = stretch.written != deleted && deleted == reverted;
+        let as_it_should = if stretch.visible { should_show } else { stretch.written == deleted };
+        if as_it_should {
             return None;
         }
         let mut by = Vec::new();

@@ -19,8 +19,8 @@ struct Finder<'a> {
     found: Vec<Slots>,
 }
 
-/// Visible stretches, none of which overlap.
-pub(super) fn find(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Stretch> {
+/// Visible slots, some of them more than once.
+pub(super) fn find(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
     let mut finder = Finder { document, scope, reverted, found: Vec::new() };
     let removed = |one: &&Touched| !one.stretch.visible && if reverted { one.stretch.written } else { one.deleted };
     let mut pairs = touched.iter().filter(removed).peekable();
@@ -48,15 +48,7 @@ pub(super) fn find(document: &Document, scope: &OpSet, touched: &[Touched], reve
             }
         }
     }
-    let mut stretches = Vec::new();
-    for mut slots in Slots::normalize(finder.found) {
-        while !slots.is_empty() {
-            let stretch = document.stretch(document.tree.find(slots.first()), slots, scope);
-            slots.start = stretch.slots.end;
-            stretches.push(stretch);
-        }
-    }
-    stretches
+    finder.found
 }
 
 impl Finder<'_> {
@@ -64,8 +56,9 @@ impl Finder<'_> {
         self.document.history.clock(op)
     }
 
+    /// The edits neither wrote nor deleted it, and so it is not already in the report as `NotRemoved`.
     fn is_neutral(&self, stretch: &Stretch) -> bool {
-        stretch.written == self.document.marked_by(stretch, MarkKind::Delete, self.scope)
+        !stretch.written && !self.document.marked_by(stretch, MarkKind::Delete, self.scope)
     }
 
     fn seamless(&self, left: &Stretch, right: &Stretch) -> bool {

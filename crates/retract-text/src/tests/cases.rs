@@ -131,3 +131,8 @@ fn play(file: &str) -> usize {
 fn the_specified_cases_pass() {
     assert_eq!(play(include_str!("../../../../tests/cases.toml")), 51);
 }
+
+#[test]
+fn the_cases_found_since_pass() {
+    assert!(play(include_str!("../../../../tests/more-cases.toml")) > 0);
+}
