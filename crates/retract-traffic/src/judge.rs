@@ -92,7 +92,7 @@ mod tests {
         ledger.agent_edits(&mut page, 7..9, &chars("60"));
         ledger.note_words(&page.text(), &(7..9));
         let range = if overwrites { 7..9 } else { 9..9 };
-        ledger.lawyer_edits(&mut page, range.clone(), range, &chars(typed));
+        ledger.lawyer_edits(&mut page, range, &chars(typed), true);
         ledger.note_words(&page.text(), &(7..7 + typed.len()));
 
         let (mut text, mut hand) = (Vec::new(), None);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::words::{shared_ends, spell, touch, words};
+use crate::words::{spell, touch, words};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hand {
@@ -23,6 +23,8 @@ pub(crate) struct Cell {
     pub c: char,
     pub origin: Origin,
     pub deleted: Option<Hand>,
+    /// A lawyer erased it and typed it again.
+    retyped: bool,
 }
 
 /// One replica's text, with what was deleted from it left in place.
@@ -30,6 +32,10 @@ pub(crate) struct Cell {
 pub(crate) struct Page(pub Vec<Cell>);
 
 impl Cell {
+    fn new(c: char, origin: Origin) -> Self {
+        Self { c, origin, deleted: None, retyped: false }
+    }
+
     fn is_agents(&self) -> bool {
         self.origin == Origin::Written(Hand::Agent)
     }
@@ -58,7 +64,7 @@ impl Page {
         let indexes = self.indexes();
         indexes[range.clone()].iter().for_each(|&index| self.0[index].deleted = Some(hand));
         let at = indexes[..range.end].last().map_or(0, |index| index + 1);
-        self.0.splice(at..at, new.iter().map(|&c| Cell { c, origin: Origin::Written(hand), deleted: None }));
+        self.0.splice(at..at, new.iter().map(|&c| Cell::new(c, Origin::Written(hand))));
     }
 
     /// The agent's places: stretches of cells between landmarks in which it wrote or deleted.
@@ -110,7 +116,7 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(original: Vec<char>) -> (Self, Page) {
-        let cell = |(index, &c)| Cell { c, origin: Origin::Original(index), deleted: None };
+        let cell = |(index, &c)| Cell::new(c, Origin::Original(index));
         let page = Page(original.iter().enumerate().map(cell).collect());
         let none = vec![false; original.len()];
         let written = BTreeSet::new();
@@ -125,25 +131,31 @@ impl Ledger {
     pub fn agent_edits(&mut self, page: &mut Page, range: Range<usize>, new: &[char]) {
         let shown: Vec<Cell> = page.shown().copied().collect();
         originals(&shown[range.clone()]).for_each(|index| self.cut[index] = true);
+        if let [first, .., last] = page.indexes()[range.clone()] {
+            // What lawyers deleted earlier does not part the place in two.
+            let landmarks = page.0[first..last].iter_mut().filter(|cell| cell.deleted.is_some() && cell.is_landmark());
+            landmarks.for_each(|cell| cell.deleted = Some(Hand::Agent));
+        }
         page.splice(Hand::Agent, range, new);
     }
 
-    /// A lawyer's keys erased `erased` and added up to replacing `range` by `new`.
-    pub fn lawyer_edits(&mut self, page: &mut Page, erased: Range<usize>, range: Range<usize>, new: &[char]) {
-        let shown: Vec<Cell> = page.shown().copied().collect();
-        originals(&shown[erased]).for_each(|index| self.erased[index] = true);
-        let old = &page.text()[range.clone()];
-        if old == new {
-            return;
+    /// A lawyer's keys erase `range` and leave `new` in its place. With `in_order` they erase first and then type, so
+    /// that the whole words which they type again stay whose they were. A word that comes out different is overwritten.
+    pub fn lawyer_edits(&mut self, page: &mut Page, range: Range<usize>, new: &[char], in_order: bool) {
+        let (shown, text): (Vec<Cell>, _) = (page.shown().copied().collect(), page.text());
+        originals(&shown[range.clone()]).for_each(|index| self.erased[index] = true);
+        let after = [&text[..range.start], new, &text[range.end..]].concat();
+        let all_words = [words(&text), words(&after)].concat();
+        let between_words = |at: &usize| all_words.iter().all(|word| *at <= word.start || word.end <= *at);
+        let same = text[range.clone()].iter().zip(new).take_while(|(old, new)| in_order && old == new).count();
+        if same == range.len() && same == new.len() {
+            page.indexes()[range].iter().for_each(|&index| page.0[index].retyped = true);
+        } else {
+            let start = (range.start..=range.start + same).rfind(between_words).unwrap_or(range.start);
+            originals(&shown[start..range.end]).for_each(|index| self.overwritten[index] = true);
+            page.splice(Hand::Lawyer, start..range.end, &new[start - range.start..]);
         }
-        // Letters shared by chance, as in "fees" and "costs", were overwritten all the same. Whole words were not.
-        let (lead, trail) = shared_ends(old, new);
-        let lead = old[..lead].iter().rposition(|c| *c == ' ').map_or(0, |at| at + 1);
-        let trail = old[old.len() - trail..].iter().position(|c| *c == ' ').map_or(0, |at| trail - at);
-        let (range, new) = (range.start + lead..range.end - trail, &new[lead..new.len() - trail]);
-        originals(&shown[range.clone()]).for_each(|index| self.overwritten[index] = true);
-        page.splice(Hand::Lawyer, range, new);
-
+        self.note_enclosed(page);
         let altered = page.altered_words();
         for place in page.places() {
             if self.is_overwritten(page, &place, &altered) {
@@ -154,11 +166,27 @@ impl Ledger {
         }
     }
 
+    /// Deleting the passage around words that the agent cut deletes them too. Lawyers' own text at the cut could be on
+    /// either side of them, for all that anyone sees.
+    fn note_enclosed(&mut self, page: &Page) {
+        let struck = |cell: &Cell| cell.deleted == Some(Hand::Lawyer) && !cell.is_agents();
+        for gap in page.0.split(|cell| cell.deleted.is_none()) {
+            let Some((first, last)) = gap.iter().position(struck).zip(gap.iter().rposition(struck)) else { continue };
+            let own = |index: usize| gap[index].origin == Origin::Written(Hand::Lawyer);
+            let enclosed =
+                if own(first) && !own(last) { 0..last } else { first..if own(last) { gap.len() } else { last } };
+            originals(&gap[enclosed]).for_each(|index| self.overwritten[index] |= !(own(first) && own(last)));
+        }
+    }
+
     /// A place is overwritten once lawyers have altered every word that the agent put there and either wrote something
     /// of their own or deleted more than the agent's text. Where it put nothing, they must have deleted both sides.
     fn is_overwritten(&mut self, page: &Page, place: &Range<usize>, altered: &[bool]) -> bool {
         let cells = &page.0[place.clone()];
-        if cells.iter().any(|cell| cell.is_agents() && cell.deleted == Some(Hand::Lawyer)) {
+        let struck = |(cell, altered): (&Cell, &bool)| {
+            cell.is_agents() && (cell.deleted == Some(Hand::Lawyer) || (cell.retyped && *altered))
+        };
+        if cells.iter().zip(&altered[place.clone()]).any(struck) {
             originals(cells).for_each(|index| self.disturbed[index] = true);
         }
         let sides = [place.start.checked_sub(1), Some(place.end)].map(|index| page.0.get(index?));
@@ -200,17 +228,23 @@ impl Ledger {
         let claimed: Vec<char> = text.iter().filter(|(_, hand)| hand.is_none()).map(|(c, _)| *c).collect();
         let mut offsets = self.embed(&claimed)?.into_iter().peekable();
         let gone = |index: usize| Cell {
-            c: self.original[index],
-            origin: Origin::Original(index),
-            deleted: Some(if self.erased[index] && self.overwritten[index] { Hand::Lawyer } else { Hand::Agent }),
+            deleted: Some(if self.erased[index] && self.overwritten[index] && !self.cut[index] {
+                Hand::Lawyer
+            } else {
+                Hand::Agent
+            }),
+            ..Cell::new(self.original[index], Origin::Original(index))
         };
         let (mut cells, mut next) = (Vec::new(), 0);
         for &(c, hand) in text {
             let until = offsets.peek().copied().unwrap_or(self.original.len());
+            // New text follows what the agent cut, and so stays in that place.
+            let after_cut = (next..until).rfind(|&index| self.cut[index]).map_or(next, |index| index + 1);
+            let until = if hand.is_some() { after_cut } else { until };
             cells.extend((next..until).map(gone));
             next = until + usize::from(hand.is_none());
             let origin = hand.map_or_else(|| Origin::Original(offsets.next().unwrap_or(until)), Origin::Written);
-            cells.push(Cell { c, origin, deleted: None });
+            cells.push(Cell::new(c, origin));
         }
         cells.extend((next..self.original.len()).map(gone));
         Some(Page(cells))

@@ -152,7 +152,8 @@ impl Player {
         if action.by == Writer::Agent {
             strokes.iter().for_each(|s| self.ledger.agent_edits(page, s.at..s.at + s.delete, &chars(&s.insert)));
         } else {
-            self.ledger.lawyer_edits(page, range.start - extra..range.end, range.clone(), &new);
+            let typed = [&text[range.start - extra..range.start], &new].concat();
+            self.ledger.lawyer_edits(page, range.start - extra..range.end, &typed, action.manner != Manner::TypeFirst);
             self.lawyer_keys += changes.len();
         }
         self.ledger.note_words(&page.text(), &(range.start.saturating_sub(extra + 1)..range.start + new.len() + 1));

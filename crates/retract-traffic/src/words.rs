@@ -32,12 +32,6 @@ pub(crate) fn touch(a: &Range<usize>, b: &Range<usize>) -> bool {
     a.start <= b.end && b.start <= a.end
 }
 
-/// How many characters two texts share at their start, and how many of the rest at their end.
-pub(crate) fn shared_ends(a: &[char], b: &[char]) -> (usize, usize) {
-    let lead = a.iter().zip(b).take_while(|(a, b)| a == b).count();
-    (lead, a[lead..].iter().rev().zip(b[lead..].iter().rev()).take_while(|(a, b)| a == b).count())
-}
-
 pub(crate) fn chars(text: &str) -> Vec<char> {
     text.chars().collect()
 }
