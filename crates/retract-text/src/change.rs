@@ -159,6 +159,7 @@ impl Header {
         }
     }
 
+    #[inline(always)]
     pub fn write(&self, out: &mut Bytes) {
         let flags = FORMAT << 4 | flag(self.key.is_some(), KEYED) | flag(!self.parents.is_empty(), HAS_PARENTS);
         match &self.place {
@@ -181,6 +182,7 @@ impl Header {
         }
     }
 
+    #[inline(always)]
     pub fn read(reader: &mut Reader) -> Result<Self, Error> {
         let flags = reader.byte()?;
         if flags >> 4 != FORMAT {
@@ -246,6 +248,7 @@ pub(crate) struct WireOp<'a> {
 }
 
 impl<'a> WireOp<'a> {
+    #[inline(always)]
     pub fn write(&self, out: &mut Bytes) {
         out.byte(
             flag(!self.text.is_empty(), HAS_TEXT)
@@ -265,6 +268,7 @@ impl<'a> WireOp<'a> {
         }
     }
 
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>, own: Option<RunId>) -> Result<Self, Error> {
         let flags = reader.byte()?;
         let has = |bit| flags & bit != 0;
@@ -289,6 +293,7 @@ impl<'a> WireOp<'a> {
 }
 
 impl<'a> WireEffect<'a> {
+    #[inline(always)]
     fn write(&self, out: &mut Bytes) {
         out.byte(match self {
             Self::Delete(_) => 0,
@@ -321,6 +326,7 @@ impl<'a> WireEffect<'a> {
         }
     }
 
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>, own: Option<RunId>) -> Result<Self, Error> {
         Ok(match reader.byte()? {
             0 => Self::Delete(RefSpan::read(reader, own)?),
@@ -345,6 +351,7 @@ impl<'a> WireEffect<'a> {
 }
 
 impl Ref {
+    #[inline(always)]
     fn write(&self, out: &mut Bytes) {
         out.varint(u64::from(self.n) << 2 | u64::from(self.run.is_some()) << 1 | u64::from(self.rank != 0));
         if let Some(run) = self.run {
@@ -355,6 +362,7 @@ impl Ref {
         }
     }
 
+    #[inline(always)]
     fn read(reader: &mut Reader, own: Option<RunId>) -> Result<Self, Error> {
         let packed = reader.varint()?;
         let run = if packed & 2 != 0 { Some(read_run(reader)?) } else { None };
@@ -367,11 +375,13 @@ impl Ref {
 }
 
 impl RefSpan {
+    #[inline(always)]
     fn write(&self, out: &mut Bytes) {
         self.last.write(out);
         out.varint(self.len.into());
     }
 
+    #[inline(always)]
     fn read(reader: &mut Reader, own: Option<RunId>) -> Result<Self, Error> {
         let (last, len) = (Ref::read(reader, own)?, reader.u32()?);
         if len == 0 || len - 1 > last.n { Err(NOT_CANONICAL) } else { Ok(Self { last, len }) }
@@ -383,6 +393,7 @@ fn flag(set: bool, bit: u8) -> u8 {
 }
 
 /// The length of a list that is written only when it is not empty.
+#[inline(always)]
 fn optional_count(reader: &mut Reader, present: bool) -> Result<usize, Error> {
     if !present {
         return Ok(0);
@@ -390,16 +401,19 @@ fn optional_count(reader: &mut Reader, present: bool) -> Result<usize, Error> {
     Some(reader.count()?).filter(|count| *count > 0).ok_or(NOT_CANONICAL)
 }
 
+#[inline(always)]
 fn read_run(reader: &mut Reader) -> Result<RunId, Error> {
     Ok(RunId(u64::from_be_bytes(reader.array()?)))
 }
 
+#[inline(always)]
 fn write_id(out: &mut Bytes, id: &ChangeId) {
     out.raw(&id.run.0.to_be_bytes());
     out.varint(id.seq.into());
     out.raw(&id.hash);
 }
 
+#[inline(always)]
 fn read_id(reader: &mut Reader) -> Result<ChangeId, Error> {
     Ok(ChangeId { run: read_run(reader)?, seq: reader.u32()?, hash: reader.array()? })
 }

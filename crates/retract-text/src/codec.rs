@@ -6,7 +6,7 @@ pub(crate) trait Sink {
     fn byte(&mut self, byte: u8);
     fn raw(&mut self, bytes: &[u8]);
 
-    #[inline]
+    #[inline(always)]
     fn varint(&mut self, mut value: u64) {
         while value >= 0x80 {
             self.byte(value as u8 | 0x80);
@@ -15,7 +15,7 @@ pub(crate) trait Sink {
         self.byte(value as u8);
     }
 
-    #[inline]
+    #[inline(always)]
     fn bytes(&mut self, bytes: &[u8]) {
         self.varint(bytes.len() as u64);
         self.raw(bytes);
@@ -25,12 +25,12 @@ pub(crate) trait Sink {
 macro_rules! sinks {
     ($($buffer:ty),*) => {$(
         impl Sink for $buffer {
-            #[inline]
+            #[inline(always)]
             fn byte(&mut self, byte: u8) {
                 self.push(byte);
             }
 
-            #[inline]
+            #[inline(always)]
             fn raw(&mut self, bytes: &[u8]) {
                 self.extend_from_slice(bytes);
             }
@@ -59,21 +59,21 @@ impl<'a> Reader<'a> {
         self.rest.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn byte(&mut self) -> Result<u8, Error> {
         let (&byte, rest) = self.rest.split_first().ok_or(SHORT)?;
         self.rest = rest;
         Ok(byte)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Error> {
         let (array, rest) = self.rest.split_first_chunk().ok_or(SHORT)?;
         self.rest = rest;
         Ok(*array)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Error> {
         let first = self.byte()?;
         if first < 0x80 {
@@ -93,19 +93,19 @@ impl<'a> Reader<'a> {
         Err(Error::Malformed("a number is padded or too large"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn u32(&mut self) -> Result<u32, Error> {
         u32::try_from(self.varint()?).map_err(|_| Error::Malformed("a number is too large"))
     }
 
     /// The length of a list whose items take at least a byte each, so that it bounds any allocation.
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self) -> Result<usize, Error> {
         let count = self.u32()? as usize;
         if count > self.rest.len() { Err(SHORT) } else { Ok(count) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self) -> Result<&'a [u8], Error> {
         let count = self.count()?;
         let (bytes, rest) = self.rest.split_at(count);
@@ -113,7 +113,7 @@ impl<'a> Reader<'a> {
         Ok(bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn text(&mut self) -> Result<&'a str, Error> {
         std::str::from_utf8(self.bytes()?).map_err(|_| Error::Malformed("text is not UTF-8"))
     }

@@ -36,8 +36,11 @@ impl Chars {
         }
     }
 
+    #[inline]
     pub fn push_str(&mut self, text: &str) {
         match self {
+            _ if text.is_empty() => {}
+            Self::Latin1(units) if text.len() == 1 => units.push(text.as_bytes()[0]),
             Self::Latin1(units) if text.is_ascii() => units.extend_from_slice(text.as_bytes()),
             Self::Basic(units) if text.is_ascii() => units.extend(text.bytes().map(u16::from)),
             _ => text.chars().for_each(|c| self.push(c)),
@@ -62,10 +65,10 @@ impl Chars {
 
     pub fn spell(&self, range: Range<usize>, out: &mut String) {
         match self {
-            Self::Latin1(units) if units[range.clone()].is_ascii() => {
+            Self::Latin1(units) if range.len() > 16 && units[range.clone()].is_ascii() => {
                 out.push_str(std::str::from_utf8(&units[range]).expect("ASCII is UTF-8"));
             }
-            Self::Latin1(units) => out.extend(units[range].iter().map(|&unit| char::from(unit))),
+            Self::Latin1(units) => units[range].iter().for_each(|&unit| out.push(unit.into())),
             Self::Basic(units) => out.extend(units[range].iter().map(|&unit| from_unit(unit))),
             Self::Full(units) => out.extend(&units[range]),
         }

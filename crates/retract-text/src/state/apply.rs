@@ -82,7 +82,7 @@ impl Document {
             let part = Slots { end: slots.end.min(fragment.slots.end), ..slots };
             let marks = self.marks.push(Mark { next: fragment.marks(), ..mark });
             if hides && fragment.visible() && watch.is_on() {
-                let offset = self.tree.position_in(at, part.start);
+                let offset = self.tree.remember_position(at, part.start);
                 watch.note(&self.history, part, fragment.measure(part.len()), false, offset);
             }
             self.tree.update(at, part, |fragment| {

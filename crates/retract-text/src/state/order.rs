@@ -33,7 +33,7 @@ impl Document {
             fragment.set(Fragment::WIDE, wide);
             fragment.set(Fragment::HAS_RIGHT, split.is_some());
             if visible && watch.is_on() {
-                let at = after.map_or_else(Default::default, |(at, n)| self.tree.position_in(at, n + 1));
+                let at = after.map_or_else(Default::default, |(at, n)| self.tree.remember_position(at, n + 1));
                 watch.note(&self.history, fragment.slots, fragment.size(), true, at);
             }
             self.tree.insert(after, fragment);

@@ -126,6 +126,8 @@ pub(crate) struct Tree {
     homes: Homes,
     /// Where the last change was, which is where the next look-up most often ends.
     hint: Cursor,
+    /// A fragment whose position is known, because the text has only changed after its start since it was asked for.
+    known: Option<(Cursor, Size)>,
 }
 
 impl Default for Tree {
@@ -133,8 +135,8 @@ impl Default for Tree {
         let mut root = Inner::new(true);
         (root.children[0], root.count) = (0, 1);
         let leaf = Leaf { fragments: Vec::new(), up: Up { parent: 0, rank: 0 }, prev: NONE, next: NONE };
-        let (size, homes, hint) = Default::default();
-        Self { leaves: vec![leaf], inners: vec![root], root: 0, last_leaf: 0, size, homes, hint }
+        let (size, homes, hint, known) = Default::default();
+        Self { leaves: vec![leaf], inners: vec![root], root: 0, last_leaf: 0, size, homes, hint, known }
     }
 }
 
@@ -208,6 +210,11 @@ impl Tree {
     #[inline]
     pub fn seek(&self, offset: u32, unit: Unit) -> (Cursor, Size) {
         count_step();
+        let holds =
+            |&(at, before): &(Cursor, Size)| offset.wrapping_sub(before.get(unit)) < self.get(at).size().get(unit);
+        if let Some(known) = self.known.filter(holds) {
+            return known;
+        }
         let mut before = Size::default();
         let mut pass = |size: Size| {
             let passes = (before + size).get(unit) <= offset;
@@ -253,6 +260,9 @@ impl Tree {
     /// The size of the text before a fragment.
     #[inline]
     pub fn position(&self, at: Cursor) -> Size {
+        if let Some((_, before)) = self.known.filter(|(known, _)| *known == at) {
+            return before;
+        }
         let leaf = &self.leaves[at.leaf as usize];
         let mut before = sum(leaf.fragments[..at.index as usize].iter().map(Fragment::size));
         let mut up = leaf.up;
@@ -264,9 +274,17 @@ impl Tree {
     }
 
     /// The size of the text before slot `n` of a fragment.
+    #[inline]
     pub fn position_in(&self, at: Cursor, n: u32) -> Size {
         let fragment = self.get(at);
         self.position(at) + fragment.measure(if fragment.visible() { n - fragment.slots.start } else { 0 })
+    }
+
+    /// The same, for a place that is about to change, and will probably be asked for again.
+    #[inline]
+    pub fn remember_position(&mut self, at: Cursor, n: u32) -> Size {
+        self.known = Some((at, self.position(at)));
+        self.position_in(at, n)
     }
 
     /// A number that grows with a fragment's place in the document, hidden or not.
@@ -288,6 +306,7 @@ impl Tree {
     /// Changes the part of a fragment that holds `slots`.
     #[inline]
     pub fn update(&mut self, mut at: Cursor, slots: Slots, change: impl FnOnce(&mut Fragment)) {
+        self.known = self.known.filter(|(known, _)| known.index <= at.index);
         self.cut(at, slots.end);
         at.index += u32::from(self.cut(at, slots.start));
         let fragment = &mut self.leaves[at.leaf as usize].fragments[at.index as usize];
@@ -306,6 +325,7 @@ impl Tree {
             self.cut(before, n + 1);
             at = Cursor { index: before.index + 1, ..before };
         }
+        self.known = self.known.filter(|(known, _)| known.index < at.index);
         self.homes.append(fragment.slots, at.leaf);
         self.grow(at.leaf, fragment.size());
         let fragments = &mut self.leaves[at.leaf as usize].fragments;
@@ -352,6 +372,7 @@ impl Tree {
 
     /// Gives a leaf the same slots in other fragments. Cursors into other leaves stay valid.
     pub fn replace_leaf(&mut self, at: Cursor, revised: &[Fragment]) {
+        self.known = None;
         let leaf = &mut self.leaves[at.leaf as usize];
         leaf.fragments.clear();
         leaf.fragments.reserve_exact(revised.len());
@@ -404,7 +425,9 @@ impl Tree {
     #[inline]
     fn settle(&mut self, at: Cursor) {
         self.hint = at;
+        self.known = self.known.filter(|(known, _)| known.leaf == at.leaf && known.index <= at.index);
         while self.leaves[at.leaf as usize].fragments.len() > LEAF {
+            self.known = None;
             let fragments = &mut self.leaves[at.leaf as usize].fragments;
             let kept = fragments.len() - LEAF / 2;
             let moved = fragments.split_off(kept);

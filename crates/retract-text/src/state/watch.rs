@@ -14,7 +14,7 @@ pub(crate) enum Watch {
 
 impl Watch {
     pub fn patches() -> Self {
-        Self::Patches(Vec::new(), Size::default())
+        Self::Patches(Vec::with_capacity(1), Size::default())
     }
 
     pub fn is_on(&self) -> bool {
@@ -42,6 +42,9 @@ impl Watch {
                 let patch = patches.last_mut().expect("there is one now");
                 if shown {
                     (patch.writer, *end) = (writer, at + size);
+                    if patch.insert.is_empty() {
+                        patch.insert = String::with_capacity(slots.len() as usize);
+                    }
                     history.spell(slots, &mut patch.insert);
                 } else {
                     (patch.delete, *end) = (patch.delete + size, at);
