@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
 use crate::wire::{Message, Report};
 use crate::{DocId, Filter, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
@@ -113,8 +114,9 @@ impl Node {
         if let Query::Documents(filter) = query {
             let title = filter.title.to_lowercase();
             let words: Vec<&str> = title.split_whitespace().collect();
-            // A partial copy may lack the change that restricted the document.
-            let whole = self.docs.iter().filter(|(_, entry)| entry.is_created() && !entry.partial);
+            // A partial copy may lack the change that restricted the document, and a guest's is sent no changes.
+            let current = |entry: &Entry| entry.is_created() && !entry.partial && entry.role != Role::Guest;
+            let whole = self.docs.iter().filter(|(_, entry)| current(entry));
             documents.extend(whole.map(|(doc, entry)| (*doc, &entry.summary)));
             documents.retain(|(doc, summary)| filter.matches(&words, *doc, summary));
             newest_first(&mut documents, limit_of(query));
