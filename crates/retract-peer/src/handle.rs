@@ -89,12 +89,7 @@ impl Core {
     /// Runs slow work, such as a large diff, on a thread that yields the processor to typing. A few run at a time.
     pub async fn off_loop<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let _turn = self.0.workers.acquire().await;
-        match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-            Ok(result) => result,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // Cancelled, so the runtime is stopping and is about to drop this task too.
-            Err(Err(_)) => std::future::pending().await,
-        }
+        on_worker(work).await
     }
 
     pub fn profile(&self) -> &Profile {
@@ -143,5 +138,14 @@ impl Core {
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().expect("a panic in the node stops the peer")
+    }
+}
+
+pub(crate) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // Cancelled, so the runtime is stopping and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
     }
 }

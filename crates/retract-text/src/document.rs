@@ -111,6 +111,12 @@ impl Document {
         Ok(hunks)
     }
 
+    /// How many operations this replica holds beyond `version`: the measure of what looking at it costs.
+    pub fn operations_since(&self, version: &Version) -> Result<u64, Error> {
+        let cuts = self.cuts_at(version)?;
+        Ok(cuts.iter().map(|cut| u64::from(self.history.chain(cut.chain).next_seq - cut.seq)).sum())
+    }
+
     pub(crate) fn cuts_at(&self, version: &Version) -> Result<Cuts, Error> {
         Ok(self.history.cuts(&self.history.find_version(version)?))
     }

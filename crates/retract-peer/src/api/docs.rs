@@ -1,6 +1,7 @@
 //! Making, listing, reading, renaming and sharing documents.
 
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use retract_api::{
     Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, Share, limits,
 };
@@ -77,23 +78,23 @@ fn access_list(caller: &Caller, authors: Option<Vec<String>>) -> Result<Vec<Stri
     Ok(authors)
 }
 
-pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Reply<Doc>> {
+pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Response> {
     let at = query.at.map(|at| parse_version("at", &at)).transpose()?;
+    let mut past_text = None;
     if let Some(at) = &at {
         handle.await_version(at, wait_ms(None)).await?;
+        past_text = Some(if query.brief { String::new() } else { handle.text_at(at).await? });
     }
     let replicas = handle.with(|node, _| Ok(views::replicas(node, handle.doc))).await?;
     let doc = handle.read(|document| {
-        let text = match &at {
-            _ if query.brief => String::new(),
-            Some(at) => document.text_at(at)?,
-            None => document.text(),
-        };
+        let text = past_text.unwrap_or_else(|| if query.brief { String::new() } else { handle.text(document) });
         let version = at.unwrap_or_else(|| document.version()).to_string();
         let (title, authors) = (views::title(document), views::authors(document));
         Ok(Doc { id: handle.doc.to_string(), title, text, version, replicas, authors })
     });
-    Reply::ok(doc.await?)
+    let doc = doc.await?;
+    // Writing a text as JSON is much quicker than other passes over it.
+    Ok(handle.compute(doc.text.len() / 16, || Reply::ok(doc).into_response()).await)
 }
 
 pub(super) async fn list(

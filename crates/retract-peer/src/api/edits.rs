@@ -2,23 +2,22 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, Edit, EditReply, EditRequest, Excerpt, UndoOwn, limits};
-use retract_sync::{DocId, Need, Node, Time, Writer};
-use retract_text::{ChangeId, Document, Key, OwnUndo, RunId, Splice, Unit, Version};
+use retract_api::{Code, Edit, EditReply, EditRequest, UndoOwn, limits};
+use retract_sync::{DocId, Node, Time, Writer};
+use retract_text::{Change, ChangeId, Document, Key, OwnUndo, Received, Splice, Version, Written};
 
 use super::docs::check_size;
 use super::extract::{Body, Reply, parse_change, parse_run, parse_version, to_json, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::reading::{Outlined, find_clause};
-use super::resolve::{Resolved, resolve};
 use super::views;
+use super::wording::Wording;
 
 /// What a write did, before it is known to be saved.
-struct Outcome {
-    change: ChangeId,
-    changed: bool,
-    repeated: bool,
+pub struct Outcome {
+    pub change: ChangeId,
+    pub changed: bool,
+    pub repeated: bool,
 }
 
 pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Reply<EditReply>> {
@@ -52,7 +51,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     reply(&handle, outcome, wait).await
 }
 
-fn only_quotes(edits: &[Edit]) -> bool {
+pub fn only_quotes(edits: &[Edit]) -> bool {
     edits.iter().all(|edit| matches!(edit, Edit::Quote(_)))
 }
 
@@ -68,13 +67,14 @@ pub fn splice(splice: &retract_api::Splice) -> Splice<'_> {
     Splice { at: splice.at as usize, delete: splice.delete as usize, insert: &splice.insert }
 }
 
-/// Applies splices within the limit on a document's size.
+/// Applies splices within the limit on a document's size. `drafted` is their change, if [`draft`] has made it.
 pub fn apply(
     node: &mut Node,
     now: Time,
     doc: DocId,
     writer: &Writer,
     edit: &retract_sync::EditRequest,
+    drafted: Option<&Change>,
 ) -> Result<ChangeId> {
     // A character takes a byte at least, so the exact count is needed only near the limit.
     let most_added: usize = edit.splices.iter().map(|splice| splice.insert.len()).sum();
@@ -83,7 +83,46 @@ pub fn apply(
         let added: usize = edit.splices.iter().map(|splice| splice.insert.chars().count()).sum();
         check_size(chars, (chars + added).saturating_sub(edit.splices.iter().map(|splice| splice.delete).sum()))?;
     }
-    node.edit(now, doc, writer, edit).map_err(|error| explain(node, now, doc, error))
+    let written = match drafted {
+        None => node.edit(now, doc, writer, edit),
+        Some(change) => node.write(now, doc, |document| adopt(document, change, edit.key)),
+    };
+    written.map_err(|error| explain(node, now, doc, error))
+}
+
+/// Makes the change for an edit at a very old base, on a copy and off the event loop. Since a change is a function of
+/// its request and base, it is the one that the document itself would make. `None` if the edit is to be refused, or is
+/// a retry: the document then says which.
+pub async fn draft(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: u64) -> Result<Option<Change>> {
+    let (doc, writer) = (handle.doc, handle.caller.writer());
+    let run = match edit.run {
+        Some(run) => handle.await_run(run, wait).await.map(|()| run)?,
+        None => handle.with(|node, now| Ok(node.automatic_run(now, doc, &writer)?)).await?,
+    };
+    let owned: Vec<_> = edit.splices.iter().map(|each| (each.at, each.delete, each.insert.to_owned())).collect();
+    let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
+    let make = move |copy: &mut Document| {
+        if copy.signature(run).is_none_or(|signature| signature.author != writer.author) {
+            return Ok(None);
+        }
+        let splices: Vec<_> =
+            owned.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect();
+        let edit = retract_text::Edit { run, base: base.as_ref(), splices: &splices, unit, key };
+        Ok(copy.edit(&edit).ok().and_then(|written| written.change))
+    };
+    handle.on_copy(make).await
+}
+
+/// Takes in a drafted change, unless a copy of its request got here meanwhile.
+fn adopt(document: &mut Document, change: &Change, key: Option<Key>) -> Result<Written, retract_text::Error> {
+    let repeat = |id| Written { id, change: None, patches: Vec::new() };
+    if let Some(first) = key.map(|key| document.written_with(key)).transpose()?.flatten() {
+        return Ok(repeat(first));
+    }
+    Ok(match document.receive(change)? {
+        Received::Applied(patches) => Written { id: change.id(), change: Some(change.clone()), patches },
+        Received::Duplicate => repeat(change.id()),
+    })
 }
 
 /// Ctrl-Z or redo, in a run of the writer's and of the writer's own changes.
@@ -98,7 +137,7 @@ pub fn apply_undo(node: &mut Node, now: Time, doc: DocId, writer: &Writer, undo:
 }
 
 /// Tells the writer of a run that was taken back who did that, and why.
-fn explain(node: &mut Node, now: Time, doc: DocId, error: retract_sync::Error) -> Failure {
+pub fn explain(node: &mut Node, now: Time, doc: DocId, error: retract_sync::Error) -> Failure {
     let retract_sync::Error::Text(retract_text::Error::RunReverted(run)) = error else { return error.into() };
     let by = node.read(now, doc, |document| views::reverted_by(document, run).pop()).ok().flatten();
     Failure::from(error).with(|error| {
@@ -110,10 +149,14 @@ fn explain(node: &mut Node, now: Time, doc: DocId, error: retract_sync::Error) -
     })
 }
 
-async fn write(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: u64) -> Result<Outcome> {
-    let writer = handle.caller.writer();
+pub async fn write(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: u64) -> Result<Outcome> {
+    let (doc, writer) = (handle.doc, handle.caller.writer());
+    let drafted = match edit.base {
+        Some(base) if handle.is_far(base).await? => draft(handle, edit, wait).await?,
+        _ => None,
+    };
     let make =
-        |node: &mut Node, now| observe(node, now, handle.doc, |node| apply(node, now, handle.doc, &writer, edit));
+        |node: &mut Node, now| observe(node, now, doc, |node| apply(node, now, doc, &writer, edit, drafted.as_ref()));
     handle.write((edit.run, edit.base), wait, make).await
 }
 
@@ -138,152 +181,6 @@ async fn reply(handle: &Handle, outcome: Outcome, wait: u64) -> Result<Reply<Edi
     let saved = handle.saved(change, wait).await?;
     let (run, version) = (change.run.to_string(), Version::from(change).to_string());
     Reply::written(saved, EditReply { change: change.to_string(), run, version, saved, changed, repeated, reverted_by })
-}
-
-/// A request with quotes or whole texts in it.
-struct Wording<'a> {
-    handle: &'a Handle,
-    edits: Arc<Vec<Edit>>,
-    run: Option<RunId>,
-    unit: Unit,
-    key: Option<Key>,
-    wait: u64,
-}
-
-impl Wording<'_> {
-    async fn write(&self, base: Option<Version>) -> Result<Outcome> {
-        if let Some(base) = &base {
-            self.handle.await_version(base, self.wait).await?;
-        }
-        if let Some(run) = self.run {
-            self.handle.await_run(run, self.wait).await?;
-        }
-        if let Some(earlier) = self.earlier_copy().await? {
-            return Ok(earlier);
-        }
-        self.check_run().await?;
-        let placed = match base {
-            Some(base) => self.place_at_base(base).await,
-            None => self.place(None).await,
-        };
-        // The first copy may have arrived meanwhile, and made the quote fail.
-        let (base, resolved) = match placed {
-            Ok(placed) => placed,
-            Err(failure) => return self.earlier_copy().await?.ok_or(failure),
-        };
-        let borrow = |each| {
-            let &retract_prose::Splice { at, delete, ref insert } = each;
-            Splice { at, delete, insert }
-        };
-        let splices: Vec<_> = resolved.splices.iter().map(borrow).collect();
-        let (run, key) = (self.run, self.key);
-        let edit = retract_sync::EditRequest { run, base: Some(&base), splices: &splices, unit: Unit::Scalar, key };
-        write(self.handle, &edit, self.wait).await
-    }
-
-    async fn earlier_copy(&self) -> Result<Option<Outcome>> {
-        let Some(key) = self.key else { return Ok(None) };
-        let change = self.handle.read(|document| Ok(document.written_with(key)?)).await?;
-        let changed = !self.edits.iter().all(|edit| matches!(edit, Edit::Quote(quote) if quote.find == quote.replace));
-        Ok(change.map(|change| Outcome { change, changed, repeated: true }))
-    }
-
-    /// A revert removes the words that the writer is likely to quote next. It must hear of the revert, not of those.
-    async fn check_run(&self) -> Result<()> {
-        let (Some(run), doc) = (self.run, self.handle.doc) else { return Ok(()) };
-        let check = |node: &mut Node, now| {
-            node.read(now, doc, |document| document.check_open(run))?
-                .map_err(|error| explain(node, now, doc, error.into()))
-        };
-        self.handle.with(check).await
-    }
-
-    /// Resolves the edits in the text at `base`, or in the present one.
-    async fn place(&self, base: Option<Version>) -> Result<(Version, Resolved)> {
-        let text_and_version = |document: &mut Document| match base {
-            Some(base) => Ok((document.text_at(&base)?, base)),
-            None => Ok((document.text(), document.version())),
-        };
-        let (text, base) = self.handle.read(text_and_version).await?;
-        let work = text.len().saturating_mul(self.edits.len());
-        if self.edits.len() > limits::QUOTES_PER_REQUEST || work > limits::QUOTE_WORK {
-            return Err(Failure::new(Code::TooLarge, "too many quotes at once for this document; send them in parts"));
-        }
-        let new_bytes = |edit: &Edit| match edit {
-            Edit::Splice(splice) => splice.insert.len(),
-            Edit::Quote(quote) => quote.replace.len(),
-            Edit::Rewrite(rewrite) => rewrite.text.len(),
-        };
-        let (edits, unit) = (self.edits.clone(), self.unit);
-        let work = work + edits.iter().map(new_bytes).sum::<usize>();
-        match self.handle.compute(work, move || resolve(text, &edits, unit)).await {
-            Ok(resolved) => Ok((base, resolved)),
-            Err(failure) => Err(failure.with(|error| error.version = Some(base.to_string()))),
-        }
-    }
-
-    /// Places the edits at `base` if nobody has touched their passages since. Failing that, quotes get a second
-    /// chance in the present text, which also makes an error show passages as they are now.
-    async fn place_at_base(&self, base: Version) -> Result<(Version, Resolved)> {
-        let only_quotes = only_quotes(&self.edits);
-        let (base, resolved) = match self.place(Some(base)).await {
-            Err(failure)
-                if only_quotes && matches!(failure.code(), Code::NoMatch | Code::Ambiguous | Code::NotFound) =>
-            {
-                return self.place_in_present().await;
-            }
-            placed => placed?,
-        };
-        if !resolved.relies_on_passages() {
-            return Ok((base, resolved));
-        }
-        match resolved.first_stale(&self.handle.read(|document| Ok(document.hunks_since(&base)?)).await?) {
-            None => Ok((base, resolved)),
-            Some(_) if only_quotes => self.place_in_present().await,
-            Some(edit) => Err(self.stale(edit).await?),
-        }
-    }
-
-    /// The change then depends on what this peer holds, so a copy of the request that another peer took would not
-    /// be the same change. It goes ahead only if every replica has been asked, which lets the key find such a copy.
-    async fn place_in_present(&self) -> Result<(Version, Resolved)> {
-        let (version, resolved) = self.place(None).await?;
-        if self.run.is_none() {
-            return Ok((version, resolved));
-        }
-        let doc = self.handle.doc;
-        self.handle.request(Need::CaughtUp { doc }, self.wait).await?;
-        if self.handle.with(|node, _| Ok(node.replicas(doc).iter().all(|replica| replica.in_touch))).await? {
-            return Ok((version, resolved));
-        }
-        let message = "the quote is in the present text, but not as it was at `base`; send it with this `version`";
-        Err(Failure::new(Code::NoMatch, message).with(|error| error.version = Some(version.to_string())))
-    }
-
-    /// The refusal of an edit whose passage has changed, with its clause as it is now.
-    async fn stale(&self, edit: usize) -> Result<Failure> {
-        let clause = match &self.edits[edit] {
-            Edit::Rewrite(rewrite) => rewrite.clause.clone(),
-            Edit::Quote(_) | Edit::Splice(_) => None,
-        };
-        let unit = self.unit;
-        let describe = move |Outlined { version, text, outline }, ()| {
-            let found = clause.and_then(|name| find_clause(&text.string, &outline, &name, unit).ok());
-            let passage = found.map(|clause| Excerpt {
-                at: text.offset(clause.span.chars.start, unit),
-                text: text.string[clause.span.bytes.clone()].to_owned(),
-                before: String::new(),
-                after: String::new(),
-                clause: Some(views::clause_name(clause)),
-            });
-            let message = "someone has changed this passage since `base`; read it again and use this `version`";
-            Ok(Failure::new(Code::NoMatch, message).with(|error| {
-                (error.edit, error.version) = (Some(edit as u32), Some(version));
-                error.passages.extend(passage);
-            }))
-        };
-        Outlined::read(self.handle, |_| Ok(()), describe).await
-    }
 }
 
 pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Reply<EditReply>> {

@@ -14,11 +14,14 @@ use retract_text::{ChangeId, Key, RunId, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::Api;
 use super::failure::{Failure, Result};
 use crate::access::{Claims, Kind};
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const DEFAULT_PAGE: u32 = 200;
+/// A body of this many bytes is parsed off the event loop.
+const LARGE_BODY: usize = 256 << 10;
 
 /// A status and a JSON body.
 pub struct Reply<T>(pub StatusCode, pub T);
@@ -115,20 +118,28 @@ pub struct RawBody(pub Bytes);
 /// A JSON object, whatever the content type says. No body at all counts as `{}`.
 pub struct Body<T>(pub T);
 
-impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Body<T> {
+impl<T: DeserializeOwned + Send + 'static> FromRequestParts<Api> for Body<T> {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
         let RawBody(bytes) = parts.extensions.remove().expect("the guard ran first");
-        // Windows tools start a UTF-8 file with a byte order mark.
-        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        let parsed = match json.trim_ascii_start().first() {
-            None if json.is_empty() => serde_json::from_slice(b"{}"),
-            Some(b'{') => serde_json::from_slice(json),
-            _ => return Err(Failure::bad("the body must be a JSON object in UTF-8")),
-        };
-        parsed.map(Self).map_err(|error| Failure::bad(format!("the body is not valid: {error}")))
+        if bytes.len() < LARGE_BODY {
+            return parse_body(&bytes).map(Self);
+        }
+        let turn = api.pace.turn(&Caller::from_request_parts(parts, api).await?).await;
+        turn.off_loop(move || parse_body(&bytes).map(Self)).await
     }
+}
+
+fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    // Windows tools start a UTF-8 file with a byte order mark.
+    let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    let parsed = match json.trim_ascii_start().first() {
+        None if json.is_empty() => serde_json::from_slice(b"{}"),
+        Some(b'{') => serde_json::from_slice(json),
+        _ => return Err(Failure::bad("the body must be a JSON object in UTF-8")),
+    };
+    parsed.map_err(|error| Failure::bad(format!("the body is not valid: {error}")))
 }
 
 /// The query string.

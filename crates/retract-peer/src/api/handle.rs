@@ -13,6 +13,11 @@ use super::{Api, relay, views};
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
 const SMALL_TEXT: usize = 16 << 10;
 
+/// Stepping back over fewer operations than this takes a millisecond or two.
+const MIN_FAR: u64 = 30_000;
+/// About how many times faster an operation is copied than stepped over.
+const COPY_SPEEDUP: u64 = 20;
+
 #[derive(Clone)]
 pub struct Handle {
     pub(super) api: Api,
@@ -101,8 +106,50 @@ impl Handle {
 
     /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.
     pub async fn compute<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if bytes < SMALL_TEXT { work() } else { self.api.pace.off_loop(&self.caller, work).await }
+        if bytes < SMALL_TEXT { work() } else { self.api.pace.turn(&self.caller).await.off_loop(work).await }
     }
+
+    /// The present text. `document` must be this handle's.
+    pub fn text(&self, document: &mut Document) -> String {
+        self.api.texts.present(self.doc, document)
+    }
+
+    pub async fn text_at(&self, version: &Version) -> Result<String> {
+        if self.is_far(version).await? {
+            let version = version.clone();
+            return self.on_copy(move |copy| Ok(copy.text_at(&version)?)).await;
+        }
+        self.read(|document| Ok(self.api.texts.at(self.doc, document, version)?)).await
+    }
+
+    /// Runs `look`, which steps the document back to `version`, wherever that does not hold up typing.
+    pub async fn look_back<T: Send + 'static>(
+        &self,
+        version: &Version,
+        look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if self.is_far(version).await? { self.on_copy(look).await } else { self.read(look).await }
+    }
+
+    pub async fn is_far(&self, version: &Version) -> Result<bool> {
+        self.read(|document| Ok(is_far(document, version))).await
+    }
+
+    /// Runs `work` off the event loop, on a copy that is made only when its turn has come.
+    pub async fn on_copy<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let turn = self.api.pace.turn(&self.caller).await;
+        let mut copy = self.read(|document| Ok(document.clone())).await?;
+        turn.off_loop(move || work(&mut copy)).await
+    }
+}
+
+/// Whether stepping back to a version would keep the event loop longer than copying the document does.
+pub fn is_far(document: &Document, version: &Version) -> bool {
+    let limit = MIN_FAR.max(document.operations() / COPY_SPEEDUP);
+    document.operations() > limit && document.operations_since(version).is_ok_and(|count| count > limit)
 }
 
 pub fn check_access(node: &Node, doc: DocId, caller: &Caller) -> Result<()> {

@@ -22,7 +22,9 @@ mod routes;
 mod runs;
 mod spec;
 mod sweeps;
+mod texts;
 mod views;
+mod wording;
 
 use std::sync::Arc;
 
@@ -33,6 +35,7 @@ use self::failure::Failure;
 pub use self::live::Rooms;
 use self::pace::Pace;
 pub use self::routes::openapi;
+use self::texts::Texts;
 use crate::Core;
 
 /// What every handler shares.
@@ -40,11 +43,12 @@ use crate::Core;
 struct Api {
     core: Core,
     pace: Arc<Pace>,
+    texts: Arc<Texts>,
 }
 
 /// Every route under `/v1`, and `extra` beside them, all with the security headers.
 pub fn router(core: Core, extra: Router) -> Router {
-    let api = Api { core, pace: Arc::default() };
+    let api = Api { core, pace: Arc::default(), texts: Arc::default() };
     let (open, guarded) = routes::table().into_routers();
     guarded
         .route_layer(middleware::from_fn_with_state(api.clone(), guard::guard))

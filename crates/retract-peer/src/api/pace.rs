@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use retract_api::{Code, limits};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::extract::Caller;
 use super::failure::{Failure, Result};
@@ -65,13 +65,21 @@ impl Pace {
         account
     }
 
-    /// Runs work whose cost grows with a document's size on another thread.
-    pub async fn off_loop<T: Send + 'static>(&self, caller: &Caller, work: impl FnOnce() -> T + Send + 'static) -> T {
+    /// Waits for the caller's turn to run work whose cost grows with a document's size.
+    pub async fn turn(&self, caller: &Caller) -> Turn {
         let lane = if caller.0.kind == Kind::Agent { &self.agents_lane } else { &self.peoples_lane };
-        // The thread holds the turn, since it goes on even if the client hangs up.
-        let turn = lane.clone().acquire_owned().await;
-        let done = tokio::task::spawn_blocking(move || (work(), turn).0).await;
-        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        Turn { _permit: lane.clone().acquire_owned().await.expect("a lane is never closed") }
+    }
+}
+
+pub struct Turn {
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Turn {
+    /// The other thread holds the turn, since it goes on even if the client hangs up.
+    pub async fn off_loop<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        crate::handle::on_worker(move || (work(), self).0).await
     }
 }
 

@@ -77,7 +77,7 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
         let edit = splice.map(|(at, delete, insert)| {
             let splices = [Splice { at: at as usize, delete: delete as usize, insert: &insert }];
             let edit = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
-            edits::apply(node, now, handle.doc, &handle.caller.writer(), &edit)
+            edits::apply(node, now, handle.doc, &handle.caller.writer(), &edit, None)
         });
         let names: Vec<String> = places.iter().map(|place| format!("{SETTLED}{place}")).collect();
         let marks: Vec<_> = names.iter().map(|name| (name.as_str(), handle.caller.author())).collect();

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
+use axum::response::{IntoResponse, Response};
 use retract_api::{
     Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, Search, Stretch, Writer,
 };
 use retract_prose::{Clause, ClauseError};
-use retract_text::Unit;
+use retract_text::{Document, Unit};
 
 use super::extract::{Name, Params, Reply, check_name, page_size, parse_version, wait_ms};
 use super::failure::{Failure, Result};
@@ -24,10 +25,11 @@ impl Outlined {
     /// Takes `more` from the document in the same moment as its text, and has `work` use both off the event loop.
     pub async fn read<M: Send + 'static, T: Send + 'static>(
         handle: &Handle,
-        more: impl FnOnce(&mut retract_text::Document) -> Result<M>,
+        more: impl FnOnce(&mut Document) -> Result<M>,
         work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (more, version, text) = handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), doc.text()))).await?;
+        let (more, version, text) =
+            handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)))).await?;
         let bytes = text.len();
         let outlined = move || Self { version, outline: retract_prose::outline(&text), text: Text::new(text) };
         handle.compute(bytes, move || work(outlined(), more)).await
@@ -57,7 +59,7 @@ pub fn find_clause<'a>(text: &str, outline: &'a [Clause], name: &str, unit: Unit
 
 pub async fn outline(handle: Handle) -> Result<Reply<Outline>> {
     let unit = handle.unit;
-    let more = |document: &mut retract_text::Document| Ok((views::title(document), document.size().get(unit)));
+    let more = |document: &mut Document| Ok((views::title(document), document.size().get(unit)));
     Outlined::read(&handle, more, move |Outlined { version, text, outline }, (title, len)| {
         Reply::ok(Outline {
             version,
@@ -93,18 +95,19 @@ pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Rep
     Outlined::read(&handle, |_| Ok(()), work).await
 }
 
-pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Reply<Changes>> {
+pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Response> {
     let since = parse_version("since", &query.since)?;
     handle.await_version(&since, wait_ms(None)).await?;
-    let changes = handle.read(|document| {
-        let hunks = document.hunks_since(&since)?;
-        let hunks = views::hunks(hunks, handle.unit, Side::Newer, &|range| document.slice(range));
-        Ok(Changes { version: document.version().to_string(), hunks })
-    });
-    Reply::ok(changes.await?)
+    let (version, unit) = (since.clone(), handle.unit);
+    let compare = move |document: &mut Document| {
+        let hunks = document.hunks_since(&version)?;
+        let hunks = views::hunks(hunks, unit, Side::Newer, &|range| document.slice(range));
+        Ok(Reply::ok(Changes { version: document.version().to_string(), hunks }).into_response())
+    };
+    handle.look_back(&since, compare).await
 }
 
-pub async fn authorship(handle: Handle) -> Result<Reply<Authorship>> {
+pub async fn authorship(handle: Handle) -> Result<Response> {
     let authorship = handle.read(|document| {
         let (mut writers, mut indexes) = (Vec::new(), HashMap::new());
         let stretch = |(size, run): (retract_text::Size, _)| {
@@ -119,5 +122,6 @@ pub async fn authorship(handle: Handle) -> Result<Reply<Authorship>> {
         let stretches = document.authorship().into_iter().map(stretch).collect();
         Ok(Authorship { version: document.version().to_string(), stretches, writers })
     });
-    Reply::ok(authorship.await?)
+    let authorship = authorship.await?;
+    Ok(handle.compute(authorship.stretches.len() * 4, || Reply::ok(authorship).into_response()).await)
 }

@@ -215,12 +215,10 @@ pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<R
 pub async fn effect(handle: Handle, name: Name) -> Result<Reply<Effect>> {
     let (revert, unit) = (name.run()?, handle.unit);
     handle.await_run(revert, wait_ms(None)).await?;
-    let (hunks, afterwards) = handle
-        .read(|document| {
-            let info = document.revert_info(revert).ok_or(retract_text::Error::UnknownRun(revert))?;
-            Ok((document.effect(revert)?, document.text_at(&info.change.into())?))
-        })
-        .await?;
+    let info = handle.read(|document| Ok(document.revert_info(revert))).await?;
+    let version = info.ok_or(retract_text::Error::UnknownRun(revert))?.change.into();
+    let hunks = handle.look_back(&version, move |document| Ok(document.effect(revert)?)).await?;
+    let afterwards = handle.text_at(&version).await?;
     let hunks = handle.compute(afterwards.len(), move || {
         let text = Text::new(afterwards);
         views::hunks(hunks, unit, Side::Newer, &|range| text.slice(range))

@@ -182,3 +182,31 @@ fn ctrl_z_takes_back_only_ones_own_change_and_is_no_revert() {
     assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("England", "Wales").replace("30", "45"));
     assert_eq!(ada.get(&format!("{doc}/reverts")).ok()["reverts"], json!([]));
 }
+
+#[test]
+fn a_base_far_in_the_past_works_like_any_other() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (ada, edits) = (cluster.person(0, "ada"), format!("{doc}/edits"));
+    let (base, end) = (ada.version(&doc), CONTRACT.chars().count());
+    let typing: Vec<_> = (0..60_000).map(|key| json!({"at": end + key, "insert": "x"})).collect();
+    cluster.person(0, "ben").post(&edits, json!({"base": base, "edits": typing})).ok();
+    assert_eq!(ada.get(&format!("{doc}?at={base}")).ok()["text"], CONTRACT);
+    assert_eq!(list(&ada.get(&format!("{doc}/changes?since={base}")).ok()["hunks"]).len(), 1);
+
+    let run = ada.open_run(&doc);
+    let body = json!({"run": run, "base": base, "edits": [{"at": 0, "insert": "!"}]});
+    cluster.person(0, "eve").post(&edits, body.clone()).refused(403, "forbidden");
+    let first = ada.post(&edits, body.clone()).ok();
+    assert_eq!(cluster.person(1, "ada").post(&edits, body).ok()["change"], first["change"]);
+    ada.post(&edits, json!({"base": base, "edits": [{"at": end + 1, "insert": "?"}]})).refused(400, "bad_request");
+    ada.post(&edits, json!({"base": base, "edits": [{"find": "England", "replace": "Wales"}]})).ok();
+    let mut live = ada.live(&doc);
+    live.send(&[
+        json!({"edit": {"n": 1, "run": run, "base": first["version"], "splices": [{"at": 1, "insert": "a"}]}}),
+        json!({"edit": {"n": 2, "splices": [{"at": 2, "insert": "b"}]}}),
+    ]);
+    live.await_saved(2);
+    let expected = format!("!ab{}{}", CONTRACT.replace("England", "Wales"), "x".repeat(60_000));
+    assert!(cluster.settled_text(&doc) == expected && live.text() == expected);
+}

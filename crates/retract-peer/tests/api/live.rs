@@ -81,7 +81,11 @@ fn an_edit_can_merge_what_others_did_with_an_unanswered_edit() {
         json!({"edit": {"n": 2, "base": live.version, "merge": true, "splices": [{"at": 11, "insert": "?"}]}}),
     ]);
     live.await_saved(2);
-    assert_eq!(cluster.settled_text(&doc), "eleven two!?");
+    live.send(&[
+        json!({"edit": {"n": 3, "base": live.version, "merge": true, "splices": [{"at": 12, "insert": "."}]}}),
+    ]);
+    live.await_saved(3);
+    assert_eq!(cluster.settled_text(&doc), "eleven two!?.");
 }
 
 #[test]

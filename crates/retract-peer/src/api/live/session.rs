@@ -22,7 +22,7 @@ use crate::access::Denied;
 
 use crate::api::extract::{parse_change, parse_run, parse_version, wait_ms};
 use crate::api::failure::{Failure, Result};
-use crate::api::handle::{Handle, check_access, saved};
+use crate::api::handle::{Handle, check_access, is_far, saved};
 use crate::api::{edits, runs, views};
 use crate::clock::{now_ms, random};
 
@@ -53,6 +53,8 @@ pub struct Session {
     run: Option<RunId>,
     /// The last edit, unless it failed.
     previous: Option<ChangeId>,
+    /// Whether its base was far in the past. Then so is that of an edit which carries on from it.
+    previous_was_far: bool,
     /// The newest requests of this turn, whose saving nobody has asked for yet.
     written: Vec<(u64, ChangeId)>,
 }
@@ -83,10 +85,11 @@ impl Session {
             check_access(node, doc, &handle.caller)?;
             let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
             let welcome = node.read(now, doc, |document| {
+                let since = since.filter(|since| !is_far(document, since));
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
                 Welcome {
                     version: document.version().to_string(),
-                    text: hunks.is_none().then(|| document.text()),
+                    text: hunks.is_none().then(|| handle.text(document)),
                     patches: lines::patches(hunks.unwrap_or_default(), unit),
                     title: views::title(document),
                     authors: views::authors(document),
@@ -108,7 +111,17 @@ impl Session {
         };
         handle.api.pace.account(&handle.caller).meter(enter).await?;
         let (writer, name) = (handle.caller.writer(), format!("{:016x}", u64::from_le_bytes(random())));
-        Ok(Self { handle, outbox, writer, name, shows_cursor: false, run: None, previous: None, written: Vec::new() })
+        Ok(Self {
+            handle,
+            outbox,
+            writer,
+            name,
+            shows_cursor: false,
+            run: None,
+            previous: None,
+            previous_was_far: false,
+            written: Vec::new(),
+        })
     }
 
     /// Takes requests, starting with those that shared the hello's frame, until the client leaves or must.
@@ -209,8 +222,16 @@ impl Session {
         let (doc, unit) = (self.handle.doc, self.handle.unit);
         let request = EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
-        self.write(edit.n, run, &base, builds_on, |node, now, writer| edits::apply(node, now, doc, writer, &request))
-            .await
+        let carries_on = builds_on.is_some() || previous.is_some_and(|previous| base.heads() == [previous.head()]);
+        self.previous_was_far = (self.previous_was_far || !carries_on) && self.handle.is_far(&base).await?;
+        let drafted = if self.previous_was_far {
+            Box::pin(edits::draft(&self.handle, &request, wait_ms(None))).await?
+        } else {
+            None
+        };
+        let make =
+            |node: &mut Node, now, writer: &Writer| edits::apply(node, now, doc, writer, &request, drafted.as_ref());
+        self.write(edit.n, run, &base, builds_on, make).await
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
