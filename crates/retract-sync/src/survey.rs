@@ -115,7 +115,9 @@ impl Node {
             let title = filter.title.to_lowercase();
             let words: Vec<&str> = title.split_whitespace().collect();
             // A partial copy may lack the change that restricted the document, and a guest's is sent no changes.
-            let current = |entry: &Entry| entry.is_created() && !entry.partial && entry.role != Role::Guest;
+            // A search by author must not miss a document that only guests hold, and its caller opens each result.
+            let offered = |entry: &Entry| entry.role != Role::Guest || filter.author.is_some();
+            let current = |entry: &Entry| entry.is_created() && !entry.partial && offered(entry);
             let whole = self.docs.iter().filter(|(_, entry)| current(entry));
             documents.extend(whole.map(|(doc, entry)| (*doc, &entry.summary)));
             documents.retain(|(doc, summary)| filter.matches(&words, *doc, summary));

@@ -165,6 +165,8 @@ impl Sweeper {
             let entry = &mut progress.lock().expect("no holder of the lock panics")[index];
             *entry = match result {
                 Ok(swept) => Some(swept).filter(|swept| !swept.runs.is_empty()),
+                // It was found through an old copy, from before it was restricted.
+                Err(failure) if failure.code() == Code::Forbidden => None,
                 Err(failure) => {
                     entry.take().map(|doc| SweptDoc { state: SweptState::Failed, error: Some(*failure.0), ..doc })
                 }
