@@ -19,6 +19,8 @@ enum Command {
     Merge { results: Vec<PathBuf> },
     /// Has one agent edit many documents, and times taking all of it back at once.
     Sweep(load::SweepOptions),
+    /// Polls the documents until all replicas of each hold one version, and says when that was.
+    Agree(load::AgreeOptions),
     /// Edits, retries, reverts and undoes while you cause faults, and records every answer.
     Record(record::Options),
     /// Judges records, and files of faults in the same form, against the promises.
@@ -42,6 +44,7 @@ async fn main() -> Result<ExitCode> {
             show(&total)
         }
         Command::Sweep(options) => load::sweep(options).await.map(|()| true)?,
+        Command::Agree(options) => load::agree(options).await.map(|()| true)?,
         Command::Record(options) => record::run(options).await.map(|()| true)?,
         Command::Check { records } => {
             let verdict = retract_check::check(&record::read(&records)?);

@@ -3,6 +3,7 @@
 //! Each document belongs to one generator, so all its waits are read off one clock. Each author writes in a clause of
 //! their own, so the generator knows the final text without merging anything.
 
+mod agree;
 mod author;
 mod corpus;
 mod firm;
@@ -23,6 +24,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use retract_api::{AuthorKind, Doc};
 
+pub use agree::{AgreeOptions, agree};
 pub use corpus::{CreateOptions, create};
 pub use results::Results;
 pub use sweep::{SweepOptions, sweep};
