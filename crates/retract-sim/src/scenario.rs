@@ -56,6 +56,8 @@ impl Scenario {
             orphan_bytes: one_of(rng, &[300, usual.orphan_bytes]),
             ..usual
         };
+        let copy_bytes = if tuning.snapshot_after_bytes == 300 { 0 } else { tuning.copy_bytes };
+        let tuning = Tuning { copy_bytes, ..tuning };
         let store = Options { segment_bytes: one_of(rng, &[500, 3_000]), log_segments: rng.u64(1..5) };
         let share = one_of(rng, &[0.15, 0.4, 1.0]);
         let faults_until = rng.u64(5 * SECOND..20 * SECOND);

@@ -30,6 +30,12 @@ pub struct Tuning {
     pub memory_budget_bytes: usize,
     /// A document that nobody uses for this long leaves memory, whatever the budget.
     pub idle_ms: u64,
+    /// While the loaded documents take more than this, those with a short history leave after a fifteenth of that
+    /// time, since they come back in a millisecond.
+    pub resting_bytes: usize,
+    /// A document that takes more memory than this is compacted from its stored bytes, which costs more work than
+    /// copying it but none on the event loop.
+    pub copy_bytes: usize,
     /// A document whose log tail outgrows this gets a snapshot. Less opens faster and writes more.
     pub snapshot_after_bytes: usize,
     /// Catch-up moves this much per round trip. More is faster, and delays live edits on the same link.
@@ -57,6 +63,8 @@ impl Default for Tuning {
             grace_ms: 300_000,
             memory_budget_bytes: 512 << 20,
             idle_ms: 120_000,
+            resting_bytes: 24 << 20,
+            copy_bytes: 1 << 20,
             snapshot_after_bytes: 1 << 20,
             slice_bytes: 64 << 10,
             transfer_operations: 5_000,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use retract_store::Stored;
-use retract_text::{Change, Document, Error, Head};
+use retract_text::{Change, Document, Error, Head, Version};
 
 use crate::wire::Mark;
 use crate::{DocId, PeerId, Summary};
@@ -16,15 +16,33 @@ pub struct JobResult(pub(crate) Product);
 pub(crate) enum Work {
     Build { doc: DocId, stored: Stored },
     Snapshot { plan: SnapshotPlan, document: Box<Document> },
+    Compact { plan: SnapshotPlan, version: Version, stored: Stored },
     Export { doc: DocId, to: PeerId, mark: Mark, document: Box<Document> },
     Check { doc: DocId, bytes: Vec<u8> },
 }
 
 pub(crate) enum Product {
-    Built { doc: DocId, built: Box<Built> },
-    Snapshot { plan: SnapshotPlan, bytes: Vec<u8> },
-    Exported { doc: DocId, to: PeerId, mark: Mark, bytes: Vec<u8> },
-    Checked { doc: DocId, bytes: Vec<u8>, built: Option<Box<Built>> },
+    Built {
+        doc: DocId,
+        built: Box<Built>,
+    },
+    Snapshot {
+        plan: SnapshotPlan,
+        bytes: Vec<u8>,
+    },
+    /// The stored bytes did not add up to the version that was in memory.
+    NotCompacted(SnapshotPlan),
+    Exported {
+        doc: DocId,
+        to: PeerId,
+        mark: Mark,
+        bytes: Vec<u8>,
+    },
+    Checked {
+        doc: DocId,
+        bytes: Vec<u8>,
+        built: Option<Box<Built>>,
+    },
 }
 
 pub(crate) struct SnapshotPlan {
@@ -50,6 +68,12 @@ impl Job {
         JobResult(match self.0 {
             Work::Build { doc, stored } => Product::Built { doc, built: Box::new(build(stored)) },
             Work::Snapshot { plan, document } => Product::Snapshot { plan, bytes: document.save() },
+            Work::Compact { plan, version, stored } => match build(stored) {
+                Built { document, damaged: false, .. } if document.version() == version => {
+                    Product::Snapshot { plan, bytes: document.save() }
+                }
+                _ => Product::NotCompacted(plan),
+            },
             Work::Export { doc, to, mark, document } => Product::Exported { doc, to, mark, bytes: document.save() },
             Work::Check { doc, bytes } => Product::Checked { doc, built: check(&bytes), bytes },
         })

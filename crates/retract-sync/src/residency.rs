@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
 use retract_store::{Request, Stored};
-use retract_text::{Change, Document};
+use retract_text::{Change, Document, Version};
 
 use crate::apply::Orphans;
 use crate::catalog::Entry;
@@ -18,6 +18,9 @@ pub(crate) const HOLD_MS: u64 = 2_000;
 const BACKGROUND_LOADS: usize = 8;
 /// Each snapshot in progress holds a second copy of its document.
 const SNAPSHOTS_AT_ONCE: usize = 2;
+
+/// A history of fewer operations loads about as fast as its text.
+const SHORT_HISTORY: u64 = 10_000;
 
 /// A document in memory.
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub(crate) struct Live {
     pub transfer_failed: bool,
     pub tail_bytes: usize,
     snapshot_bytes: usize,
+    /// The next snapshot must come from memory, which holds more than the disk gave back.
+    disk_differs: bool,
 }
 
 impl Live {
@@ -64,6 +69,8 @@ pub(crate) struct Residency {
     pub memory_bytes: usize,
     to_snapshot: VecDeque<DocId>,
     snapshots_running: usize,
+    /// Snapshots that wait for their document's stored bytes, with the version that those should have.
+    compacting: BTreeMap<DocId, (SnapshotPlan, Version)>,
 }
 
 impl Residency {
@@ -106,7 +113,9 @@ impl Node {
     }
 
     pub(crate) fn on_loaded(&mut self, doc: DocId, stored: Stored) {
-        if self.residency.loading.contains_key(&doc) {
+        if let Some((plan, version)) = self.residency.compacting.remove(&doc) {
+            self.actions.push_back(Action::Work(Job(Work::Compact { plan, version, stored })));
+        } else if self.residency.loading.contains_key(&doc) {
             self.actions.push_back(Action::Work(Job(Work::Build { doc, stored })));
         }
     }
@@ -118,6 +127,7 @@ impl Node {
             Product::Exported { doc, to, mark, bytes } => self.on_exported(doc, to, mark, bytes),
             Product::Checked { doc, bytes, built } => self.on_transfer_checked(doc, bytes, built),
             Product::Snapshot { plan, bytes } => self.on_snapshot_made(plan, bytes),
+            Product::NotCompacted(plan) => self.on_not_compacted(plan),
         }
     }
 
@@ -198,9 +208,27 @@ impl Node {
             (entry.snapshot_job, live.tail_bytes) = (Some(mark), 0);
             self.residency.snapshots_running += 1;
             let plan = SnapshotPlan { doc, mark, through: entry.appended, summary: entry.stored_summary() };
-            let document = Box::new(live.document.clone());
-            self.actions.push_back(Action::Work(Job(Work::Snapshot { plan, document })));
+            let from_disk = !std::mem::take(&mut live.disk_differs)
+                && live.document.memory_bytes() > self.tuning.copy_bytes
+                && !self.residency.compacting.contains_key(&doc);
+            if from_disk {
+                self.residency.compacting.insert(doc, (plan, live.document.version()));
+                self.actions.push_back(Action::Disk(Request::Load { doc: doc.0 }));
+            } else {
+                let document = Box::new(live.document.clone());
+                self.actions.push_back(Action::Work(Job(Work::Snapshot { plan, document })));
+            }
         }
+    }
+
+    fn on_not_compacted(&mut self, SnapshotPlan { doc, mark, .. }: SnapshotPlan) {
+        self.residency.snapshots_running -= 1;
+        if let Some(entry) = self.docs.get_mut(&doc).filter(|entry| entry.snapshot_job == Some(mark)) {
+            entry.snapshot_job = None;
+            self.live.entry(doc).and_modify(|live| live.disk_differs = true);
+            self.want_snapshot(doc);
+        }
+        self.start_snapshots();
     }
 
     fn on_snapshot_made(&mut self, plan: SnapshotPlan, bytes: Vec<u8>) {
@@ -237,15 +265,18 @@ impl Node {
                 unstored.push(*doc);
             }
             if quiet && live.watchers == 0 && live.waiters.is_empty() && !live.wants_snapshot {
-                evictable.push((live.used_ms, *doc));
+                let cheap = live.document.operations() < SHORT_HISTORY && !live.activity.has_automatic_run();
+                evictable.push((live.used_ms, *doc, cheap));
             }
         }
         with_runs.into_iter().for_each(|doc| self.end_due_runs(doc));
         long_tails.into_iter().for_each(|doc| self.want_snapshot(doc));
         unstored.into_iter().for_each(|doc| self.store_summary(doc));
         evictable.sort_unstable();
-        for (used_ms, doc) in evictable {
-            let idle = used_ms.is_none_or(|used_ms| now_ms - used_ms >= self.tuning.idle_ms);
+        for (used_ms, doc, cheap) in evictable {
+            let hurry = cheap && self.residency.memory_bytes > self.tuning.resting_bytes;
+            let idle_ms = if hurry { self.tuning.idle_ms / 15 } else { self.tuning.idle_ms };
+            let idle = used_ms.is_none_or(|used_ms| now_ms - used_ms >= idle_ms);
             if idle || self.residency.memory_bytes > self.tuning.memory_budget_bytes {
                 self.evict(doc);
             }

@@ -45,6 +45,11 @@ impl Activity {
         self.runs.get(&run)?.writer
     }
 
+    /// Whether an eviction would end a run early.
+    pub fn has_automatic_run(&self) -> bool {
+        self.runs.values().any(|recent| recent.began_ms.is_some())
+    }
+
     pub fn needs_review(&self, now_ms: u64) -> bool {
         !self.runs.is_empty() && now_ms - self.reviewed_ms >= REVIEW_EVERY_MS
     }

@@ -44,8 +44,26 @@ fn over_budget_only_watched_documents_stay_and_edits_bring_others_back() {
 }
 
 #[test]
+fn small_documents_leave_early_when_there_are_many_unless_a_run_is_open() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { resting_bytes: 0, ..Tuning::default() });
+    let (typed, imported) = (cluster.create("ada", "Typed."), cluster.create("ada", "Imported."));
+    cluster.append_saved("ada", typed, " More.");
+    cluster.pass(30_000);
+    assert!(cluster.node("ada").is_open(typed) && !cluster.node("ada").is_open(imported));
+}
+
+#[test]
 fn snapshots_keep_everything_through_a_restart() {
-    let mut cluster = Cluster::tuned(&TRIO, Tuning { snapshot_after_bytes: 1_000, ..Tuning::default() });
+    snapshot_and_restart(usize::MAX);
+}
+
+#[test]
+fn so_do_snapshots_made_from_the_stored_bytes() {
+    snapshot_and_restart(0);
+}
+
+fn snapshot_and_restart(copy_bytes: usize) {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { snapshot_after_bytes: 1_000, copy_bytes, ..Tuning::default() });
     let doc = cluster.create("ada", "");
     for _ in 0..300 {
         cluster.append_saved("ada", doc, "x");
