@@ -163,7 +163,7 @@ impl Node {
         entry.partial = false;
         self.mending.remove(&doc);
         for peer in entry.others.iter().filter(|_| entry.fetched) {
-            self.links.open.entry(*peer).and_modify(|link| link.comparison.noted = false);
+            self.links.open.entry(*peer).and_modify(|link| link.comparison.start_over());
         }
         if let Some(salvage) = live.salvage.take() {
             self.receive(doc, salvage.into_iter().map(|change| Arrival { change, push: None }));

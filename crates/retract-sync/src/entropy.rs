@@ -64,9 +64,16 @@ pub(crate) struct Comparison {
     /// Compared since the link came up, lost a frame, or either roster changed. From then on `Have` is enough.
     pub trusted: bool,
     /// The shared documents have been marked as checked, for the present placement.
-    pub noted: bool,
+    noted: bool,
     compared_ms: u64,
     own_digest_at_last_beat: u64,
+}
+
+impl Comparison {
+    /// Has the next heartbeat lead to a comparison, however busy the link is.
+    pub fn start_over(&mut self) {
+        (self.trusted, self.noted) = (false, false);
+    }
 }
 
 fn is_shared(entry: &Entry, peer: PeerId) -> bool {
@@ -76,7 +83,7 @@ fn is_shared(entry: &Entry, peer: PeerId) -> bool {
 impl Node {
     pub(crate) fn doubt_all_links(&mut self) {
         for link in self.links.open.values_mut() {
-            (link.comparison.trusted, link.comparison.noted) = (false, false);
+            link.comparison.start_over();
         }
         self.beat_soon();
     }

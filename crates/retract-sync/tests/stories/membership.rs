@@ -75,6 +75,21 @@ fn a_dead_machines_documents_regain_their_copies_and_return_with_it() {
 }
 
 #[test]
+fn the_count_of_short_documents_reaches_zero_while_everyone_types() {
+    let (mut cluster, docs) = filled(&FIVE);
+    cluster.power_off("eve");
+    for _ in 0..100 {
+        for doc in &docs[..8] {
+            cluster.append(cluster.holders(*doc)[0], *doc, "lawyer", None, "x");
+        }
+        cluster.pass(80);
+    }
+    let statuses = cluster.survey("ada", Query::Status).statuses;
+    assert_eq!(statuses.iter().map(|status| status.short_of_copies).sum::<u64>(), 0);
+    assert_eq!(statuses.iter().map(|status| status.first_home_of).sum::<u64>(), 20);
+}
+
+#[test]
 fn a_peer_that_is_cut_off_declares_nobody_down() {
     let (mut cluster, _) = filled(&FIVE);
     cluster.isolate("eve");
