@@ -1,4 +1,8 @@
 //! One author on a live connection: sends each edit when it is due, and keeps it until it is saved.
+//!
+//! Each behaves as the project's own client for them does. An agent sends every token at once, on top of the last, like
+//! `retract-client`. A person has one request unanswered at a time and sends the keys typed meanwhile together, like the
+//! editor. Each key is still timed from when it was typed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -148,9 +152,19 @@ impl Author {
                 Ok(())
             }
             (Some(_), Step::Edit(_)) if now_us() < due_us => self.listen(due_us).await,
-            (Some(run), Step::Edit(splices)) => {
+            (Some(run), Step::Edit(splices)) if self.script.kind == AuthorKind::Agent => {
                 self.upcoming = self.script.next();
-                self.edit(&run, due_us, splices).await
+                self.edit(&run, vec![due_us], splices as usize).await
+            }
+            (Some(_), Step::Edit(_)) if !self.is_answered() => self.listen(u64::MAX).await,
+            (Some(run), Step::Edit(_)) => {
+                let (mut keys, at_us) = (Vec::new(), now_us());
+                while let Some((due_us, Step::Edit(_))) = self.upcoming.filter(|(due_us, _)| *due_us <= at_us) {
+                    keys.push(due_us);
+                    self.upcoming = self.script.next();
+                }
+                let splices = keys.len();
+                self.edit(&run, keys, splices).await
             }
         }
     }
@@ -159,17 +173,20 @@ impl Author {
         self.socket.as_mut().expect("a turn is taken only with a connection")
     }
 
-    async fn edit(&mut self, run: &str, due_us: u64, splices: u32) -> Result<()> {
-        let mut base = None;
-        if self.unsaved.back().is_none_or(|last| last.answered_us.is_some()) {
+    fn is_answered(&self) -> bool {
+        self.unsaved.back().is_none_or(|last| last.answered_us.is_some())
+    }
+
+    async fn edit(&mut self, run: &str, dues_us: Vec<u64>, splices: usize) -> Result<()> {
+        let (mut base, due_us) = (None, dues_us[0]);
+        if self.is_answered() {
             self.start = self.socket().clause.start;
             base = Some(self.socket().version.clone());
         }
-        let mut splices: Vec<_> = (0..splices).map(|_| self.pen.edit(self.script.kind)).collect();
-        splices.iter_mut().for_each(|splice| splice.at += self.start as u32);
+        let splices = self.pen.edits(self.script.kind, splices, self.start);
         self.n += 1;
         let edit = LiveEdit { n: self.n, run: base.as_ref().map(|_| run.to_owned()), base, merge: false, splices };
-        self.visit.waits().edit_due(run, due_us);
+        self.visit.waits().edits_due(run, dues_us);
         self.unsaved.push_back(Unsaved { edit: edit.clone(), due_us, sent_us: now_us(), answered_us: None, id: None });
         self.socket().send(&ClientMessage::Edit(edit)).await
     }

@@ -146,9 +146,7 @@ pub(super) async fn write_run(http: &Http, document: &Document, kind: AuthorKind
     let (url, path) = (&document.replicas[0], format!("docs/{}", document.id));
     let Doc { text, version, .. } = http.get(url, &path).await?;
     let clause = fastrand::choice(clauses(&text)).context("the document has no clauses")?;
-    let mut pen = Pen::new(text[clause.clone()].to_owned());
-    let mut splices: Vec<_> = (0..edits).map(|_| pen.edit(kind)).collect();
-    splices.iter_mut().for_each(|splice| splice.at += clause.start as u32);
+    let splices = Pen::new(text[clause.clone()].to_owned()).edits(kind, edits as usize, clause.start);
     let RunOpened { run, .. } = http.post(url, &format!("{path}/runs"), &json!({"label": "load"})).await?;
     let request = json!({"run": run, "base": version, "edits": splices});
     ensure!(http.post::<EditReply>(url, &format!("{path}/edits"), &request).await?.saved, "a run was not saved");

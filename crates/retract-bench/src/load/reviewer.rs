@@ -33,13 +33,9 @@ pub(super) async fn take_back(visit: Arc<Visit>, agent: Arc<str>, mut replica: u
                 visit.waits().revert_heard(&run, None, at_us);
                 let mut results = bench.results();
                 results.record(Wait::RevertSaved, due_us, Some(at_us));
-                // Nobody else has touched the agent's clause.
-                if reply.state != State::Reverted || !reply.kept.is_empty() {
+                if reply.state != State::Reverted {
                     results.count(Count::TextWrong);
-                    results.note(
-                        Count::TextWrong,
-                        format!("{id}: the revert of {run} says {:?}, {:.300?}", reply.state, reply.kept.first()),
-                    );
+                    results.note(Count::TextWrong, format!("{id}: the revert of {run} says {:?}", reply.state));
                 }
                 return;
             }

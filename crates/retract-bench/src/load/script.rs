@@ -122,12 +122,21 @@ impl Pen {
         Self { text, caret: 0, queued: Vec::new(), rng: Rng::new() }
     }
 
-    /// The offset is into the clause. No edit leaves the text as it was, so each shows on every replica.
-    pub fn edit(&mut self, kind: AuthorKind) -> Splice {
+    /// For a clause that begins at `start`. Edits that cancel out get one more, so that every request has patches.
+    pub fn edits(&mut self, kind: AuthorKind, count: usize, start: usize) -> Vec<Splice> {
+        let before = (count > 1).then(|| self.text.clone());
+        let mut splices: Vec<_> = (0..count).map(|_| self.edit(kind, start)).collect();
+        if before.is_some_and(|before| before == self.text) {
+            splices.push(self.edit(kind, start));
+        }
+        splices
+    }
+
+    fn edit(&mut self, kind: AuthorKind, start: usize) -> Splice {
         let (at, delete, insert) = if kind == AuthorKind::Agent { self.token() } else { self.keystroke() };
         self.text.replace_range(at..at + delete, &insert);
         self.caret = at + insert.len();
-        Splice { at: at as u32, delete: delete as u32, insert }
+        Splice { at: (start + at) as u32, delete: delete as u32, insert }
     }
 
     /// Rewrites a few words, and streams tokens on from there.
@@ -195,12 +204,12 @@ mod tests {
     }
 
     #[test]
-    fn every_edit_changes_the_clause() {
+    fn every_request_changes_the_clause() {
         for kind in [AuthorKind::Person, AuthorKind::Agent] {
             let mut pen = Pen::new(String::new());
             for _ in 0..20_000 {
                 let before = pen.text.clone();
-                pen.edit(kind);
+                pen.edits(kind, fastrand::usize(1..4), 0);
                 assert_ne!(pen.text, before);
             }
         }

@@ -19,7 +19,8 @@ const DURING_REVERT_US: u64 = 20_000;
 const KEYSTROKE_TARGET_US: u64 = 20_000;
 
 struct Pending {
-    due_us: u64,
+    /// Of each edit in the request.
+    dues_us: Vec<u64>,
     owed: u8,
     /// When the latest word came, and from which replica.
     latest: (u64, usize),
@@ -71,18 +72,18 @@ impl Waits {
         self.runs.insert(run, Run { wait, pending: VecDeque::new(), finished: 0, heard, revert: None });
     }
 
-    fn pending(&self, due_us: u64) -> Pending {
-        Pending { due_us, owed: self.witnesses | SAVED, latest: (0, 0) }
+    fn pending(&self, dues_us: Vec<u64>) -> Pending {
+        Pending { dues_us, owed: self.witnesses | SAVED, latest: (0, 0) }
     }
 
-    pub fn edit_due(&mut self, run: &str, due_us: u64) {
-        let pending = self.pending(due_us);
+    pub fn edits_due(&mut self, run: &str, dues_us: Vec<u64>) {
+        let pending = self.pending(dues_us);
         self.runs.get_mut(run).expect("a run begins before its edits").pending.push_back(pending);
     }
 
     pub fn revert_due(&mut self, run: &str, due_us: u64) {
         self.last_revert_us = due_us;
-        self.runs.get_mut(run).expect("a run begins before its revert").revert = Some(self.pending(due_us));
+        self.runs.get_mut(run).expect("a run begins before its revert").revert = Some(self.pending(vec![due_us]));
     }
 
     pub fn edit_shown(&mut self, run: &str, witness: usize, at_us: u64) {
@@ -145,23 +146,26 @@ impl Waits {
     fn finish(&mut self, name: &str, give_up: bool) {
         let run = self.runs.get_mut(name).expect("the caller has just seen this run");
         let over = |pending: &mut Pending| give_up || pending.owed == 0;
-        let near_loss = |pending: &Pending| self.lost_us.is_some_and(|lost| pending.due_us < lost + AFTER_LOSS_US);
+        let near_loss = |due_us| self.lost_us.is_some_and(|lost| due_us < lost + AFTER_LOSS_US);
+        let during_revert = self.last_revert_us..self.last_revert_us + DURING_REVERT_US;
         let done_us = |pending: &Pending| (pending.owed == 0).then_some(pending.latest.0);
         let mut results = self.bench.results();
-        while let Some(edit) = run.pending.pop_front_if(over) {
+        while let Some(request) = run.pending.pop_front_if(over) {
             run.finished += 1;
-            results.record(if near_loss(&edit) { Wait::EditAfterLoss } else { run.wait }, edit.due_us, done_us(&edit));
-            let during_revert = self.last_revert_us..self.last_revert_us + DURING_REVERT_US;
-            if run.wait == Wait::Keystroke && during_revert.contains(&edit.due_us) {
-                results.record(Wait::KeystrokeDuringRevert, edit.due_us, done_us(&edit));
-            }
-            if edit.latest.0 > edit.due_us + KEYSTROKE_TARGET_US {
-                results.blame(edit.due_us, &self.replicas[edit.latest.1], self.rank);
+            for &due_us in &request.dues_us {
+                let wait = if near_loss(due_us) { Wait::EditAfterLoss } else { run.wait };
+                results.record(wait, due_us, done_us(&request));
+                if wait == Wait::Keystroke && during_revert.contains(&due_us) {
+                    results.record(Wait::KeystrokeDuringRevert, due_us, done_us(&request));
+                }
+                if request.latest.0 > due_us + KEYSTROKE_TARGET_US {
+                    results.blame(due_us, &self.replicas[request.latest.1], self.rank);
+                }
             }
         }
         if let Some(revert) = run.revert.take_if(over) {
-            let wait = if near_loss(&revert) { Wait::RevertAfterLoss } else { Wait::Revert };
-            results.record(wait, revert.due_us, done_us(&revert));
+            let wait = if near_loss(revert.dues_us[0]) { Wait::RevertAfterLoss } else { Wait::Revert };
+            results.record(wait, revert.dues_us[0], done_us(&revert));
         }
     }
 }
