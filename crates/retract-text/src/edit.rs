@@ -31,8 +31,11 @@ impl Document {
             let footing = document.footing(run, edit.base)?;
             // The run may stand taken back at the base though it does not now. The edit would then be hidden in the
             // version that it names, and the writer's next offsets would land in other people's text.
-            let allowed = allowed.and_then(|()| document.takes_edits(run));
-            let written = document.edit_at(&footing, edit, allowed);
+            let written = if document.is_reverted(run) {
+                Err(Error::RunReverted(edit.run))
+            } else {
+                document.edit_at(&footing, edit, allowed)
+            };
             document.look_at_present();
             written
         })
