@@ -173,7 +173,20 @@ impl Call {
                 if let Some(version) = after {
                     self.need(Need::Version { doc, version }).await?;
                 }
-                self.written(Need::Revert { doc, target, writer, reason: String::new(), key }).await
+                let named = match target {
+                    Target::Through(_, last) | Target::Span { last, .. } => Some(Version::from(last)),
+                    _ => None,
+                };
+                let revert = self.written(Need::Revert { doc, target, writer, reason: String::new(), key }).await?;
+                // By the time that a client could look, the missing change has usually arrived.
+                let follows =
+                    |document: &mut Document| named.is_none_or(|it| document.includes(&revert.into(), &it) == Ok(true));
+                if let Ok(false) = self.on_node(|node, now| node.read(now, doc, follows)).await {
+                    self.sim
+                        .world()
+                        .fail(format!("p{} wrote revert {revert} without the change that it names", self.peer));
+                }
+                Ok(revert)
             }
             Write::Undo(revert) => {
                 self.need(Need::Run { doc, run: revert }).await?;

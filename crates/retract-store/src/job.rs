@@ -3,6 +3,8 @@
 //! Jobs run in order. That is what lets a load read files which a later job removes.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
@@ -10,7 +12,12 @@ use crate::record;
 use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket};
 
 #[derive(Debug)]
-pub struct Job(pub(crate) Work);
+pub struct Job {
+    pub(crate) work: Work,
+    /// Shared by all of a store's jobs. Once one has failed, those already queued behind it must change nothing:
+    /// removing a segment is only safe if the one before it went.
+    pub(crate) broken: Arc<AtomicBool>,
+}
 
 /// Goes back to [`crate::Store::finish`].
 #[derive(Debug)]
@@ -43,8 +50,9 @@ pub(crate) struct Load {
 
 impl Job {
     pub fn run<D: Disk>(self, disk: &D) -> Finished {
-        Finished(match self.0 {
+        let outcome = match self.work {
             Work::Load(load) => Ok(Outcome::Answer(Completion::Loaded { doc: load.doc, stored: load.run(disk) })),
+            _ if self.broken.load(Ordering::Relaxed) => Err(io::Error::other("an earlier write failed")),
             Work::Snapshot { doc, through, note, bytes } => {
                 let name = Name::Snapshot { doc, generation: note.generation };
                 files::write_sealed(disk, &name, &bytes).map(|()| Outcome::Snapshot { doc, through, note })
@@ -53,7 +61,9 @@ impl Job {
                 .map(|()| Outcome::Answer(Completion::BlobStored { name })),
             Work::Segment { number, bytes } => files::write_segment(disk, number, bytes).map(|()| Outcome::Segment),
             Work::Remove(name) => remove(disk, &name).map(|()| Outcome::Removed),
-        })
+        };
+        self.broken.fetch_or(outcome.is_err(), Ordering::Relaxed);
+        Finished(outcome)
     }
 }
 

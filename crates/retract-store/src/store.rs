@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::cleaner::Cleaner;
 use crate::files::{self, Name};
@@ -53,6 +55,7 @@ pub struct Store<D: Disk> {
     answers: Vec<Completion>,
     jobs: VecDeque<Work>,
     failed: bool,
+    jobs_broken: Arc<AtomicBool>,
 }
 
 impl<D: Disk> Store<D> {
@@ -92,6 +95,7 @@ impl<D: Disk> Store<D> {
             answers: Vec::new(),
             jobs: VecDeque::new(),
             failed: false,
+            jobs_broken: Arc::default(),
         };
         rescued.into_iter().for_each(|doc| store.put_note(doc));
         store.log.commit()?;
@@ -163,7 +167,7 @@ impl<D: Disk> Store<D> {
 
     /// Call after each commit, until it gives `None`.
     pub fn poll_job(&mut self) -> Option<Job> {
-        self.jobs.pop_front().map(Job)
+        self.jobs.pop_front().map(|work| Job { work, broken: self.jobs_broken.clone() })
     }
 
     /// Runs both lanes on this thread until nothing is left to do. For tools, where nobody waits on a commit.

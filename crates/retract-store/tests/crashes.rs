@@ -99,10 +99,14 @@ fn reopen(disk: &MemoryDisk, options: &Options, model: &mut Model, seed: u64) ->
 }
 
 /// Interleaves the two lanes at random, until the steps run out or the store fails.
-fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng: &mut Rng, steps: u32) {
+fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng: &mut Rng, steps: u32, flaky: bool) {
     let mut jobs: VecDeque<Job> = VecDeque::new();
     let mut finished = VecDeque::new();
     for _ in 0..steps {
+        if flaky && rng.u8(..8) == 0 {
+            // A failure can pass before the store has heard of it.
+            disk.fail_after(Some(rng.u64(..150)));
+        }
         match rng.u8(..8) {
             0..3 => store.submit(model.request(rng)),
             3..5 => finished.extend(jobs.pop_front().map(|job| job.run(disk))),
@@ -136,7 +140,7 @@ fn no_crash_loses_what_was_confirmed_or_looks_like_damage() {
         for _ in 0..8 {
             let mut store = reopen(&disk, &options, &mut model, seed);
             disk.fail_after(Some(rng.u64(..150)));
-            work(&mut store, &disk, &mut model, &mut rng, 600);
+            work(&mut store, &disk, &mut model, &mut rng, 600, seed % 2 == 0);
             // Sometimes only the process dies, and sometimes recovery is cut short too.
             for _ in 0..rng.u8(1..4) {
                 if rng.u8(..3) > 0 {
@@ -158,7 +162,7 @@ fn the_log_stays_short_and_old_snapshots_go() {
     let options = Options { segment_bytes: 2000, log_segments: 3 };
     let (disk, mut model) = (MemoryDisk::default(), Model::default());
     let mut store = reopen(&disk, &options, &mut model, 1);
-    work(&mut store, &disk, &mut model, &mut rng, 20_000);
+    work(&mut store, &disk, &mut model, &mut rng, 20_000, false);
     let count = |prefix| disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).count();
     assert!(model.snapshots_stored > 100);
     assert!(count("log-") <= 6 && count("doc-") <= 2 * model.states.len(), "{:?}", disk.list());
