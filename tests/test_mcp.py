@@ -111,6 +111,16 @@ async def test_quotes_fold_typography_but_never_words_or_digits(cluster: Cluster
         assert (await agent.call("read"))["text"] == "1. The “Fee” is\u00a0$200.\n\n2. The “Rate” is capped.\n"
 
 
+async def test_loose_arguments_are_understood_or_refused_but_never_widened(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio") as agent:
+        assert (await agent.call("read", clause=14))["text"].startswith("**14. Liability**")
+        await agent.refused("read", clause=14.10)
+        run = await agent.start()
+        await agent.call("edit", run=run, edits=change("48 hours", "72 hours"))
+        await agent.refused("revert", run=run, section="4")
+        assert "72 hours" in (await agent.call("read", clause="9"))["text"]
+
+
 async def test_a_rewrite_is_stale_only_if_its_own_clause_changed(cluster: Cluster) -> None:
     async with agent_on(cluster, "http") as agent:
         run, read = await agent.start(), await agent.call("read", clause="Liability")

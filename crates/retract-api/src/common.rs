@@ -70,6 +70,9 @@ pub struct Page {
     /// Only this author's entries.
     #[serde(skip_serializing_if = "is_default")]
     pub author: Option<String>,
+    /// Only entries whose ID starts so.
+    #[serde(skip_serializing_if = "is_default")]
+    pub prefix: Option<String>,
 }
 
 /// The body of a write that needs nothing else.

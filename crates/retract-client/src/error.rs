@@ -12,7 +12,7 @@ pub enum Error {
     #[error(transparent)]
     Peer(Box<api::Error>),
     /// No answer came. If `sent`, a write may have taken effect all the same: send it again with the same key.
-    #[error("no answer from {url}: {cause}")]
+    #[error("no answer from {url}: {cause}{}", if *.sent { "; it may have taken the request" } else { "" })]
     Unreachable { url: String, cause: String, sent: bool },
     /// The URL or the token cannot be used, or what answers there is not a peer.
     #[error("{0}")]

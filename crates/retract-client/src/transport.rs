@@ -129,6 +129,10 @@ impl Transport {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        // A URL cannot carry these names, even escaped: the request would reach another route.
+        if request.path.split(['/', '?']).skip(1).any(|segment| matches!(segment, "" | "%2E" | "%2E%2E")) {
+            return Err(api::Error::new(api::Code::BadRequest, "a name cannot be empty, `.` or `..`").into());
+        }
         self.persist(request.retry, |url| self.attempt(url, &request)).await
     }
 

@@ -73,9 +73,15 @@ impl Filter {
         self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
             && self.before.is_none_or(|before| (summary.changed_ms, doc) < before)
             && self.author.as_ref().is_none_or(wrote)
-            && (self.id_prefix.is_empty() || doc.to_string().starts_with(&self.id_prefix))
+            && prints_with(doc, &self.id_prefix)
             && (words.is_empty() || has_words(summary.title.to_lowercase()))
     }
+}
+
+/// Compares digit by digit, since printing every ID would hold up the peer's typists.
+fn prints_with(doc: DocId, prefix: &str) -> bool {
+    let mut digits = doc.0.iter().flat_map(|byte| [byte >> 4, byte & 15]);
+    prefix.chars().all(|wanted| digits.next().is_some_and(|digit| wanted.to_digit(16) == Some(digit.into())))
 }
 
 impl Node {

@@ -1,8 +1,9 @@
 //! Finds the cluster that a client command talks to, and the document, run or revert that a short name means.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use retract_client::api::{self, Code};
 use retract_client::{Client, Doc};
 use retract_peer::access::Kind;
@@ -12,6 +13,8 @@ use crate::terminal::line;
 
 /// How many characters of an ID the commands print. Any unique prefix is accepted.
 const SHORT_ID: usize = 8;
+/// How many candidates an error lists.
+const LISTED: usize = 10;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -62,6 +65,17 @@ pub fn short(id: &str) -> String {
     line(&id.chars().take(SHORT_ID).collect::<String>())
 }
 
+/// A short name for a passage or a place, whose IDs are long and start alike. Unlike a number in a list, it still
+/// names the same thing after others have typed.
+pub fn handle(id: &str) -> String {
+    blake3::hash(id.as_bytes()).to_hex()[..6].into()
+}
+
+pub fn by_handle<'a>(what: &str, name: &str, ids: impl Iterator<Item = &'a String>) -> Result<String> {
+    let ids: BTreeSet<_> = ids.filter(|id| handle(id) == name || *id == name).collect();
+    only(what, name, ids.into_iter().map(|id| (id.clone(), String::new())).collect())
+}
+
 /// `None` where the peer knows nothing by that name, which may then be a prefix.
 fn found<T>(result: retract_client::Result<T>) -> Result<Option<T>> {
     match result {
@@ -75,7 +89,7 @@ fn unknown(message: String) -> anyhow::Error {
 }
 
 fn listed(entries: &[(String, String)]) -> String {
-    entries.iter().take(10).map(|(id, about)| format!("\n  {id}  {}", line(about))).collect()
+    entries.iter().take(LISTED).map(|(id, about)| format!("\n  {id}  {}", line(about))).collect()
 }
 
 /// The one entry that `name` matched. Each entry is an ID and a description.
@@ -84,7 +98,7 @@ fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<St
         0 => Err(unknown(format!("there is no {what} {name:?}"))),
         1 => Ok(matches.remove(0).0),
         _ => {
-            let message = format!("{name:?} could be any of these {what}s:{}", listed(&matches));
+            let message = format!("{name:?} could mean any of these:{}", listed(&matches));
             Err(retract_client::Error::from(api::Error::new(Code::Ambiguous, message)).into())
         }
     }
@@ -102,8 +116,10 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     }
     let by_prefix = api::ListDocs { prefix: Some(name.into()), ..Default::default() };
     let by_title = api::ListDocs { q: Some(name.into()), limit: Some(api::limits::PAGE), ..Default::default() };
-    let (by_prefix, by_title) = tokio::join!(client.docs(&by_prefix), client.docs(&by_title));
-    let (mut docs, by_title) = (found(by_prefix)?.unwrap_or_default().docs, by_title?);
+    let mut docs = client.docs(&by_prefix).await?.docs;
+    // A title such as `2027` can also be the start of another document's ID. One as long as a printed ID will not be.
+    let by_title =
+        if docs.is_empty() || name.len() < SHORT_ID { client.docs(&by_title).await? } else { Default::default() };
     let titled = |doc: &api::DocSummary| doc.title.to_lowercase() == name.to_lowercase() && !doc.id.starts_with(name);
     docs.extend(by_title.docs.iter().filter(|doc| titled(doc)).cloned());
     let entries = |docs: Vec<api::DocSummary>| docs.into_iter().map(|doc| (doc.id, doc.title)).collect::<Vec<_>>();
@@ -123,35 +139,23 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
 }
 
 pub async fn find_run(doc: &Doc, name: &str) -> Result<String> {
+    // Asking by the whole ID waits for a run that is still on its way to this peer.
     if let Some(run) = found(doc.run(name).await)? {
         return Ok(run.run);
     }
-    let page = |page| async move {
-        let list = doc.runs(&page).await?;
-        Ok((list.runs.into_iter().map(|run| (run.run, format!("{}: {}", run.author, run.label))).collect(), list.next))
-    };
-    by_prefix("run", name, page).await
+    let runs = doc.runs(&starting_with(name)?).await?.runs.into_iter();
+    only("run", name, runs.map(|run| (run.run, format!("{}: {}", run.author, run.label))).collect())
 }
 
 pub async fn find_revert(doc: &Doc, name: &str) -> Result<String> {
-    let page = |page| async move {
-        let list = doc.reverts(&page).await?;
-        Ok((list.reverts.into_iter().map(|revert| (revert.revert, revert.author)).collect(), list.next))
-    };
-    by_prefix("revert", name, page).await
+    let reverts = doc.reverts(&starting_with(name)?).await?.reverts;
+    if reverts.is_empty() && found(doc.report(name).await)?.is_some() {
+        return Ok(name.into());
+    }
+    only("revert", name, reverts.into_iter().map(|revert| (revert.revert, revert.author)).collect())
 }
 
-async fn by_prefix<F>(what: &str, prefix: &str, page: impl Fn(api::Page) -> F) -> Result<String>
-where
-    F: Future<Output = retract_client::Result<(Vec<(String, String)>, Option<String>)>>,
-{
-    let (mut matches, mut cursor) = (Vec::new(), None);
-    loop {
-        let (entries, next) = page(api::Page { limit: Some(api::limits::PAGE), cursor, author: None }).await?;
-        matches.extend(entries.into_iter().filter(|(id, _)| !prefix.is_empty() && id.starts_with(prefix)));
-        match next {
-            None => return only(what, prefix, matches),
-            next => cursor = next,
-        }
-    }
+fn starting_with(prefix: &str) -> Result<api::Page> {
+    ensure!(!prefix.is_empty(), "the ID is empty");
+    Ok(api::Page { prefix: Some(prefix.into()), limit: Some(LISTED as u32), ..Default::default() })
 }

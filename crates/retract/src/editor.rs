@@ -1,7 +1,6 @@
 //! Serves the browser editor, which is built into the binary from `web/dist`.
 
 use axum::Router;
-use axum::extract::Path;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -10,10 +9,12 @@ use axum::routing::get;
 #[folder = "../../web/dist"]
 struct Files;
 
+/// One route for each file, so that any other path gets the API's own error.
 pub fn routes() -> Router {
-    Router::new()
-        .route("/", get(async |headers: HeaderMap| serve("index.html", &headers)))
-        .route("/{*path}", get(async |Path(path): Path<String>, headers: HeaderMap| serve(&path, &headers)))
+    let page = Router::new().route("/", get(async |headers: HeaderMap| serve("index.html", &headers)));
+    Files::iter().fold(page, |router, path| {
+        router.route(&format!("/{path}"), get(async move |headers: HeaderMap| serve(&path, &headers)))
+    })
 }
 
 /// Opens a document, and selects a run, for someone who is signed in. It holds no token, so it is safe to pass on.

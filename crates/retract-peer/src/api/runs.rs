@@ -64,7 +64,12 @@ pub fn page(
     };
     let bad_cursor = || Failure::bad("`cursor` must be the `next` of an earlier page");
     let cursor = page.cursor.as_deref().map(|cursor| parse(cursor).ok_or_else(bad_cursor)).transpose()?;
+    // The least and the greatest name with the prefix. Nothing starts with one that is not the start of a name.
+    let prefix = page.prefix.as_deref().unwrap_or_default();
+    let names: Option<(RunId, RunId)> =
+        format!("{prefix:0<16}").parse().ok().zip(format!("{prefix:f<16}").parse().ok());
     let mut entries: Vec<(u64, RunId)> = newest_first
+        .filter(|run| names.is_some_and(|(least, greatest)| (least..=greatest).contains(run)))
         .filter_map(|run| Some((document.signature(run)?, run)))
         .filter(|(signature, _)| page.author.as_ref().is_none_or(|author| *author == signature.author))
         .map(|(signature, run)| (signature.time_ms, run))

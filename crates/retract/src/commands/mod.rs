@@ -1,6 +1,7 @@
 //! The client commands. Each makes its calls, then prints the reply for people or as JSON.
 
 mod documents;
+mod places;
 pub mod render;
 mod review;
 mod status;
@@ -8,6 +9,7 @@ mod sweep;
 mod when;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use retract_client::{Client, Doc, api};
@@ -18,6 +20,8 @@ pub use documents::{read_text, title_of};
 
 /// The exit code of a command that did its work, but found something unsaved, unsafe or unfinished.
 const NOT_SAFE: u8 = 3;
+/// How long a person will watch a command retry.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -52,6 +56,10 @@ pub enum Command {
     Undo(Call<review::Undo>),
     /// List a document's reverts, or show what one removed, restored and kept
     History(Call<review::History>),
+    /// List the places that reverts left alone and nobody has settled
+    Places(Call<places::Places>),
+    /// Decide about one such place, and take its mark off for everyone
+    Settle(Call<places::Settle>),
     /// Take back what one author did across all documents
     #[command(subcommand)]
     Sweep(sweep::Command),
@@ -103,6 +111,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Revert(call) => call.run().await,
         Command::Undo(call) => call.run().await,
         Command::History(call) => call.run().await,
+        Command::Places(call) => call.run().await,
+        Command::Settle(call) => call.run().await,
         Command::Sweep(command) => command.run().await,
         Command::Status(call) => call.run().await,
     }
@@ -112,7 +122,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 impl<T: Action> Call<T> {
     async fn run(self) -> Result<ExitCode> {
         let result = match self.connection.client(retract_peer::access::Kind::Person) {
-            Ok(client) => self.arguments.run(&Context { client, json: self.json }).await,
+            Ok(client) => self.arguments.run(&Context { client: client.patience(PATIENCE), json: self.json }).await,
             Err(error) => Err(error),
         };
         match result {

@@ -36,17 +36,19 @@ pub fn kept(kept: &[api::Kept]) {
     if !kept.is_empty() {
         say!("{}", paint(NOTICE, format_args!("Kept {} that others changed:", count(kept.len(), "place"))));
     }
-    for place in kept {
-        let (label, why) = match place.kind {
-            api::KeptKind::NotRestored => ("not restored", "deleted or overwritten by"),
-            api::KeptKind::AlreadyRemoved => ("already removed", "by"),
-            api::KeptKind::NotRemoved => ("not removed", "part of a word changed by"),
-            api::KeptKind::Stranded => ("stranded", "written there by"),
-        };
-        let by = place.by.iter().map(|by| line(&by.author)).collect::<Vec<_>>().join(", ");
-        let settled = place.settled_by.as_ref().map(|who| format!(" (settled by {})", line(who))).unwrap_or_default();
-        say!("  {} “{}”, {why} {by}{settled}", paint(NOTICE, format_args!("{label:<15}")), brief(&place.text, 120));
-    }
+    kept.iter().for_each(|each| say!("  {}", place(each)));
+}
+
+pub fn place(place: &api::Kept) -> String {
+    let (label, why) = match place.kind {
+        api::KeptKind::NotRestored => ("not restored", "deleted or overwritten by"),
+        api::KeptKind::AlreadyRemoved => ("already removed", "by"),
+        api::KeptKind::NotRemoved => ("not removed", "part of a word changed by"),
+        api::KeptKind::Stranded => ("stranded", "written there by"),
+    };
+    let by = place.by.iter().map(|by| line(&by.author)).collect::<Vec<_>>().join(", ");
+    let settled = place.settled_by.as_ref().map(|who| format!(" (settled by {})", line(who))).unwrap_or_default();
+    format!("{} “{}”, {why} {by}{settled}", paint(NOTICE, format_args!("{label:<15}")), brief(&place.text, 120))
 }
 
 /// `Ana at 2027-01-04 09:30: too harsh`.

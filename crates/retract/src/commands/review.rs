@@ -2,12 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use retract_client::api;
 
 use super::when::Period;
 use super::{Action, Context, DocName, render};
-use crate::connect::{find_revert, find_run, short};
+use crate::connect::{by_handle, find_revert, find_run, handle, short};
 use crate::terminal::{self, FAINT, NOTICE, STRONG, brief, count, grouped, line, paint, say};
 
 /// Which entries of a document's list to show.
@@ -26,7 +26,7 @@ struct Listing {
 
 impl Listing {
     fn page(self) -> api::Page {
-        api::Page { limit: Some(self.limit), cursor: self.cursor, author: self.author }
+        api::Page { limit: Some(self.limit), cursor: self.cursor, author: self.author, prefix: None }
     }
 }
 
@@ -95,16 +95,11 @@ impl Action for Show {
 fn passage(passage: &api::Passage) {
     let marked = terminal::redline(&passage.original, &passage.written);
     let taken_back = if passage.reverted { paint(NOTICE, " (taken back)") } else { String::new() };
-    let id = paint(FAINT, handle(passage));
+    let id = paint(FAINT, handle(&passage.id));
     say!("  {id}  {}{taken_back}", render::in_context(&passage.before, &marked, &passage.after));
     if passage.present != *if passage.reverted { &passage.original } else { &passage.written } {
         say!("          {} {}", paint(NOTICE, "now:"), line(&passage.present));
     }
-}
-
-/// A short name for a passage. A number would name another passage once the run had grown.
-fn handle(passage: &api::Passage) -> String {
-    blake3::hash(passage.id.as_bytes()).to_hex()[..6].into()
 }
 
 #[derive(clap::Args)]
@@ -177,17 +172,8 @@ impl Action for Revert {
 
 async fn chosen(doc: &retract_client::Doc, run: &str, handles: &[String]) -> Result<Vec<String>> {
     let passages = doc.redline(run).await?.passages;
-    let id = |name: &String| match passages
-        .iter()
-        .filter(|each| handle(each) == *name || each.id == *name)
-        .collect::<Vec<_>>()[..]
-    {
-        [only] => Some(only.id.clone()),
-        _ => None,
-    };
-    let found =
-        |name| id(name).with_context(|| format!("{name:?} does not name one of the run's changes; see `retract show`"));
-    handles.iter().map(found).collect()
+    let ids = || passages.iter().map(|passage| &passage.id);
+    handles.iter().map(|name| by_handle("change in this run named", name, ids())).collect()
 }
 
 fn receipt(doc: &str, reply: &api::RevertReply) {
@@ -208,6 +194,9 @@ fn receipt(doc: &str, reply: &api::RevertReply) {
         say!("{} {}", paint(NOTICE, "This has been undone by"), render::signed(&by.author, by.time_ms, &by.reason));
     }
     render::kept(&reply.kept);
+    if reply.kept.iter().any(|place| place.settled_by.is_none()) && reply.state == api::State::Reverted {
+        say!("To look at those places: retract places {}", short(doc));
+    }
     if reply.changed {
         say!("To undo this: retract undo {} {}", short(doc), short(revert));
     }

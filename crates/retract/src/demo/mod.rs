@@ -48,7 +48,8 @@ pub fn run(demo: Demo) -> Result<()> {
     let dir = demo.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_else(operate::default_dir);
 
     step(1, format!("Starting {PEERS} peers. Each is a process with its own folder, but they share this one disk."));
-    let cluster = LocalCluster::start(&dir, PEERS, demo.port)?;
+    let cluster = LocalCluster::start(&dir, PEERS, demo.port)
+        .context("cannot start the demo (--dir gives it a folder of its own)")?;
     let (doc, run) = crate::block_on(play(cluster.file(), &script, title, text))?;
     if demo.exit {
         return Ok(());

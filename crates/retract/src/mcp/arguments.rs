@@ -3,7 +3,23 @@
 //! An unknown field is refused, so that a misspelt `clause` cannot widen an edit or a revert.
 
 use rmcp::schemars::{self, JsonSchema};
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
+
+/// Agents often send clause 14 as a number. A fraction is refused, since 14.10 would arrive as 14.1.
+fn optional_clause<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String>, D::Error> {
+    match Value::deserialize(input)? {
+        Value::Null => Ok(None),
+        Value::String(name) => Ok(Some(name)),
+        Value::Number(number) if number.is_u64() => Ok(Some(number.to_string())),
+        _ => Err(Error::custom(r#"give `clause` as a string, such as "14.2""#)),
+    }
+}
+
+fn clause<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    optional_clause(input)?.ok_or(Error::missing_field("clause"))
+}
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +47,7 @@ pub struct Read {
     /// The document's ID or whole title.
     pub doc: String,
     /// A clause's number, such as "14" or "14.2(a)", or its heading. Without it, the whole document.
+    #[serde(default, deserialize_with = "optional_clause")]
     pub clause: Option<String>,
     /// How many characters to skip: the `next_from` of the reply before.
     pub from: Option<u32>,
@@ -78,6 +95,7 @@ pub struct Replacement {
     /// What those words become. Empty deletes them.
     pub replace: String,
     /// Look only in this clause.
+    #[serde(default, deserialize_with = "optional_clause")]
     pub clause: Option<String>,
 }
 
@@ -102,6 +120,7 @@ pub struct RewriteClause {
     /// From start_run.
     pub run: String,
     /// The clause's number or heading.
+    #[serde(deserialize_with = "clause")]
     pub clause: String,
     /// The whole new clause, with its number, its heading and its sub-clauses.
     pub text: String,
@@ -150,6 +169,7 @@ pub struct Revert {
     /// From list_runs or start_run.
     pub run: String,
     /// Only the run's changes in this clause.
+    #[serde(default, deserialize_with = "optional_clause")]
     pub clause: Option<String>,
     /// Only these changes, by their `id` from show_run.
     pub changes: Option<Vec<String>>,

@@ -57,7 +57,7 @@ impl Tools {
             Err(error) => return reply(Err(error), None),
         };
         // Asked first, so that the run which `start_run` opens does not hide the one before it.
-        let latest = api::Page { author: Some(self.author.clone()), limit: Some(1), cursor: None };
+        let latest = api::Page { author: Some(self.author.clone()), limit: Some(1), ..Default::default() };
         let runs = doc.runs(&latest).await.map(|list| list.runs).unwrap_or_default();
         reply(tool(doc, about).await, runs.first().and_then(|run| self.taken_back(&run.run, &run.reverted_by)))
     }

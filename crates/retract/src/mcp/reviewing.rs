@@ -15,7 +15,9 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn list_runs(&self, Parameters(call): Parameters<arguments::ListRuns>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let list = doc.runs(&api::Page { limit: Some(30), cursor: call.cursor, author: call.author }).await?;
+            let list = doc
+                .runs(&api::Page { limit: Some(30), cursor: call.cursor, author: call.author, prefix: None })
+                .await?;
             Ok(json!({ "runs": list.runs.iter().map(run).collect::<Vec<_>>(), "cursor": list.next }))
         })
         .await

@@ -74,6 +74,35 @@ async fn one_change_or_one_clause_can_be_taken_back_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_kept_place_is_listed_until_it_is_settled() {
+    let cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", TERMS).await;
+    let agent = replace(&cluster.client(0, "agent").doc(doc.id()), "post", "fax").await;
+    replace(&cluster.client(0, "Lee").doc(doc.id()), "fax", "telex").await;
+    let run = |arguments: &[&str]| succeed(&mut cluster.command(0, "Rosa", arguments));
+    run(&["revert", "Terms", &agent]);
+    let places = run(&["places", "Terms"]);
+    assert_has(&places, &["by telex", "It said “post”, and the run wrote “fax”"]);
+
+    run(&["settle", "Terms", &id_beside(&places, "not restored"), "restore"]);
+    assert_eq!(run(&["print", "Terms"]), TERMS);
+    assert!(!run(&["places", "Terms"]).contains("not restored"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_could_mean_two_documents_is_refused() {
+    let cluster = Cluster::start(3).await;
+    let first = cluster.import("Cloud Terms", "first").await;
+    let prefix = &first.id()[..4];
+    let second = cluster.import(prefix, "second").await;
+    let print = |name| cluster.command(0, "Rosa", &["print", name]);
+    assert_has(&fail(&mut print(prefix), 1), &[first.id(), second.id()]);
+    assert_has(&fail(&mut print("cloud"), 1), &["come close", "Cloud Terms"]);
+    assert_eq!(succeed(&mut print(&first.id()[..8])), "first");
+    assert_has(&fail(&mut cluster.command(0, "Rosa", &["revert", first.id(), ""]), 1), &["empty"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn files_come_back_byte_for_byte_or_are_refused_with_the_cause() {
     let cluster = Cluster::start(3).await;
     let (input, output) = (cluster.dir.path().join("in.md"), cluster.dir.path().join("out.md"));
@@ -126,6 +155,7 @@ async fn nothing_that_a_user_wrote_reaches_the_terminal_as_an_escape() {
         &["history", &id],
         &["history", &id, revert["revert"].as_str().unwrap()],
         &["share", &id],
+        &["places", &id],
     ] {
         run(arguments);
     }
