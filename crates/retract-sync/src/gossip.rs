@@ -169,6 +169,10 @@ impl Node {
                 self.merge_member(member);
             }
         } else {
+            if whole && self.own_entry().is_laptop() {
+                // A laptop may have heard news that every server then lost in a crash, and it cannot tell them.
+                members.iter().filter(|it| it.id() != self.me).for_each(|member| self.roster.yield_to(member));
+            }
             let own_news = std::mem::take(&mut self.gossip.news);
             members.into_iter().for_each(|member| self.merge_member(member));
             self.merge_revocations(revoked);
@@ -295,9 +299,13 @@ impl Node {
         let neighbours = self.neighbours();
         let watched = neighbours.iter().filter_map(|peer| self.roster.get(*peer));
         let watched: Vec<Arc<Member>> = watched.filter(|member| !member.is_laptop() && !member.down).cloned().collect();
-        let healthy = watched.iter().filter(|member| self.is_healthy(member.id())).count();
-        // A peer that reaches only a minority is more likely the one that is cut off.
-        if 2 * (healthy + 1) > watched.len() + 1 {
+        let machines = |only_healthy: bool| {
+            let counted = watched.iter().map(|member| &**member).filter(|it| !only_healthy || self.is_healthy(it.id()));
+            counted.chain([self.own_entry()]).map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
+        };
+        // A peer that reaches only a minority is more likely the one that is cut off. Machines count, not peers:
+        // one dead machine can have had most of them.
+        if 2 * machines(true) > machines(false) {
             for member in watched {
                 if self.contacts.absent_ms(member.id(), self.now.steady_ms) >= self.tuning.grace_ms {
                     self.adopt(Member { down: true, ..(*member).clone() });

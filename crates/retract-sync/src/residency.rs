@@ -266,7 +266,8 @@ impl Node {
             }
             if quiet && live.watchers == 0 && live.waiters.is_empty() && !live.wants_snapshot {
                 let cheap = live.document.operations() < SHORT_HISTORY && !live.activity.has_automatic_run();
-                evictable.push((live.used_ms, *doc, cheap));
+                // No client can use a copy that lacks its first change.
+                evictable.push((live.used_ms.filter(|_| live.document.is_created()), *doc, cheap));
             }
         }
         with_runs.into_iter().for_each(|doc| self.end_due_runs(doc));

@@ -61,6 +61,13 @@ impl Roster {
         true
     }
 
+    /// Forgets an entry that outranks this one, so that this one is news.
+    pub fn yield_to(&mut self, member: &Member) {
+        if self.get(member.id()).is_some_and(|known| **known > *member) {
+            self.members_digest ^= self.members.remove(&member.id()).map_or(0, |(_, hash)| hash);
+        }
+    }
+
     /// Says whether the revocation was news.
     pub fn revoke(&mut self, credential: &str) -> bool {
         let fresh = self.revoked.insert(credential.to_owned());
