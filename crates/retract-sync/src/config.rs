@@ -38,7 +38,7 @@ pub struct Tuning {
     pub copy_bytes: usize,
     /// A document whose log tail outgrows this gets a snapshot. Less opens faster and writes more.
     pub snapshot_after_bytes: usize,
-    /// Catch-up moves this much per round trip. More is faster, and delays live edits on the same link.
+    /// Catch-up moves this much per round trip of a short link. More is faster, and delays live edits on the same link.
     pub slice_bytes: usize,
     /// A history this long goes to a new replica as a snapshot. A shorter one is not worth the extra round trips.
     pub transfer_operations: u64,
@@ -68,7 +68,7 @@ impl Default for Tuning {
             snapshot_after_bytes: 1 << 20,
             slice_bytes: 64 << 10,
             transfer_operations: 5_000,
-            background_pulls: 48,
+            background_pulls: 16,
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,
             run_pause_ms: 60_000,

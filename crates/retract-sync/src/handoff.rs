@@ -12,6 +12,9 @@ use crate::{DocId, Node, PeerId};
 /// An offer that is not met by then makes room for another, and comes round again.
 const OFFER_MS: u64 = 1_000;
 
+/// Most offers need no pull, and the homes limit those that do.
+const OFFERS_PER_PULL: usize = 4;
+
 struct Offer {
     since_ms: u64,
     mark: Mark,
@@ -45,7 +48,7 @@ impl Node {
     /// Looks at up to `limit` guests, and offers those that are ready while there is room.
     fn make_offers(&mut self, limit: usize) {
         for _ in 0..limit {
-            if self.handoffs.offers.len() >= self.tuning.background_pulls || !self.gossip.joined {
+            if self.handoffs.offers.len() >= OFFERS_PER_PULL * self.tuning.background_pulls || !self.gossip.joined {
                 return;
             }
             let Some(doc) = self.handoffs.queue.pop_front() else { return };

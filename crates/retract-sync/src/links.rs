@@ -9,11 +9,15 @@ use crate::{Action, Credential, DocId, PeerId};
 /// A frame goes out once it is this full, so that one link's bulk does not sit in one allocation.
 const FULL_FRAME_BYTES: usize = 256 << 10;
 
+const MAX_STRETCH: usize = 48;
+
 pub(crate) struct Link {
     pub credential: Credential,
     pub heard_ms: u64,
     /// When either end last had a use for the link.
     pub wanted_ms: u64,
+    /// The quickest answer to a pull so far.
+    pub round_trip_ms: Option<u64>,
     pub last_beat: Beat,
     pub comparison: Comparison,
     /// The frame that should arrive next. Any other shows that something may be lost.
@@ -30,6 +34,7 @@ impl Link {
             credential,
             heard_ms: now_ms,
             wanted_ms: now_ms,
+            round_trip_ms: None,
             last_beat: Beat::default(),
             comparison: Comparison::default(),
             expected: 0,
@@ -95,6 +100,12 @@ impl Links {
 
     pub fn is_server(&self, peer: PeerId) -> bool {
         self.open.get(&peer).is_some_and(Link::is_server)
+    }
+
+    /// By how much to multiply the work in flight, so that a long link moves about as much as a short one.
+    pub fn stretch(&self, peer: PeerId) -> usize {
+        let round_trip_ms = self.open.get(&peer).and_then(|link| link.round_trip_ms).unwrap_or(0);
+        (round_trip_ms as usize / 2).clamp(1, MAX_STRETCH)
     }
 
     /// Does nothing without a link: every exchange is repeated or made up for once there is one.

@@ -305,7 +305,7 @@ impl Node {
             DocMessage::Bulky => self.on_bulky(from, doc),
             DocMessage::AskPart { mark, offset } => self.on_ask_part(from, doc, mark, offset),
             DocMessage::Part { mark, offset, total, part } => self.on_part(from, doc, mark, (offset, total), part),
-            DocMessage::More => self.on_more(from, doc),
+            DocMessage::More { two } => (0..=u8::from(two)).for_each(|_| self.on_more(from, doc)),
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
             DocMessage::Absent { mark, homes } => self.on_absent(from, doc, mark, homes),
             DocMessage::Warm => _ = self.document(doc),

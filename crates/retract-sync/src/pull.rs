@@ -1,4 +1,4 @@
-//! Fetching changes from another peer, a slice per round trip, and serving such requests.
+//! Fetching changes from another peer, a slice at a time, and serving such requests.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,6 +13,9 @@ use crate::{DocId, MIN_REPLICAS, Node, PeerId};
 
 /// A change that is missing is usually on its way, so a pull waits this long first.
 const LAG_GRACE_MS: u64 = 40;
+/// Over a long link, up to this many times as many documents catch up at once.
+const FAR_PULLS_FACTOR: usize = 10;
+const STALL_MS: u64 = 150;
 const REPEAT_MS: u64 = 500;
 /// A pull or a cursor that makes no progress for this long is dropped.
 const ABANDON_MS: u64 = 20_000;
@@ -37,8 +40,9 @@ struct Pull {
     sent_ms: Option<u64>,
     repeat_ms: u64,
     progress_ms: u64,
-    /// Slices are coming. Other pulls of the document wait, since they would bring the same.
-    streaming: bool,
+    /// How many slices after the first are on their way. While any are, other pulls of the document wait, since
+    /// they would bring the same.
+    window: usize,
     /// Someone needs an answer newer than this time.
     wanted_after: Mark,
 }
@@ -83,6 +87,11 @@ impl Pulls {
         self.active.range(all_peers_of(doc)).next().is_some()
     }
 
+    /// A pull from a peer that has just died must not keep another from starting.
+    fn is_advancing(&self, doc: DocId, now_ms: u64) -> bool {
+        self.active.range(all_peers_of(doc)).any(|(_, pull)| now_ms - pull.progress_ms < STALL_MS)
+    }
+
     pub fn is_lagging(&self, doc: DocId, peer: PeerId) -> bool {
         self.lags.contains_key(&(doc, peer)) || self.active.contains_key(&(doc, peer))
     }
@@ -106,11 +115,15 @@ impl Pulls {
     }
 
     pub fn is_streaming(&self, doc: DocId) -> bool {
-        self.active.range(all_peers_of(doc)).any(|(_, pull)| pull.streaming)
+        self.active.range(all_peers_of(doc)).any(|(_, pull)| pull.window > 0)
+    }
+
+    fn slices_in_flight(&self, peer: PeerId) -> usize {
+        self.active.iter().filter(|(key, _)| key.1 == peer).map(|(_, pull)| pull.window).sum()
     }
 
     fn is_streaming_from_other(&self, doc: DocId, peer: PeerId) -> bool {
-        self.active.range(all_peers_of(doc)).any(|(key, pull)| key.1 != peer && pull.streaming)
+        self.active.range(all_peers_of(doc)).any(|(key, pull)| key.1 != peer && pull.window > 0)
     }
 }
 
@@ -139,14 +152,23 @@ impl Node {
 
     pub(crate) fn start_background_pulls(&mut self) {
         let now_ms = self.now.steady_ms;
-        while self.pulls.active.len() < self.tuning.background_pulls
-            && let Some((_, doc, peer)) = self.pulls.queue.pop_front_if(|(due_ms, ..)| *due_ms <= now_ms)
-        {
+        while let Some(&(due_ms, doc, peer)) = self.pulls.queue.front() {
+            // A document in use gets room even when pulls from a dead peer, or a long repair, have taken the rest.
+            let factor = if self.live.get(&doc).is_some_and(|live| live.used_ms.is_some()) {
+                FAR_PULLS_FACTOR
+            } else {
+                self.links.stretch(peer)
+            };
+            let limit = self.tuning.background_pulls * factor.min(FAR_PULLS_FACTOR);
+            if due_ms > now_ms || self.pulls.active.len() >= limit {
+                return;
+            }
+            self.pulls.queue.pop_front();
             let Some(mut lag) = self.pulls.lags.remove(&(doc, peer)) else { continue };
             if self.holds(doc, &lag.version) {
                 let Some(newer) = lag.newer.take().filter(|newer| !self.holds(doc, newer)) else { continue };
                 (lag.version, lag.since_ms) = (newer, now_ms);
-            } else if !self.pulls.is_fetching(doc) {
+            } else if !self.pulls.is_advancing(doc, now_ms) && !self.transfers.is_receiving(doc) {
                 self.pull(doc, peer, 0);
             }
             self.pulls.lags.insert((doc, peer), lag);
@@ -198,7 +220,7 @@ impl Node {
         }
         self.counters.pulls += 1;
         let (first, progress_ms) = (self.mark(), self.now.steady_ms);
-        let pull = Pull { first, sent_ms: None, repeat_ms: 0, progress_ms, streaming: false, wanted_after };
+        let pull = Pull { first, sent_ms: None, repeat_ms: 0, progress_ms, window: 0, wanted_after };
         self.pulls.active.insert((doc, peer), pull);
         if self.ensure_loaded(doc) {
             self.send_pull(doc, peer);
@@ -219,7 +241,7 @@ impl Node {
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, peer)), self.live.get(&doc)) else { return };
         // Backing off keeps repeats from adding to whatever makes the answer slow.
         pull.repeat_ms = (pull.repeat_ms + pull.repeat_ms / 4).clamp(REPEAT_MS, 4 * REPEAT_MS);
-        (pull.sent_ms, pull.streaming) = (Some(self.now.steady_ms), false);
+        (pull.sent_ms, pull.window) = (Some(self.now.steady_ms), 0);
         self.links.tell(peer, doc, DocMessage::Pull { mark, known: live.document.landmarks(), takes_snapshot });
     }
 
@@ -227,10 +249,22 @@ impl Node {
         self.is_own_mark(mark) && self.pulls.active.get(&(doc, peer)).is_some_and(|pull| mark > pull.first)
     }
 
+    fn note_round_trip(&mut self, doc: DocId, peer: PeerId) {
+        let first_answer = self.pulls.active.get(&(doc, peer)).filter(|pull| pull.window == 0);
+        if let (Some(sent_ms), Some(link)) =
+            (first_answer.and_then(|pull| pull.sent_ms), self.links.open.get_mut(&peer))
+        {
+            let taken_ms = self.now.steady_ms - sent_ms;
+            link.round_trip_ms = Some(link.round_trip_ms.map_or(taken_ms, |quickest| quickest.min(taken_ms)));
+        }
+    }
+
     pub(crate) fn on_slice(&mut self, from: PeerId, doc: DocId, slice: Slice) {
         if !self.is_awaited(doc, from, slice.mark) {
             return;
         }
+        self.note_round_trip(doc, from);
+        let room = slice.end.is_none() && self.pulls.slices_in_flight(from).max(1) < self.links.stretch(from);
         let changes = slice.changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
         self.receive(doc, changes.map(|change| Arrival { change, push: None }));
         let second = self.pulls.is_streaming_from_other(doc, from);
@@ -246,8 +280,10 @@ impl Node {
             None if second => pull.repeat_ms = 0,
             None => {
                 (pull.sent_ms, pull.progress_ms) = (Some(self.now.steady_ms), self.now.steady_ms);
-                (pull.streaming, pull.repeat_ms) = (true, REPEAT_MS);
-                self.links.tell(from, doc, DocMessage::More);
+                // The window doubles each round trip, until the link has as much in flight as its length calls for.
+                pull.window = pull.window.max(1) + usize::from(room);
+                pull.repeat_ms = REPEAT_MS;
+                self.links.tell(from, doc, DocMessage::More { two: room });
             }
         }
     }

@@ -83,8 +83,10 @@ pub(crate) enum DocMessage<'a> {
         known: Vec<Head>,
         takes_snapshot: bool,
     },
-    /// Asks for the next slice.
-    More,
+    /// Asks for the next slice, or with `two` for the next two.
+    More {
+        two: bool,
+    },
     Slice(Slice),
     /// The history is long: fetch it with `AskPart`.
     Bulky,

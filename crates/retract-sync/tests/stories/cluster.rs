@@ -1,12 +1,14 @@
 //! A few peers on a network and disks that do exactly what the story says. Time moves a millisecond at a step.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use retract_store::{MemoryDisk, Options, Store};
 use retract_sync::*;
 use retract_text::{AuthorKind, ChangeId, Key, RunId, Splice, Unit};
 
 pub type Name = &'static str;
+
+pub const OFFICE_ROUND_TRIP_MS: u64 = 80;
 
 pub struct Peer {
     config: Config,
@@ -26,7 +28,8 @@ pub struct Cluster {
     /// Both hold each pair in both orders.
     links: BTreeSet<(Name, Name)>,
     cuts: BTreeSet<(Name, Name)>,
-    frames: VecDeque<(Name, Name, Vec<u8>)>,
+    /// By when they arrive.
+    frames: BTreeMap<u64, Vec<(Name, Name, Vec<u8>)>>,
 }
 
 pub fn writer(author: &str) -> Writer {
@@ -48,6 +51,14 @@ impl Cluster {
         let mut cluster = Self { tuning, ..Self::default() };
         names.iter().for_each(|name| cluster.add(name, |_| {}));
         cluster.pass(1_000);
+        cluster
+    }
+
+    /// Each peer in the office named by its first letter.
+    pub fn in_offices(names: &[Name]) -> Self {
+        let mut cluster = Self::default();
+        names.iter().for_each(|name| cluster.add(name, |profile| profile.office = name[..1].into()));
+        cluster.pass(2_000);
         cluster
     }
 
@@ -138,7 +149,7 @@ impl Cluster {
         for _ in 0..ms {
             self.now_ms += 1;
             let now = self.now();
-            for (from, to, bytes) in std::mem::take(&mut self.frames) {
+            for (from, to, bytes) in self.frames.remove(&self.now_ms).unwrap_or_default() {
                 if self.links.contains(&(from, to)) && !self.cuts.contains(&(from, to)) {
                     let from = self.id(from);
                     self.node(to).handle_message(now, from, &bytes);
@@ -170,7 +181,12 @@ impl Cluster {
         let now = self.now();
         match action {
             Action::Dial { address } => self.dial(name, &address),
-            Action::Send { peer, bytes } => self.frames.push_back((name, self.name_of(peer), bytes)),
+            Action::Send { peer, bytes } => {
+                let to = self.name_of(peer);
+                let far = self.peers[name].config.me.office != self.peers[to].config.me.office;
+                let arrival = self.now_ms + if far { OFFICE_ROUND_TRIP_MS / 2 } else { 1 };
+                self.frames.entry(arrival).or_default().push((name, to, bytes));
+            }
             Action::Close { peer } => self.unlink(name, self.name_of(peer)),
             Action::Disk(request) => self.peer(name).running.as_mut().unwrap().1.submit(request),
             Action::Work(job) => self.node(name).handle_job(now, job.run()),

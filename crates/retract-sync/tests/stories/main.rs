@@ -5,5 +5,6 @@ mod cluster;
 mod laptops;
 mod membership;
 mod memory;
+mod offices;
 mod reverting;
 mod saving;

@@ -134,3 +134,15 @@ fn a_creation_retried_on_another_peer_makes_one_document() {
     }
     assert_eq!(cluster.written("cyd", create("Other."), 50), Err(retract_text::Error::KeyReused.into()));
 }
+
+#[test]
+fn saving_resumes_at_once_when_an_origin_dies_between_two_pushes() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.cut("ada", "cyd");
+    cluster.append_saved("ada", doc, " Now.");
+    cluster.isolate("ada");
+    let before = cluster.now().steady_ms;
+    cluster.append_saved("ben", doc, " Please.");
+    assert!(cluster.now().steady_ms - before < 100);
+}
