@@ -24,8 +24,9 @@ pub(crate) struct Burst {
     pub settled: bool,
     /// What is left of its text holds more than one word.
     pub spaced: bool,
-    /// It covers or keeps something.
+    /// It covers or keeps something, and whether the latter.
     pub pins: bool,
+    pub keeps: bool,
     /// Its last edit restated what came before it, and wrote nothing.
     pub retyped: bool,
     /// How its first and its latest deletion of others' text start. One of the two is how all that it deleted starts.
@@ -89,7 +90,8 @@ impl Burst {
                 Effect::Level { .. } => {
                     self.retyped = operation.text.is_empty() && (operation.continues || operation.effects.len() > 1)
                 }
-                Effect::Cover(_) | Effect::Inherit(_) | Effect::Keep(_) => self.pins = true,
+                Effect::Cover(_) | Effect::Inherit(_) => self.pins = true,
+                Effect::Keep(_) => (self.pins, self.keeps) = (true, true),
                 _ => {}
             }
         }

@@ -9,6 +9,7 @@ mod cover;
 mod keep;
 mod place;
 mod retype;
+mod shortcut;
 mod window;
 
 use std::borrow::Cow;
@@ -80,6 +81,10 @@ pub(crate) fn plan<'a>(document: &Document, burst: &Burst, run: RunIx, range: Ra
         None => point_before_offset(document, range.start),
     };
     let mut window = Window::new(document, burst, run, point, range.end - range.start, !operation.text.is_empty());
+    let only_deletes = operation.text.is_empty() && burst.typed == burst.erased && !burst.keeps;
+    if only_deletes && range.len() == 1 && shortcut::is_amid_its_run(&mut window) {
+        return Plan::Write(operation);
+    }
     window.read_core();
     if let Some(plan) = may_restate.then(|| retype::restate(&window, range.start, &operation.text)).flatten() {
         return plan;
