@@ -159,33 +159,36 @@ impl Document {
             if splice.delete == 0 { start } else { self.scalar_offset((splice.at + splice.delete) as u32, unit)? };
         Some(match policy::plan(self, burst, path.run, start..end, splice.insert) {
             Plan::Write(operation) => operation,
+            Plan::Rewind(edits) => Operation {
+                continues: true,
+                ..Operation::with([self.withdraw(Target { run: path.run, edits, own: true })])
+            },
             Plan::Restate { range, text } => self.restate(burst, path.run, range, &text),
         })
     }
 
     /// An operation that takes a burst back and makes one splice of the text without it.
     fn restate(&mut self, burst: &Burst, run: RunIx, range: Range<u32>, text: &str) -> Operation<'static> {
-        let (target, continues) =
-            (Target { run, edits: burst.set.ops.clone(), own: true }, range.is_empty() && text.is_empty());
-        let mut operation = Operation { continues, ..Operation::default() };
-        if !continues {
-            self.suppose(std::slice::from_ref(&target), true, &mut Watch::Nothing);
-            let Plan::Write(planned) = policy::plan(self, &Burst::default(), run, range, text) else {
-                unreachable!("an empty burst has nothing to restate")
-            };
-            operation = Operation { text: planned.text.into_owned().into(), ..planned };
-            self.suppose(std::slice::from_ref(&target), false, &mut Watch::Nothing);
-        }
+        let target = Target { run, edits: burst.set.ops.clone(), own: true };
+        self.suppose(std::slice::from_ref(&target), true, &mut Watch::Nothing);
+        let Plan::Write(mut planned) = policy::plan(self, &Burst::default(), run, range, text) else {
+            unreachable!("an empty burst has nothing to take back")
+        };
+        self.suppose(std::slice::from_ref(&target), false, &mut Watch::Nothing);
+        planned.effects.insert(0, self.withdraw(target));
+        Operation { text: planned.text.into_owned().into(), ..planned }
+    }
+
+    fn withdraw(&mut self, target: Target) -> Effect {
         let target = self.history.intern(target);
-        operation.effects.insert(0, Effect::Level { target, level: self.level(target) | 1 });
-        operation
+        Effect::Level { target, level: self.level(target) | 1 }
     }
 
     /// The burst that ends just before `path`, from the cache if it is there.
     #[inline]
     fn burst(&mut self, path: &Path) -> Box<Burst> {
         let prev = path.prev.expect("an edit follows its run's opening");
-        let cached = self.runs[path.run as usize].burst.take().filter(|burst| burst.last() == Some(prev));
+        let cached = self.runs[path.run as usize].burst.take().filter(|burst| burst.last == Some(prev));
         cached.unwrap_or_else(|| Box::new(Burst::ending_at(&self.history, prev)))
     }
 

@@ -9,7 +9,9 @@ use crate::words::{is_letter, is_separator};
 /// A function of the burst's operations alone, so that every replica finds the same one.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Burst {
+    /// Its edits, without those that it has taken back, and the very last.
     pub set: OpSet,
+    pub last: Option<Op>,
     /// Where its last edit ended.
     pub caret: Option<Slot>,
     /// How many characters it typed, how many of those it erased again, and how many others it deleted.
@@ -61,16 +63,15 @@ impl Burst {
         burst
     }
 
-    #[inline]
-    pub fn last(&self) -> Option<Op> {
-        self.set.ops.last().map(|ops| Op { chain: ops.chain, seq: ops.end - 1 })
-    }
-
     /// Adds the run's next operation, which is in the history already.
     #[inline]
     pub fn absorb(&mut self, history: &History, op: Op, operation: &Operation) {
         if !operation.continues {
             *self = Self { adopts: !operation.text.is_empty(), ..Self::default() };
+        }
+        self.last = Some(op);
+        if let ([Effect::Level { target, .. }], true) = (&operation.effects[..], operation.continues) {
+            return self.rewind(history, &history.targets[*target as usize].edits);
         }
         if !self.set.ops.last_mut().is_some_and(|ops| ops.join(op.into())) {
             self.set.ops.push(op.into());
@@ -87,9 +88,7 @@ impl Burst {
                     }
                     self.caret.get_or_insert(slots.first());
                 }
-                Effect::Level { .. } => {
-                    self.retyped = operation.text.is_empty() && (operation.continues || operation.effects.len() > 1)
-                }
+                Effect::Level { .. } => self.retyped = operation.text.is_empty() && operation.effects.len() > 1,
                 Effect::Cover(_) | Effect::Inherit(_) => self.pins = true,
                 Effect::Keep(_) => (self.pins, self.keeps) = (true, true),
                 _ => {}
@@ -108,6 +107,41 @@ impl Burst {
             }
             (self.typed, self.caret) = (self.typed + written.len(), Some(written.last()));
         }
+    }
+
+    /// Forgets its last edits, which hold all its typing, so that it stands as it did before them.
+    fn rewind(&mut self, history: &History, tail: &[Ops]) {
+        let from = tail.first().map_or(0, |ops| ops.start);
+        let deleted = self.deleted.saturating_sub(self.found_and_deleted_by(history, tail));
+        let mut set = OpSet { ops: std::mem::take(&mut self.set.ops), ..OpSet::default() };
+        set.ops.retain(|ops| {
+            ops.end = ops.end.min(from);
+            !ops.is_empty()
+        });
+        let mut caret = None;
+        if let Some(&Ops { chain, end, .. }) = set.ops.last() {
+            history.chain(chain).each_effect(end - 1..end, |_, effect| {
+                if let Effect::Delete(slots) = effect {
+                    caret.get_or_insert(slots.first());
+                }
+            });
+        }
+        let initials = self.initials.zip(caret).map(|([first, _], caret)| [first, history.char(caret)]);
+        let Self { last, replaces, pins, keeps, .. } = *self;
+        *self = Self { set, last, caret, deleted, replaces, pins, keeps, initials, retyped: true, ..Self::default() };
+    }
+
+    /// How many characters, other than its own, some of its edits deleted.
+    pub fn found_and_deleted_by(&self, history: &History, edits: &[Ops]) -> u32 {
+        let mut count = 0u32;
+        for ops in edits {
+            history.chain(ops.chain).each_effect(ops.start..ops.end, |_, effect| {
+                if let Effect::Delete(slots) = effect {
+                    count = count.saturating_add(slots.len() - self.typed_among(slots));
+                }
+            });
+        }
+        count
     }
 
     /// Whether its text, once `text` is typed, may start as what it deleted does.

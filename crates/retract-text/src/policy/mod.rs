@@ -21,7 +21,7 @@ pub(crate) use burst::Burst;
 use window::{State, Window};
 
 use crate::Document;
-use crate::local::{Effect, Op, Operation, RunIx, Slots};
+use crate::local::{Effect, Op, Operation, Ops, RunIx, Slots};
 use crate::state::{MarkKind, Point};
 use crate::words::shared_words;
 
@@ -30,6 +30,8 @@ const LONGEST_WORD: usize = 32;
 
 pub(crate) enum Plan<'a> {
     Write(Operation<'a>),
+    /// Take back the last edits of the burst, or all of them.
+    Rewind(SmallVec<[Ops; 1]>),
     /// Take the burst back, and make this splice of the text without it instead.
     Restate {
         range: Range<u32>,

@@ -8,8 +8,8 @@ use std::ops::Range;
 use super::window::{Piece, State, Window};
 use super::{Burst, LONGEST_WORD, Plan};
 use crate::Document;
-use crate::local::{Effect, Op, RunIx, Slot};
-use crate::state::{MarkKind, Standing};
+use crate::local::{Effect, Op, Ops, RunIx};
+use crate::state::{MarkKind, OpSet, Standing, Stretch};
 use crate::words::{inside_word, is_separator};
 
 /// A longer deletion is restated only if it is typed again whole. Each restatement deletes the rest once more, which
@@ -46,41 +46,68 @@ pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'
     // Text that someone wrote into the burst's own would be left without it, and no report could say why.
     let clock = |op| window.document.history.clock(op);
     let began = burst.set.ops.first().map(|ops| clock(Op { chain: ops.chain, seq: ops.start }));
-    let older = |piece: &Piece| Some(clock(window.document.history.writer(piece.slots().last()))) < began;
+    let older = |slot| Some(clock(window.document.history.writer(slot))) < began;
     let own = || window.pieces(core.clone()).filter(|piece| piece.stretch.written);
     let untouched = |piece: &Piece| {
         let mut markers = window.document.marks.iter(piece.stretch.marks).map(|mark| mark.op(piece.slots().start));
         markers.all(|op| burst.set.holds(op) || window.document.standing(op) == Standing::Absent)
     };
-    let applies = (lead > 0 || new().next().is_none())
-        && old().count() == burst.deleted as usize
+    let taken = || window.pieces(core.clone()).filter(|piece| piece.state == State::Taken);
+    let whole = (lead > 0 || typed == 0)
+        && taken().map(|piece| piece.slots().len()).sum::<u32>() == burst.deleted
         && own().map(|piece| piece.slots().len()).sum::<u32>() == burst.typed
         && spelled(0..core.end, State::Typed).next().is_none()
-        && own().all(untouched)
-        && window.pieces(core.clone()).filter(|piece| piece.state == State::Taken).all(older)
-        && nothing_leans_on(window.document, burst);
-    let start = || at - spelled(core.start..0, State::Typed).count() as u32;
-    applies.then(|| Plan::Restate {
-        range: start() + lead..start() + burst.deleted,
-        text: new().skip(lead as usize).collect(),
+        && own().all(untouched);
+    if !whole {
+        return None;
+    }
+    if let Some(tail) = (lead as usize == typed && lead > 0).then(|| backspaces_behind(window, lead)).flatten() {
+        let free = taken().flat_map(|piece| piece.slots().each()).take(typed).all(older)
+            && nothing_leans_on(window.document, &tail);
+        return free.then_some(Plan::Rewind(tail.ops));
+    }
+    let start = at - spelled(core.start..0, State::Typed).count() as u32;
+    let free = taken().all(|piece| older(piece.slots().last())) && nothing_leans_on(window.document, &burst.set);
+    let (range, text) = (start + lead..start + burst.deleted, new().skip(lead as usize).collect::<String>());
+    free.then(|| {
+        if range.is_empty() && text.is_empty() {
+            Plan::Rewind(burst.set.ops.clone())
+        } else {
+            Plan::Restate { range, text }
+        }
     })
 }
 
-/// Whether, without the burst, what it deleted would show and what it covered or kept would stay as it is.
-fn nothing_leans_on(document: &Document, burst: &Burst) -> bool {
-    let marks = |slot| document.tree.get(document.tree.find(slot)).marks();
-    let shows =
-        |slot: Slot| document.shows_if(slot, marks(slot), |kind, op| !burst.set.holds(op) && document.acts(kind, op));
-    let deleted =
-        |slot: Slot| document.marks.of_kind(marks(slot), slot.n, MarkKind::Delete).any(|op| burst.set.holds(op));
-    let unchanged = |slot: Slot| deleted(slot) || shows(slot) == document.tree.get(document.tree.find(slot)).visible();
+/// The end of the burst, if it deleted just the first `lead` characters of all that is gone and then did all the typing.
+/// Taking only that back costs a word, where restating would delete the rest again.
+fn backspaces_behind(window: &Window, lead: u32) -> Option<OpSet> {
+    let (burst, history) = (window.burst, &window.document.history);
+    let taken = window.pieces(window.core.clone()).filter(|piece| piece.state == State::Taken);
+    let slots = taken.flat_map(|piece| piece.slots().each().map(move |slot| (piece, slot.n))).take(lead as usize);
+    let deleters = slots.flat_map(|(piece, n)| window.document.marks.of_kind(piece.stretch.marks, n, MarkKind::Delete));
+    let from = deleters.filter(|&op| burst.set.holds(op)).map(|op| op.seq).min()?;
+    let tail = OpSet::new(history, burst.set.ops.iter().map(|&ops| Ops { start: ops.start.max(from), ..ops }));
+    let typed: u32 = tail.written.iter().map(|slots| slots.len()).sum();
+    (burst.found_and_deleted_by(history, &tail.ops) == lead && typed == burst.typed).then_some(tail)
+}
+
+/// Whether, without some edits, what they deleted would show and what they covered or kept would stay as it is.
+fn nothing_leans_on(document: &Document, edits: &OpSet) -> bool {
+    let acts = |kind, op| !edits.holds(op) && document.acts(kind, op);
+    let shows = |stretch: &Stretch| {
+        document.marks.shows(stretch.marks, stretch.slots.start, stretch.writer == Standing::InEffect, acts)
+    };
+    let unchanged =
+        |stretch: Stretch| document.marked_by(&stretch, MarkKind::Delete, edits) || shows(&stretch) == stretch.visible;
     let mut free = true;
-    for ops in &burst.set.ops {
+    for ops in &edits.ops {
         free &= document.standings_of(*ops).all(|(standing, _)| standing == Standing::InEffect);
         document.history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| {
             free &= match effect {
-                Effect::Delete(slots) => slots.each().all(|slot| burst.set.wrote(slot) || shows(slot)),
-                Effect::Cover(slots) | Effect::Keep(slots) => slots.each().all(unchanged),
+                Effect::Delete(slots) => {
+                    document.stretches_in(slots, edits).all(|stretch| stretch.written || shows(&stretch))
+                }
+                Effect::Cover(slots) | Effect::Keep(slots) => document.stretches_in(slots, edits).all(unchanged),
                 Effect::Inherit(from) => {
                     document.standing(from) == Standing::InEffect || document.marks.heirs(from).len() > 1
                 }

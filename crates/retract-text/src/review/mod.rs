@@ -37,13 +37,7 @@ impl Document {
 
     /// Some slots, each once, as stretches.
     fn stretches_of<'a>(&'a self, slots: Vec<Slots>, set: &'a OpSet) -> impl Iterator<Item = Stretch> + 'a {
-        Slots::normalize(slots).into_iter().flat_map(move |mut slots| {
-            std::iter::from_fn(move || {
-                let stretch = (!slots.is_empty()).then(|| self.stretch(self.tree.find(slots.first()), slots, set))?;
-                slots.start = stretch.slots.end;
-                Some(stretch)
-            })
-        })
+        Slots::normalize(slots).into_iter().flat_map(move |slots| self.stretches_in(slots, set))
     }
 
     /// Everything that a set of edits wrote or deleted, in document order.

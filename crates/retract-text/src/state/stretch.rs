@@ -109,6 +109,15 @@ impl Document {
         Stretch { at, slots: Slots { end, ..slots }, marks, visible, writer, written }
     }
 
+    /// Some slots as stretches, in the order in which they were written.
+    pub(crate) fn stretches_in<'a>(&'a self, mut slots: Slots, set: &'a OpSet) -> impl Iterator<Item = Stretch> + 'a {
+        std::iter::from_fn(move || {
+            let stretch = (!slots.is_empty()).then(|| self.stretch(self.tree.find(slots.first()), slots, set))?;
+            slots.start = stretch.slots.end;
+            Some(stretch)
+        })
+    }
+
     /// The next stretch that is not absent.
     #[inline]
     pub(crate) fn stretch_after(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
