@@ -1,4 +1,4 @@
-//! Printing for people. Whatever a user wrote passes through [`block`] or [`line`], so it cannot steer the terminal.
+//! Printing for people. Whatever a user wrote passes through `block` or `line`, so it cannot steer the terminal.
 
 use std::fmt::{Display, Write};
 
