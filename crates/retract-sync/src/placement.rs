@@ -87,12 +87,7 @@ impl Ring {
         let mut chosen = SmallVec::<[&Seat; MAX_REPLICAS]>::new();
         while chosen.len() < count {
             let crowding = |at: &usize| chosen.iter().filter(|home| home.office == near[*at].office).count();
-            // With the feature, the second home shares the first one's office.
-            let paired = cfg!(feature = "near-writers") && chosen.len() == 1;
-            let Some(best) = (0..near.len()).min_by_key(|at| if paired { 1 - crowding(at) } else { crowding(at) })
-            else {
-                break;
-            };
+            let Some(best) = (0..near.len()).min_by_key(crowding) else { break };
             chosen.push(near.remove(best));
         }
         chosen

@@ -46,37 +46,3 @@ fn a_far_office_gets_a_long_backlog_within_five_seconds_of_the_heal() {
     }
     assert_eq!(cluster.own_text("c", hot).len(), 300_000);
 }
-
-/// Run with `--ignored --nocapture`, with and without `--features near-writers`.
-#[test]
-#[ignore = "a measurement"]
-fn measure_placement_over_offices() {
-    let names = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
-    let mut cluster = Cluster::in_offices(&names);
-    let ring = Ring::new(cluster.node("a1").members());
-    let name_of = |cluster: &Cluster, peer: PeerId| names.into_iter().find(|name| cluster.id(name) == peer).unwrap();
-    // Every document is made in office A, with an ID that puts its first home there.
-    let ids = (0..).map(|number| DocId::for_key("", &number.to_string()));
-    let docs: Vec<DocId> =
-        ids.filter(|doc| name_of(&cluster, ring.homes(*doc, 1)[0]).starts_with('a')).take(60).collect();
-    for doc in &docs {
-        cluster.written("a1", creation(*doc, "Pay.", None), 1_000).unwrap();
-    }
-    cluster.pass(6_000);
-    for office in ["a", "b", "c"] {
-        let (mut waits, mut held) = (Vec::new(), 0);
-        for doc in &docs {
-            let holders = cluster.holders(*doc);
-            let local = holders.iter().find(|name| name.starts_with(office));
-            let entry = local.or(holders.iter().find(|name| name.starts_with('a'))).unwrap();
-            cluster.read(entry, *doc).unwrap();
-            let before = cluster.now().steady_ms;
-            cluster.append_saved(entry, *doc, "x");
-            waits.push(cluster.now().steady_ms - before + if local.is_some() { 0 } else { OFFICE_ROUND_TRIP_MS });
-            held += usize::from(local.is_some());
-            cluster.pass(200);
-        }
-        waits.sort_unstable();
-        println!("office {office}: holds {held} of 60; saved in {} / {} / {} ms", waits[0], waits[30], waits[59]);
-    }
-}
