@@ -54,9 +54,15 @@ async function typeAndTime(tab: Tab, name: string, take: () => Promise<number[]>
   await take();
   // Uneven gaps, so that keys do not fall in step with the frames.
   for (const [index, key] of [...SENTENCE.repeat(5)].entries()) await tab.type(key, 50 + ((index * 7) % 41));
-  await tab.saved();
   report(name, await take());
 }
+
+test("a keystroke in a bare text area, as the floor", async () => {
+  const ana = await world.open("Ana", 0);
+  await ana.page.goto("data:text/html,<textarea rows=20 cols=80></textarea>");
+  await ana.page.focus("textarea");
+  await typeAndTime(ana, "Keystroke, in a bare text area", await timeFrom(ana, "keydown", "textarea"));
+});
 
 test("a keystroke in a million characters", async () => {
   const text = contractOf(1_000_000);

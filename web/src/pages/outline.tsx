@@ -1,11 +1,15 @@
 // The left of the review screen: the document's clauses, with the chosen run's changes counted in each.
 
-import { useComputed } from "@preact/signals";
-import { useMemo } from "preact/hooks";
+import { useComputed, useSignal } from "@preact/signals";
 import { sectionIndex } from "../editor/outline";
 import { reveal } from "../editor/view";
 import { count } from "../ui/format";
 import type { Workspace } from "./workspace";
+
+/** As in the style sheet. A long contract has thousands of rows, so only those near the window are drawn. */
+const ROW_PX = 28;
+const DRAWN_ROWS = 150;
+const ROWS_ABOVE = 30;
 
 interface Row {
   index: number;
@@ -32,10 +36,7 @@ function rowsOf({ sections: signal, review }: Workspace): Row[] {
   return rows;
 }
 
-function Entry({ space, row, next }: { space: Workspace; row: Row; next: number }) {
-  const current = useComputed(() =>
-    space.reading.value >= row.index && space.reading.value < next ? "location" : undefined,
-  );
+function Entry({ space, row, current, first }: { space: Workspace; row: Row; current: boolean; first: boolean }) {
   const go = () => {
     reveal(space.view, space.outline()[row.index]?.at ?? 0, "start");
     space.view.focus();
@@ -44,8 +45,8 @@ function Entry({ space, row, next }: { space: Workspace; row: Row; next: number 
     <li>
       <button
         class={`plain depth-${row.depth}`}
-        tabIndex={row.index ? -1 : 0}
-        aria-current={current}
+        tabIndex={first ? 0 : -1}
+        aria-current={current ? "location" : undefined}
         title={row.title}
         onClick={go}
       >
@@ -76,18 +77,28 @@ function step(event: KeyboardEvent): void {
 }
 
 export function Outline({ space }: { space: Workspace }) {
-  // As text, so that typing which changes no row redraws none of what may be thousands.
-  const text = useComputed(() => JSON.stringify(rowsOf(space))).value;
-  const rows = useMemo(() => JSON.parse(text) as Row[], [text]);
+  const rows = useComputed(() => rowsOf(space)).value;
+  const scrolled = useSignal(0);
+  const start = Math.max(0, Math.min(scrolled.value - ROWS_ABOVE, rows.length - DRAWN_ROWS));
+  const current = rows.findLast((row) => row.index <= space.reading.value);
   return (
-    <nav class="outline" aria-label="Outline">
+    <nav
+      class="outline"
+      aria-label="Outline"
+      onScroll={(event) => (scrolled.value = Math.floor(event.currentTarget.scrollTop / ROW_PX))}
+    >
       <h2 class="label">Outline</h2>
       {!rows.length && <p class="muted">Headings and numbered clauses appear here.</p>}
-      <ul onKeyDown={step}>
-        {rows.map((row, index) => {
-          const next = rows[index + 1]?.index ?? Infinity;
-          return <Entry key={`${row.index}-${next}`} space={space} row={row} next={next} />;
-        })}
+      <ul onKeyDown={step} style={{ height: `${rows.length * ROW_PX}px`, paddingTop: `${start * ROW_PX}px` }}>
+        {rows.slice(start, start + DRAWN_ROWS).map((row, index) => (
+          <Entry
+            key={row.index}
+            space={space}
+            row={row}
+            current={row === current}
+            first={start + index === Math.min(scrolled.value, rows.length - 1)}
+          />
+        ))}
       </ul>
     </nav>
   );

@@ -34,7 +34,7 @@ export function SaveStatus({ doc }: { doc: LiveDocument }) {
   return (
     <>
       <span class={calm ? "save-state" : "save-state amber"} data-state={state} title={detail}>
-        <Icon name={calm ? "check" : "warning"} /> {wordsFor(state, doc.waiting.value)}
+        <Icon name={calm ? "check" : "warning"} /> {wordsFor(state, calm ? 0 : doc.waiting.value)}
       </span>
       {/* Spoken only when it is news, not at every keystroke. */}
       <span class="unseen" role="status">
@@ -48,9 +48,9 @@ export function SaveStatus({ doc }: { doc: LiveDocument }) {
 export function Obstacles({ doc }: { doc: LiveDocument }) {
   const obstacle = doc.obstacle.value;
   const discarding = useSignal(false);
-  const waiting = doc.waiting.value;
   const discard = () => Promise.resolve().then(() => (doc.close(true), location.reload()));
   if (!obstacle && !doc.storageFull.value) return null;
+  const waiting = doc.waiting.value;
   return (
     <div class="banner amber" role="alert">
       <p class="grow">

@@ -16,8 +16,9 @@ import type { LiveDocument } from "../sync/document";
 import { shorten } from "../ui/format";
 import { attempt } from "../ui/notices";
 
-/** Reading the outline takes time in proportion to the document, so it is done this seldom. */
-const OUTLINE_MS = 1000;
+/** Reading the outline takes time in proportion to the document, so it waits for a pause, but not for ever. */
+const PAUSE_MS = 400;
+const OUTLINE_MS = 5000;
 
 export class Workspace {
   readonly view: EditorView;
@@ -29,8 +30,9 @@ export class Workspace {
   /** The index of the section at the top of the window. */
   readonly reading = signal(-1);
   readonly past = signal<{ text: Text; moment: string } | undefined>(undefined);
-  private outlined?: Text;
-  private readonly outlining = setInterval(() => this.outline(), OUTLINE_MS);
+  private outlined?: { text: Text; time: number };
+  private glimpsed?: Text;
+  private readonly outlining = setInterval(() => this.outlineIfDue(), PAUSE_MS);
 
   constructor(
     readonly doc: LiveDocument,
@@ -61,8 +63,15 @@ export class Workspace {
   /** The sections of the text as it is at this instant. */
   outline(): Section[] {
     const { doc } = this.view.state;
-    if (doc !== this.outlined) this.sections.value = outlineOf((this.outlined = doc));
+    if (doc !== this.outlined?.text) this.sections.value = outlineOf(doc);
+    this.outlined = { text: doc, time: Date.now() };
     return this.sections.peek();
+  }
+
+  private outlineIfDue(): void {
+    const { doc } = this.view.state;
+    if (doc === this.glimpsed || Date.now() - this.outlined!.time > OUTLINE_MS) this.outline();
+    this.glimpsed = doc;
   }
 
   private noteReading(): void {

@@ -10,6 +10,8 @@ import { Shelf } from "./shelf";
 
 /** Saving takes milliseconds. A wait longer than this gets a label that says where the typing is. */
 const SAVING_MS = 1500;
+/** "Saving" stays up this long after the last save, so that the label does not flicker with each key. */
+const STEADY_MS = 400;
 const VERSION_PATIENCE_MS = 2000;
 
 export type SaveState = "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck";
@@ -32,6 +34,7 @@ export class LiveDocument {
   /** Set once nobody is looking: the document closes itself when all is saved. */
   private leaving = false;
   private closed = false;
+  private steadying?: ReturnType<typeof setTimeout>;
   private slow?: { oldest: unknown; timer: ReturnType<typeof setTimeout>; late: boolean };
 
   /** Carries on from what an earlier tab left. If several did, the rest is sent in the background. */
@@ -103,13 +106,23 @@ export class LiveDocument {
     this.store(true);
     this.timeOldest();
     batch(() => {
-      this.state.value = this.saveState();
+      this.showState(this.saveState());
       this.waiting.value = outbox.waiting;
       this.obstacle.value = obstacle;
       this.storageFull.value = this.shelf.full;
     });
     // Typing that cannot be sent now stays in storage, for the next tab that opens the document to show.
     if (this.leaving && (outbox.isEmpty || obstacle || unreachable)) this.close(outbox.isEmpty);
+  }
+
+  private showState(state: SaveState): void {
+    if (state === "saved" && this.state.peek() === "saving") {
+      this.steadying ??= setTimeout(() => (this.state.value = state), STEADY_MS);
+      return;
+    }
+    clearTimeout(this.steadying);
+    this.steadying = undefined;
+    this.state.value = state;
   }
 
   private timeOldest(): void {
