@@ -119,8 +119,6 @@ impl Core {
     }
 
     /// Passes a request on to the first of `peers` that takes it. A request for a WebSocket becomes a tunnel.
-    ///
-    /// The far end declines with 421 or 503, which must mean that nothing took effect. If all decline, so does the reply.
     pub async fn forward(
         &self,
         peers: &[PeerId],

@@ -31,13 +31,23 @@ pub async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Re
     if parts.extensions.get::<Forwarded>().is_some() {
         return Ok(Some(StatusCode::MISDIRECTED_REQUEST.into_response()));
     }
-    let request = Request::from_parts(parts.clone(), body.clone());
+    let request = Request::from_parts(parts.clone(), with_key(call, body).unwrap_or_else(|| body.clone()));
     match api.core.forward(&route.peers, request, repeat(&parts.method, call, body)).await {
         Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
         Ok(response) => Ok(Some(response)),
         Err(ForwardError::Unreachable) => Ok(None),
         Err(error) => Err(error.into()),
     }
+}
+
+/// A copy of a request that a silent replica takes up much later must not revert again what has been undone since, nor
+/// lift a newer restriction. With a key, that replica knows it for a repeat.
+fn with_key(call: &str, body: &[u8]) -> Option<Bytes> {
+    let body = Some(body).filter(|_| matches!(call, "reverts" | "share" | "rename"))?;
+    let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
+    let key = Some(fields.entry("key").or_insert(serde_json::Value::Null)).filter(|key| key.is_null())?;
+    *key = format!("{:032x}", u128::from_le_bytes(crate::clock::random())).into();
+    serde_json::to_vec(&fields).ok().map(Bytes::from)
 }
 
 /// Whether a second replica may get the request if the first dies with it. Reverts merge by level, attributes by

@@ -19,6 +19,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::client::conn::http2::SendRequest;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use retract_api::{Code, ErrorReply};
 use tokio::sync::OnceCell;
 use tower::ServiceExt;
 
@@ -58,7 +59,9 @@ pub enum Repeat {
 pub enum ForwardError {
     #[error("no peer that holds this document can be reached")]
     Unreachable,
-    #[error("the peer that holds this document stopped answering, and the write may or may not have taken effect")]
+    #[error(
+        "the peer that holds this document failed or stopped answering, and the write may or may not have taken effect"
+    )]
     OutcomeUnknown,
 }
 
@@ -81,7 +84,8 @@ impl Forwarder {
 
     /// Tries the peers at `addresses`, best first, until one takes the request.
     ///
-    /// A peer declines with 421 or 503, which promise that nothing took effect. If all do, the last refusal is the reply.
+    /// If all decline, the most telling refusal is the reply. But a refusal promises that nothing took effect, so none
+    /// is passed on once a write may have reached a peer that did not say what became of it.
     pub async fn forward(
         &self,
         addresses: &[String],
@@ -91,33 +95,31 @@ impl Forwarder {
         let upgrade = Upgrade::take(&mut request);
         let mut untried: Vec<&str> = addresses.iter().map(String::as_str).collect();
         untried.sort_by_cached_key(|address| self.is_suspect(address));
-        let mut refusal = Err(ForwardError::Unreachable);
-        while let Some((address, mut connection)) = self.connect_to_any(&mut untried).await {
-            match connection.try_send_request(copy_for_link(&request, upgrade.is_some())).await {
-                Ok(response) if declined(response.status()) => {
-                    // "Catching up" tells the client more than "not here".
-                    if refusal.is_err() || response.status() == StatusCode::SERVICE_UNAVAILABLE {
-                        refusal = Ok(response.map(Body::new));
-                    }
-                }
-                Ok(response) => {
-                    let response = response.map(Body::new);
-                    return Ok(match upgrade.filter(|_| response.status().is_success()) {
+        let (mut refusal, mut in_doubt) = (Err(ForwardError::Unreachable), false);
+        while let Some((address, connection)) = self.connect_to_any(&mut untried).await {
+            let (reply, maybe_done) = match attempt(connection, copy_for_link(&request, upgrade.is_some())).await {
+                Attempt::Answered(response) if response.status().is_success() => {
+                    return Ok(match upgrade {
                         Some(upgrade) => upgrade.tunnel(response),
                         None => response,
                     });
                 }
-                Err(mut error) => {
-                    self.suspect(address);
-                    let was_sent = error.take_message().is_none();
-                    tracing::debug!(address, error = %error.error(), "a forwarded request failed");
-                    if was_sent && repeat == Repeat::Never {
-                        return Err(ForwardError::OutcomeUnknown);
-                    }
-                }
+                Attempt::Answered(_) if in_doubt => break,
+                Attempt::Answered(response) => return Ok(response),
+                Attempt::Failed { reply, maybe_done } => (reply, maybe_done),
+            };
+            in_doubt |= maybe_done && request.method() != Method::GET;
+            match reply {
+                None => self.suspect(address),
+                // "Catching up" tells the client more than "not here".
+                Some(reply) if refusal.is_err() || reply.status().is_server_error() => refusal = Ok(reply),
+                Some(_) => {}
+            }
+            if in_doubt && repeat == Repeat::Never {
+                break;
             }
         }
-        refusal
+        if in_doubt { Err(ForwardError::OutcomeUnknown) } else { refusal }
     }
 
     /// Marks a peer to be tried last. The links call this too, since they often notice a death first.
@@ -177,12 +179,40 @@ impl Forwarder {
     }
 }
 
-fn declined(status: StatusCode) -> bool {
-    matches!(status, StatusCode::MISDIRECTED_REQUEST | StatusCode::SERVICE_UNAVAILABLE)
+enum Attempt {
+    Answered(Response<Body>),
+    /// The peer is silent, or has said that another should be asked.
+    Failed {
+        reply: Option<Response<Body>>,
+        maybe_done: bool,
+    },
+}
+
+async fn attempt(mut connection: SendRequest<Body>, request: Request<Body>) -> Attempt {
+    let response = match connection.try_send_request(request).await {
+        Ok(response) => response.map(Body::new),
+        Err(mut error) => return Attempt::Failed { reply: None, maybe_done: error.take_message().is_none() },
+    };
+    match response.status() {
+        StatusCode::MISDIRECTED_REQUEST => Attempt::Failed { reply: Some(response), maybe_done: false },
+        // A peer whose disk fails or stalls may already have sent the change to the others.
+        StatusCode::SERVICE_UNAVAILABLE => {
+            let (parts, body) = response.into_parts();
+            let Ok(body) = axum::body::to_bytes(body, STREAM_WINDOW as usize).await else {
+                return Attempt::Failed { reply: None, maybe_done: true };
+            };
+            let untouched =
+                serde_json::from_slice(&body).is_ok_and(|reply: ErrorReply| reply.error.code == Code::CatchingUp);
+            Attempt::Failed { reply: Some(Response::from_parts(parts, body.into())), maybe_done: !untouched }
+        }
+        _ => Attempt::Answered(response),
+    }
 }
 
 async fn open(secure: &Secure, address: &str) -> io::Result<SendRequest<Body>> {
     let stream = secure.dial(address, Purpose::Forwarding).await?;
+    // Otherwise the kernel would go on trying to deliver requests that have long been given up.
+    stream.get_ref().0.set_zero_linger()?;
     let (sender, connection) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_AFTER)

@@ -18,6 +18,8 @@ fn secure(key: &ClusterKey) -> Secure {
     Secure::new(&Credential::Cluster(key.clone())).unwrap()
 }
 
+const BEHIND: &str = r#"{"error": {"code": "catching_up", "message": ""}}"#;
+
 struct Replica {
     address: String,
     silent: watch::Sender<bool>,
@@ -31,7 +33,10 @@ impl Replica {
         let counter = requests.clone();
         let answer = async move |_: axum::Extension<Forwarded>, body: String| {
             counter.fetch_add(1, Ordering::Relaxed);
-            (status, format!("{name}:{body}"))
+            match name {
+                "behind" => (status, BEHIND.to_owned()),
+                _ => (status, format!("{name}:{body}")),
+            }
         };
         let echo = async |upgrade: WebSocketUpgrade| {
             upgrade.on_upgrade(async |mut socket| {
@@ -111,6 +116,29 @@ async fn a_write_that_may_have_happened_is_not_repeated_and_the_next_avoids_that
 }
 
 #[tokio::test]
+async fn no_refusal_is_passed_on_once_a_write_may_have_happened() {
+    let key = ClusterKey::generate();
+    let a = Replica::start(&key, "a", StatusCode::OK).await;
+    let refuses = Replica::start(&key, "refuses", StatusCode::CONFLICT).await;
+    let forwarder = Forwarder::new(secure(&key));
+    ask(&forwarder, &[&a], "/", Repeat::Safe).await.unwrap();
+    a.silent.send_replace(true);
+    assert_eq!(ask(&forwarder, &[&a, &refuses], "/", Repeat::Safe).await, Err(ForwardError::OutcomeUnknown));
+    assert_eq!(refuses.requests.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_write_is_not_repeated_after_a_failure_that_may_have_followed_it() {
+    let key = ClusterKey::generate();
+    let stalled = Replica::start(&key, "stalled", StatusCode::SERVICE_UNAVAILABLE).await;
+    let b = Replica::start(&key, "b", StatusCode::OK).await;
+    let forwarder = Forwarder::new(secure(&key));
+    assert_eq!(ask(&forwarder, &[&stalled, &b], "/", Repeat::Never).await, Err(ForwardError::OutcomeUnknown));
+    assert_eq!(b.requests.load(Ordering::Relaxed), 0);
+    assert_eq!(ask(&forwarder, &[&stalled, &b], "/", Repeat::Safe).await.unwrap().1, "b:text");
+}
+
+#[tokio::test]
 async fn a_slow_answer_is_not_taken_for_a_death() {
     let key = ClusterKey::generate();
     let a = Replica::start(&key, "a", StatusCode::OK).await;
@@ -125,7 +153,7 @@ async fn a_refusal_moves_on_and_catching_up_is_the_one_reported() {
     let holder = Replica::start(&key, "holder", StatusCode::CONFLICT).await;
     let forwarder = Forwarder::new(secure(&key));
     assert_eq!(ask(&forwarder, &[&behind, &elsewhere, &holder], "/", Repeat::Never).await.unwrap().1, "holder:text");
-    assert_eq!(ask(&forwarder, &[&behind, &elsewhere], "/", Repeat::Never).await.unwrap().1, "behind:text");
+    assert_eq!(ask(&forwarder, &[&behind, &elsewhere], "/", Repeat::Never).await.unwrap().1, BEHIND);
 }
 
 #[tokio::test]
