@@ -51,7 +51,7 @@ pub fn outline(text: &str) -> Vec<Clause> {
     let mut builder = Builder { clauses: Vec::new(), open: Vec::new(), end: (0, 0) };
     let mut ruler = Ruler::new(text);
     let (mut next, mut fenced, mut after_blank) = (0, false, true);
-    let mut lines = text.split_inclusive('\n').peekable();
+    let mut lines = lines(text).peekable();
     while let Some(whole) = lines.next() {
         let line = whole.trim_start_matches('\u{feff}');
         next += whole.len();
@@ -72,6 +72,17 @@ pub fn outline(text: &str) -> Vec<Clause> {
     }
     builder.close_from(0);
     builder.clauses
+}
+
+/// Each with its line end, which is LF, CR LF or a bare CR.
+fn lines(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let end = memchr::memchr2(b'\n', b'\r', text.as_bytes());
+        let end = end.map_or(text.len(), |at| at + if text[at..].starts_with("\r\n") { 2 } else { 1 });
+        let line;
+        (line, text) = text.split_at(end);
+        (end > 0).then_some(line)
+    })
 }
 
 impl<'a> Builder<'a> {

@@ -66,7 +66,9 @@ EXHIBIT A
   2(2) Straw
 Signatures
 ";
-    for text in [CONTRACT.to_owned(), format!("\u{feff}{}", CONTRACT.replace('\n', "\r\n"))] {
+    for text in
+        [CONTRACT.to_owned(), CONTRACT.replace('\n', "\r"), format!("\u{feff}{}", CONTRACT.replace('\n', "\r\n"))]
+    {
         let lines = outline(&text).into_iter().map(|clause| {
             let number = clause.number.map(|number| number + " ").unwrap_or_default();
             format!("{}{number}{}\n", " ".repeat(clause.depth), clause.title)
