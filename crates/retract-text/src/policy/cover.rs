@@ -134,6 +134,10 @@ impl Coverer<'_, '_> {
         if let Some(writers) = self.replacing_writers(site, run) {
             hidden.retain(|index| window.hiders(&window[*index]).any(|(_, op)| writers.contains(&op)));
         }
+        if !window.pieces(first..last + 1).any(|piece| piece.found() && window.run_of(piece.slots().chain) == run) {
+            // Text that came back stands only for its replacement, not for what the run's other edits deleted.
+            hidden.retain(|index| window[*index].stretch.writer != Standing::InEffect);
+        }
         site.spaces.iter().for_each(|&index| keep::keep(self.window, index));
         let [before, after] = [(first, -1), (last, 1)].map(|(index, step)| self.found_char_beyond(index, step));
         let window = &*self.window;

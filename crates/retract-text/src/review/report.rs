@@ -32,10 +32,18 @@ impl Document {
                 touched.iter().filter_map(|one| self.departure(one.stretch, one.deleted, &scope, reverted, &mut blame)),
             );
             // Text that its own writer withdrew still shows where someone else kept it meanwhile.
-            let withdrawn = self.ops_if(chosen, |standing| reverted && standing == Standing::Withdrawn);
+            let withdrawn = self.ops_if(chosen.clone(), |standing| reverted && standing == Standing::Withdrawn);
             let kept = self.stretches_of(withdrawn.written.to_vec(), &withdrawn).filter(|stretch| stretch.visible);
             entries.extend(kept.filter_map(|one| self.departure(one, false, &scope, true, &mut blame)));
-            let stranded = self.stretches_of(stranded::find(self, &scope, &touched, reverted), &withdrawn);
+            let mut stranded = stranded::enclosed(self, &scope, &touched, reverted);
+            stranded.extend(if withdrawn.ops.is_empty() {
+                stranded::made_up(self, &scope, &touched, reverted)
+            } else {
+                // Others may have typed into that text too, before they learnt that it was withdrawn.
+                let all = self.ops_if(chosen, |_| true);
+                stranded::made_up(self, &all, &self.touched(&all), reverted)
+            });
+            let stranded = self.stretches_of(stranded, &withdrawn);
             entries.extend(stranded.filter(|stretch| !stretch.written).map(|stretch| Entry {
                 kind: KeptKind::Stranded,
                 stretch,

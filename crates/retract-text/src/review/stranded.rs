@@ -19,8 +19,8 @@ struct Finder<'a> {
     found: Vec<Slots>,
 }
 
-/// Visible slots, some of them more than once.
-pub(super) fn find(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
+/// The visible text of others that lies inside what the edits, or their revert, removed.
+pub(super) fn enclosed(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
     let mut finder = Finder { document, scope, reverted, found: Vec::new() };
     let removed = |one: &&Touched| !one.stretch.visible && if reverted { one.stretch.written } else { one.deleted };
     let mut pairs = touched.iter().filter(removed).peekable();
@@ -29,6 +29,12 @@ pub(super) fn find(document: &Document, scope: &OpSet, touched: &[Touched], reve
             finder.between(&left.stretch, &right.stretch);
         }
     }
+    finder.found
+}
+
+/// The visible letters of words that nobody wrote. Here `scope` may hold edits that their own author withdrew.
+pub(super) fn made_up(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
+    let mut finder = Finder { document, scope, reverted, found: Vec::new() };
     let mut checked = None;
     for (index, one) in touched.iter().enumerate() {
         // Where two stretches of the edits meet is only a place if they were not one stretch to begin with.
@@ -135,7 +141,7 @@ impl Finder<'_> {
         let earlier = |kind, op| document.acts(kind, op) && self.clock(op) < limit;
         let otherwise = |kind, op| {
             if scope.holds(op) {
-                self.reverted && document.standing(op) != Standing::Absent
+                self.reverted && !matches!(document.standing(op), Standing::Absent | Standing::Withdrawn)
             } else {
                 document.acts(kind, op)
             }
@@ -152,8 +158,10 @@ impl Finder<'_> {
                 continue;
             }
             // Point at the newer letters of others if there are any, and at what else can be pointed at if not.
-            let newer =
-                |&(slot, stretch): &Cell| self.is_neutral(stretch) && !document.shows_if(slot, stretch.marks, earlier);
+            let newer = |&(slot, stretch): &Cell| {
+                let of_others = if self.reverted { !stretch.written } else { self.is_neutral(stretch) };
+                of_others && !document.shows_if(slot, stretch.marks, earlier)
+            };
             let neutral = |&(_, stretch): &Cell| self.is_neutral(stretch);
             let meant_to_show = |&(_, stretch): &Cell| stretch.written != self.reverted;
             let tests: [&dyn Fn(&Cell) -> bool; 3] = [&newer, &neutral, &meant_to_show];
