@@ -55,6 +55,10 @@ impl Page {
         self.shown().map(|cell| cell.c).collect()
     }
 
+    pub fn originals_shown(&self) -> usize {
+        self.shown().filter(|cell| matches!(cell.origin, Origin::Original(_))).count()
+    }
+
     /// Where each shown character is among the cells.
     fn indexes(&self) -> Vec<usize> {
         (0..self.0.len()).filter(|&index| self.0[index].deleted.is_none()).collect()
@@ -85,18 +89,29 @@ impl Page {
         self.places().into_iter().map(|place| offset(place.start)..offset(place.end)).collect()
     }
 
-    /// Marks the cells of every word that a lawyer has cut into or typed into. Here only spaces part words.
-    fn altered_words(&self) -> Vec<bool> {
+    /// For each cell, what lawyers have done to its word. Here only spaces part words.
+    fn alterations(&self) -> Vec<Alteration> {
         let seen: Vec<usize> = (0..self.0.len()).filter(|&index| self.0[index].deleted != Some(Hand::Agent)).collect();
-        let mut altered = vec![false; self.0.len()];
-        let by_lawyer = |cell: Cell| cell.deleted.is_some() || cell.origin == Origin::Written(Hand::Lawyer);
+        let mut all = vec![Alteration::default(); self.0.len()];
         for word in seen.split(|&index| self.0[index].c.is_whitespace()) {
-            if word.iter().any(|&index| by_lawyer(self.0[index])) {
-                word.iter().for_each(|&index| altered[index] = true);
-            }
+            let cells = || word.iter().map(|&index| &self.0[index]);
+            let alteration = Alteration {
+                erased: cells().any(|cell| cell.deleted.is_some() || cell.retyped),
+                typed: cells().any(|cell| cell.origin == Origin::Written(Hand::Lawyer)),
+                shortened: cells().any(|cell| cell.deleted.is_some()),
+            };
+            word.iter().for_each(|&index| all[index] = alteration);
         }
-        altered
+        all
     }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Alteration {
+    /// Some of it was erased, even if only to be typed again.
+    erased: bool,
+    shortened: bool,
+    typed: bool,
 }
 
 /// What the lawyers did, on any replica.
@@ -156,12 +171,10 @@ impl Ledger {
             page.splice(Hand::Lawyer, start..range.end, &new[start - range.start..]);
         }
         self.note_enclosed(page);
-        let altered = page.altered_words();
+        let altered = page.alterations();
         for place in page.places() {
             if self.is_overwritten(page, &place, &altered) {
                 originals(&page.0[place]).for_each(|index| self.overwritten[index] = true);
-            } else {
-                self.note_deleted_copies(&page.0[place]);
             }
         }
     }
@@ -181,40 +194,23 @@ impl Ledger {
 
     /// A place is overwritten once lawyers have altered every word that the agent put there and either wrote something
     /// of their own or deleted more than the agent's text. Where it put nothing, they must have deleted both sides.
-    fn is_overwritten(&mut self, page: &Page, place: &Range<usize>, altered: &[bool]) -> bool {
+    fn is_overwritten(&mut self, page: &Page, place: &Range<usize>, altered: &[Alteration]) -> bool {
         let cells = &page.0[place.clone()];
-        let struck = |(cell, altered): (&Cell, &bool)| {
-            cell.is_agents() && (cell.deleted == Some(Hand::Lawyer) || (cell.retyped && *altered))
-        };
-        if cells.iter().zip(&altered[place.clone()]).any(struck) {
+        let agents = || cells.iter().zip(&altered[place.clone()]).filter(|(cell, _)| cell.is_agents());
+        let remade = agents().any(|(_, word)| word.erased && word.typed);
+        if remade || agents().any(|(cell, _)| cell.deleted == Some(Hand::Lawyer)) {
             originals(cells).for_each(|index| self.disturbed[index] = true);
+        }
+        if agents()
+            .any(|(cell, word)| cell.deleted.is_none() && cell.c.is_alphanumeric() && !word.shortened && !word.typed)
+        {
+            return false;
         }
         let sides = [place.start.checked_sub(1), Some(place.end)].map(|index| page.0.get(index?));
         let deleted_sides = sides.iter().flatten().filter(|side| side.deleted.is_some()).count();
-        let stands = |(cell, altered): (&Cell, &bool)| {
-            cell.is_agents() && cell.deleted.is_none() && cell.c.is_alphanumeric() && !altered
-        };
-        if cells.iter().zip(&altered[place.clone()]).any(stands) {
-            return false;
-        }
-        let wrote = cells.iter().any(|cell| cell.origin == Origin::Written(Hand::Lawyer));
+        let wrote = remade || cells.iter().any(|cell| cell.origin == Origin::Written(Hand::Lawyer));
         let disturbed = originals(cells).any(|index| self.disturbed[index]);
         deleted_sides == sides.iter().flatten().count() || (disturbed && (wrote || deleted_sides > 0))
-    }
-
-    /// A lawyer who deletes a word that the agent only wrote again has deleted the original word, for all they know.
-    fn note_deleted_copies(&mut self, place: &[Cell]) {
-        let (agents, cut): (Vec<Cell>, Vec<Cell>) = (
-            place.iter().copied().filter(|cell| cell.is_agents() && cell.deleted != Some(Hand::Agent)).collect(),
-            place.iter().copied().filter(|cell| matches!(cell.origin, Origin::Original(_))).collect(),
-        );
-        let [written, original] = [&agents, &cut].map(|cells| cells.iter().map(|cell| cell.c).collect::<Vec<_>>());
-        for copy in words(&written).into_iter().filter(|word| agents[word.clone()].iter().any(|c| c.deleted.is_some()))
-        {
-            for word in words(&original).into_iter().filter(|word| original[word.clone()] == written[copy.clone()]) {
-                originals(&cut[word]).for_each(|index| self.overwritten[index] = true);
-            }
-        }
     }
 
     /// Whether the original character must be there after a revert.

@@ -164,7 +164,15 @@ impl Player {
         if self.replicas[peer].text() != spell(&self.screen(action.by)) {
             self.wrong_text("an edit gave another text than its splices do");
             self.read_pages();
+        } else if action.manner == Manner::Stream && self.originals_shown(peer) > self.pages[peer].originals_shown() {
+            // The agent only wrote some original words again, and the engine has left them their first author.
+            self.read_pages();
         }
+    }
+
+    fn originals_shown(&self, peer: usize) -> usize {
+        let stretches = self.replicas[peer].authorship().into_iter().filter(|(_, run)| *run == self.original);
+        stretches.map(|(size, _)| size.chars as usize).sum()
     }
 
     /// Takes each writer's page from the engine's text, after checking what it calls original.
