@@ -8,6 +8,7 @@ use crate::history::{Cuts, History};
 use crate::local::Slots;
 use crate::policy::Burst;
 use crate::state::{Levels, Marks, Tree, Watch};
+use crate::trail::Trail;
 use crate::{Error, Hunk, RunId, Size, Unit, Version};
 
 #[derive(Clone, Debug, Default)]
@@ -36,6 +37,9 @@ pub struct Document {
     pub(crate) attributes: BTreeMap<String, ((u32, RunId), u32)>,
     /// What is absent while the document looks at an older version.
     pub(crate) cuts: Cuts,
+    pub(crate) trail: Trail,
+    /// This is the trailing copy of another document. It stays at the last base, and makes no patches.
+    pub(crate) trails: bool,
 }
 
 impl Document {
@@ -106,7 +110,7 @@ impl Document {
     /// How the present text differs from that at `version`.
     pub fn hunks_since(&mut self, version: &Version) -> Result<Vec<Hunk>, Error> {
         let cuts = self.cuts_at(version)?;
-        let hunks = self.hunks_undone_by(|document, watch| document.look_at(cuts, watch));
+        let hunks = self.hunks_undone_by(|document, watch| _ = document.look_at(cuts, watch));
         self.look_at_present();
         Ok(hunks)
     }
@@ -123,7 +127,9 @@ impl Document {
 
     #[inline]
     pub(crate) fn look_at_present(&mut self) {
-        self.look_at(Cuts::new(), &mut Watch::Nothing);
+        if !self.trails {
+            self.look_at(Cuts::new(), &mut Watch::Nothing);
+        }
     }
 
     /// The present text as consecutive stretches, each with the run that wrote it.
@@ -156,6 +162,7 @@ impl Document {
         let history = &self.history;
         // Strokes take about as much as the tree, since each makes about one fragment.
         2 * self.tree.memory_bytes()
+            + self.trail.memory_bytes()
             + 2 * history.chars
             + 16 * self.marks.all.len()
             + 40 * (history.graph.segments.len() + history.keys.len())

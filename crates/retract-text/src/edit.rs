@@ -27,18 +27,24 @@ impl Document {
     pub fn edit(&mut self, edit: &Edit) -> Result<Written, Error> {
         self.once(edit.key, |document| {
             let run = document.find_edit_run(edit.run)?;
-            let allowed = document.takes_edits(run);
-            let footing = document.footing(run, edit.base)?;
-            // The run may stand taken back at the base though it does not now. The edit would then be hidden in the
-            // version that it names, and the writer's next offsets would land in other people's text.
-            let written = if document.is_reverted(run) {
-                Err(Error::RunReverted(edit.run))
-            } else {
-                document.edit_at(&footing, edit, allowed)
-            };
-            document.look_at_present();
-            written
+            document
+                .edit_on_trail(run, edit)
+                .unwrap_or_else(|| document.edit_here(run, edit, document.takes_edits(run)))
         })
+    }
+
+    #[inline]
+    pub(crate) fn edit_here(&mut self, run: RunIx, edit: &Edit, allowed: Result<(), Error>) -> Result<Written, Error> {
+        let footing = self.footing(run, edit.base)?;
+        // The run may stand taken back at the base though it does not now. The edit would then be hidden in the
+        // version that it names, and the writer's next offsets would land in other people's text.
+        let written = if self.is_reverted(run) {
+            Err(Error::RunReverted(edit.run))
+        } else {
+            self.edit_at(&footing, edit, allowed)
+        };
+        self.look_at_present();
+        written
     }
 
     #[inline]
@@ -89,7 +95,7 @@ impl Document {
     fn write_many(&mut self, footing: &Footing, edit: &Edit) -> Result<(Change, Vec<Patch>), Error> {
         let (start, count) = (footing.path, edit.splices.len() as u32);
         let (mut bytes, mut burst) = (self.header(footing, edit.key), self.burst(&start));
-        let mut watch = if self.cuts.is_empty() { Watch::patches() } else { Watch::Nothing };
+        let mut watch = if self.cuts.is_empty() && !self.trails { Watch::patches() } else { Watch::Nothing };
         self.begin(&start, count, &footing.parents, Hash::default());
         let (mut path, mut irregular) = (start, false);
         for (index, splice) in edit.splices.iter().enumerate() {
@@ -105,7 +111,7 @@ impl Document {
         let change = Change::seal(bytes, Some((edit.run, start.seq)), count);
         self.history.seal(&start, &change, edit.key, irregular);
         self.runs[start.run as usize].burst = Some(burst);
-        if !self.cuts.is_empty() {
+        if !self.cuts.is_empty() && !self.trails {
             // The patches must fit the present text, so step to it without this change and then add the change.
             self.look_at(smallvec![Op { chain: start.chain, seq: start.seq }], &mut watch);
             watch = Watch::patches();
@@ -188,8 +194,10 @@ impl Document {
     #[inline]
     fn burst(&mut self, path: &Path) -> Box<Burst> {
         let prev = path.prev.expect("an edit follows its run's opening");
-        let cached = self.runs[path.run as usize].burst.take().filter(|burst| burst.last == Some(prev));
-        cached.unwrap_or_else(|| Box::new(Burst::ending_at(&self.history, prev)))
+        let cached = self.runs[path.run as usize].burst.take();
+        cached
+            .and_then(|burst| burst.carried_to(&self.history, prev))
+            .unwrap_or_else(|| Box::new(Burst::ending_at(&self.history, prev)))
     }
 
     /// Ctrl-Z or redo. Unlike a revert, it is part of its author's run and appears in no list of reverts.
@@ -227,7 +235,8 @@ impl Document {
             cuts.retain(|cut| cut.seq < history.chain(cut.chain).next_seq);
         }
         *outlook = history.outlook(&parents, &cuts);
-        self.look_at(cuts, &mut Watch::Nothing);
+        let leaves = self.look_at(cuts, &mut Watch::Nothing);
+        self.trail.charge(leaves);
         Ok(Footing { path: Path::after(&self.history, self.tip(run)), parents })
     }
 
@@ -273,8 +282,10 @@ impl Document {
         }
         allowed?;
         let operations = std::slice::from_ref(operation);
-        let patches =
-            self.commit(Resolved { change: &change, path: *path, opening: None, parents, key, operations, irregular });
+        let patches = self.commit(
+            Resolved { change: &change, path: *path, opening: None, parents, key, operations, irregular },
+            false,
+        );
         Ok(Written { id: change.id(), change: Some(change), patches })
     }
 }

@@ -46,6 +46,7 @@ mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod views;
 mod words;
 

@@ -67,19 +67,22 @@ impl Document {
         }
         let (irregular, key) = (resolver.irregular, header.key);
         let resolved = Resolved { change, path, opening, parents: &parents, key, operations: &operations, irregular };
-        Ok(Received::Applied(self.commit(resolved)))
+        Ok(Received::Applied(self.commit(resolved, self.trails)))
     }
 
     /// Applies a change that is known to be new and sound.
     #[inline]
-    pub(crate) fn commit(&mut self, resolved: Resolved) -> Vec<Patch> {
+    pub(crate) fn commit(&mut self, resolved: Resolved, absent: bool) -> Vec<Patch> {
         let Resolved { change, path, opening, parents, key, operations, irregular } = resolved;
         if let Some(opening) = opening {
             self.history.add_run(change.id().run, *opening);
             self.runs.push(RunState::default());
         }
         self.begin(&path, operations.len() as u32, parents, change.id().hash);
-        let mut watch = Watch::patches();
+        if absent {
+            self.leave_absent(&path);
+        }
+        let mut watch = if self.trails { Watch::Nothing } else { Watch::patches() };
         for operation in operations {
             self.apply(path.chain, operation, &mut watch);
         }
@@ -94,6 +97,7 @@ impl Document {
             self.tree.add_chain(path.chain);
         }
         self.history.begin(path, count, parents, hash);
+        self.trail.age(self.history.graph.len);
     }
 
     /// Rehashes the whole history, replays it, and compares the result with this state.

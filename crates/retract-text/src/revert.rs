@@ -47,7 +47,7 @@ impl Document {
         let change = self.history.lv(self.history.opening(self.find_revert(revert)?));
         let (after, before) = (self.history.cuts(&[change]), self.history.cuts(&self.history.graph.parents(change)));
         self.look_at(after, &mut Watch::Nothing);
-        let hunks = self.hunks_undone_by(|document, watch| document.look_at(before, watch));
+        let hunks = self.hunks_undone_by(|document, watch| _ = document.look_at(before, watch));
         self.look_at_present();
         Ok(hunks)
     }

@@ -103,8 +103,8 @@ impl Document {
             return Err(Error::Malformed("this document or run exists already, with other content"));
         }
         let (opening, operations) = (Some(opening), std::slice::from_ref(operation));
-        let patches =
-            self.commit(Resolved { change: &change, path, opening, parents: &parents, key, operations, irregular });
+        let patches = self
+            .commit(Resolved { change: &change, path, opening, parents: &parents, key, operations, irregular }, false);
         Ok(Written { id: change.id(), change: Some(change), patches })
     }
 

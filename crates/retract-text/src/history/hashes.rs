@@ -3,7 +3,8 @@
 //! History is cut into blocks. A hash is kept for good only if a later block names it, so any block can be encoded and
 //! hashed again by itself. The newest hashes are kept too, because new changes name those.
 
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::sync::Mutex;
 
 use rustc_hash::FxHashMap;
 
@@ -13,6 +14,7 @@ use crate::local::{Lv, Op};
 use crate::{Hash, Key};
 
 const BLOCK: u32 = if cfg!(test) { 8 } else { 1024 };
+const REHASHED_BLOCKS: usize = 12;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Hashes {
@@ -24,14 +26,14 @@ pub(crate) struct Hashes {
     sealed: Lv,
     /// The hash of that change, if it is known already.
     unsealed: Hash,
-    rehashed: LastBlock,
+    rehashed: Rehashed,
 }
 
-/// The block that was hashed last, by its first operation.
+/// The blocks that were hashed last, each by its first operation. Writers that lag name changes in several.
 #[derive(Debug, Default)]
-struct LastBlock(Mutex<Option<(Lv, Arc<[Hash]>)>>);
+struct Rehashed(Mutex<VecDeque<(Lv, Vec<Hash>)>>);
 
-impl Clone for LastBlock {
+impl Clone for Rehashed {
     fn clone(&self) -> Self {
         Self::default()
     }
@@ -69,8 +71,8 @@ impl History {
     fn rehash(&self, change: Lv) -> Hash {
         let start = change - change % BLOCK;
         let offset = (change - start) as usize;
-        let last_block = || self.hashes.rehashed.0.lock().expect("nothing panics under this lock");
-        if let Some((_, block)) = last_block().as_ref().filter(|(lv, block)| *lv == start && offset < block.len()) {
+        let rehashed = || self.hashes.rehashed.0.lock().expect("nothing panics under this lock");
+        if let Some((_, block)) = rehashed().iter().find(|(lv, block)| *lv == start && offset < block.len()) {
             return block[offset];
         }
         let mut block = vec![Hash::default(); (self.hashes.sealed - start).min(BLOCK) as usize];
@@ -82,7 +84,9 @@ impl History {
             lv = if lv + 1 < self.graph.len { self.graph.change_of(lv + 1).end - 1 } else { lv + 1 };
         }
         let hash = block[offset];
-        *last_block() = Some((start, block.into()));
+        let mut blocks = rehashed();
+        blocks.truncate(REHASHED_BLOCKS - 1);
+        blocks.push_front((start, block));
         hash
     }
 

@@ -11,7 +11,7 @@ use crate::words::{is_letter, is_separator};
 pub(crate) struct Burst {
     /// Its edits, without those that it has taken back, and the very last.
     pub set: OpSet,
-    pub last: Option<Op>,
+    last: Option<Op>,
     /// Where its last edit ended.
     pub caret: Option<Slot>,
     /// How many characters it typed, how many of those it erased again, and how many others it deleted.
@@ -56,11 +56,23 @@ impl Burst {
             }
         }
         let mut burst = Self::default();
-        for Ops { chain, start, end } in parts.into_iter().rev() {
-            (start..end)
-                .for_each(|seq| burst.absorb(history, Op { chain, seq }, &history.chain(chain).operation(chain, seq)));
-        }
+        parts.into_iter().rev().for_each(|ops| burst.replay(history, ops));
         burst
+    }
+
+    /// The burst that ends at `last`, if that is this one's end or a few operations after it.
+    #[inline]
+    pub fn carried_to(mut self: Box<Self>, history: &History, last: Op) -> Option<Box<Self>> {
+        const MOST_REPLAYED: u32 = 1_024;
+        let end = self.last.filter(|end| end.chain == last.chain && last.seq.wrapping_sub(end.seq) <= MOST_REPLAYED)?;
+        self.replay(history, Ops { chain: last.chain, start: end.seq + 1, end: last.seq + 1 });
+        Some(self)
+    }
+
+    #[inline]
+    fn replay(&mut self, history: &History, Ops { chain, start, end }: Ops) {
+        (start..end)
+            .for_each(|seq| self.absorb(history, Op { chain, seq }, &history.chain(chain).operation(chain, seq)));
     }
 
     /// Adds the run's next operation, which is in the history already.

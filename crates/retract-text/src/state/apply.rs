@@ -10,7 +10,8 @@ impl Document {
     #[inline]
     pub(crate) fn apply(&mut self, chain: ChainIx, operation: &Operation, watch: &mut Watch) {
         let held = &mut self.history.chains[chain as usize];
-        let (op, start, in_effect) = (Op { chain, seq: held.next_seq }, held.next_char(), held.standings.whole == 0);
+        let (op, start) = (Op { chain, seq: held.next_seq }, held.next_char());
+        let in_effect = held.standings.whole == 0 && op.seq < held.standings.cut;
         held.push(chain, operation);
         let written = Slots { chain, start, end: held.next_char() };
         let step = match held.strokes.last() {

@@ -31,8 +31,9 @@ impl Document {
             self.runs[named.run as usize].targets.push(target);
         }
         levels.writes.push((op, level));
-        let level = level.max(levels.level);
-        self.set_level(target, level, unsettled);
+        if level > levels.level && self.standing(op) != Standing::Absent {
+            self.set_level(target, level, unsettled);
+        }
     }
 
     fn set_level(&mut self, target: u32, level: u32, unsettled: &mut Vec<Ops>) {
@@ -64,11 +65,13 @@ impl Document {
     }
 
     /// Shows the version that `cuts` describes. No cuts is the present, which every public call returns to.
+    /// Returns how many leaves that revised.
     #[inline]
-    pub(crate) fn look_at(&mut self, cuts: Cuts, watch: &mut Watch) {
-        if cuts.is_empty() && self.cuts.is_empty() {
-            return;
-        }
+    pub(crate) fn look_at(&mut self, cuts: Cuts, watch: &mut Watch) -> usize {
+        if cuts.is_empty() && self.cuts.is_empty() { 0 } else { self.move_cuts(cuts, watch) }
+    }
+
+    fn move_cuts(&mut self, cuts: Cuts, watch: &mut Watch) -> usize {
         let old = std::mem::replace(&mut self.cuts, cuts);
         let (mut unsettled, mut targets) = (Vec::new(), Vec::new());
         for chain in old.iter().chain(&self.cuts).map(|op| op.chain) {
@@ -93,18 +96,19 @@ impl Document {
             let level = writes.filter(|(op, _)| self.standing(*op) != Standing::Absent).map(|(_, level)| *level).max();
             self.set_level(target, level.unwrap_or(0), &mut unsettled);
         }
-        self.settle(&unsettled, watch);
+        self.settle(&unsettled, watch)
     }
 
-    /// Brings the text up to date after the standing of some operations changed.
-    pub(crate) fn settle(&mut self, unsettled: &[Ops], watch: &mut Watch) {
+    /// Brings the text up to date after the standing of some operations changed. Returns how many leaves it revised.
+    pub(crate) fn settle(&mut self, unsettled: &[Ops], watch: &mut Watch) -> usize {
         let affected = self.affected(unsettled);
         watch.expect(affected.len());
-        let mut revised = Vec::new();
-        for (first, chosen) in self.tree.leaves_holding(&affected) {
+        let (leaves, mut revised) = (self.tree.leaves_holding(&affected), Vec::with_capacity(40));
+        for &(first, chosen) in &leaves {
             self.revise(first, chosen, &mut revised, watch);
             self.tree.replace_leaf(first, &revised);
         }
+        leaves.len()
     }
 
     /// The slots that depend on some operations, also through covers that they inherit. Brings the heirs up to date.

@@ -2,8 +2,8 @@
 
 use fastrand::Rng;
 
-use super::STEPS;
 use super::replica::created;
+use super::{STEPS, steps};
 use crate::{ChangeId, Document, RunId, Splice, Version};
 
 struct Writer {
@@ -51,8 +51,9 @@ fn finding_a_writers_base_costs_the_same_however_far_behind_it_is() {
     let [near, far] = [100, 1_000].map(|lag| {
         let mut total = 0;
         type_behind(1, lag, 3_000, |document, run, base| {
-            let history = &document.history;
-            let earlier = document.runs[history.find_run(run).unwrap() as usize].outlook.clone();
+            let writing = document.trail.copy.as_deref().unwrap_or(document);
+            let history = &writing.history;
+            let earlier = writing.runs[history.find_run(run).unwrap() as usize].outlook.clone();
             let (heads, before) = (history.find_version(base).unwrap(), STEPS.get());
             let cuts = history.cuts_after(&heads, earlier);
             total += STEPS.get() - before;
@@ -62,4 +63,27 @@ fn finding_a_writers_base_costs_the_same_however_far_behind_it_is() {
         total
     });
     assert!(far < 2 * near, "{near} steps at 100 changes behind, and {far} at 1,000");
+}
+
+#[test]
+fn writers_that_all_lag_pay_for_the_distance_between_their_bases() {
+    let cost = |lag: usize| {
+        let mut document = created(&"The fee is due now. ".repeat(200));
+        let (remote, mut rng) = (document.start("remote"), Rng::with_seed(1));
+        let runs: Vec<RunId> = (0..300).map(|_| document.start("lawyer")).collect();
+        let mut versions = Vec::new();
+        for _ in 0..lag + runs.len() {
+            document.splice(remote, rng.usize(..4_000), 0, "x");
+            versions.push(document.version());
+        }
+        let mut counts = runs.iter().zip(&versions).map(|(&run, base)| {
+            let splices = [Splice { at: rng.usize(..4_000), delete: 0, insert: "!" }];
+            steps(|| _ = document.splices(run, Some(base), &splices))
+        });
+        let settled = counts.by_ref().skip(200).sum::<u64>();
+        assert_eq!(document.text().matches('!').count(), runs.len());
+        settled
+    };
+    let (near, far) = (cost(100), cost(10_000));
+    assert!(far < 2 * near, "{near} steps at a lag of 100, {far} at 10,000");
 }

@@ -14,3 +14,9 @@ thread_local! {
     /// How many steps walks over history and text have taken on this thread.
     pub static STEPS: Cell<u64> = const { Cell::new(0) };
 }
+
+fn steps(work: impl FnOnce()) -> u64 {
+    let before = STEPS.get();
+    work();
+    STEPS.get() - before
+}

@@ -2,15 +2,9 @@
 
 use fastrand::Rng;
 
-use super::STEPS;
 use super::replica::created;
+use super::steps;
 use crate::{Document, RunId};
-
-fn steps(work: impl FnOnce()) -> u64 {
-    let before = STEPS.get();
-    work();
-    STEPS.get() - before
-}
 
 /// Types words and erases slips, in bursts at random places from `floor` on.
 struct Typist {

@@ -1,0 +1,97 @@
+//! Keeps edits at old bases cheap when many writers lag.
+//!
+//! Stepping the text back to a base and forward again costs the changes since. On a busy document that feeds on itself:
+//! each slow edit makes the next bases older. So once such steps have cost as much as a copy would, a copy is made that
+//! *trails*: it stays at the last base and steps only to the next, which is near it however far both are from the present.
+//! A change is a function of its request and base, so the copy builds the same one.
+
+use crate::history::Path;
+use crate::local::{Op, RunIx};
+use crate::{Document, Edit, Error, Received, Written};
+
+/// Steps that revise no more leaves than this cost less than keeping a copy up to date.
+const CHEAP_LEAVES: usize = if cfg!(test) { 1 } else { 8 };
+/// Copying this much costs about as much as revising one leaf there and back.
+const BYTES_PER_LEAF: usize = 4_096;
+/// The copy is dropped once so many operations have passed without a writer far behind.
+const PATIENCE: u32 = if cfg!(test) { 32 } else { 20_000 };
+const FAR_BEHIND: u32 = if cfg!(test) { 4 } else { 16 };
+
+#[derive(Debug, Default)]
+pub(crate) struct Trail {
+    pub copy: Option<Box<Document>>,
+    /// The leaves revised by costly steps, less those that cheap ones might have revised.
+    debt: usize,
+    /// How many operations the document held when the copy was last worth having.
+    needed_at: u32,
+}
+
+/// Only a cache, so a clone starts without it.
+impl Clone for Trail {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Trail {
+    pub fn memory_bytes(&self) -> usize {
+        self.copy.as_ref().map_or(0, |copy| copy.memory_bytes())
+    }
+
+    /// Notes that an edit stepped the text back by revising so many leaves.
+    #[inline]
+    pub fn charge(&mut self, leaves: usize) {
+        self.debt = (self.debt + leaves).saturating_sub(CHEAP_LEAVES);
+    }
+
+    /// Notes that the document has grown to so many operations.
+    #[inline]
+    pub fn age(&mut self, operations: u32) {
+        if self.copy.is_some() && operations - self.needed_at > PATIENCE {
+            *self = Self::default();
+        }
+    }
+}
+
+impl Document {
+    /// Writes an edit on the trailing copy, if it has an old base and a copy pays.
+    #[inline]
+    pub(crate) fn edit_on_trail(&mut self, run: RunIx, edit: &Edit) -> Option<Result<Written, Error>> {
+        let pays = self.trail.copy.is_some()
+            || (self.trail.debt > 0 && self.trail.debt > self.memory_bytes() / BYTES_PER_LEAF);
+        let base = self.history.find_version(edit.base.filter(|_| pays)?).ok()?;
+        if base == self.history.graph.heads {
+            return None;
+        }
+        let mut copy = self.trail.copy.take().unwrap_or_else(|| {
+            self.trail.needed_at = self.history.graph.len;
+            Box::new(Self { trails: true, ..self.clone() })
+        });
+        while copy.history.graph.len < self.history.graph.len {
+            let next = self.history.graph.change_of(copy.history.graph.len).end - 1;
+            copy.receive(&self.history.encode(next, |lv| self.history.hash(lv)))
+                .expect("a copy takes what its original took");
+        }
+        let written = copy.edit_here(run, edit, self.takes_edits(run));
+        let behind = copy.cuts.iter().map(|cut| copy.history.chain(cut.chain).next_seq - cut.seq);
+        if behind.sum::<u32>() >= FAR_BEHIND {
+            self.trail.needed_at = self.history.graph.len;
+        }
+        self.trail.copy = Some(copy);
+        Some(written.and_then(
+            |written| match written.change.as_ref().map(|change| self.receive(change)).transpose()? {
+                Some(Received::Applied(patches)) => Ok(Written { patches, ..written }),
+                _ => Ok(written),
+            },
+        ))
+    }
+
+    /// Keeps a change that a trailing copy is about to take out of the version that it looks at.
+    pub(crate) fn leave_absent(&mut self, path: &Path) {
+        if let Err(place) = self.cuts.binary_search_by_key(&path.chain, |cut| cut.chain) {
+            self.cuts.insert(place, Op { chain: path.chain, seq: path.seq });
+            let standings = &mut self.history.chains[path.chain as usize].standings;
+            (standings.cut, standings.cut_char) = (path.seq, path.n);
+        }
+    }
+}
