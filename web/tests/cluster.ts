@@ -49,8 +49,10 @@ export class Cluster {
     return cluster;
   }
 
-  token(author: string, kind: AuthorKind = "person"): string {
-    return execFileSync(binary(), ["token", "--key", this.key, "--author", author, "--kind", kind]).toString().trim();
+  token(author: string, kind: AuthorKind = "person", ...flags: string[]): string {
+    return execFileSync(binary(), ["token", "--key", this.key, "--author", author, "--kind", kind, ...flags])
+      .toString()
+      .trim();
   }
 
   author(name: string, kind: AuthorKind = "person", peer = 0): Author {

@@ -135,3 +135,17 @@ test("an author is taken back across documents, and that can be undone", async (
   await ana.shows("Restored in 2 of 2 documents");
   for (const doc of docs) await world.agreeOn(REWRITTEN, doc, []);
 });
+
+test("an agent's card is not buried by later typing, and a reader can preview it but change nothing", async () => {
+  const { doc } = await rewritten();
+  const ben = world.cluster.author("Ben");
+  for (let later = 0; later < 40; later++) await ben.rewrite(doc, "Note", [["Wales", "Wales!"]]);
+  const reader = await world.open("Rita", 1, { token: world.cluster.token("Rita", "person", "--read-only") });
+  await reader.page.getByRole("link", { name: /^Hire/ }).click();
+  await reader.button(/^drafter Agent/).click();
+  await reader.shows("twoeight percent", ".cm-content");
+  expect(await reader.button(/^Take back/).count()).toBe(0);
+  await reader.place("Wales");
+  await reader.type("no");
+  await world.agreeOn(REWRITTEN.replace("Wales", `Wales${"!".repeat(40)}`), doc, [reader]);
+});

@@ -70,6 +70,9 @@ pub struct Page {
     /// Only this author's entries.
     #[serde(skip_serializing_if = "is_default")]
     pub author: Option<String>,
+    /// Only entries by this kind of author.
+    #[serde(skip_serializing_if = "is_default")]
+    pub kind: Option<AuthorKind>,
     /// Only entries whose ID starts so.
     #[serde(skip_serializing_if = "is_default")]
     pub prefix: Option<String>,

@@ -18,6 +18,7 @@ test.for([
   ["so does delete", "a\r\nb", 1, 2, "", "a|b"],
   ["typing cannot split a break", "a\r\nb", 2, 2, "x", "ax|\r\nb"],
   ["deleting to the end of a line leaves its break", "abc\r\nd", 1, 4, "", "a|\r\nd"],
+  ["half a surrogate pair is replaced", "", 0, 0, "😀\uD83D", "😀\uFFFD|"],
 ] as const)("%s", ([, doc, from, to, insert, expected]) => {
   expect(edit(doc, from, to, insert)).toBe(expected);
 });

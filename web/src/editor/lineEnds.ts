@@ -22,7 +22,8 @@ function wholeBreaks(tr: Transaction) {
     const text = inserted.toString();
     const start = insideBreak(doc, from) ? from - 1 : from;
     const end = !insideBreak(doc, to) ? to : !text && from === to - 1 ? to + 1 : to - 1;
-    const insert = text.replace(/\r?\n/g, breakOf(doc));
+    // Half a surrogate pair, which a paste can bring, is no character, and every peer would refuse it.
+    const insert = text.replace(/\r?\n/g, breakOf(doc)).replace(/\p{Surrogate}/gu, "\uFFFD");
     rewritten ||= start !== from || end !== to || insert !== text;
     edits.push({ from: start, to: end, insert });
   });

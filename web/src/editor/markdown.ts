@@ -5,7 +5,9 @@ import type { EditorState, Line, Range } from "@codemirror/state";
 import { Decoration, type DecorationSet, type EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { CLAUSE_NUMBER, HEADING } from "./outline";
 
-const hidden = Decoration.replace({});
+/** Shrunk, not replaced: a browser may break a line at a replaced stretch, and would part a quote from its word. */
+const hidden = Decoration.mark({ class: "md-hidden" });
+const carriageReturn = Decoration.replace({});
 const marker = Decoration.mark({ class: "md-marker" });
 const number = Decoration.mark({ class: "md-number" });
 const lineClass = (name: string) => Decoration.line({ class: name });
@@ -54,7 +56,7 @@ class Styler {
     } else if (LETTERED.test(start) || BULLET.test(start)) add(lineClass("md-item"));
     else if (start.startsWith(">")) add(lineClass("md-quote"));
     else if (!start.trim()) add(lineClass("md-blank"));
-    if (line.text.endsWith("\r")) this.ranges.push(hidden.range(line.to - 1, line.to));
+    if (line.text.endsWith("\r")) this.ranges.push(carriageReturn.range(line.to - 1, line.to));
   }
 
   inline(text: string, offset: number): void {

@@ -128,5 +128,5 @@ export function pastView(text: Text, parent: Element): EditorView {
 
 export function reveal(view: EditorView, at: number, y: "start" | "center"): void {
   const anchor = Math.min(at, view.state.doc.length);
-  view.dispatch({ selection: { anchor }, effects: EditorView.scrollIntoView(anchor, { y, yMargin: 24 }) });
+  view.dispatch({ selection: { anchor }, effects: EditorView.scrollIntoView(anchor, { y, yMargin: 40 }) });
 }

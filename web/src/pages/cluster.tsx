@@ -129,7 +129,6 @@ export function ClusterPage({ account }: { account: Account }) {
   useEffect(() => {
     const refresher = new Refresher(2000, async () => {
       refresher.poke();
-      if (document.hidden) return;
       // A stale "everything is safe" would be worse than none.
       status.value = await account.client
         .get<ClusterStatus>("/cluster")

@@ -61,16 +61,18 @@ function Page({ space }: { space: Workspace }) {
     <main class="page">
       <Obstacles doc={doc} />
       <div class="paper" ref={holder} inert={past.value !== undefined} />
-      {review.mode.value === "after" && <p class="pill">Preview only. Switch to Now or Redline to type.</p>}
-      {authors.coloured.value && (
-        <ul class="legend" aria-label="Authors">
-          {authors.legend.value.map((author) => (
-            <li key={author} class={`by-author ${hueOf(author)}`}>
-              {author}
-            </li>
-          ))}
-        </ul>
-      )}
+      <div class="overlays">
+        {review.mode.value === "after" && <p>Preview only. Switch to Now or Redline to type.</p>}
+        {authors.coloured.value && (
+          <ul class="legend" aria-label="Authors">
+            {authors.legend.value.map((author) => (
+              <li key={author} class={`by-author ${hueOf(author)}`}>
+                {author}
+              </li>
+            ))}
+          </ul>
+        )}
+      </div>
       {past.value && <Past space={space} />}
     </main>
   );

@@ -1,11 +1,13 @@
 // The right of the review screen. Places to settle come first, then the runs.
 
 import { useSignal } from "@preact/signals";
+import type { Run } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
 import { Switch } from "../ui/parts";
 import { ReceiptCard, RunSummary, SpotCard } from "./cards";
 import { History } from "./history";
+import type { Feed } from "./runs";
 import { StudyPanel } from "./study";
 
 const MOST_PLACES = 50;
@@ -15,7 +17,7 @@ function Places({ space: { review, doc } }: { space: Workspace }) {
   const places = review.places.value;
   if (!places.length) return null;
   return (
-    <section aria-label="Places to settle">
+    <section class="stack" aria-label="Places to settle">
       <h3 class="label">{count(places.length, "place")} to settle</h3>
       <ul class="stack">
         {places.slice(0, MOST_PLACES).map((place) => (
@@ -36,35 +38,35 @@ function Places({ space: { review, doc } }: { space: Workspace }) {
   );
 }
 
-function RunCards({ space }: { space: Workspace }) {
-  const { runs: feed, clauses } = space.runs;
-  const runs = feed.entries.value;
-  // People's typing makes a card a minute, and would soon bury the runs that a reviewer comes for.
-  const groups = {
-    "Agents' runs": runs?.filter((run) => run.kind === "agent"),
-    "People's runs": runs?.filter((run) => run.kind !== "agent"),
-  };
+function RunCards({ space, feed, name }: { space: Workspace; feed: Feed<Run>; name: string }) {
+  if (!feed.entries.value?.length) return null;
+  return (
+    <section class="stack">
+      <h3 class="label">{name}</h3>
+      <ul class="stack">
+        {feed.entries.value.map((run) => (
+          <li key={run.run}>
+            <button class="card run" data-run={run.run} onClick={() => space.review.select(run.run)}>
+              <RunSummary run={run} clauses={space.runs.clauses.value.get(run.run)?.names} />
+            </button>
+          </li>
+        ))}
+      </ul>
+      {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}
+    </section>
+  );
+}
+
+function RunsTab({ space }: { space: Workspace }) {
+  const { agents, people } = space.runs;
   return (
     <>
-      {runs?.length === 0 && <p class="empty">Each stretch of someone's work appears here, to review or take back.</p>}
-      {Object.entries(groups).map(
-        ([name, members]) =>
-          !!members?.length && (
-            <section key={name}>
-              <h3 class="label">{name}</h3>
-              <ul class="stack">
-                {members.map((run) => (
-                  <li key={run.run}>
-                    <button class="card run" data-run={run.run} onClick={() => space.review.select(run.run)}>
-                      <RunSummary run={run} clauses={clauses.value.get(run.run)?.names} />
-                    </button>
-                  </li>
-                ))}
-              </ul>
-            </section>
-          ),
+      <Places space={space} />
+      {[agents, people].every((feed) => feed.entries.value?.length === 0) && (
+        <p class="empty">Each stretch of someone's work appears here, to review or take back.</p>
       )}
-      {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}
+      <RunCards space={space} feed={agents} name="Agents' runs" />
+      <RunCards space={space} feed={people} name="People's runs" />
     </>
   );
 }
@@ -85,14 +87,7 @@ export function ReviewPanel({ space }: { space: Workspace }) {
             <Switch label="List" options={TABS} value={tab.value} onChange={(value) => (tab.value = value)} />
           </div>
           <div class="panel-body">
-            {tab.value === "history" ? (
-              <History space={space} />
-            ) : (
-              <>
-                <Places space={space} />
-                <RunCards space={space} />
-              </>
-            )}
+            {tab.value === "history" ? <History space={space} /> : <RunsTab space={space} />}
           </div>
         </>
       )}

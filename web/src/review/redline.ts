@@ -36,6 +36,8 @@ export function runMarks(passages: readonly Passage[], redline: boolean): Decora
     const { at, len, original, reverted } = passage;
     if (reverted) {
       if (len) ranges.push(restored.range(at, at + len));
+      const widget = new Words("del", "run-withdrawn", plain(passage.written));
+      if (redline && passage.written) ranges.push(Decoration.widget({ widget, side: 2 }).range(at + len));
       continue;
     }
     if (redline && original) {

@@ -16,13 +16,13 @@ const MOST_CHARACTERS = 100_000;
 export class Feed<Entry> {
   readonly entries = signal<Entry[] | undefined>(undefined);
   readonly hasMore = signal(false);
-  readonly refresher = new Refresher(1000, () => this.load());
+  readonly refresher = new Refresher(1500, () => this.load());
   private wanted = PAGE;
 
   constructor(
     private readonly doc: LiveDocument,
     private readonly name: "runs" | "reverts",
-    private readonly keep: (entry: Entry) => boolean = () => true,
+    private readonly only: { kind?: AuthorKind; keep?: (entry: Entry) => boolean } = {},
   ) {}
 
   showMore(): void {
@@ -34,12 +34,12 @@ export class Feed<Entry> {
     const entries: Entry[] = [];
     let cursor: string | undefined;
     do {
-      const query = { limit: Math.min(this.wanted, 1000), cursor };
+      const query = { limit: Math.min(this.wanted, 1000), cursor, kind: this.only.kind };
       const page = await this.doc.client.get<Record<typeof this.name, Entry[]> & { next: string | null }>(
         `${this.doc.route}/${this.name}`,
         query,
       );
-      entries.push(...page[this.name].filter(this.keep));
+      entries.push(...page[this.name].filter(this.only.keep ?? Boolean));
       cursor = page.next ?? undefined;
     } while (cursor && entries.length < this.wanted);
     [this.entries.value, this.hasMore.value] = [entries, cursor !== undefined];
@@ -47,7 +47,9 @@ export class Feed<Entry> {
 }
 
 export class Runs {
-  readonly runs: Feed<Run>;
+  /** Apart, because people's typing makes a run a minute, and would soon bury those that a reviewer comes for. */
+  readonly agents: Feed<Run>;
+  readonly people: Feed<Run>;
   readonly reverts: Feed<Revert>;
   /** The clauses that each run touches, for its card. */
   readonly clauses = signal(new Map<string, { edits: number; names: string[] }>());
@@ -58,20 +60,33 @@ export class Runs {
     private readonly doc: LiveDocument,
     private readonly me: string,
   ) {
-    this.runs = new Feed(doc, "runs", (run) => run.edits > 0);
+    this.agents = new Feed<Run>(doc, "runs", { kind: "agent", keep: (run) => run.edits > 0 });
+    this.people = new Feed<Run>(doc, "runs", { keep: (run) => run.edits > 0 && run.kind !== "agent" });
     this.reverts = new Feed(doc, "reverts");
-    this.runs.entries.subscribe((runs) => runs && this.naming.poke());
+    for (const feed of [this.agents, this.people]) feed.entries.subscribe((runs) => runs && this.naming.poke());
     doc.onMessage.add((message) => this.hear(message));
-    this.runs.refresher.poke();
-    this.reverts.refresher.poke();
+    this.reload();
+  }
+
+  private get feeds() {
+    return [this.agents, this.people, this.reverts];
+  }
+
+  private get all(): Run[] {
+    return [...(this.agents.entries.value ?? []), ...(this.people.entries.value ?? [])];
+  }
+
+  private reload(): void {
+    for (const { refresher } of this.feeds) refresher.poke(true);
   }
 
   stop(): void {
-    for (const refresher of [this.runs.refresher, this.reverts.refresher, this.naming]) refresher.stop();
+    for (const { refresher } of this.feeds) refresher.stop();
+    this.naming.stop();
   }
 
   find(id: string): Run | undefined {
-    return this.runs.entries.value?.find(({ run }) => run === id);
+    return this.all.find(({ run }) => run === id);
   }
 
   kindOf(run: string): AuthorKind | undefined {
@@ -79,9 +94,10 @@ export class Runs {
   }
 
   private hear({ welcome, change, run, revert }: PeerMessage): void {
-    if (welcome ?? change ?? run) this.runs.refresher.poke();
-    if (welcome ?? revert) this.reverts.refresher.poke(true);
-    if (revert) this.runs.refresher.poke(true);
+    if (welcome ?? revert) this.reload();
+    const kind = change && this.kindOf(change.run);
+    if (change && kind !== "agent") this.people.refresher.poke();
+    if (change && (!kind || kind === "agent")) this.agents.refresher.poke();
     if (!run) return;
     if (run.open) this.kinds.set(run.run, run.kind);
     else this.kinds.delete(run.run);
@@ -92,7 +108,7 @@ export class Runs {
   }
 
   private async nameClauses(): Promise<void> {
-    for (const { run, edits, inserted, deleted, open, automatic, label } of this.runs.entries.value ?? []) {
+    for (const { run, edits, inserted, deleted, open, automatic, label } of this.all) {
       // Every viewer would otherwise read the passages of every typist, all the time.
       if ((open && automatic) || label === "Import") continue;
       if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;

@@ -67,11 +67,11 @@ function Changes({
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
               <Difference {...passage} removed={passage.original} inserted={passage.written} />
             </button>
-            {passage.reverted ? (
-              <span class="badge">Taken back</span>
-            ) : (
-              editable && <IconButton icon="undo" label="Take back this change" onClick={() => takeBack([passage])} />
-            )}
+            {passage.reverted
+              ? !run.reverted && <span class="badge">Taken back</span>
+              : editable && (
+                  <IconButton icon="undo" label="Take back this change" onClick={() => takeBack([passage])} />
+                )}
           </li>
         ))}
       </ul>
@@ -199,7 +199,11 @@ export function StudyPanel({ space }: { space: Workspace }) {
         <Switch label="View" options={MODES} value={review.mode.value} onChange={(mode) => review.show(mode)} />
       </div>
       <div class="panel-body">
-        {study ? <Preview space={space} study={study} /> : <p class="empty">Loading the preview…</p>}
+        {study ? (
+          <Preview space={space} study={study} />
+        ) : (
+          !review.refusal.value && <p class="empty">Loading the preview…</p>
+        )}
       </div>
       {study && !space.doc.readOnly.value && <Confirm review={review} study={study} />}
     </>

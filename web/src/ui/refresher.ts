@@ -30,7 +30,8 @@ export class Refresher {
     if (!this.wanted || this.stopped) return;
     this.wanted = this.urgent = false;
     this.loading = true;
-    const failed = (await this.load().catch(() => false)) === false;
+    // A tab that nobody is looking at should cost the peers nothing, so it waits as after a failure.
+    const failed = document.hidden || (await this.load().catch(() => false)) === false;
     this.loading = false;
     this.wanted ||= failed;
     this.gap = setTimeout(() => void this.run(), this.urgent ? 0 : Math.max(this.gapMs, failed ? 1500 : 0));

@@ -26,7 +26,7 @@ struct Listing {
 
 impl Listing {
     fn page(self) -> api::Page {
-        api::Page { limit: Some(self.limit), cursor: self.cursor, author: self.author, prefix: None }
+        api::Page { limit: Some(self.limit), cursor: self.cursor, author: self.author, ..Default::default() }
     }
 }
 

@@ -16,7 +16,7 @@ impl Tools {
     async fn list_runs(&self, Parameters(call): Parameters<arguments::ListRuns>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let list = doc
-                .runs(&api::Page { limit: Some(30), cursor: call.cursor, author: call.author, prefix: None })
+                .runs(&api::Page { limit: Some(30), cursor: call.cursor, author: call.author, ..Default::default() })
                 .await?;
             Ok(json!({ "runs": list.runs.iter().map(run).collect::<Vec<_>>(), "cursor": list.next }))
         })
