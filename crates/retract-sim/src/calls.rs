@@ -1,10 +1,11 @@
 //! One request of a client to one peer, in the steps that the HTTP layer takes.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use retract_check as check;
-use retract_sync::{DocId, EditRequest, Error, Need, NewDocument, Node, Outcome, Target, Time, Writer};
-use retract_text::{ChangeId, Document, KeptKind, Key, RunId, Splice, Unit, Version};
+use retract_sync::{DocId, EditRequest, Error, Filter, Need, NewDocument, Node, Outcome, Query, Target, Time, Writer};
+use retract_text::{ChangeId, Document, KeptKind, Key, RunId, Signature, Splice, Unit, Version};
 
 use crate::tasks::Sim;
 use crate::world::{MS, trace};
@@ -22,7 +23,10 @@ pub(crate) enum Write {
     Create {
         content: NewDocument,
     },
-    OpenRun,
+    /// An automatic run is closed by its peer after a pause.
+    OpenRun {
+        automatic: bool,
+    },
     CloseRun(RunId),
     Edit(Edit),
     /// The peer first waits until it holds `after`.
@@ -160,9 +164,13 @@ impl Call {
         match intent.write.clone() {
             Write::Create { content } => self.written(Need::Create { doc, content, writer, key }).await,
             Write::Pin(pinned) => self.written(Need::Pin { doc, pinned }).await,
-            Write::OpenRun => {
+            Write::OpenRun { automatic } => {
                 self.open().await?;
-                self.on_node(|node, now| node.open_run(now, doc, &writer, "work", key)).await
+                self.on_node(|node, now| {
+                    let signature = Signature { automatic, ..node.sign(now, &writer, "work") };
+                    node.write(now, doc, |document| document.open_run(&signature, key))
+                })
+                .await
             }
             Write::CloseRun(run) => {
                 self.need(Need::Run { doc, run }).await?;
@@ -243,6 +251,58 @@ impl Call {
                 .extend([check::Event::Read(read), check::Event::Listing(check::Listing { call, runs })]);
         }
         Ok((characters, version))
+    }
+
+    /// Follows the document for a while as an editor does. The patches must lead to the peer's own text.
+    pub async fn watch(&self) -> Result<(), Failed> {
+        let doc = self.doc;
+        self.open().await?;
+        let mut shown: Vec<char> = self
+            .on_node(|node, now| {
+                node.watch(doc)?;
+                node.read(now, doc, |document| document.text().chars().collect())
+            })
+            .await?;
+        self.sim.world().peers[self.peer].process_mut().watched.insert(doc, Vec::new());
+        self.sim.sleep(0..4_000 * MS).await;
+        self.on_node(|node, _| {
+            node.unwatch(doc);
+            Ok(())
+        })
+        .await?;
+        let told = self.sim.world().peers[self.peer].process_mut().watched.remove(&doc).unwrap_or_default();
+        for patch in told.iter().flat_map(|changed| &changed.patches) {
+            let at = patch.at.chars as usize;
+            shown.splice(at..at + patch.delete.chars as usize, patch.insert.chars());
+        }
+        let Some(last) = told.last() else { return Ok(()) };
+        let text =
+            self.on_node(|node, now| Ok(node.read(now, doc, |document| document.text_at(&last.version))??)).await?;
+        if !text.chars().eq(shown) {
+            self.sim.world().fail(format!("the patches that p{} gave for {doc} do not lead to its text", self.peer));
+        }
+        self.sim.world().count("changes shown to watchers", told.len() as u64);
+        Ok(())
+    }
+
+    pub async fn close_automatic_runs(&self) -> Result<(), Failed> {
+        let automatic = |document: &mut Document| -> Vec<RunId> {
+            document.runs().filter(|(_, signature)| signature.automatic).map(|(run, _)| run).collect()
+        };
+        self.open().await?;
+        self.on_node(|node, now| {
+            let runs = node.read(now, self.doc, automatic)?;
+            runs.into_iter()
+                .try_for_each(|run| node.write(now, self.doc, |it| it.close_run(run, now.unix_ms)).map(drop))
+        })
+        .await
+    }
+
+    pub async fn list_documents(&self) -> Result<BTreeSet<DocId>, Failed> {
+        match self.need(Need::Survey(Query::Documents(Filter { limit: 100, ..Filter::default() }))).await? {
+            Outcome::Surveyed(survey) => Ok(survey.documents.iter().map(|(doc, _)| *doc).collect()),
+            other => panic!("a survey ended in {other:?}"),
+        }
     }
 
     /// Records every report of an open document, and rehashes its history.

@@ -161,7 +161,7 @@ impl Desk {
                 pinned ^= Call::to(&self.sim, laptop, self.doc, 2_000).write(pin).await.is_ok();
             }
             let mut entry = laptop.filter(|_| pinned).unwrap_or_else(|| self.any_server());
-            let open = self.intent(&author, &self.new_key(), Write::OpenRun);
+            let open = self.intent(&author, &self.new_key(), Write::OpenRun { automatic: self.sim.chance(0.3) });
             let Some(opened) = self.send(&open, &mut entry, None).await else { continue };
             let run = opened.change.run;
             self.write_run(&author, run, &mut entry).await;
@@ -272,7 +272,12 @@ impl Desk {
     async fn browse(self: Rc<Self>) {
         while self.is_busy() {
             self.think(self.scenario.pace * 6).await;
-            self.read(self.call(self.any_server()), None).await;
+            let call = self.call(self.any_server());
+            match self.sim.draw(0..8) {
+                0 => drop(call.watch().await),
+                1 => drop(call.list_documents().await),
+                _ => drop(self.read(call, None).await),
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use retract_store::{Completion, Finished, MemoryDisk, Options, Request, Store};
-use retract_sync::{Action, Config, Credential, DocId, Node, Outcome, PeerId, Profile, Ticket, Time, Tuning};
+use retract_sync::{Action, Changed, Config, Credential, DocId, Node, Outcome, PeerId, Profile, Ticket, Time, Tuning};
 
 use crate::network::Link;
 use crate::tasks::Reply;
@@ -42,6 +42,8 @@ pub(crate) struct Process {
     pub node: Node,
     pub links: BTreeMap<usize, Link>,
     pub waiting: BTreeMap<Ticket, Reply<Answer>>,
+    /// What each watched document has told its one watcher.
+    pub watched: BTreeMap<DocId, Vec<Changed>>,
     store: Store<MemoryDisk>,
     started_at: u64,
     /// When the next tick is due. Others in the queue are stale.
@@ -174,6 +176,7 @@ impl World {
             node: Node::new(peer.time(self.now), peer.config.clone(), recovered),
             links: BTreeMap::new(),
             waiting: BTreeMap::new(),
+            watched: BTreeMap::new(),
             store,
             started_at: self.now,
             tick_at: u64::MAX,
@@ -320,7 +323,10 @@ impl World {
                 Some(reply) => reply.send(self, Some(result)),
                 None => self.fail(format!("p{number} ended {ticket:?} twice")),
             },
-            Action::Changed(_) | Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
+            Action::Changed(changed) => {
+                self.peers[number].process_mut().watched.entry(changed.doc).and_modify(|told| told.push(changed));
+            }
+            Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
         }
     }
 

@@ -1,5 +1,6 @@
 //! One seed's run: the cluster and the faults that it draws, the busy time, the heal, and the final checks.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
@@ -10,7 +11,7 @@ use retract_sync::{DocId, MemberState, Tuning};
 use crate::calls::Call;
 use crate::clients::{Desk, LAPTOP_OWNER};
 use crate::faults::{FAULTS, Fault, Nemesis};
-use crate::peer::Setup;
+use crate::peer::{Peer, Setup};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND, World, trace};
 
@@ -54,6 +55,11 @@ impl Scenario {
             transfer_operations: one_of(rng, &[20, usual.transfer_operations]),
             background_pulls: one_of(rng, &[2, usual.background_pulls]),
             orphan_bytes: one_of(rng, &[300, usual.orphan_bytes]),
+            pace_ms: one_of(rng, &[0, usual.pace_ms, 20]),
+            resting_bytes: one_of(rng, &[0, usual.resting_bytes]),
+            copy_bytes: one_of(rng, &[0, usual.copy_bytes]),
+            unsynced_bytes: one_of(rng, &[2_000, usual.unsynced_bytes, usual.unsynced_bytes]),
+            run_pause_ms: one_of(rng, &[1_000, usual.run_pause_ms]),
             ..usual
         };
         let copy_bytes = if tuning.snapshot_after_bytes == 300 { 0 } else { tuning.copy_bytes };
@@ -97,26 +103,13 @@ impl Scenario {
 
         sim.sleep_until(self.faults_until).await;
         sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;
-        let (mut healed, mut dead) = (sim.now(), sim.world().declared_dead());
         trace!(sim.world(), "all faults have ended");
-        let mut written = healed;
-        sim.wait_for(u64::MAX, 50 * MS, |world| {
-            if desks.iter().any(|desk| Rc::strong_count(desk) > 1) {
-                written = world.now;
-            }
-            // Giving up on a dead machine makes new, empty homes, so the clock starts again.
-            if world.declared_dead() > dead {
-                (healed, dead) = (world.now, world.declared_dead());
-            }
-            // The last write gets a moment to spread, if it came long after the heal.
-            world.now >= (healed + CONVERGENCE).max(written + 2 * SECOND)
-        })
-        .await;
-        let divergence = sim.world().find_divergence();
-        divergence.into_iter().for_each(|why| sim.world().fail(format!("5 s after the heal, {why}")));
+        check_convergence(&sim, &desks).await;
 
         let docs: Vec<DocId> = desks.iter().map(|desk| desk.doc).collect();
         self.await_repair(&sim, &docs, "the heal").await;
+        close_automatic_runs(&sim, &docs).await;
+        self.await_repair(&sim, &docs, "the last close").await;
         let at_us = sim.now() + 1;
         sim.sleep_until(at_us).await;
         sim.world().record.push(Event::Settled { at_us });
@@ -179,6 +172,38 @@ impl Scenario {
     }
 }
 
+/// Promise 2, from the moment of the heal.
+async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
+    let (mut healed, mut dead) = (sim.now(), sim.world().declared_dead());
+    let (mut written, mut writes) = (healed, 0);
+    let is_due = |world: &mut World| {
+        // Peers write too, when they close an automatic run.
+        let total = world.peers.iter().filter_map(Peer::node).map(|node| node.counters().changes_written).sum();
+        if std::mem::replace(&mut writes, total) != total || desks.iter().any(|desk| Rc::strong_count(desk) > 1) {
+            written = world.now;
+        }
+        // Giving up on a dead machine makes new, empty homes, so the clock starts again.
+        if world.declared_dead() > dead {
+            (healed, dead) = (world.now, world.declared_dead());
+        }
+        // The last write gets a moment to spread, if it came long after the heal.
+        world.now >= (healed + CONVERGENCE).max(written + 2 * SECOND)
+    };
+    sim.wait_for(u64::MAX, 50 * MS, is_due).await;
+    let divergence = sim.world().find_divergence();
+    divergence.into_iter().for_each(|why| sim.world().fail(format!("5 s after the heal, {why}")));
+}
+
+/// Otherwise a peer could close one between two of the final reads.
+async fn close_automatic_runs(sim: &Sim, docs: &[DocId]) {
+    for &doc in docs {
+        let peer = *sim.world().replicas(doc).first().expect("the document has been repaired");
+        if let Err(why) = Call::to(sim, peer, doc, 5_000).close_automatic_runs().await {
+            sim.world().fail(format!("p{peer} cannot close the runs of {doc}: {why:?}"));
+        }
+    }
+}
+
 /// Anything that an operator would still have to worry about.
 fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
     for (peer, node) in world.peers.iter().filter_map(|peer| Some((peer, peer.node()?))) {
@@ -198,13 +223,20 @@ fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
     }
     let is_short = |&&doc: &&DocId| {
         let homes = world.replicas(doc).into_iter().map(|peer| &world.peers[peer]).filter(|peer| !peer.is_laptop());
-        homes.map(|peer| peer.machine).collect::<std::collections::BTreeSet<_>>().len() < 3
+        homes.map(|peer| peer.machine).collect::<BTreeSet<_>>().len() < 3
     };
     let short = docs.iter().find(is_short).map(|doc| format!("{doc} is on fewer than three machines"));
     short.or_else(|| world.find_divergence())
 }
 
 async fn read_every_replica(sim: &Sim, docs: &[DocId]) {
+    let is_server =
+        |peer: &Peer| !peer.is_laptop() && peer.node().is_some_and(|it| it.members().any(|m| m.id() == it.id()));
+    let asked = sim.world().peers.iter().rposition(is_server).expect("some server runs");
+    let listed = Call::to(sim, asked, docs[0], 5_000).list_documents().await;
+    if !listed.as_ref().is_ok_and(|listed| listed.iter().eq(BTreeSet::from_iter(docs))) {
+        sim.world().fail(format!("p{asked} lists {listed:?}, and not {docs:?}"));
+    }
     for &doc in docs {
         let replicas = sim.world().replicas(doc);
         for peer in replicas {
