@@ -81,7 +81,9 @@ impl World {
     /// A peer is about to drop its copy.
     pub fn audit_drop(&mut self, dropper: usize, doc: DocId) {
         trace!(self, "p{dropper} drops {doc}");
-        let version = durable_document(&self.peers[dropper].disk, doc).version();
+        let copy = durable_document(&self.peers[dropper].disk, doc);
+        // Stray changes without the document's first were never confirmed to anyone.
+        let Some(version) = copy.is_created().then(|| copy.version()) else { return };
         // Passing a copy to another peer of the same machine changes nothing.
         let is_beside = |peer: usize| peer != dropper && self.peers[peer].machine == self.peers[dropper].machine;
         if !self.is_held(doc, &version, 2, |peer| peer != dropper) && !self.is_held(doc, &version, 1, is_beside) {
