@@ -60,10 +60,15 @@ fn main() {
         ("1,000 edits to a request", CONNECTIONS, |agent, doc| offsets(agent, doc, 1_000)),
         ("10,000 edits to a request", CONNECTIONS, |agent, doc| offsets(agent, doc, 10_000)),
     ];
-    println!("| The agent sends | Taken | Refused | Keystroke saved: p50, ms | p99 | worst |\n| --- |{}", " --: |".repeat(5));
+    println!(
+        "| The agent sends | Taken | Refused | Keystroke saved: p50, ms | p99 | worst |\n| --- |{}",
+        " --: |".repeat(5)
+    );
     for (name, connections, flood) in floods {
         let cluster = Cluster::start(3);
-        let doc = cluster.document(&(0..25_000).map(|lot| format!("The Supplier shall deliver lot {lot} now.\n")).collect::<String>());
+        let doc = cluster.document(
+            &(0..25_000).map(|lot| format!("The Supplier shall deliver lot {lot} now.\n")).collect::<String>(),
+        );
         let (done, counts) = (AtomicBool::new(false), [AtomicUsize::new(0), AtomicUsize::new(0)]);
         let waits = std::thread::scope(|scope| {
             for agent in (0..connections).map(|_| cluster.claiming(0, &Claims::new("runaway", Kind::Agent))) {

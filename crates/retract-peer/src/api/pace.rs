@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::ready;
 use std::time::{Duration, Instant};
 
 use retract_api::{Code, limits};
@@ -24,6 +25,9 @@ const BURST: Duration = Duration::from_secs(4);
 const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// A request that would have to wait longer is refused.
 const MAX_DELAY: Duration = Duration::from_millis(250);
+/// Within its burst too, an agent that has kept the loop this long must leave it to others for as long again.
+/// Otherwise its requests run back to back, and a keystroke waits for all of them.
+const STINT: Duration = Duration::from_millis(2);
 /// What a request is taken to hold besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
 /// Idle accounts are forgotten whenever their number has doubled, and not before this many.
@@ -87,19 +91,22 @@ impl Turn {
 pub struct Account {
     /// What a moment of the event loop costs: an agent may have a quarter of its time, and a person half.
     price: u32,
+    takes_breaks: bool,
     state: Mutex<AccountState>,
 }
 
 struct AccountState {
     /// When the author's debt will have run out.
     paid_until: Instant,
+    /// When the breaks that it owes will have been taken.
+    rested_at: Instant,
     bytes_held: usize,
 }
 
 impl Account {
     fn new(kind: Kind, now: Instant) -> Self {
-        let price = if kind == Kind::Agent { 4 } else { 2 };
-        Self { price, state: Mutex::new(AccountState { paid_until: now, bytes_held: 0 }) }
+        let (price, takes_breaks) = if kind == Kind::Agent { (4, true) } else { (2, false) };
+        Self { price, takes_breaks, state: Mutex::new(AccountState { paid_until: now, rested_at: now, bytes_held: 0 }) }
     }
 
     /// Waits for the author's turn, or refuses if that is too far off.
@@ -120,13 +127,20 @@ impl Account {
 
     /// Runs `work`, and charges the time that it spent running as opposed to waiting.
     pub async fn meter<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
+        let (mut work, mut pause) = (pin!(work), pin!(None));
         let mut prepaid = ENTRY_COST;
         poll_fn(|context| {
             let start = Instant::now();
+            let resume = self.state().rested_at.checked_sub(STINT);
+            if let Some(resume) = resume.filter(|&resume| self.takes_breaks && resume > start) {
+                pause.set(Some(tokio::time::sleep_until(resume.into())));
+                ready!(pause.as_mut().as_pin_mut().expect("it was just set").poll(context));
+            }
             let poll = work.as_mut().poll(context);
-            let cost = start.elapsed() * self.price;
-            self.state().charge(start, cost.saturating_sub(prepaid).min(MAX_CHARGE));
+            let (busy, mut state) = (start.elapsed(), self.state());
+            let cost = busy * self.price;
+            state.charge(start, cost.saturating_sub(prepaid).min(MAX_CHARGE));
+            state.rested_at = state.rested_at.max(start) + busy + busy.min(MAX_DELAY);
             prepaid = prepaid.saturating_sub(cost);
             poll
         })
