@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use axum::body::BodyDataStream;
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -20,22 +22,37 @@ use crate::now_ms;
 /// A sender that pauses for this long in the middle of a body is given up.
 const BODY_SILENCE: Duration = Duration::from_secs(30);
 
+/// How long the rest of a refused body is read and thrown away.
+const LINGER: Duration = Duration::from_secs(10);
+
 pub async fn guard(State(api): State<Api>, request: Request, next: Next) -> Result<Response> {
-    let caller = Caller(api.core.gate().verify(bearer(request.headers())?, now_ms())?);
+    let (parts, body) = request.into_parts();
+    let waits_to_send = parts.headers.contains_key(header::EXPECT);
+    let mut body = body.into_data_stream();
+    let result = serve(&api, parts, &mut body, next).await;
+    if result.is_err() && !waits_to_send && !body.is_end_stream() {
+        // Many clients send all of a body before they read. Hanging up would show them a reset in place of the reason.
+        let discard = async move { while let Some(Ok(_)) = body.next().await {} };
+        tokio::spawn(tokio::time::timeout(LINGER, discard));
+    }
+    result
+}
+
+async fn serve(api: &Api, mut parts: Parts, body: &mut BodyDataStream, next: Next) -> Result<Response> {
+    let caller = Caller(api.core.gate().verify(bearer(&parts.headers)?, now_ms())?);
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
     account.admit().await?;
-    let serve = async {
-        let (mut parts, body) = request.into_parts();
+    let answer = async {
         let body = read_body(body, &mut held).await?;
-        if let Some(response) = relay::pass_on(&api, &parts, &body).await? {
+        if let Some(response) = relay::pass_on(api, &parts, &body).await? {
             return Ok(response);
         }
         parts.extensions.insert(caller);
         parts.extensions.insert(RawBody(body));
         Ok(next.run(Request::from_parts(parts, axum::body::Body::empty())).await)
     };
-    account.meter(serve).await
+    account.meter(answer).await
 }
 
 fn bearer(headers: &HeaderMap) -> Result<&str> {
@@ -46,12 +63,11 @@ fn bearer(headers: &HeaderMap) -> Result<&str> {
     }
 }
 
-async fn read_body(body: axum::body::Body, held: &mut Held) -> Result<Bytes> {
+async fn read_body(chunks: &mut BodyDataStream, held: &mut Held) -> Result<Bytes> {
     let too_large = || Failure::new(Code::TooLarge, format!("a request may be {} MiB", limits::REQUEST_BYTES >> 20));
-    if body.size_hint().lower() > limits::REQUEST_BYTES as u64 {
+    if hyper::body::Body::size_hint(chunks).lower() > limits::REQUEST_BYTES as u64 {
         return Err(too_large());
     }
-    let mut chunks = body.into_data_stream();
     let mut whole = Vec::new();
     let broken = || Failure::bad("the body broke off");
     while let Some(chunk) = tokio::time::timeout(BODY_SILENCE, chunks.next()).await.map_err(|_| broken())? {

@@ -88,9 +88,17 @@ fn an_oversized_body_is_refused_before_it_is_sent() {
         "POST /v1/docs HTTP/1.1\r\nhost: peer\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
     )
     .unwrap();
-    let mut reply = String::new();
-    socket.read_to_string(&mut reply).unwrap();
-    assert!(reply.starts_with("HTTP/1.1 413") && reply.contains("too_large"), "{reply}");
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 413");
+}
+
+#[test]
+fn a_client_that_sends_its_whole_body_before_it_reads_still_hears_why() {
+    let cluster = Cluster::start(1);
+    let body = vec![b' '; limits::REQUEST_BYTES + 1];
+    cluster.person(0, "ada").send("POST", "/v1/docs", &[], &body).refused(413, "too_large");
+    cluster.bearing(0, "nonsense").send("POST", "/v1/docs", &[], &body).refused(401, "unauthorized");
 }
 
 #[test]
