@@ -1,7 +1,9 @@
 //! The calls that concern the whole cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use reqwest::Method;
 use retract_api as api;
 
@@ -17,6 +19,18 @@ impl Client {
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Self> {
         let urls = urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned());
         Transport::new(urls.collect(), token).map(Self)
+    }
+
+    /// A client inside the peer at `url`, which hands each request to that peer's routes. It has no token yet, and no live socket.
+    pub fn in_process<F>(url: &str, handle: impl Fn(http::Request<Bytes>) -> F + Send + Sync + 'static) -> Result<Self>
+    where
+        F: Future<Output = http::Response<Bytes>> + Send + 'static,
+    {
+        let mut client = Self::new(["http://localhost"], "")?.fixed();
+        // Named only now, since an HTTPS address would have had the system's certificates read in vain.
+        client.0.urls()[0] = url.into();
+        client.0.handler = Some(Arc::new(move |request| Box::pin(handle(request))));
+        Ok(client)
     }
 
     /// How long a call keeps trying after failures. The default is 15 s. With zero, it tries each peer once.
@@ -67,11 +81,8 @@ impl Client {
         self.0.call(Request::get(&["me"])).await
     }
 
-    /// Later calls fall back on the servers that this finds up.
     pub async fn status(&self) -> Result<api::ClusterStatus> {
-        let status: api::ClusterStatus = self.0.call(Request::get(&["cluster"])).await?;
-        self.0.learn(status.peers.iter().filter(|peer| peer.up && !peer.laptop).map(|peer| &peer.url));
-        Ok(status)
+        self.0.call(Request::get(&["cluster"])).await
     }
 
     pub async fn drain(&self, request: &api::Drain) -> Result<api::Draining> {

@@ -4,8 +4,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
 use reqwest::{Method, Response};
 use retract_api as api;
 use serde::Serialize;
@@ -17,6 +18,8 @@ use crate::{Error, Result};
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A request may rightly take a minute, so a peer is judged by its health call, which is due within this time.
 const PULSE: Duration = Duration::from_millis(750);
+/// Any peer leads to all the others, so a few are enough to start from.
+const MOST_SEEDS: usize = 8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than the longest wait that a peer grants.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(api::limits::WAIT_MS + 30_000);
@@ -33,14 +36,14 @@ pub(crate) enum Retry {
 pub(crate) struct Request {
     method: Method,
     path: String,
-    body: Option<Bytes>,
+    body: Bytes,
     retry: Retry,
 }
 
 impl Request {
     pub fn new(method: Method, segments: &[&str]) -> Self {
         let path = segments.iter().map(|segment| format!("/{}", utf8_percent_encode(segment, NON_ALPHANUMERIC)));
-        Self { method, path: format!("/v1{}", path.collect::<String>()), body: None, retry: Retry::Anywhere }
+        Self { method, path: format!("/v1{}", path.collect::<String>()), body: Bytes::new(), retry: Retry::Anywhere }
     }
 
     pub fn get(segments: &[&str]) -> Self {
@@ -49,7 +52,7 @@ impl Request {
 
     pub fn post(segments: &[&str], body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("requests are plain data");
-        Self { body: Some(body.into()), ..Self::new(Method::POST, segments) }
+        Self { body: body.into(), ..Self::new(Method::POST, segments) }
     }
 
     pub fn query(mut self, query: &impl Serialize) -> Self {
@@ -75,6 +78,15 @@ pub(crate) fn ensure_key(key: &mut Option<String>) {
     key.get_or_insert_with(|| format!("{:016x}{:016x}", random(), random()));
 }
 
+/// Answers requests within this process.
+pub(crate) type Handler = Arc<dyn Fn(http::Request<Bytes>) -> BoxFuture<'static, http::Response<Bytes>> + Send + Sync>;
+
+type Urls = Mutex<Vec<String>>;
+
+fn lock(urls: &Urls) -> MutexGuard<'_, Vec<String>> {
+    urls.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// A token, a pool of connections, and the peers to try in order. Clones share the order.
 #[derive(Clone)]
 pub(crate) struct Transport {
@@ -83,7 +95,11 @@ pub(crate) struct Transport {
     pub patience: Duration,
     /// Tries only the peers that it was given.
     pub fixed: bool,
-    urls: Arc<Mutex<Vec<String>>>,
+    /// Takes the place of the network.
+    pub handler: Option<Handler>,
+    urls: Arc<Urls>,
+    /// The client's own order, which documents' handles start from. It hears of peers that they find, or find dead.
+    seeds: Arc<Urls>,
 }
 
 impl Transport {
@@ -101,7 +117,16 @@ impl Transport {
             http = http.tls_certs_only([]);
         }
         let http = http.connect_timeout(CONNECT_TIMEOUT).build().map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Self { http, token: token.trim().into(), patience: PATIENCE, fixed: false, urls: Arc::new(urls.into()) })
+        let urls = Arc::new(Urls::new(urls));
+        Ok(Self {
+            http,
+            token: token.trim().into(),
+            patience: PATIENCE,
+            fixed: false,
+            handler: None,
+            seeds: urls.clone(),
+            urls,
+        })
     }
 
     /// A transport whose order of peers changes apart from this one's.
@@ -110,15 +135,17 @@ impl Transport {
     }
 
     pub fn urls(&self) -> MutexGuard<'_, Vec<String>> {
-        self.urls.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.urls)
     }
 
     /// Adds peers to fall back on. One without TLS is left out if the others have it.
-    pub fn learn<'a>(&self, peers: impl IntoIterator<Item = &'a String>) {
-        let mut urls = self.urls();
-        for url in peers {
-            if !self.fixed && !url.is_empty() && !urls.contains(url) && is_secure(url) == is_secure(&urls[0]) {
-                urls.push(url.clone());
+    pub fn learn<'a>(&self, peers: impl Iterator<Item = &'a String> + Clone) {
+        for (list, most) in [(&self.seeds, MOST_SEEDS), (&self.urls, usize::MAX)] {
+            let mut urls = lock(list);
+            for url in peers.clone().filter(|url| !self.fixed && !url.is_empty()) {
+                if urls.len() < most && !urls.contains(url) && is_secure(url) == is_secure(&urls[0]) {
+                    urls.push(url.clone());
+                }
             }
         }
     }
@@ -158,11 +185,14 @@ impl Transport {
                     Ok(result) => return result,
                     Err(_) => Error::silent(&url),
                 },
-                () = self.until_silent(&url, if hurried { PULSE } else { PATIENCE }) => Error::silent(&url),
+                () = self.until_silent(&url, if hurried { PULSE } else { PATIENCE }), if self.handler.is_none() => Error::silent(&url),
             };
             let asked = error.retry_after();
             if asked.is_none() {
                 self.demote(&url);
+            }
+            if matches!(error, Error::Unreachable { .. }) {
+                lock(&self.seeds).sort_by_key(|each| *each == url);
             }
             if retry == Retry::SamePeer && error.is_uncertain() {
                 bound = Some((url, error.clone()));
@@ -192,11 +222,23 @@ impl Transport {
         let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
             .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
         bearer.set_sensitive(true);
-        let mut call = self.http.request(request.method.clone(), format!("{url}{}", request.path));
-        if let Some(body) = &request.body {
-            call = call.header(CONTENT_TYPE, "application/json").body(body.clone());
-        }
-        let response = call.header(AUTHORIZATION, bearer).send().await.map_err(|error| Error::lost(&url, &error))?;
+        let headers = HeaderMap::from_iter([
+            (AUTHORIZATION, bearer),
+            (CONTENT_TYPE, HeaderValue::from_static("application/json")),
+        ]);
+        let (method, body) = (request.method.clone(), request.body.clone());
+        let response = match &self.handler {
+            Some(handler) => {
+                let mut call = http::Request::new(body);
+                let uri = request.path.parse().map_err(|_| Error::Invalid("a name is too long".into()))?;
+                (*call.method_mut(), *call.uri_mut(), *call.headers_mut()) = (method, uri, headers);
+                handler(call).await.into()
+            }
+            None => {
+                let call = self.http.request(method, format!("{url}{}", request.path)).headers(headers).body(body);
+                call.send().await.map_err(|error| Error::lost(&url, &error))?
+            }
+        };
         if !response.status().is_success() {
             return Err(refusal(&url, response).await);
         }

@@ -41,8 +41,11 @@ pub struct Peer {
 impl Peer {
     /// Returns once the folder is recovered and both ports are open. Joining the cluster follows in the background.
     ///
-    /// `pages` adds routes beside the API, such as the editor's. It is given this peer's URL.
-    pub fn start(config: Config, pages: impl FnOnce(&str) -> Router + Send + 'static) -> Result<Self, StartError> {
+    /// `pages` adds routes beside the API, such as the editor's. It is given this peer's URL and the API's routes.
+    pub fn start(
+        config: Config,
+        pages: impl FnOnce(&str, Router) -> Router + Send + 'static,
+    ) -> Result<Self, StartError> {
         let (stop, stopped) = oneshot::channel();
         let (report, started) = std::sync::mpsc::channel();
         let thread = std::thread::Builder::new().name("peer".to_owned()).spawn(move || {
@@ -93,7 +96,7 @@ fn yield_to_typing() {
 
 async fn assemble(
     config: Config,
-    pages: impl FnOnce(&str) -> Router,
+    pages: impl FnOnce(&str, Router) -> Router,
 ) -> Result<(Core, UnboundedReceiver<Vec<Completion>>), StartError> {
     let laptop = config.credential.laptop_token();
     let in_folder = |error| StartError::Store(config.dir.clone(), error);
@@ -140,7 +143,7 @@ async fn assemble(
     }));
 
     let scrape = axum::routing::get(metrics::scrape).with_state(core.clone());
-    let api = crate::api::router(core.clone(), pages(&core.profile().url).route("/metrics", scrape));
+    let api = crate::api::router(core.clone(), |api| pages(&core.profile().url, api).route("/metrics", scrape));
     if let Some(listener) = listener {
         tokio::spawn(net::serve_peers(core.clone(), listener, secure, api.clone()));
     }

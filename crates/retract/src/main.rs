@@ -63,8 +63,8 @@ fn as_api_error(error: &anyhow::Error) -> api::Error {
 }
 
 /// What a peer serves beside the API: the editor and MCP.
-fn extra_routes(own_url: &str) -> axum::Router {
-    editor::routes().merge(mcp::routes(own_url))
+fn extra_routes(own_url: &str, api: axum::Router) -> axum::Router {
+    editor::routes().merge(mcp::routes(own_url, api))
 }
 
 #[test]

@@ -46,16 +46,17 @@ struct Api {
     texts: Arc<Texts>,
 }
 
-/// Every route under `/v1`, and `extra` beside them, all with the security headers.
-pub fn router(core: Core, extra: Router) -> Router {
+/// Every route under `/v1`, and those that `extra` builds on them, all with the security headers.
+pub fn router(core: Core, extra: impl FnOnce(Router) -> Router) -> Router {
     let api = Api { core, pace: Arc::default(), texts: Arc::default() };
     let (open, guarded) = routes::table().into_routers();
-    guarded
+    let routes = guarded
         .route_layer(middleware::from_fn_with_state(api.clone(), guard::guard))
         .merge(open)
         .method_not_allowed_fallback(async || Failure::new(Code::MethodNotAllowed, "this route takes another method"))
-        .with_state(api)
-        .merge(extra)
+        .with_state(api);
+    extra(routes.clone())
+        .merge(routes)
         .fallback(async || Failure::new(Code::NotFound, "no such route; GET /v1/openapi.json lists them"))
         .layer(middleware::from_fn(headers::secure))
 }

@@ -44,7 +44,7 @@ impl Cluster {
             let (name, credential) = (format!("m{index}"), Credential::load(&key_file).unwrap());
             let join = peers.first().map(|first| first.profile().address.clone()).into_iter().collect();
             let config = Config { join, ..Config::local(folder.path().join(&name), credential, &name) };
-            let page = |_: &str| axum::Router::new().route("/", axum::routing::get(async || "a page"));
+            let page = |_: &str, _| axum::Router::new().route("/", axum::routing::get(async || "a page"));
             peers.push(Peer::start(config, page).unwrap());
         }
         let urls = peers.iter().map(|peer| peer.profile().url.clone()).collect();

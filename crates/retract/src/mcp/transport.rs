@@ -1,16 +1,18 @@
 //! The two ways to reach the tools: standard input and output, and `/mcp` on every peer.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use anyhow::Context;
+use axum::body::{Body, Bytes};
 use axum::extract::Request;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use retract_client::{Client, api};
-use rmcp::ServiceExt;
+use rmcp::ServiceExt as _;
 use rmcp::transport::streamable_http_server::session::never::NeverSessionManager;
 use rmcp::transport::{StreamableHttpServerConfig, StreamableHttpService};
+use tower::ServiceExt as _;
 
 use super::Tools;
 use crate::connect::Connection;
@@ -24,20 +26,26 @@ pub struct Serve {
 impl Serve {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.connection.client(retract_peer::access::Kind::Agent)?;
-        let tools = Tools::new(client.clone()).await.context("cannot sign in to the cluster")?;
-        // Learns the other peers, to carry on if this one dies. The tools work without that.
-        tokio::spawn(async move { client.status().await });
+        let tools = Tools::new(client).await.context("cannot sign in to the cluster")?;
         tools.serve(rmcp::transport::stdio()).await?.waiting().await?;
         Ok(())
     }
 }
 
-/// The tools call the peer at `own_url` with the caller's token, so they can do only what the caller can.
-pub fn routes(own_url: &str) -> Router {
-    // Made at the first call, so that a peer which serves no agent pays nothing for it.
-    let own_url = own_url.to_owned();
-    let pool = Arc::new(LazyLock::new(move || Client::new([own_url], "").map(Client::fixed)));
+/// The tools call the peer's own `api` with the caller's token, so they can do only what the caller can.
+///
+/// They do not go through the peer's URL, whose certificate the peer itself may have no reason to trust.
+pub fn routes(own_url: &str, api: Router) -> Router {
+    let pool = Client::in_process(own_url, move |request| call(api.clone(), request));
     Router::new().route("/mcp", axum::routing::any(async move |request| serve(&pool, request).await))
+}
+
+async fn call(api: Router, request: Request<Bytes>) -> Response<Bytes> {
+    let Ok(response) = api.oneshot(request.map(Body::from)).await;
+    let (mut head, body) = response.into_parts();
+    // A reply that another peer passes on can break off.
+    let body = axum::body::to_bytes(body, usize::MAX).await.inspect_err(|_| head.status = StatusCode::BAD_GATEWAY);
+    Response::from_parts(head, body.unwrap_or_default())
 }
 
 async fn serve(pool: &retract_client::Result<Client>, request: Request) -> Response {

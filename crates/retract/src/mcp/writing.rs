@@ -50,13 +50,11 @@ impl Tools {
     /// End your run. The reply has what the run changed, and the link to give to the reviewer.
     #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
     async fn finish_run(&self, Parameters(call): Parameters<arguments::FinishRun>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, about| {
+        self.on_doc(&call.doc, async |doc, _| {
             let closed = doc.close_run(&find_run(&doc, &call.run).await?, &api::Write::default()).await?;
             let passages = doc.redline(&closed.run).await?.passages;
-            let peer =
-                about.replicas.iter().find(|peer| peer.in_touch).map_or(self.client.url(), |peer| peer.url.clone());
             Ok(json!({
-                "review_link": crate::editor::link(&peer, doc.id(), Some(&closed.run)),
+                "review_link": crate::editor::link(&self.client.url(), doc.id(), Some(&closed.run)),
                 "saved": closed.saved,
                 "changes": page(passages.iter().map(reviewing::passage), None),
                 "note": passages.is_empty().then_some("This run changed nothing."),

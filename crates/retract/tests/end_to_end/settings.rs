@@ -50,6 +50,12 @@ async fn the_sample_config_file_serves_https() {
     let trusted = reqwest::Certificate::from_der(certified.cert.der()).unwrap();
     let client = http().tls_certs_only([trusted]).build().unwrap();
     assert_eq!(client.get(format!("{}/v1/health", profile.url)).send().await.unwrap().status(), 200);
+    // The peer does not trust its own certificate, and MCP must work all the same.
+    let call = r#"{"jsonrpc":"2.0","id":1,"method":"tools/call","params":{"name":"list_documents","arguments":{}}}"#;
+    let mcp = client.post(format!("{}/mcp", profile.url)).bearer_auth(cluster.token("agent")).body(call);
+    let mcp = mcp.header("content-type", "application/json").header("accept", "application/json, text/event-stream");
+    let reply = mcp.send().await.unwrap().text().await.unwrap();
+    assert!(reply.contains(r#""documents":[]"#), "{reply}");
     drop(peer.stdin.take());
     assert!(peer.wait().unwrap().success());
 }
