@@ -33,6 +33,7 @@ test("files come back byte for byte, and typing keeps Windows line ends", async 
   await ana.place("England");
   for (const key of [
     "End",
+    "End",
     "Enter",
     "A",
     "Enter",

@@ -2,7 +2,7 @@
 // imported file changes. A "\r" before a break is thus a character of its line: hidden, and moved with the break.
 
 import { EditorSelection, EditorState, type Extension, type Text, type Transaction } from "@codemirror/state";
-import { EditorView } from "@codemirror/view";
+import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 
 /** The first line decides which break new lines get. */
 function breakOf(doc: Text): string {
@@ -33,19 +33,24 @@ function wholeBreaks(tr: Transaction) {
   return { changes, selection, scrollIntoView: true, userEvent: "input" };
 }
 
-/** A caret that lands between "\r" and "\n" goes on to the next line if it came from just before, else back. */
+/** A caret that lands between "\r" and "\n", as End puts it, belongs before both. */
 function outsideBreaks(tr: Transaction) {
   const { anchor, head } = tr.newSelection.main;
   if (!insideBreak(tr.newDoc, anchor) && !insideBreak(tr.newDoc, head)) return tr;
-  const stepped = tr.isUserEvent("select") && !tr.isUserEvent("select.pointer");
-  const forward = stepped && tr.startState.selection.main.head === head - 1;
-  const move = (at: number) => (!insideBreak(tr.newDoc, at) ? at : forward && at === head ? at + 1 : at - 1);
+  const move = (at: number) => (insideBreak(tr.newDoc, at) ? at - 1 : at);
   return [tr, { selection: EditorSelection.single(move(anchor), move(head)), sequential: true }];
+}
+
+/** Lets the arrow keys step over the break after the caret. */
+function nextBreak({ state }: EditorView): DecorationSet {
+  const { head } = state.selection.main;
+  return insideBreak(state.doc, head + 1) ? Decoration.set(Decoration.mark({}).range(head, head + 2)) : Decoration.none;
 }
 
 export const lineEnds: Extension = [
   EditorState.lineSeparator.of("\n"),
   EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
+  EditorView.atomicRanges.of(nextBreak),
   // Filters run from the last to the first.
   EditorState.transactionFilter.of(outsideBreaks),
   EditorState.transactionFilter.of((tr) => (tr.docChanged ? wholeBreaks(tr) : tr)),

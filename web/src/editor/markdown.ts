@@ -9,6 +9,7 @@ import { CLAUSE_NUMBER, HEADING } from "./outline";
 const hidden = Decoration.mark({ class: "md-hidden" });
 const carriageReturn = Decoration.replace({});
 const marker = Decoration.mark({ class: "md-marker" });
+const htmlTag = Decoration.mark({ class: "md-tag" });
 const number = Decoration.mark({ class: "md-number" });
 const lineClass = (name: string) => Decoration.line({ class: name });
 
@@ -70,7 +71,7 @@ class Styler {
       }
     }
     for (const { index, 0: tag } of text.matchAll(TAG)) {
-      this.ranges.push(marker.range(offset + index, offset + index + tag.length));
+      this.ranges.push(htmlTag.range(offset + index, offset + index + tag.length));
     }
   }
 }

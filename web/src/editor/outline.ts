@@ -27,7 +27,7 @@ function sectionOf(line: string, at: number): Section | undefined {
   if (!heading && !clause) return undefined;
   const number = clause?.[1] ?? "";
   const words = withoutMarkers(rest.slice(clause?.[0].length ?? 0)).trim();
-  const caption = heading ? words : words.split(/\.(?:\s|$)/)[0]!;
+  const caption = heading ? words.replace(/\.$/, "") : words.split(/\.(?:\s|$)/)[0]!;
   const title = caption.length > TITLE_LENGTH ? `${[...caption].slice(0, TITLE_LENGTH).join("").trim()}…` : caption;
   return number || title ? { at, depth: !number ? 0 : number.includes(".") ? 2 : 1, number, title } : undefined;
 }
