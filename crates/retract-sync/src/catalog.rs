@@ -1,9 +1,11 @@
 //! What a peer remembers about each of its documents, in memory or not, and who else holds them.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use retract_store::{Listed, Request};
 use retract_text::Version;
+use serde::{Deserialize, Serialize};
 
 use crate::contacts::Reach;
 use crate::ids::mix;
@@ -13,6 +15,18 @@ use crate::{Action, DocId, MIN_REPLICAS, MemberState, Node, PeerId, Replica, Rou
 
 /// Stored in place of a summary while a copy is partial, so that a restart does not take it for a whole one.
 const PARTIAL_SUMMARY: &[u8] = &[0];
+
+const NOTE_FORMAT: u8 = 2;
+
+/// What the store keeps as a document's summary. It can be made again from the document, so one in another format
+/// is simply ignored.
+#[derive(Default, Serialize, Deserialize)]
+struct Note<'a> {
+    summary: Cow<'a, Summary>,
+    unsaved_changes: u64,
+    /// This peer has automatic runs to end.
+    open_runs: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -29,6 +43,8 @@ pub(crate) struct Entry {
     pub summary_is_old: bool,
     /// The copy is damaged, or is arriving for the first time. It is not offered as proof of anything.
     pub partial: bool,
+    /// It is partial because of damage.
+    pub damaged: bool,
     /// The copy was fetched from one not known to be current, so its newest changes may be with former homes.
     pub fetched: bool,
     pub role: Role,
@@ -54,6 +70,7 @@ impl Entry {
             summary: Summary::default(),
             summary_is_old: false,
             partial: true,
+            damaged: false,
             fetched: true,
             role: Role::Guest,
             others: Peers::new(),
@@ -87,10 +104,6 @@ impl Entry {
 
     pub fn homes(&self) -> &[PeerId] {
         &self.others[..self.other_homes]
-    }
-
-    pub fn stored_summary(&self) -> Vec<u8> {
-        if self.partial { PARTIAL_SUMMARY.into() } else { self.summary.encode() }
     }
 }
 
@@ -156,12 +169,15 @@ impl Node {
 
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let doc = DocId(listed.doc);
-        let summary = listed.summary.as_deref().and_then(Summary::decode);
+        let encoded = listed.summary.as_deref().and_then(|bytes| bytes.strip_prefix(&[NOTE_FORMAT]));
+        let note = encoded.and_then(|bytes| postcard::from_bytes::<Note>(bytes).ok());
         let partial = listed.damaged || listed.summary.as_deref() == Some(PARTIAL_SUMMARY);
-        let summary_is_old = summary.is_none() || !listed.summary_is_current || partial;
-        let summary = summary.unwrap_or_default();
-        self.docs.insert(doc, Entry { summary, summary_is_old, partial, fetched: partial, ..Entry::empty() });
-        if summary_is_old {
+        let summary_is_old = note.is_none() || !listed.summary_is_current || partial;
+        let Note { summary, unsaved_changes, open_runs } = note.unwrap_or_default();
+        let (summary, damaged) = (summary.into_owned(), listed.damaged);
+        self.docs.insert(doc, Entry { summary, summary_is_old, partial, damaged, fetched: partial, ..Entry::empty() });
+        self.recover_unsaved(doc, unsaved_changes);
+        if summary_is_old || open_runs {
             self.residency.to_examine.push_back(doc);
         }
         if partial {
@@ -258,11 +274,19 @@ impl Node {
         }
     }
 
+    pub(crate) fn stored_summary(&self, doc: DocId) -> Vec<u8> {
+        let Some(entry) = self.docs.get(&doc).filter(|entry| !entry.partial) else { return PARTIAL_SUMMARY.into() };
+        let open_runs =
+            self.resuming.contains(doc) || self.live.get(&doc).is_some_and(|live| live.activity.has_automatic_run());
+        let note = Note { summary: Cow::Borrowed(&entry.summary), unsaved_changes: self.saving.count(doc), open_runs };
+        postcard::to_extend(&note, vec![NOTE_FORMAT]).expect("a vector takes any length")
+    }
+
     pub(crate) fn store_summary(&mut self, doc: DocId) {
         self.refresh_summary(doc);
-        if let (Some(entry), Some(live)) = (self.docs.get(&doc), self.live.get_mut(&doc)) {
-            live.summary_is_stored = true;
-            self.actions.push_back(Action::Disk(Request::Summarize { doc: doc.0, summary: entry.stored_summary() }));
+        if self.docs.get(&doc).is_some_and(|entry| !entry.summary_is_old) {
+            self.live.entry(doc).and_modify(|live| live.summary_is_stored = true);
+            self.actions.push_back(Action::Disk(Request::Summarize { doc: doc.0, summary: self.stored_summary(doc) }));
         }
     }
 
@@ -271,7 +295,8 @@ impl Node {
         self.unload(doc);
         let Some(entry) = self.docs.remove(&doc) else { return };
         self.digests.replace(doc, &entry.others, entry.fingerprint, 0);
-        self.mending.remove(&doc);
+        self.mending.remove(doc);
+        self.resuming.remove(doc);
         self.actions.push_back(Action::Disk(Request::Drop { doc: doc.0 }));
     }
 }

@@ -11,8 +11,7 @@ use crate::pull::Consulted;
 use crate::wire::Mark;
 use crate::{DocId, Node, PeerId};
 
-/// How many partial copies are worked on at once.
-const MENDS_AT_ONCE: usize = 16;
+const DOCUMENTS_PER_TURN: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -32,29 +31,29 @@ pub(crate) struct Poll {
     pub unreachable: bool,
 }
 
-/// The partial copies, which are worked on in turn.
+/// Documents that catch up for no client, a few at a time and in turn.
 #[derive(Default)]
-pub(crate) struct Mending {
+pub(crate) struct Turns {
     docs: BTreeSet<DocId>,
     last: Option<DocId>,
 }
 
-impl Mending {
+impl Turns {
     pub fn insert(&mut self, doc: DocId) {
         self.docs.insert(doc);
     }
 
-    pub fn remove(&mut self, doc: &DocId) {
-        self.docs.remove(doc);
+    pub fn remove(&mut self, doc: DocId) {
+        self.docs.remove(&doc);
     }
 
-    pub fn len(&self) -> usize {
-        self.docs.len()
+    pub fn contains(&self, doc: DocId) -> bool {
+        self.docs.contains(&doc)
     }
 
-    fn next_turn(&mut self) -> Vec<DocId> {
+    pub fn next_turn(&mut self) -> Vec<DocId> {
         let (done, rest): (Vec<DocId>, Vec<DocId>) = self.docs.iter().partition(|doc| Some(**doc) <= self.last);
-        let turn: Vec<DocId> = rest.into_iter().chain(done).take(MENDS_AT_ONCE).collect();
+        let turn: Vec<DocId> = rest.into_iter().chain(done).take(DOCUMENTS_PER_TURN).collect();
         self.last = turn.last().copied();
         turn
     }
@@ -160,8 +159,8 @@ impl Node {
         if !entry.partial || !entry.is_created() {
             return;
         }
-        entry.partial = false;
-        self.mending.remove(&doc);
+        (entry.partial, entry.damaged) = (false, false);
+        self.mending.remove(doc);
         for peer in entry.others.iter().filter(|_| entry.fetched) {
             self.links.open.entry(*peer).and_modify(|link| link.comparison.start_over());
         }

@@ -13,7 +13,9 @@ const ERRAND_MS: u64 = 10_000;
 const UNWANTED_MS: u64 = 3_000;
 /// Redials back off between these. The greater, with a connect timeout, must fit well inside five seconds.
 const FIRST_REDIAL_MS: u64 = 50;
-const SLOWEST_REDIAL_MS: u64 = 800;
+const SLOWEST_REDIAL_MS: u64 = 400;
+/// A newcomer may be one of thousands that dial one address.
+const SLOWEST_JOIN_MS: u64 = 1_000;
 /// In case the driver never reports how a dial ended.
 const DIAL_LOST_MS: u64 = 15_000;
 
@@ -131,8 +133,9 @@ impl Node {
 
     fn end_dial(&mut self, address: &str) -> &mut Dial {
         let jitter = self.random();
+        let slowest_ms = if self.gossip.joined { SLOWEST_REDIAL_MS } else { SLOWEST_JOIN_MS };
         let dial = self.contacts.dials.entry(address.to_owned()).or_default();
-        dial.backoff_ms = (dial.backoff_ms * 2).clamp(FIRST_REDIAL_MS, SLOWEST_REDIAL_MS);
+        dial.backoff_ms = (dial.backoff_ms * 2).clamp(FIRST_REDIAL_MS, slowest_ms);
         dial.next_ms = self.now.steady_ms + dial.backoff_ms / 2 + jitter % (dial.backoff_ms / 2);
         dial
     }
@@ -248,7 +251,7 @@ impl Node {
         }
         // A dial that nobody has repeated is over, and the next starts without back-off.
         let now_ms = self.now.steady_ms;
-        self.contacts.dials.retain(|_, dial| now_ms < dial.next_ms + SLOWEST_REDIAL_MS);
+        self.contacts.dials.retain(|_, dial| now_ms < dial.next_ms + SLOWEST_JOIN_MS);
     }
 
     fn note_absent(&mut self, peer: PeerId) {

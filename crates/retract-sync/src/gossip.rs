@@ -27,6 +27,8 @@ pub(crate) struct Gossip {
     revoked_news: Vec<String>,
     changed_ms: u64,
     asked_ms: Option<u64>,
+    /// How often a newcomer has asked for its first roster.
+    unanswered: u32,
     /// The ring and the stored roster follow the roster at a pace that slows as it grows.
     ring_is_stale: bool,
     next_ring_ms: u64,
@@ -141,11 +143,14 @@ impl Node {
         let now_ms = self.now.steady_ms;
         let settled = !self.gossip.joined || self.roster.len() < 100 || now_ms - self.gossip.changed_ms >= ASK_EVERY_MS;
         let gap_ms = if settled { ASK_EVERY_MS } else { ASK_WHILE_BUSY_EVERY_MS };
+        // When thousands join at once, asking a slow seed again would only make it slower.
+        let gap_ms = gap_ms.max(ASK_EVERY_MS << self.gossip.unanswered.saturating_sub(2).min(4));
         let due = self.gossip.asked_ms.is_none_or(|asked_ms| now_ms - asked_ms >= gap_ms);
         if !self.links.is_server(from) {
             // A laptop is believed only about itself, and says that unasked.
         } else if due && (digest != self.roster.digest() || !self.gossip.joined) {
             self.gossip.asked_ms = Some(now_ms);
+            self.gossip.unanswered += u32::from(!self.gossip.joined);
             let ask = Message::AskRoster { buckets: self.roster.buckets(), revocations: self.roster.revoked_digest() };
             self.links.send(from, &ask);
         }
@@ -177,7 +182,7 @@ impl Node {
             members.into_iter().for_each(|member| self.merge_member(member));
             self.merge_revocations(revoked);
             if whole && !self.gossip.joined {
-                self.gossip.joined = true;
+                (self.gossip.joined, self.gossip.unanswered) = (true, 0);
                 self.gossip.next_ring_ms = 0;
                 if self.roster.len() > 100 {
                     // What a newcomer learns from its seed is news to nobody else.

@@ -6,7 +6,7 @@ use retract_store::{Completion, Recovered};
 
 use crate::apply::Pushed;
 use crate::catalog::{Changes, Entry};
-use crate::catch_up::Mending;
+use crate::catch_up::Turns;
 use crate::contacts::Contacts;
 use crate::entropy::Digests;
 use crate::gossip::Gossip;
@@ -75,7 +75,9 @@ pub struct Node {
     pub(crate) saving: Saving,
     pub(crate) pulls: Pulls,
     pub(crate) transfers: Transfers,
-    pub(crate) mending: Mending,
+    /// Partial copies, and documents with automatic runs that this peer left open when it stopped.
+    pub(crate) mending: Turns,
+    pub(crate) resuming: Turns,
     pub(crate) handoffs: Handoffs,
     pub(crate) requests: Requests,
     pub(crate) surveys: Surveys,
@@ -114,7 +116,8 @@ impl Node {
             saving: Saving::default(),
             pulls: Pulls::default(),
             transfers: Transfers::default(),
-            mending: Mending::default(),
+            mending: Turns::default(),
+            resuming: Turns::default(),
             handoffs: Handoffs::default(),
             requests: Requests::default(),
             surveys: Surveys::default(),
@@ -199,6 +202,7 @@ impl Node {
             self.review_members();
             self.review_memory();
             self.mend_some();
+            self.resume_runs();
         }
         if now_ms - self.announced_ms >= ANNOUNCE_MS {
             self.announced_ms = now_ms;

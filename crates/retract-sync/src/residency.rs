@@ -64,7 +64,7 @@ pub(crate) struct Loading {
 #[derive(Default)]
 pub(crate) struct Residency {
     pub loading: BTreeMap<DocId, Loading>,
-    /// Documents that changed after their last stored summary.
+    /// Documents that changed after their last stored summary, or were left with automatic runs open.
     pub to_examine: VecDeque<DocId>,
     pub memory_bytes: usize,
     to_snapshot: VecDeque<DocId>,
@@ -106,7 +106,7 @@ impl Node {
         while self.residency.loading.len() < BACKGROUND_LOADS
             && let Some(doc) = self.residency.to_examine.pop_front()
         {
-            if self.docs.get(&doc).is_some_and(|entry| entry.summary_is_old) {
+            if self.docs.contains_key(&doc) {
                 self.ensure_loaded(doc);
             }
         }
@@ -140,7 +140,7 @@ impl Node {
         let damaged = built.damaged || lost_some;
         let access = std::mem::replace(&mut entry.summary, built.summary).access;
         if damaged || !entry.is_created() {
-            (entry.partial, entry.caught_up) = (true, false);
+            (entry.partial, entry.damaged, entry.caught_up) = (true, damaged, false);
             entry.checked.clear();
             // The change that restricted the document may be among those lost.
             entry.summary.access = access;
@@ -162,6 +162,7 @@ impl Node {
         if summary_was_old {
             self.changes.unannounced.insert(doc);
         }
+        self.look_for_open_runs(doc);
         if loading.wants_snapshot {
             self.want_snapshot(doc);
         }
@@ -193,7 +194,7 @@ impl Node {
             }
             let Some(doc) = self.residency.to_snapshot.pop_front() else { return };
             self.refresh_summary(doc);
-            let mark = self.mark();
+            let (mark, summary) = (self.mark(), self.stored_summary(doc));
             let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get_mut(&doc)) else { continue };
             if entry.snapshot_job.is_some() {
                 self.residency.to_snapshot.push_back(doc);
@@ -207,7 +208,7 @@ impl Node {
             }
             (entry.snapshot_job, live.tail_bytes) = (Some(mark), 0);
             self.residency.snapshots_running += 1;
-            let plan = SnapshotPlan { doc, mark, through: entry.appended, summary: entry.stored_summary() };
+            let plan = SnapshotPlan { doc, mark, through: entry.appended, summary };
             let from_disk = !std::mem::take(&mut live.disk_differs)
                 && live.document.memory_bytes() > self.tuning.copy_bytes
                 && !self.residency.compacting.contains_key(&doc);
@@ -234,11 +235,12 @@ impl Node {
     fn on_snapshot_made(&mut self, plan: SnapshotPlan, bytes: Vec<u8>) {
         self.residency.snapshots_running -= 1;
         let SnapshotPlan { doc, mark, through, summary } = plan;
+        let is_current = self.stored_summary(doc) == summary;
         if let Some(entry) = self.docs.get_mut(&doc).filter(|entry| entry.snapshot_job == Some(mark)) {
             entry.snapshot_job = None;
             if let Some(live) = self.live.get_mut(&doc) {
                 live.snapshot_bytes = bytes.len();
-                live.summary_is_stored &= entry.appended == through && entry.stored_summary() == summary;
+                live.summary_is_stored &= entry.appended == through && is_current;
             }
             self.counters.snapshots += 1;
             self.actions.push_back(Action::Disk(Request::Snapshot { doc: doc.0, through, bytes, summary }));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use retract_text::{AuthorKind, ChangeId, Document, Edit, Key, RunId, Signature};
 
 use crate::catalog::Role;
+use crate::catch_up::Standing;
 use crate::{DocId, EditRequest, Error, Node, PeerId, Time, Writer};
 
 /// How far back among a document's runs a peer looks for automatic ones that it left open.
@@ -169,6 +170,24 @@ impl Node {
         }
     }
 
+    /// After a load. If no client opens the document here again, this is what ends the runs.
+    pub(crate) fn look_for_open_runs(&mut self, doc: DocId) {
+        let Some(live) = self.live.get(&doc) else { return };
+        if open_automatic_runs(&live.document).any(|(_, signature)| signature.origin.parse() == Ok(self.me)) {
+            self.resuming.insert(doc);
+        }
+    }
+
+    pub(crate) fn resume_runs(&mut self) {
+        for doc in self.resuming.next_turn() {
+            if self.docs.get(&doc).is_none_or(|entry| entry.role == Role::Guest) || self.disk.failure.is_some() {
+                self.resuming.remove(doc);
+            } else if self.ensure_loaded(doc) && self.catch_up(doc, 0) == Standing::CaughtUp {
+                self.adopt_runs(doc);
+            }
+        }
+    }
+
     /// Takes up the automatic runs that this peer left open when it stopped, and old ones whose peer is no longer a
     /// replica. Runs once per load, after catching up, so that a run's end comes after all of its edits.
     pub(crate) fn adopt_runs(&mut self, doc: DocId) {
@@ -178,9 +197,8 @@ impl Node {
         }
         let (now_ms, length_ms) = (self.now.steady_ms, self.tuning.run_length_ms);
         let mut overdue = Vec::new();
-        for (run, signature) in live.document.runs().rev().take(LOOK_BACK) {
-            let tracked = live.activity.runs.get(&run).is_some_and(|recent| recent.began_ms.is_some());
-            if !signature.automatic || tracked || live.document.check_open(run).is_err() {
+        for (run, signature) in open_automatic_runs(&live.document) {
+            if live.activity.runs.get(&run).is_some_and(|recent| recent.began_ms.is_some()) {
                 continue;
             }
             let age_ms = self.now.unix_ms.saturating_sub(signature.time_ms);
@@ -190,6 +208,7 @@ impl Node {
                 let recent = Recent { writer: None, last_ms: now_ms, began_ms: Some(now_ms.saturating_sub(age_ms)) };
                 live.activity.runs.insert(run, recent);
                 live.activity.automatic.entry(signature.author.clone()).or_insert(run);
+                live.used_ms = Some(now_ms);
             } else if origin == Some(self.me)
                 || (age_ms >= 2 * length_ms
                     && origin.is_some_and(|peer| serving(peer) && !entry.others.contains(&peer)))
@@ -197,8 +216,14 @@ impl Node {
                 overdue.push(run);
             }
         }
+        self.resuming.remove(doc);
         self.end_runs(doc, overdue);
     }
+}
+
+fn open_automatic_runs(document: &Document) -> impl Iterator<Item = (RunId, &Signature)> {
+    let latest = document.runs().rev().take(LOOK_BACK);
+    latest.filter(|(run, signature)| signature.automatic && document.check_open(*run).is_ok())
 }
 
 fn check_author(document: &Document, run: RunId, writer: &Writer) -> Result<(), Error> {

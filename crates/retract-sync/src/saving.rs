@@ -53,6 +53,11 @@ impl Pending {
         self.older.as_ref().map(|older| older.since_ms).or(self.recent.front().map(|change| change.since_ms))
     }
 
+    fn count(&self) -> u64 {
+        let recent = self.recent.iter().filter(|change| change.written).count();
+        recent as u64 + self.older.as_ref().map_or(0, |older| older.count)
+    }
+
     fn position(&self, mark: Mark) -> Option<usize> {
         self.recent.binary_search_by_key(&mark, |change| change.mark).ok()
     }
@@ -96,6 +101,10 @@ impl Saving {
         !self.pending.is_empty()
     }
 
+    pub fn count(&self, doc: DocId) -> u64 {
+        self.pending.get(&doc).map_or(0, Pending::count)
+    }
+
     pub fn is_pending(&self, doc: DocId) -> bool {
         self.pending.contains_key(&doc)
     }
@@ -109,8 +118,7 @@ impl Saving {
     /// Each document with changes written here that are not saved: when the oldest was written, and how many there are.
     pub fn unsaved(&self) -> impl Iterator<Item = (u64, DocId, u64)> {
         self.pending.iter().filter_map(|(doc, pending)| {
-            let count = pending.recent.iter().filter(|change| change.written).count() as u64
-                + pending.older.as_ref().map_or(0, |older| older.count);
+            let count = pending.count();
             Some((pending.since_ms().filter(|_| count > 0)?, *doc, count))
         })
     }
@@ -121,6 +129,15 @@ impl Node {
 
     pub(crate) fn note_unsaved(&mut self, doc: DocId, head: Head) -> Mark {
         self.track(doc, head, true)
+    }
+
+    /// The count is from the last stored summary, so a crash can leave out the last few seconds' changes. They
+    /// spread all the same.
+    pub(crate) fn recover_unsaved(&mut self, doc: DocId, count: u64) {
+        if count > 0 {
+            let older = Some(Backlog { count, newest: self.mark(), since_ms: self.now.steady_ms });
+            self.saving.pending.insert(doc, Pending { older, ..Pending::default() });
+        }
     }
 
     fn track(&mut self, doc: DocId, head: Head, written: bool) -> Mark {
@@ -197,12 +214,15 @@ impl Node {
         if self.is_second_machine(from)
             && let Some(pending) = self.saving.pending.get_mut(&doc)
         {
-            pending.older.take_if(|older| older.newest < mark);
+            let had_backlog = pending.older.take_if(|older| older.newest < mark).is_some();
             let covered = pending.recent.iter().map(|change| change.mark).take_while(|other| *other < mark);
             for mark in covered.collect::<Vec<_>>() {
                 self.note_confirmed(doc, mark);
             }
             self.forget_if_saved(doc);
+            if had_backlog {
+                self.store_summary(doc);
+            }
         }
         self.on_handed_over(from, doc, mark);
     }

@@ -19,6 +19,8 @@ impl Node {
         let lag_ms = lags.iter().map(|(_, since_ms)| now_ms - since_ms).max().unwrap_or(0);
         lags.dedup_by_key(|(doc, _)| *doc);
         let held = || self.docs.iter().filter(|(_, entry)| entry.is_created());
+        let is_lagging = |doc: &DocId| lags.binary_search_by_key(doc, |(doc, _)| *doc).is_ok();
+        let filling = held().filter(|(doc, entry)| entry.partial && !is_lagging(doc));
         let short: Vec<DocId> = held().filter(|(_, entry)| self.counts_as_short(entry)).map(|(doc, _)| *doc).collect();
         let failing = |peer: &PeerId| !self.is_healthy(*peer) && self.member(*peer).is_some_and(|it| !it.is_laptop());
         Status {
@@ -36,12 +38,12 @@ impl Node {
                 .take(EXAMPLES)
                 .map(|(since_ms, doc, _)| (*doc, now_ms - since_ms))
                 .collect(),
-            behind: lags.len() as u64,
+            behind: (lags.len() + filling.count()) as u64,
             lag_ms,
             short_of_copies: short.len() as u64,
             short_examples: short.into_iter().take(EXAMPLES).collect(),
             handing_off: held().filter(|(_, entry)| entry.role == Role::Guest).count() as u64,
-            damaged: self.mending.len() as u64,
+            damaged: self.docs.values().filter(|entry| entry.damaged).count() as u64,
             links: self.links.open.len() as u64,
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
         }

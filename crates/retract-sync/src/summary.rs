@@ -20,8 +20,6 @@ pub const MIN_REPLICAS: usize = 3;
 /// Of homes and pins together.
 pub const MAX_REPLICAS: usize = 7;
 
-const FORMAT: u8 = 1;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub title: String,
@@ -99,14 +97,5 @@ impl Summary {
             Ok(at) => self.authors[at].1 = self.authors[at].1.max(time_ms),
             Err(at) => self.authors.insert(at, (author.to_owned(), time_ms)),
         }
-    }
-
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("a vector takes any length")
-    }
-
-    /// `None` for another format. A summary can always be made again from the document.
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
     }
 }

@@ -101,11 +101,12 @@ impl Node {
     /// `built` is the document, if every change in the snapshot rehashed and led to the same state.
     pub(crate) fn on_transfer_checked(&mut self, doc: DocId, bytes: Vec<u8>, built: Option<Box<Built>>) {
         let Some(built) = built.filter(|_| self.would_take_snapshot(doc)) else { return self.fail_transfer(doc) };
+        let summary = self.stored_summary(doc);
         let (Some(incoming), Some(entry)) = (self.transfers.incoming.get_mut(&doc), self.docs.get(&doc)) else {
             return;
         };
         incoming.stage = Stage::Storing(built);
-        let request = Request::Snapshot { doc: doc.0, through: entry.appended, bytes, summary: entry.stored_summary() };
+        let request = Request::Snapshot { doc: doc.0, through: entry.appended, bytes, summary };
         self.actions.push_back(Action::Disk(request));
         self.unload(doc);
         self.residency.loading.insert(doc, Loading::default());

@@ -139,3 +139,20 @@ fn only_its_author_writes_to_a_run() {
     assert_eq!(cluster.node("ada").edit(now, doc, &writer("lawyer"), &edit), Err(Error::NotYourRun(run)));
     assert_eq!(cluster.node("ada").close_run(now, doc, &writer("lawyer"), run), Err(Error::NotYourRun(run)));
 }
+
+#[test]
+fn a_run_left_open_by_a_crash_ends_though_nobody_returns_to_its_peer() {
+    // Before and after the peer has stored the document's summary.
+    for quiet_ms in [10, 4_000] {
+        let mut cluster = Cluster::tuned(&TRIO, Tuning { run_pause_ms: 6_000, ..Tuning::default() });
+        let doc = cluster.create("ada", "");
+        let run = cluster.append("ada", doc, "lawyer", None, "x").run;
+        cluster.pass(quiet_ms);
+        cluster.power_off("ada");
+        cluster.start("ada");
+        cluster.pass(5_000);
+        assert!(is_open(&mut cluster, "ben", doc, run));
+        cluster.pass(5_000);
+        assert!(!is_open(&mut cluster, "ben", doc, run));
+    }
+}

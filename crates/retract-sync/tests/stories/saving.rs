@@ -146,3 +146,20 @@ fn saving_resumes_at_once_when_an_origin_dies_between_two_pushes() {
     cluster.append_saved("ben", doc, " Please.");
     assert!(cluster.now().steady_ms - before < 100);
 }
+
+#[test]
+fn unsaved_changes_are_still_counted_after_a_restart_and_saved_ones_are_not() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.isolate("ada");
+    cluster.append("ada", doc, "lawyer", None, " Now.");
+    for expected in [2, 0] {
+        cluster.pass(4_000);
+        cluster.isolate("ada");
+        cluster.power_off("ada");
+        cluster.start("ada");
+        cluster.pass(1_000);
+        assert_eq!(cluster.node("ada").status().unsaved_changes, expected);
+        cluster.heal();
+    }
+}
