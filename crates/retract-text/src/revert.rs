@@ -192,7 +192,7 @@ impl Document {
         let chains = &history.run(run).chains;
         let cuts = match chains[..] {
             [chain] => [Op { chain, seq: end.seq + 1 }][..].into(),
-            _ => history.cuts(&[first_lv, last_lv]),
+            _ => history.cuts(&[first_lv, last_lv][..1 + usize::from(first_lv != last_lv)]),
         };
         let part = |&chain: &u32| {
             let held = history.chain(chain);

@@ -52,8 +52,10 @@ impl Document {
 
     /// Every change here that is not among `known` or their ancestors. Unknown heads are ignored.
     pub fn backlog(&self, known: &[Head]) -> Backlog {
-        let known: Vec<Lv> = known.iter().filter_map(|head| Some(self.history.find_head(head).ok()?.1)).collect();
-        Backlog { newest_first: self.history.graph.difference(&self.history.graph.heads, &known) }
+        let mut known: Vec<Lv> = known.iter().filter_map(|head| Some(self.history.find_head(head).ok()?.1)).collect();
+        known.sort_unstable();
+        known.dedup();
+        Backlog { newest_first: self.history.graph.beyond(&known) }
     }
 
     /// Takes the next changes off a backlog: about `max_bytes`, and at least one.

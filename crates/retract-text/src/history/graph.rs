@@ -21,6 +21,9 @@ pub(crate) struct Segment {
     parents: u32,
     /// It is one change. Otherwise each operation is a change, whose only parent is the one before.
     pub batch: bool,
+    /// How many heads the graph had once this was added, and the first change that names its last as a parent.
+    width: u16,
+    first_child: Lv,
 }
 
 /// A change is known here by the [`Lv`] of its last operation.
@@ -62,17 +65,32 @@ impl Graph {
     }
 
     pub fn push_segment(&mut self, first: Op, count: u32, batch: bool, parents: &[Lv]) -> u32 {
-        let clock = parents.iter().map(|&parent| self.clock(parent) + 1).max().unwrap_or(0);
-        let (lv, start) = (self.len, self.parents.len() as u32);
-        self.segments.push(Segment { lv, chain: first.chain, seq: first.seq, clock, parents: start, batch });
+        let (lv, start, mut clock) = (self.len, self.parents.len() as u32, 0);
+        for &parent in parents {
+            let index = self.segment_of(parent);
+            let is_last = parent + 1 == self.segment_end(index);
+            let segment = &mut self.segments[index];
+            clock = clock.max(segment.clock + (parent - segment.lv) + 1);
+            if is_last && segment.first_child == Lv::MAX {
+                segment.first_child = lv;
+                self.heads.retain(|head| *head != parent);
+            }
+        }
         self.parents.extend_from_slice(parents);
         self.len += count;
-        self.heads.retain(|head| !parents.contains(head));
         self.heads.push(self.len - 1);
+        let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
+        self.segments.push(Segment { lv, chain, seq, clock, parents: start, batch, width, first_child: Lv::MAX });
         self.segments.len() as u32 - 1
     }
 
+    #[inline]
     pub fn segment_of(&self, lv: Lv) -> usize {
+        // Where writers take turns, each segment is one operation, and counting back finds it at once.
+        let guess = self.segments.len().wrapping_sub((self.len - lv) as usize);
+        if self.segments.get(guess).is_some_and(|segment| segment.lv == lv) {
+            return guess;
+        }
         last_where(&self.segments, |segment| segment.lv <= lv)
     }
 
@@ -90,11 +108,6 @@ impl Graph {
         Op { chain: segment.chain, seq: segment.seq + (lv - segment.lv) }
     }
 
-    fn clock(&self, lv: Lv) -> u32 {
-        let segment = &self.segments[self.segment_of(lv)];
-        segment.clock + (lv - segment.lv)
-    }
-
     /// The operations of the change that holds `lv`.
     pub fn change_of(&self, lv: Lv) -> Range<Lv> {
         let index = self.segment_of(lv);
@@ -108,9 +121,49 @@ impl Graph {
         if segment.batch || segment.lv == change { self.segment_parents(index).into() } else { [change - 1][..].into() }
     }
 
-    /// The operations in `outer` and its ancestors that are not in `inner` and its ancestors, newest first.
-    /// Each range lies in one segment. The walk ends where the two meet.
-    pub fn difference(&self, outer: &[Lv], inner: &[Lv]) -> Vec<Range<Lv>> {
+    /// The operations that are not among `heads`, which has no repeats, and their ancestors. The newest come first, and
+    /// each range lies in one segment.
+    pub fn beyond(&self, heads: &[Lv]) -> Vec<Range<Lv>> {
+        let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads) };
+        let mut reached: BinaryHeap<Lv> = heads.iter().copied().filter(|&lv| lv >= floor).collect();
+        let mut found = Vec::new();
+        for (index, segment) in self.segments.iter().enumerate().rev() {
+            count_step();
+            let (mut start, end) = (segment.lv.max(floor), self.segment_end(index));
+            if start >= end {
+                break;
+            }
+            if let Some(&top) = reached.peek().filter(|&&lv| lv >= start) {
+                while reached.peek().is_some_and(|&lv| lv >= start) {
+                    reached.pop();
+                }
+                reached.extend(self.segment_parents(index).iter().filter(|&&parent| parent >= floor));
+                start = top + 1;
+            }
+            found.extend((start < end).then_some(start..end));
+        }
+        found
+    }
+
+    /// How many operations this replica held when its heads were those among `heads`, if they ever were. A client's
+    /// base is nearly always such a version with its own last change added, and then no older change needs a look.
+    pub fn prefix_in(&self, heads: &[Lv]) -> Option<Lv> {
+        let newest = heads.iter().copied().max()?;
+        let second = heads.iter().copied().filter(|&lv| lv < newest).max();
+        let was_head = |head: Lv, last: Lv| {
+            let index = self.segment_of(head);
+            head == last
+                || (head < last && head + 1 == self.segment_end(index) && self.segments[index].first_child > last)
+        };
+        let is_prefix = |&last: &Lv| {
+            let width = self.segments[self.segment_of(last)].width;
+            width < u16::MAX && heads.iter().filter(|&&head| was_head(head, last)).count() == usize::from(width)
+        };
+        [newest].into_iter().chain(second).find(is_prefix).map(|last| last + 1)
+    }
+
+    /// The same for any heads. It walks both sets of ancestors until they meet.
+    fn difference(&self, outer: &[Lv], inner: &[Lv]) -> Vec<Range<Lv>> {
         // At equal places the shared entry sorts higher, so it is taken first.
         let marked = outer.iter().map(|&lv| (lv, false)).chain(inner.iter().map(|&lv| (lv, true)));
         let mut queue: BinaryHeap<(Lv, bool)> = marked.collect();

@@ -241,10 +241,13 @@ impl History {
         if heads == &self.graph.heads[..] {
             return Cuts::new();
         }
-        let beyond = self.graph.difference(&self.graph.heads, heads);
-        let mut cuts: Cuts = beyond.iter().map(|range| self.graph.op(range.start)).collect();
-        cuts.sort_unstable();
-        cuts.dedup_by_key(|op| op.chain);
+        let beyond = self.graph.beyond(heads);
+        let mut cuts = Cuts::new();
+        for op in beyond.iter().rev().map(|range| self.graph.op(range.start)) {
+            if let Err(place) = cuts.binary_search_by_key(&op.chain, |cut| cut.chain) {
+                cuts.insert(place, op);
+            }
+        }
         cuts
     }
 }

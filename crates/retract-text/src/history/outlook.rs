@@ -27,8 +27,12 @@ impl History {
     #[inline]
     pub fn cuts_after(&self, heads: &[Lv], earlier: Option<Box<Outlook>>) -> Cuts {
         let helps = |earlier: &Outlook| {
-            let written_there = |&head: &Lv| earlier.heads.iter().all(|lv| self.graph.parents(head).contains(lv));
-            heads.iter().any(|&head| head < earlier.len) && heads.iter().any(written_there)
+            let next = (earlier.len < self.graph.len).then(|| self.graph.change_of(earlier.len).end - 1);
+            let written_there = |next: Lv| heads.contains(&next) && self.graph.parents(next) == earlier.heads;
+            // Each change seen since costs its parents, and each beyond a prefix costs one step.
+            let cost = (self.graph.len - earlier.len) as usize * heads.len();
+            let cheaper = |floor: Lv| ((self.graph.len - floor) as usize) < cost;
+            next.is_some_and(written_there) && !self.graph.prefix_in(heads).is_some_and(cheaper)
         };
         match earlier {
             Some(earlier) if helps(&earlier) => self.advance(*earlier, heads),
@@ -48,7 +52,10 @@ impl History {
             }
             arrived = graph.segment_end(graph.segment_of(arrived));
         }
-        let (mut cuts, mut queue) = (unseen.clone(), BinaryHeap::from(heads.to_vec()));
+        let floor = unseen.iter().map(|&cut| self.lv(cut)).min().unwrap_or(graph.len);
+        let may_be_unseen = |lv: &&Lv| **lv >= floor;
+        let (mut cuts, mut queue) =
+            (unseen.clone(), heads.iter().filter(may_be_unseen).copied().collect::<BinaryHeap<Lv>>());
         while let Some(top) = queue.pop() {
             count_step();
             let (index, Op { chain, seq }) = (graph.segment_of(top), graph.op(top));
@@ -58,7 +65,7 @@ impl History {
             if seq >= cut_of(&unseen, chain) {
                 let place = cuts.binary_search_by_key(&chain, |cut| cut.chain).expect("the chain has a cut");
                 cuts[place].seq = cuts[place].seq.max(seq + 1);
-                queue.extend(graph.segment_parents(index));
+                queue.extend(graph.segment_parents(index).iter().filter(may_be_unseen));
             }
         }
         cuts.retain(|cut| cut.seq < self.chain(cut.chain).next_seq);
