@@ -123,8 +123,9 @@ impl Node {
         let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
         let own_machine = &self.own_entry().profile.machine;
         let has_company = self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop());
+        let is_lone_founder = self.roster.len() == 1 && self.summaries().next().is_some();
         let knows_cluster = (has_company && !self.started_bare)
-            || (self.contacts.seeds.iter().all(is_known) && (has_company || self.summaries().next().is_some()));
+            || (self.contacts.seeds.iter().all(is_known) && (has_company || is_lone_founder));
         if !knows_cluster || self.ring.may_be_on_a_down_peer(doc) {
             Standing::CutOff
         } else if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {
