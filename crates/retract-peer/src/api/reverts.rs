@@ -1,8 +1,8 @@
 //! Reverts, their previews and undos, and the reports on them.
 
-use retract_api::{Code, Effect, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
+use retract_api::{Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
 use retract_sync::{Need, Outcome, Target};
-use retract_text::{ChangeId, Document, Hunk, Key, RunId, Selection, Unit, Version};
+use retract_text::{ChangeId, Document, Hunk, Key, RunId, Selection, Size, Unit, Version};
 
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
@@ -150,11 +150,9 @@ async fn receipt(
     let receipt = |document: &mut Document| {
         let retract_api::Revert { revert, state, runs, undone_by, .. } = views::revert(document, change.run)?;
         let effect = document.effect(change.run)?;
-        let moved = match previewed {
-            Some(previewed) => !document.holds(&previewed) || moved(&effect, &document.hunks_since(&previewed)?),
-            None => false,
-        };
         let (kept, changed) = (views::report(document, change.run, unit)?, !effect.is_empty());
+let moved = match previewed {
+            Some(previewed) => !document.holds(&previewed) || moved(&effect, &kept, document.hunks_since(&previewed)?, unit), None => false, };
         Ok(RevertReply {
             revert: Some(revert),
             state,
@@ -170,11 +168,21 @@ async fn receipt(
     Reply::written(saved, handle.read(receipt).await?)
 }
 
-/// Whether the revert removed or restored something other than it would have in the previewed text. If nobody
-/// touched its passages, each of its hunks is among the differences from that text, in order.
-fn moved(effect: &[Hunk], since_preview: &[Hunk]) -> bool {
-    let mut seen = since_preview.iter();
-    !effect.iter().all(|hunk| seen.any(|other| (&other.removed, &other.inserted) == (&hunk.removed, &hunk.inserted)))
+/// Whether the revert did something other than its preview showed. If nobody touched its passages, each of its hunks
+/// is among the differences from the previewed text, in order, and none of the other differences is at a kept place.
+fn moved(effect: &[Hunk], kept: &[Kept], since_preview: Vec<Hunk>, unit: Unit) -> bool {
+    let mut own = effect.iter().peekable();
+    let mut growth = Size::default();
+    for Hunk { at, removed, inserted } in since_preview {
+        let (start, end) = (at + growth, at + growth + Size::of(&inserted));
+        growth = growth + Size::of(&inserted) - Size::of(&removed);
+        let is_own = own.next_if(|hunk| hunk.removed == removed && hunk.inserted == inserted).is_some();
+        let next_place = kept.get(kept.partition_point(|place| place.at + place.len < start.get(unit)));
+        if !is_own && next_place.is_some_and(|place| place.at <= end.get(unit)) {
+            return true;
+        }
+    }
+    own.next().is_some()
 }
 
 pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -> Result<Reply<RevertReply>> {

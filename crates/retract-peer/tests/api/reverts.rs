@@ -144,3 +144,19 @@ fn kept_places_stay_marked_until_someone_settles_them() {
     assert_eq!(places(), json!([]), "the other marks on the settled passage went with it");
     settle(&json!({"id": "none"}), json!({})).refused(404, "not_found");
 }
+
+#[test]
+fn a_receipt_says_moved_only_if_the_runs_own_passages_changed_since_the_preview() {
+    let cluster = Cluster::start(3);
+    let (ada, agent) = (cluster.person(0, "ada"), cluster.agent(0));
+    let meanwhile = [(&ada, "invoice", "bill", false), (&ada, "60", "45", true), (&agent, "invoice", "bill", true)];
+    for (writer, old, new, moved) in meanwhile {
+        let doc = cluster.document(CONTRACT);
+        let (run, _) = redraft(&cluster, &doc);
+        ada.replace(&doc, None, "Delaware", "Wales").ok();
+        let previewed = ada.revert(&doc, json!({"run": run, "dry_run": true})).ok()["version"].take();
+        writer.replace(&doc, Some(run.as_str()).filter(|_| writer.token == agent.token), old, new).ok();
+        let receipt = ada.revert(&doc, json!({"run": run, "previewed": previewed})).ok();
+        assert_eq!(receipt["moved"] == true, moved, "{old} to {new}");
+    }
+}
