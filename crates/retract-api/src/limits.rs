@@ -22,3 +22,5 @@ pub const QUOTE_WORK: usize = 1 << 30;
 pub const BYTES_IN_FLIGHT: usize = 256 << 20;
 /// The bytes that may wait for a live client before it is dropped.
 pub const LIVE_BACKLOG_BYTES: usize = 4 << 20;
+/// The bytes in a live socket's first frame, which comes before its token has been checked.
+pub const HELLO_BYTES: usize = 256 << 10;

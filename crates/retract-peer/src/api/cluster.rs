@@ -1,6 +1,7 @@
 //! The caller, the cluster's state, and what an operator does to it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use axum::extract::State;
 use retract_api::{
@@ -16,6 +17,8 @@ use crate::access::{Claims, Revocation};
 
 /// How long a question to the whole cluster waits for a silent peer.
 const SURVEY_WAIT_MS: u64 = 2_000;
+/// Each peer answers such a question, so its asker pays by the size of the cluster.
+const SURVEY_COST_PER_PEER: Duration = Duration::from_micros(200);
 /// An edit that has waited this long for a second machine is at risk, rather than merely on its way.
 const UNSAVED_TOO_LONG_MS: u64 = 1_000;
 const MAX_AT_RISK: usize = 100;
@@ -38,7 +41,8 @@ pub(super) async fn me(State(api): State<Api>, Caller(claims): Caller) -> Result
     })
 }
 
-pub(super) async fn survey(api: &Api, query: Query) -> Result<Survey> {
+pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<Survey> {
+    api.pace.account(caller).pay(SURVEY_COST_PER_PEER * api.core.peek(|node| node.members().count() as u32));
     match api.core.request(Need::Survey(query), SURVEY_WAIT_MS).await? {
         Outcome::Surveyed(survey) => Ok(*survey),
         other => unreachable!("a survey ended in {other:?}"),
@@ -51,7 +55,7 @@ pub(super) fn peer_names(api: &Api, peers: &[PeerId]) -> Vec<String> {
 
 pub(super) async fn status(State(api): State<Api>, caller: Caller) -> Result<Reply<ClusterStatus>> {
     caller.require_unlimited()?;
-    let Survey { statuses, .. } = survey(&api, Query::Status).await?;
+    let Survey { statuses, .. } = survey(&api, &caller, Query::Status).await?;
     let by_peer: HashMap<PeerId, &Status> = statuses.iter().map(|status| (status.peer, status)).collect();
     let (mut peers, at_risk): (Vec<_>, _) = api.core.peek(|node| {
         let stuck = statuses.iter().flat_map(|status| &status.unsaved_examples);

@@ -129,7 +129,7 @@ pub(super) async fn list(
 /// The cluster's documents that pass the filter and that the caller may read, and the peers that did not answer.
 pub(super) async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<(Vec<(DocId, Summary)>, Vec<String>)> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
-    let mut survey = survey(api, Query::Documents(Filter { reader, ..filter })).await?;
+    let mut survey = survey(api, caller, Query::Documents(Filter { reader, ..filter })).await?;
     survey.documents.retain(|(doc, summary)| caller.may_read(*doc, summary));
     Ok((survey.documents, peer_names(api, &survey.silent)))
 }

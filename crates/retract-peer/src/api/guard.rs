@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::BodyDataStream;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -22,6 +22,8 @@ use crate::now_ms;
 /// A sender that pauses for this long in the middle of a body is given up.
 const BODY_SILENCE: Duration = Duration::from_secs(30);
 
+/// A reply of fewer bytes goes straight into the socket's buffer.
+const SMALL_REPLY: usize = 64 << 10;
 /// How long the rest of a refused body is read and thrown away.
 const LINGER: Duration = Duration::from_secs(10);
 
@@ -50,9 +52,32 @@ async fn serve(api: &Api, mut parts: Parts, body: &mut BodyDataStream, next: Nex
         }
         parts.extensions.insert(caller);
         parts.extensions.insert(RawBody(body));
-        Ok(next.run(Request::from_parts(parts, axum::body::Body::empty())).await)
+        let is_read = parts.method == Method::GET;
+        let response = next.run(Request::from_parts(parts, axum::body::Body::empty())).await;
+        if is_read { hold_until_sent(response, held).await } else { Ok(response) }
     };
     account.meter(answer).await
+}
+
+/// Counts a large reply against its reader until its last byte is written, which a stalled reader puts off for good.
+async fn hold_until_sent(response: Response, mut held: Held) -> Result<Response> {
+    struct Counted {
+        bytes: Bytes,
+        _held: Held,
+    }
+    impl AsRef<[u8]> for Counted {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    let size = response.body().size_hint().lower() as usize;
+    if size < SMALL_REPLY {
+        return Ok(response);
+    }
+    held.grow(size)?;
+    let (head, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, size).await.expect("a handler's reply is whole in memory");
+    Ok(Response::from_parts(head, Bytes::from_owner(Counted { bytes, _held: held }).into()))
 }
 
 fn bearer(headers: &HeaderMap) -> Result<&str> {

@@ -147,6 +147,11 @@ impl Account {
         .await
     }
 
+    /// Charges for time that a request will cost other peers.
+    pub fn pay(&self, cost: Duration) {
+        self.state().charge(Instant::now(), cost.min(MAX_CHARGE));
+    }
+
     /// Counts a request or a socket against the author's memory until the result is dropped.
     pub fn hold(self: &Arc<Self>) -> Result<Held> {
         let mut held = Held { account: self.clone(), bytes: 0 };

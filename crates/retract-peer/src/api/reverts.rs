@@ -151,8 +151,12 @@ async fn receipt(
         let retract_api::Revert { revert, state, runs, undone_by, .. } = views::revert(document, change.run)?;
         let effect = document.effect(change.run)?;
         let (kept, changed) = (views::report(document, change.run, unit)?, !effect.is_empty());
-let moved = match previewed {
-            Some(previewed) => !document.holds(&previewed) || moved(&effect, &kept, document.hunks_since(&previewed)?, unit), None => false, };
+        let moved = match previewed {
+            Some(previewed) => {
+                !document.holds(&previewed) || moved(&effect, &kept, document.hunks_since(&previewed)?, unit)
+            }
+            None => false,
+        };
         Ok(RevertReply {
             revert: Some(revert),
             state,

@@ -28,6 +28,9 @@ use crate::clock::{now_ms, random};
 /// Documents in hand at once. More finishes sooner, and bunches the work that typists on the replicas wait behind.
 const AT_ONCE: usize = 48;
 
+/// What a sweep counts against its caller's memory while it runs, which allows some thirty at once.
+const SWEEP_BYTES: usize = 8 << 20;
+
 /// Starts a sweep's name, and carries the format's version.
 const PREFIX: &str = "s1";
 
@@ -132,6 +135,9 @@ impl Sweeper {
         if self.action != SweepAction::Look {
             self.caller.require_writer()?;
         }
+        let account = self.api.pace.account(&self.caller);
+        let mut held = account.hold()?;
+        held.grow(SWEEP_BYTES)?;
         let author = Some((self.plan.author.clone(), self.plan.since_ms));
         let filter = Filter { author, limit: ALL_DOCUMENTS, ..Filter::default() };
         let (mut found, unreachable) = find(&self.api, &self.caller, filter).await?;
@@ -141,7 +147,11 @@ impl Sweeper {
         let progress = Arc::new(Mutex::new(pending.collect::<Vec<_>>()));
         let (name, action) = (self.plan.name(), self.action);
         // A task of its own goes on after the wait runs out or the client hangs up.
-        let work = tokio::spawn(self.visit_all(ids, progress.clone()));
+        let visits = self.visit_all(ids, progress.clone());
+        let work = tokio::spawn(async move {
+            account.meter(visits).await;
+            drop(held);
+        });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
         let finished = tokio::time::timeout(Duration::from_millis(patience), work).await.is_ok();
         let docs: Vec<SweptDoc> =

@@ -7,7 +7,7 @@ use retract_api::limits;
 use serde_json::json;
 use tungstenite::Message;
 
-use crate::support::{CONTRACT, Cluster};
+use crate::support::{CONTRACT, Cluster, eventually};
 
 #[test]
 fn malformed_requests_are_told_what_is_wrong() {
@@ -138,4 +138,44 @@ fn a_socket_that_talks_nonsense_is_told_and_closed() {
     let mut live = ada.socket(&doc);
     live.send(&[json!({"ping": {}})]);
     assert_eq!((&live.expect("error")["code"], live.next()), (&json!("unauthorized"), None));
+}
+
+#[test]
+fn a_socket_takes_large_frames_only_after_its_hello() {
+    let cluster = Cluster::start(4);
+    let doc = cluster.document("");
+    let (holders, others) = cluster.holders(&doc);
+    let paste = "x".repeat(2 * limits::HELLO_BYTES);
+    for ada in [holders[0], others[0]].map(|peer| cluster.person(peer, "ada")) {
+        let mut early = ada.socket(&doc);
+        // The peer may hang up before the frame's end.
+        early.socket.send(Message::text(paste.as_str())).ok();
+        assert!(early.next().is_none_or(|(_, error)| error["code"] == "too_large"));
+        let mut live = ada.live(&doc);
+        live.open_run(0);
+        live.send(&[json!({"edit": {"n": 1, "base": live.version, "splices": [{"at": 0, "insert": paste}]}})]);
+        live.await_saved(1);
+    }
+    assert!(cluster.settled_text(&doc) == paste.repeat(2));
+}
+
+#[test]
+fn replies_that_nobody_reads_use_up_their_readers_share_and_no_other() {
+    let cluster = Cluster::start(3);
+    // A control character takes six bytes of JSON, so each reply is 24 MB.
+    let doc = cluster.document(&"\u{1}".repeat(4_000_000));
+    let (ada, ben) = (cluster.person(0, "ada"), cluster.person(0, "ben"));
+    let unread_reply = || {
+        let mut socket = TcpStream::connect(ada.url.trim_start_matches("http://")).unwrap();
+        write!(socket, "GET {doc} HTTP/1.1\r\nhost: peer\r\nauthorization: Bearer {}\r\n\r\n", ada.token).unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        (&status == b"HTTP/1.1 200").then_some(socket)
+    };
+    let stalled: Vec<_> = std::iter::from_fn(unread_reply).take(20).collect();
+    assert_eq!(stalled.len(), limits::BYTES_IN_FLIGHT / 24_000_000);
+    assert!(ada.get(&doc).refused(429, "rate_limited")["retry_after_ms"].is_u64());
+    ben.get(&doc).ok();
+    drop(stalled);
+    eventually("the share comes back", || (ada.get(&doc).code == 200).then_some(()));
 }

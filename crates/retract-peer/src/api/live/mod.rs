@@ -7,24 +7,26 @@ mod lines;
 mod outbox;
 mod rooms;
 mod session;
+mod socket;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{FromRequestParts, Request, State};
+use axum::extract::{Request, State};
 use axum::response::Response;
 use bytes::Bytes;
-use futures_util::stream::SplitSink;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::SinkExt;
+use hyper::upgrade::OnUpgrade;
 use retract_api::live::{ClientMessage, Hello, PeerMessage};
-use retract_api::{Code, Read, limits};
+use retract_api::{Code, Read};
 use retract_sync::DocId;
 use tokio::time::timeout;
+use tungstenite::Message;
 
 use self::outbox::{Outbox, Urgency};
 pub use self::rooms::Rooms;
 use self::session::Session;
+use self::socket::Sink;
 use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
@@ -32,8 +34,6 @@ use super::{Api, relay};
 use crate::net::pacer::Pacer;
 use crate::now_ms;
 
-/// The library clears its whole read buffer before each read, so a large one costs time as well as memory.
-const READ_BUFFER_BYTES: usize = 2 << 10;
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// How long a closing connection gets to take its last lines.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
@@ -44,25 +44,20 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 pub(super) async fn connect(State(api): State<Api>, request: Request) -> Result<Response> {
     let (parts, _) = request.into_parts();
     let doc = relay::split_path(parts.uri.path()).expect("the route is a document's").0?;
-    let not_a_socket = |_| Failure::bad("this route takes only a WebSocket");
-    let upgrade = WebSocketUpgrade::from_request_parts(&mut parts.clone(), &api).await.map_err(not_a_socket)?;
+    let (upgrade, accepted) = socket::accept(&parts)?;
     if let Some(response) = relay::pass_on(&api, &parts, &Bytes::new()).await? {
         return Ok(response);
     }
-
-    let upgrade = upgrade
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(0)
-        .max_frame_size(limits::REQUEST_BYTES)
-        .max_message_size(limits::REQUEST_BYTES);
-    Ok(upgrade.on_upgrade(move |socket| serve(api, doc, socket)))
+    tokio::spawn(serve(api, doc, upgrade));
+    Ok(accepted)
 }
 
-async fn serve(api: Api, doc: DocId, socket: WebSocket) {
-    let (mut sink, mut frames) = socket.split();
+async fn serve(api: Api, doc: DocId, upgrade: OnUpgrade) {
+    let Ok(stream) = upgrade.await else { return };
+    let (mut sink, mut frames) = socket::open(stream).await;
     let outbox = Arc::new(Outbox::default());
     let read = async {
-        let first = timeout(HELLO_WAIT, session::next_frame(&mut frames)).await;
+        let first = timeout(HELLO_WAIT, frames.next()).await;
         let Some(first) = first.map_err(|_| Failure::new(Code::Unauthorized, "no hello came"))?? else { return Ok(()) };
         let (hello, rest) = first.split_once('\n').unwrap_or((&first, ""));
         let (handle, hello) = greet(api.clone(), doc, hello).await?;
@@ -81,8 +76,8 @@ async fn serve(api: Api, doc: DocId, socket: WebSocket) {
         }
         sink.close().await?;
         // Hanging up on unread data would reset the connection, and could destroy the last lines on their way.
-        while frames.next().await.transpose()?.is_some() {}
-        Ok::<_, axum::Error>(())
+        while let Ok(Some(_)) = frames.next().await {}
+        Ok::<_, tungstenite::Error>(())
     };
     timeout(FAREWELL_WAIT, farewell).await.ok();
 }
@@ -98,7 +93,7 @@ async fn greet(api: Api, doc: DocId, line: &str) -> Result<(Handle, Hello)> {
 }
 
 /// Sends all that has gathered as one frame, so that a busy connection costs fewer system calls per message.
-async fn write(outbox: &Outbox, sink: &mut SplitSink<WebSocket, Message>, pacer: &Pacer) -> Result<(), axum::Error> {
+async fn write(outbox: &Outbox, sink: &mut Sink, pacer: &Pacer) -> Result<(), tungstenite::Error> {
     let mut written = Instant::now();
     let mut heartbeat = tokio::time::interval_at(tokio::time::Instant::now() + HEARTBEAT, HEARTBEAT);
     loop {

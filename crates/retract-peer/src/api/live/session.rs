@@ -4,9 +4,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::ws::{Message, Utf8Bytes, WebSocket};
-use futures_util::StreamExt;
-use futures_util::stream::SplitStream;
 use retract_api::live::{
     self, ClientMessage, Cursor, Hello, LiveEdit, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
 };
@@ -14,10 +11,12 @@ use retract_api::{Code, limits};
 use retract_sync::{EditRequest, Node, Time, Writer};
 use retract_text::{ChangeId, OwnUndo, RunId, Version};
 use tokio::sync::mpsc;
+use tungstenite::Utf8Bytes;
 
 use super::lines;
 use super::outbox::Outbox;
 use super::rooms::{Answer, Client};
+use super::socket::Frames;
 use crate::access::Denied;
 
 use crate::api::extract::{parse_change, parse_run, parse_version, wait_ms};
@@ -33,7 +32,6 @@ const TURN: usize = 64;
 /// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
 const OPEN_WAIT_MS: u64 = 300;
 
-type Frames = SplitStream<WebSocket>;
 type Saving = Pin<Box<dyn Future<Output = Result<bool>> + Send + Sync>>;
 
 /// A request that is not yet saved, with those before it on which its change builds.
@@ -57,23 +55,6 @@ pub struct Session {
     previous_was_far: bool,
     /// The newest requests of this turn, whose saving nobody has asked for yet.
     written: Vec<(u64, ChangeId)>,
-}
-
-/// The next text frame, or `None` once the client has gone.
-pub async fn next_frame(frames: &mut Frames) -> Result<Option<Utf8Bytes>> {
-    loop {
-        match frames.next().await {
-            Some(Ok(Message::Text(text))) => return Ok(Some(text)),
-            Some(Ok(Message::Ping(_) | Message::Pong(_))) => {}
-            Some(Ok(Message::Binary(_))) => return Err(Failure::bad("frames must be text")),
-            Some(Ok(Message::Close(_))) | None => return Ok(None),
-            Some(Err(error)) => {
-                let too_large = matches!(error.into_inner().downcast_ref(), Some(tungstenite::Error::Capacity(_)));
-                let message = format!("a frame may be {} MiB", limits::REQUEST_BYTES >> 20);
-                return if too_large { Err(Failure::new(Code::TooLarge, message)) } else { Ok(None) };
-            }
-        }
-    }
 }
 
 impl Session {
@@ -129,6 +110,7 @@ impl Session {
         let (handle, outbox) = (self.handle.clone(), self.outbox.clone());
         let account = handle.api.pace.account(&handle.caller);
         let _held = account.hold()?;
+        frames.charge_to(account.clone());
         // A revocation that came during the welcome found nobody in the room.
         handle.api.core.gate().recheck(&handle.caller.0, now_ms())?;
         let (to_confirm, unsaved) = mpsc::channel(MAX_UNSAVED);
@@ -144,7 +126,8 @@ impl Session {
                     }
                 }
 
-                let Some(next) = next_frame(frames).await? else { return Ok(()) };
+                drop(frame);
+                let Some(next) = frames.next().await? else { return Ok(()) };
                 frame = next;
             }
         };
