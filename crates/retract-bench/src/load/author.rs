@@ -1,8 +1,7 @@
 //! One author on a live connection: sends each edit when it is due, and keeps it until it is saved.
 //!
-//! Each behaves as the project's own client for them does. An agent sends every token at once, on top of the last, like
-//! `retract-client`. A person has one request unanswered at a time and sends the keys typed meanwhile together, like the
-//! editor. Each key is still timed from when it was typed.
+//! Like the editor, an author has one request unanswered at a time, and sends what was typed meanwhile together. Each
+//! edit is still timed from when it was due. With `--pipeline`, agents send every token at once, on top of the last.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -152,21 +151,21 @@ impl Author {
                 Ok(())
             }
             (Some(_), Step::Edit(_)) if now_us() < due_us => self.listen(due_us).await,
-            (Some(run), Step::Edit(splices)) if self.script.kind == AuthorKind::Agent => {
-                self.upcoming = self.script.next();
-                self.edit(&run, vec![due_us], splices as usize).await
-            }
-            (Some(_), Step::Edit(_)) if !self.is_answered() => self.listen(u64::MAX).await,
+            (Some(_), Step::Edit(_)) if !self.is_answered() && !self.pipelines() => self.listen(u64::MAX).await,
             (Some(run), Step::Edit(_)) => {
-                let (mut keys, at_us) = (Vec::new(), now_us());
-                while let Some((due_us, Step::Edit(_))) = self.upcoming.filter(|(due_us, _)| *due_us <= at_us) {
-                    keys.push(due_us);
+                let (mut dues_us, mut splices, at_us) = (Vec::new(), 0, now_us());
+                while let Some((due_us, Step::Edit(count))) = self.upcoming.filter(|(due_us, _)| *due_us <= at_us) {
+                    dues_us.push(due_us);
+                    splices += count as usize;
                     self.upcoming = self.script.next();
                 }
-                let splices = keys.len();
-                self.edit(&run, keys, splices).await
+                self.edit(&run, dues_us, splices).await
             }
         }
+    }
+
+    fn pipelines(&self) -> bool {
+        self.visit.bench.options.pipeline && self.script.kind == AuthorKind::Agent
     }
 
     fn socket(&mut self) -> &mut Socket {

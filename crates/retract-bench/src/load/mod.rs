@@ -68,6 +68,9 @@ pub struct Options {
     /// How long a client waits for an answer before it moves to another replica.
     #[arg(long, default_value_t = 5_000)]
     pub patience_ms: u64,
+    /// Agents send each token without waiting for the last one's answer, so their base grows old under load.
+    #[arg(long)]
+    pub pipeline: bool,
     /// Where to write the histograms, for `merge`.
     #[arg(long)]
     pub out: Option<PathBuf>,

@@ -25,7 +25,7 @@ const WELCOME: Duration = Duration::from_secs(10);
 pub(super) struct Change<'a> {
     pub n: Option<u64>,
     pub id: Option<&'a str>,
-    pub version: &'a str,
+    pub version: Option<&'a str>,
     pub run: &'a str,
     #[serde(borrow)]
     pub patches: Vec<Patch<'a>>,
@@ -125,7 +125,9 @@ impl Socket {
 
     /// Headings part the clauses, so a patch is wholly before this one, in it, or after it.
     pub fn mirror(&mut self, change: &Change) {
-        change.version.clone_into(&mut self.version);
+        if let Some(version) = change.version {
+            version.clone_into(&mut self.version);
+        }
         for patch in &change.patches {
             let shift = |offset: usize| (offset + patch.insert.len()).saturating_sub(patch.delete);
             if patch.at < self.clause.start {
