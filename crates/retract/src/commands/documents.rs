@@ -115,18 +115,12 @@ struct Source {
     /// The text as it was at this version or change
     #[arg(long, value_name = "VERSION")]
     at: Option<String>,
-    /// Accept a peer's own copy while it cannot reach the others, as on a laptop that is offline
-    #[arg(long)]
-    stale: bool,
 }
 
 impl Source {
-    async fn find(&self, context: &Context) -> Result<retract_client::Doc> {
-        Ok(context.find_with(&self.doc, api::Read { stale: self.stale, ..Default::default() }).await?.0)
-    }
-
     async fn read(self, context: &Context) -> Result<api::Doc> {
-        Ok(self.find(context).await?.read_with(&api::ReadDoc { at: self.at, brief: false }).await?)
+        let (doc, _) = context.find(&self.doc).await?;
+        Ok(doc.read_with(&api::ReadDoc { at: self.at, ..Default::default() }).await?)
     }
 }
 
@@ -142,8 +136,8 @@ pub struct Print {
 impl Action for Print {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         if let Some(clause) = &self.clause {
-            let clause = self.source.find(context).await?.clause(clause).await?;
-            return context.print(&clause, |clause| say!("{}", terminal::block(&clause.text)));
+            let (doc, _) = context.find(&self.source.doc).await?;
+            return context.print(&doc.clause(clause).await?, |clause| say!("{}", terminal::block(&clause.text)));
         }
         context.print(&self.source.read(context).await?, |doc| {
             let unfinished = std::io::stdout().is_terminal() && !doc.text.ends_with('\n');
@@ -243,9 +237,13 @@ pub struct Edit {
 impl Action for Edit {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
-        let mut run = doc.start_run(&self.label).await?;
+        // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
+        let wait_ms = Some(250);
+        let opened = doc.open_run(api::OpenRun { label: self.label, wait_ms, ..Default::default() }).await?;
         let quote = api::Quote { find: self.find, replace: self.replace, clause: self.clause };
-        let (edited, closed) = (run.edit(vec![api::Edit::Quote(quote)]).await, run.close().await);
+        let (edits, run, base) = (vec![api::Edit::Quote(quote)], Some(opened.run.clone()), Some(opened.version));
+        let edited = doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
+        let closed = doc.close_run(&opened.run, &api::Write { key: None, wait_ms }).await;
         let edited = edited?;
         // The edit stands whatever happens from here on, so a later failure must not hide its receipt.
         if let Err(error) = closed {

@@ -93,6 +93,9 @@ struct Context {
 struct DocName {
     /// The document's ID, the start of it, or its whole title
     doc: String,
+    /// Accept a peer's own copy while it cannot reach the others, as on a laptop that is offline
+    #[arg(long)]
+    stale: bool,
 }
 
 pub async fn run(command: Command) -> Result<ExitCode> {
@@ -137,10 +140,7 @@ impl<T: Action> Call<T> {
 
 impl Context {
     async fn find(&self, name: &DocName) -> Result<(Doc, api::Doc)> {
-        self.find_with(name, api::Read::default()).await
-    }
-
-    async fn find_with(&self, name: &DocName, read: api::Read) -> Result<(Doc, api::Doc)> {
+        let read = api::Read { stale: name.stale, ..Default::default() };
         let (doc, about) = find_doc(&self.client, &name.doc, read).await?;
         let silent: Vec<_> = about.replicas.iter().filter(|peer| !peer.in_touch).map(|peer| &*peer.machine).collect();
         if !silent.is_empty() {

@@ -11,6 +11,9 @@ pub fn warn(message: &str) {
 pub fn error(error: &api::Error) {
     anstream::eprintln!("{} {}", paint(terminal::BAD, "error:"), terminal::block(&error.message));
     error.passages.iter().for_each(|passage| anstream::eprintln!("{}", excerpt(passage)));
+    if error.code == api::Code::CatchingUp {
+        anstream::eprintln!("To work on this peer's own copy, which may be old, pass --stale.");
+    }
 }
 
 /// `marked` is already safe to show. The words around it stop at the ends of its paragraph.

@@ -80,8 +80,7 @@ fn peers(status: &api::ClusterStatus, all: bool) {
     listed.sort_by_key(|peer| (&peer.office, &peer.machine, &peer.url));
     let row = |peer: &&api::PeerStatus| {
         let state = match peer {
-            api::PeerStatus { up: false, laptop: true, .. } => "laptop, away".into(),
-            api::PeerStatus { up: false, .. } => paint(BAD, "down"),
+            api::PeerStatus { up: false, laptop: false, .. } => paint(BAD, "down"),
             api::PeerStatus { disk_failure: Some(cause), .. } => paint(BAD, brief(cause, 60)),
             api::PeerStatus { damaged: damaged @ 1.., .. } => paint(BAD, format_args!("{damaged} damaged")),
             api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),

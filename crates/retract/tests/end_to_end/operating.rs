@@ -2,7 +2,7 @@
 
 use retract_client::{Client, api};
 
-use crate::cluster::{CONVERGENCE, Cluster, SOON, eventually, fail, replace, retract, splice, succeed};
+use crate::cluster::{CONVERGENCE, Cluster, SOON, eventually, fail, replace, retract, succeed};
 
 /// Enough documents that every one of a few peers holds some.
 async fn fill(cluster: &Cluster) -> Vec<(String, String)> {
@@ -139,9 +139,8 @@ async fn a_laptop_works_offline_through_a_restart_and_merges() {
     let own_copy = own.reading(api::Read { stale: true, ..Default::default() });
     let offline = own_copy.read().await.unwrap();
     assert_eq!(offline.text, "Pay within 30 days. Notices go by post.");
-    let (edits, base) = (vec![api::Edit::Splice(splice(38, 0, " or email"))], Some(offline.version));
-    let request = api::EditRequest { edits, base, wait_ms: Some(200), ..Default::default() };
-    assert!(!own_copy.edit(request).await.unwrap().saved);
+    let mut edit = cluster.command(laptop, "Lee", &["edit", "Terms", "by post", "by post or email", "--stale"]);
+    assert!(fail(edit.env("RETRACT_TOKEN", token.trim()), 3).contains("on one machine only"));
 
     cluster.kill([laptop]);
     cluster.spawn(laptop);
