@@ -28,12 +28,13 @@ pub struct Options {
     repeats: usize,
 }
 
-const FIGURES: [&str; 5] = [
+const FIGURES: [&str; 6] = [
     "Ready after a kill, ms",
     "Ready after a stop, ms",
     "Memory, MB",
     "Idle CPU, % of a core",
     "Idle bytes sent a second",
+    "Memory 30 s after the import, MB",
 ];
 
 pub fn run(options: &Options) -> Result<()> {
@@ -52,8 +53,9 @@ async fn measure(options: &Options, documents: usize, text: &str) -> Result<Samp
     let mut trio = Trio::new(&options.trio)?;
     trio.start_all().await?;
     let ids = create(&trio, documents, text).await?;
-    eprintln!("just after the import: {:.0} MB", resident_mb(&trio.process(0))?);
     let mut samples = Samples::default();
+    tokio::time::sleep(3 * WATCH).await;
+    (0..PEERS).try_for_each(|peer| resident_mb(&trio.process(peer)).map(|mb| samples.add(FIGURES[5], mb)))?;
     for peer in (0..PEERS).cycle().take(options.repeats) {
         for (figure, kill) in [(FIGURES[0], true), (FIGURES[1], false)] {
             trio.stop(peer, kill);
