@@ -8,9 +8,10 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::Core;
 use crate::handle::State;
+use crate::memory::Trimmer;
 use crate::net::links;
 
-/// How often idle connections are closed and laptops' expiry is checked.
+/// How often idle connections are closed, laptops' expiry is checked and free memory is given back.
 const CHORES_MS: u64 = 5_000;
 
 impl Core {
@@ -67,6 +68,7 @@ pub async fn run(core: &Core, mut completions: UnboundedReceiver<Vec<Completion>
     let clock = core.0.clock;
     let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let (mut alarm_ms, mut chores_ms) = (0, CHORES_MS);
+    let mut trimmer = Trimmer::default();
     loop {
         tokio::select! {
             biased;
@@ -76,6 +78,7 @@ pub async fn run(core: &Core, mut completions: UnboundedReceiver<Vec<Completion>
                 if now.steady_ms >= chores_ms {
                     chores_ms = now.steady_ms + CHORES_MS;
                     core.0.forwarder.close_idle();
+                    trimmer.review(core);
                     core.0.links.expel_laptops(&core.0.gate);
                 }
                 alarm_ms = u64::MAX;

@@ -10,6 +10,7 @@ mod config;
 mod disk;
 mod driver;
 mod handle;
+mod memory;
 mod metrics;
 mod net;
 mod peer;

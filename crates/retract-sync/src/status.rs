@@ -49,6 +49,11 @@ impl Node {
         }
     }
 
+    /// An estimate of what the loaded documents take.
+    pub fn memory_bytes(&self) -> usize {
+        self.residency.memory_bytes
+    }
+
     pub fn counters(&self) -> Counters {
         self.counters
     }

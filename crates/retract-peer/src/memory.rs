@@ -1,0 +1,33 @@
+//! Gives the memory of evicted documents back to the system, which the GNU allocator does not do unasked.
+
+use crate::Core;
+
+/// Trimming walks the whole heap and holds up allocations meanwhile, so it waits until it is worth this much.
+const WORTH_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Trimmer {
+    /// The most that the loaded documents have taken since the last trim.
+    peak_bytes: usize,
+}
+
+impl Trimmer {
+    /// A peer whose documents merely come and go reuses their memory, so only a fall by half counts.
+    pub fn review(&mut self, core: &Core) {
+        let bytes = core.peek(|node| node.memory_bytes());
+        self.peak_bytes = self.peak_bytes.max(bytes);
+        if self.peak_bytes - bytes >= WORTH_BYTES.max(bytes) {
+            self.peak_bytes = bytes;
+            tokio::task::spawn_blocking(trim);
+        }
+    }
+}
+
+fn trim() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code)]
+    // SAFETY: It takes no pointer, touches only memory that is free, and may be called from any thread.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
