@@ -121,9 +121,7 @@ impl Coverer<'_, '_> {
         let window = &*self.window;
         let hid = |piece: &Piece| piece.state == State::Hidden && window.hiding_runs(piece).any(|hider| hider == run);
         let mut hidden: SmallVec<[isize; 4]> = site.pieces.clone().filter(|&index| hid(&window[index])).collect();
-        let taken = || window.pieces(self.overwritten.clone()).filter(|piece| piece.state == State::Taken);
-        if hidden.is_empty() || (!self.wrote && taken().all(|piece| window.stands_for(piece, run))) {
-            // Removing only the run's words does not cost the original.
+        if hidden.is_empty() || (!self.wrote && !self.deletes_surroundings(&hidden, run)) {
             return;
         }
         let related =
@@ -159,6 +157,31 @@ impl Coverer<'_, '_> {
                 break;
             }
         }
+    }
+
+    /// Whether the burst deleted text that stood beside `hidden` before the run hid it. Removing only the run's words,
+    /// or clearing away later debris along with them, does not cost the original.
+    fn deletes_surroundings(&self, hidden: &[isize], run: RunIx) -> bool {
+        let (window, history) = (&*self.window, &self.window.document.history);
+        let hidden_since = LazyCell::new(|| {
+            let ends = hidden.iter().flat_map(|&index| {
+                let (slots, marks) = (window[index].slots(), window[index].stretch.marks);
+                let withdrawn =
+                    (window[index].stretch.writer != Standing::InEffect).then(|| history.writer(slots.first()));
+                let hiders = [slots.start, slots.end - 1].map(|n| window.document.marks.hiders(marks, n));
+                hiders
+                    .into_iter()
+                    .flatten()
+                    .filter(|&(kind, op)| window.document.acts(kind, op))
+                    .map(|(_, op)| op)
+                    .chain(withdrawn)
+            });
+            ends.filter(|op| window.run_of(op.chain) == run).map(|op| history.clock(op)).min()
+        });
+        let mut taken = window.pieces(self.overwritten.clone()).filter(|piece| piece.state == State::Taken);
+        taken.any(|piece| {
+            !window.stands_for(piece, run) && Some(history.clock(history.writer(piece.slots().first()))) < *hidden_since
+        })
     }
 
     /// The edits that wrote the run's overwritten text, if each of them replaced something by itself.
