@@ -60,6 +60,7 @@ impl Scenario {
             copy_bytes: one_of(rng, &[0, usual.copy_bytes]),
             unsynced_bytes: one_of(rng, &[2_000, usual.unsynced_bytes, usual.unsynced_bytes]),
             run_pause_ms: one_of(rng, &[1_000, usual.run_pause_ms]),
+            scrub_ms: 2_000,
             ..usual
         };
         let copy_bytes = if tuning.snapshot_after_bytes == 300 { 0 } else { tuning.copy_bytes };

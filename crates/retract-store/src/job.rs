@@ -26,6 +26,7 @@ pub struct Finished(pub(crate) io::Result<Outcome>);
 #[derive(Debug)]
 pub(crate) enum Work {
     Load(Load),
+    Check(Load),
     Snapshot { doc: DocKey, through: Ticket, note: Note, bytes: Vec<u8> },
     Blob { name: String, bytes: Vec<u8> },
     Segment { number: u64, bytes: u64 },
@@ -37,7 +38,7 @@ pub(crate) enum Outcome {
     Answer(Completion),
     Snapshot { doc: DocKey, through: Ticket, note: Note },
     Segment,
-    Removed,
+    Nothing,
 }
 
 #[derive(Debug)]
@@ -52,6 +53,10 @@ impl Job {
     pub fn run<D: Disk>(self, disk: &D) -> Finished {
         let outcome = match self.work {
             Work::Load(load) => Ok(Outcome::Answer(Completion::Loaded { doc: load.doc, stored: load.run(disk) })),
+            Work::Check(load) if load.run(disk).damaged => {
+                Ok(Outcome::Answer(Completion::SnapshotWanted { doc: load.doc }))
+            }
+            Work::Check(_) => Ok(Outcome::Nothing),
             _ if self.broken.load(Ordering::Relaxed) => Err(io::Error::other("an earlier write failed")),
             Work::Snapshot { doc, through, note, bytes } => {
                 let name = Name::Snapshot { doc, generation: note.generation };
@@ -60,7 +65,7 @@ impl Job {
             Work::Blob { name, bytes } => files::write_sealed(disk, &Name::Blob(name.clone()), &bytes)
                 .map(|()| Outcome::Answer(Completion::BlobStored { name })),
             Work::Segment { number, bytes } => files::write_segment(disk, number, bytes).map(|()| Outcome::Segment),
-            Work::Remove(name) => remove(disk, &name).map(|()| Outcome::Removed),
+            Work::Remove(name) => remove(disk, &name).map(|()| Outcome::Nothing),
         };
         self.broken.fetch_or(outcome.is_err(), Ordering::Relaxed);
         Finished(outcome)

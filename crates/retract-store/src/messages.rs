@@ -18,6 +18,8 @@ pub enum Request {
     Summarize { doc: DocKey, summary: Vec<u8> },
     /// Reads a document with every earlier append. Answered by [`Completion::Loaded`], also for an unknown one.
     Load { doc: DocKey },
+    /// Reads a document only to check its checksums. Answered by [`Completion::SnapshotWanted`] if one fails.
+    Check { doc: DocKey },
     /// Replaces the document's snapshot, and its appends up to `through`, with `bytes`. That includes all that the
     /// document held at start-up, and clears any damage. `summary` describes `bytes`. Later appends stay as the tail.
     /// Answered by [`Completion::SnapshotStored`], unless the document is dropped first, or an earlier request for it
@@ -48,7 +50,7 @@ pub enum Completion {
     BlobStored {
         name: String,
     },
-    /// The document's tail keeps an old log segment from being deleted. Send a [`Request::Snapshot`] or a
+    /// The document is damaged, or its tail keeps an old log segment from going. Send a [`Request::Snapshot`] or a
     /// [`Request::Drop`] soon. Few are outstanding at a time, and an ignored one is repeated as the log grows.
     SnapshotWanted {
         doc: DocKey,

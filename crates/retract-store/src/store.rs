@@ -115,6 +115,9 @@ impl<D: Disk> Store<D> {
                 self.staged_jobs.push(Work::Load(load));
             }
             _ if self.failed => {}
+            Request::Check { doc } => {
+                self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::Check(Load::new(doc, entry))))
+            }
             Request::Append { doc, changes, ticket } => self.append(doc, &changes, ticket),
             Request::Summarize { doc, summary } => {
                 // While a snapshot is on its way, the summary might describe changes that only the snapshot holds.
@@ -142,7 +145,7 @@ impl<D: Disk> Store<D> {
             Ok(Outcome::Answer(answer)) => self.answers.push(answer),
             Ok(Outcome::Snapshot { doc, through, note }) => self.adopt_snapshot(doc, through, note),
             Ok(Outcome::Segment) => self.next_segment = NextSegment::Ready,
-            Ok(Outcome::Removed) => {}
+            Ok(Outcome::Nothing) => {}
             Err(error) => self.fail(&error),
         }
     }

@@ -116,8 +116,10 @@ fn damage_after_the_start_is_found_on_reading() {
     let mut peer = Peer::new();
     peer.snapshot(A, "whole");
     peer.commit(&[(A, "tail"), (B, "one"), (B, "two")]);
+    assert_eq!(peer.ask(Request::Check { doc: A }), []);
     peer.flip("whole", BODY);
     peer.flip("one", BODY);
+    assert_eq!(peer.ask(Request::Check { doc: A }), [Completion::SnapshotWanted { doc: A }]);
     assert_eq!([peer.read(A), peer.read(B)], ["tail !", "two !"]);
 }
 

@@ -4,12 +4,15 @@
 //! and needs at least one whole copy to have been compared with its own.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use retract_store::Request;
 
 use crate::apply::Arrival;
 use crate::catalog::Role;
 use crate::pull::Consulted;
 use crate::wire::Mark;
-use crate::{DocId, Node, PeerId};
+use crate::{Action, DocId, Node, PeerId};
 
 const DOCUMENTS_PER_TURN: usize = 16;
 
@@ -36,6 +39,8 @@ pub(crate) struct Poll {
 pub(crate) struct Turns {
     docs: BTreeSet<DocId>,
     last: Option<DocId>,
+    /// The document whose stored bytes were checked last, and when.
+    scrubbed: Option<(DocId, u64)>,
 }
 
 impl Turns {
@@ -171,6 +176,21 @@ impl Node {
         }
         self.changes.unsummed.insert(doc);
         self.store_summary(doc);
+    }
+
+    /// Has the store check the next document, if that is due. It asks for a snapshot of a damaged one, and the load
+    /// for that starts the mending.
+    pub(crate) fn scrub_one(&mut self) {
+        // Beginning anywhere lets a peer that restarts often still get round to all.
+        let (last, at_ms) = self.mending.scrubbed.unwrap_or_else(|| (self.new_doc_id(), self.started_ms));
+        self.mending.scrubbed = Some((last, at_ms));
+        let next = self.docs.range((Excluded(last), Unbounded)).chain(&self.docs).next();
+        if let Some((&doc, _)) = next
+            && self.now.steady_ms - at_ms >= self.tuning.scrub_ms / self.docs.len() as u64
+        {
+            self.mending.scrubbed = Some((doc, self.now.steady_ms));
+            self.actions.push_back(Action::Disk(Request::Check { doc: doc.0 }));
+        }
     }
 
     /// Completes partial copies without waiting for a client to ask for them.

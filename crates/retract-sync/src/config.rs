@@ -48,6 +48,9 @@ pub struct Tuning {
     pub orphan_bytes: usize,
     /// Writes are refused while this much waits for the disk.
     pub unsynced_bytes: usize,
+    /// Every document's stored bytes are checked once in this time, so that damage to an idle one is mended before
+    /// its other copies rot too. At most two are read a second. An hour to a week.
+    pub scrub_ms: u64,
     /// An automatic run ends after this pause, or at this age.
     pub run_pause_ms: u64,
     pub run_length_ms: u64,
@@ -71,6 +74,7 @@ impl Default for Tuning {
             background_pulls: 16,
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,
+            scrub_ms: 86_400_000,
             run_pause_ms: 60_000,
             run_length_ms: 600_000,
         }

@@ -202,6 +202,7 @@ impl Node {
             self.review_members();
             self.review_memory();
             self.mend_some();
+            self.scrub_one();
             self.resume_runs();
         }
         if now_ms - self.announced_ms >= ANNOUNCE_MS {
