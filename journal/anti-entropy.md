@@ -36,7 +36,9 @@ partition of the hottest document on paper showed the problem, and a story test 
 rejected by reasoning: on a LAN it would put 40,000 changes ahead of the live edits on the same link.
 
 A peer with nothing of a long history takes a snapshot. It replays and rehashes that off the event loop, so it trusts the
-sender no more than it would for single changes.
+sender no more than it would for single changes. Refilling a real peer with 3 million keystrokes took 1.8 s and 5.7 MB
+that way, and 2.0 s and 23.9 MB as changes. The guess had been a hundredfold saving. But that history was typed in 1,800
+large changes. With a change of about 50 bytes for each keystroke it would be 150 MB, which was not measured.
 
 ## What went wrong
 
@@ -46,3 +48,6 @@ sender no more than it would for single changes.
 - For half a second after each import, status called the new document short of copies, for the same reason.
 - A guest gets no pushes, but its copy appeared in lists. The peer that had created a document listed it after it had
   been restricted. Lists now leave guests out.
+- A home with an empty disk took a laptop's copy of a document that its owner could no longer read, since it had no
+  access list to check, and passed the laptop's later edits on to the other homes. Found by reading, then shown by a
+  story test. It now asks the other servers first.

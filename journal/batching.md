@@ -24,3 +24,21 @@ The second row is there because plain pacing would hold a lone agent that waits 
 
 Holding a push only while an earlier one is unanswered, as Nagle's algorithm does, was rejected on paper. With a round
 trip of 2 ms it still sends about 1,000 frames a second on the hottest link, where a pace of 3 ms sends 333.
+
+## Measurements
+
+Fifty two-core machines at 25,000 edits/s, one run each. The paced runs also paced the clients' sockets, which is a
+separate mechanism, so the fall in packets is that of both together.
+
+| Links | Packets a second, median machine | Busiest machine | Keystroke p50 |
+| --- | --- | --- | --- |
+| Not paced | 5,811 | 21,410 | 8.6 ms |
+| **3 ms** | 4,770 | 11,209 | 8.6 ms |
+| 5 ms | 4,695 | 10,924 | 9.4 ms |
+
+Pacing halves the packets of the machines that hold the hottest documents, and changes the median machine by a fifth. Most
+of a peer's three dozen links carry a message every few tens of milliseconds, and no tolerable delay batches those. Going
+from 3 ms to 5 saved 3% of the packets and cost 0.8 ms.
+
+These runs say nothing about p99. The longer answers made agents' bases older, and the hottest document then collapsed
+under the cost of edits at old bases.

@@ -117,7 +117,7 @@ impl Node {
 
     pub(crate) fn on_listing(&mut self, from: PeerId, mark: Mark, differing: u64, docs: Vec<(DocId, Version)>) {
         for (doc, version) in docs {
-            if self.link_may_touch(from, doc) {
+            if self.link_may_write(from, doc) {
                 self.on_have(from, doc, version);
             }
         }

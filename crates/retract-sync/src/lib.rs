@@ -15,6 +15,7 @@ mod handoff;
 mod ids;
 mod interface;
 mod jobs;
+mod laptops;
 mod links;
 mod member;
 mod node;

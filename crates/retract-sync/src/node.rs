@@ -277,12 +277,6 @@ impl Node {
         }
     }
 
-    /// A laptop neither reads nor writes what its owner may not read. It may bring a document that is new here.
-    pub(crate) fn link_may_touch(&self, peer: PeerId, doc: DocId) -> bool {
-        let Some(link) = self.links.open.get(&peer) else { return false };
-        link.owner().is_none_or(|owner| self.docs.get(&doc).is_none_or(|entry| entry.summary.may_read(owner)))
-    }
-
     fn dispatch_doc(&mut self, from: PeerId, doc: DocId, message: DocMessage, encoded: &[u8]) {
         let needs_document = match &message {
             DocMessage::Push { .. } => self.disk.failure.is_none(),
@@ -295,10 +289,7 @@ impl Node {
         }
         match message {
             DocMessage::Pull { mark, .. } if !self.link_may_touch(from, doc) => self.say_absent(from, doc, mark),
-            _ if !self.link_may_touch(from, doc) => {}
-            // A partial copy may lack the change that restricted the document. The laptop will ask again.
-            DocMessage::Pull { .. } | DocMessage::AskPart { .. }
-                if !self.links.is_server(from) && self.is_partial_copy(doc) => {}
+            _ if !self.link_may_say(from, doc, &message) => {}
             DocMessage::Push { mark, urgency, change } => {
                 self.on_push(doc, Pushed { origin: from, mark, urgency }, change)
             }
@@ -320,10 +311,6 @@ impl Node {
                 }
             }
         }
-    }
-
-    fn is_partial_copy(&self, doc: DocId) -> bool {
-        self.docs.get(&doc).is_some_and(|entry| entry.partial && entry.is_created())
     }
 
     /// Keeps a message until its document is in memory. If there is no room, the sender's repeat makes up for it.

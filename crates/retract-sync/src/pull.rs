@@ -15,6 +15,8 @@ use crate::{DocId, MIN_REPLICAS, Node, PeerId};
 const LAG_GRACE_MS: u64 = 40;
 /// Over a long link, up to this many times as many documents catch up at once.
 const FAR_PULLS_FACTOR: usize = 10;
+/// Lags past this many are found again by a later comparison.
+const MAX_LAGS: usize = 500_000;
 const STALL_MS: u64 = 150;
 const REPEAT_MS: u64 = 500;
 /// A pull or a cursor that makes no progress for this long is dropped.
@@ -138,6 +140,9 @@ impl Node {
         }
         if let Some(lag) = self.pulls.lags.get_mut(&(doc, peer)) {
             (lag.newer, lag.noted) = (Some(version), noted);
+            return;
+        }
+        if self.pulls.queue.len() >= MAX_LAGS {
             return;
         }
         self.pulls.lags.insert((doc, peer), Lag { version, newer: None, noted, since_ms: now_ms });

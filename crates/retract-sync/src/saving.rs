@@ -18,6 +18,9 @@ const DISK_POLL_MS: u64 = 2;
 /// A change that is asked about later than this many others is confirmed afresh, like a retry.
 const LOOK_BACK: usize = 64;
 
+/// Confirmations that wait for a stalled disk. Those past this many are asked for again.
+const MAX_OWED: usize = 200_000;
+
 /// A deadline, and the request that has it.
 type Wait = (u64, Ticket);
 
@@ -314,7 +317,7 @@ impl Node {
         let Some(entry) = home.filter(|_| self.disk.failure.is_none()) else { return };
         if entry.appended <= self.disk.durable {
             self.links.tell(peer, doc, message);
-        } else {
+        } else if self.saving.owed.len() < MAX_OWED {
             self.saving.owed.push_back((self.disk.appended, peer, doc, message));
         }
     }

@@ -1,6 +1,6 @@
 //! Moving a long history to a peer that has none of it, as one snapshot and not as its changes.
 //!
-//! The snapshot is about a hundredth of their size, and is made and checked off the event loop. The pull that led to
+//! The snapshot is a fraction of their size, and is made and checked off the event loop. The pull that led to
 //! it waits meanwhile, and then fetches the rest. If anything goes wrong, that pull fetches everything.
 
 use std::collections::BTreeMap;

@@ -1,8 +1,9 @@
 //! Pins, offline work, and what a laptop may have.
 
+use retract_store::MemoryDisk;
 use retract_sync::*;
 
-use crate::cluster::{Cluster, writer};
+use crate::cluster::{Cluster, creation, writer};
 
 /// Three servers, and Lou's laptop with one pinned document.
 fn office() -> (Cluster, DocId) {
@@ -97,4 +98,37 @@ fn a_laptop_gives_no_orders() {
     let (now, ada) = (cluster.now(), cluster.id("ada"));
     assert!(cluster.node("laptop").drain(now, ada).is_err());
     assert!(cluster.node("laptop").revoke(now, "token").is_err());
+}
+
+#[test]
+fn an_empty_server_does_not_let_in_what_the_others_would_refuse() {
+    let (mut cluster, doc) = office();
+    restrict(&mut cluster, doc, "clerk");
+    cluster.append("laptop", doc, "lou", None, " Late.");
+    cluster.restart_with("cyd", MemoryDisk::default());
+    // Cyd gets the roster, and then hears from the laptop alone.
+    while !cluster.node("cyd").is_ready() {
+        cluster.pass(1);
+    }
+    cluster.cut("cyd", "ada");
+    cluster.cut("cyd", "ben");
+    cluster.pass(5_000);
+    cluster.heal();
+    cluster.pass(5_000);
+    for name in ["ada", "ben", "cyd"] {
+        assert_eq!(cluster.own_text(name, doc), "Pay.");
+    }
+}
+
+#[test]
+fn a_document_made_offline_reaches_its_homes() {
+    let (mut cluster, _) = office();
+    cluster.isolate("laptop");
+    let doc = cluster.node("laptop").new_doc_id();
+    let change = cluster.written("laptop", creation(doc, "Draft.", None), 0).unwrap();
+    cluster.pass(5_000);
+    cluster.heal();
+    cluster.pass(1_000);
+    assert!(cluster.is_saved("laptop", doc, change));
+    assert_eq!(cluster.read("ben", doc).unwrap(), "Draft.");
 }
