@@ -31,6 +31,7 @@ impl Disk {
         let threads = vec![
             spawn("commit", move || commit_until_stopped(store, &arrivals, &jobs, &completions, &times)),
             spawn("bulk", move || {
+                crate::peer::yield_to_typing();
                 for job in waiting_jobs {
                     results.send(Work::Finished(job.run(&folder))).ok();
                 }

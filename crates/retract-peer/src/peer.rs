@@ -89,7 +89,7 @@ impl Drop for Peer {
 }
 
 /// Lowers the calling thread's priority, so that on one core the event loop runs first. Only Linux sets it per thread.
-fn yield_to_typing() {
+pub(crate) fn yield_to_typing() {
     #[cfg(target_os = "linux")]
     rustix::process::nice(5).ok();
 }

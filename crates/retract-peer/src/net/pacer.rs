@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 /// The gap grows or shrinks by one step after each window.
 const WINDOW: Duration = Duration::from_millis(20);
 const STEP: Duration = Duration::from_millis(1);
+/// Leaves a keystroke most of its 20 ms. Gaps of 10 ms saved no more packets.
+const MAX_STEPS: u32 = 6;
+/// Writes in a window, so 1,000 a second. One client that waits for each answer stays about there, unslowed.
+const BUDGET: u32 = 20;
 
-pub struct Pacer {
-    /// Writes to live sockets in a window, and the longest gap in steps.
-    knobs: [u32; 2],
-    state: Mutex<State>,
-}
+pub struct Pacer(Mutex<State>);
 
 struct State {
     window: Instant,
@@ -25,37 +25,32 @@ struct State {
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        let trial = std::env::var("RETRACT_PACE").ok();
-        let trial = trial.and_then(|text| text.split(',').flat_map(str::parse).collect::<Vec<_>>().try_into().ok());
-        Self { knobs: trial.unwrap_or([20, 6]), state: Mutex::new(State { window: now, writes: 0, steps: 0 }) }
+        Self(Mutex::new(State { window: now, writes: 0, steps: 0 }))
     }
 
-    /// Waits until a client's socket that was last written to at `last` may be written to again, and counts that write.
+    /// Waits until a socket that was last written to at `last` may be written to again, and counts that write.
     pub async fn client_turn(&self, last: &mut Instant) {
-        wait(last, self.gap(Instant::now())).await;
+        let now = Instant::now();
+        // Timers fire on the next whole millisecond, which adds half of one on average.
+        let due = *last + self.gap(now).saturating_sub(STEP / 2);
+        *last = now;
+        if due > now {
+            tokio::time::sleep_until(due.into()).await;
+            *last = Instant::now();
+        }
     }
 
     fn gap(&self, now: Instant) -> Duration {
-        let mut state = self.state.lock().expect("no holder of the lock panics");
+        let mut state = self.0.lock().expect("no holder of the lock panics");
         let elapsed = now.saturating_duration_since(state.window);
         if elapsed >= WINDOW {
             let windows = elapsed.div_duration_f32(WINDOW) as u32;
-            let over = state.writes > self.knobs[0].saturating_mul(windows);
-            let steps = if over { self.knobs[1].min(state.steps + 1) } else { state.steps.saturating_sub(windows) };
+            let over = state.writes > BUDGET.saturating_mul(windows);
+            let steps = if over { MAX_STEPS.min(state.steps + 1) } else { state.steps.saturating_sub(windows) };
             *state = State { window: now, writes: 0, steps };
         }
         state.writes += 1;
         STEP * state.steps
-    }
-}
-
-/// Timers fire on the next whole millisecond, so a wait of less than half of one is skipped and the rest are centred.
-async fn wait(last: &mut Instant, gap: Duration) {
-    let due = *last + gap.saturating_sub(STEP / 2);
-    *last = Instant::now();
-    if due > *last {
-        tokio::time::sleep_until(due.into()).await;
-        *last = Instant::now();
     }
 }
 
