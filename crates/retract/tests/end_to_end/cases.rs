@@ -1,4 +1,4 @@
-//! Plays `tests/cases.toml` on three real peers. The head of that file explains its steps.
+//! Plays the cases in `tests/` on three real peers. The head of `cases.toml` explains their steps.
 
 use std::collections::HashMap;
 
@@ -64,8 +64,9 @@ struct Player<'a> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_case_holds_on_real_peers() {
-    let File { case: cases } = toml::from_str(include_str!("../../../../tests/cases.toml")).unwrap();
-    assert!(cases.len() >= 51);
+    let files = [include_str!("../../../../tests/cases.toml"), include_str!("../../../../tests/more-cases.toml")];
+    let cases: Vec<_> = files.iter().flat_map(|file| toml::from_str::<File>(file).unwrap().case).collect();
+    assert!(cases.len() > 51);
     let cluster = Cluster::start(REPLICAS).await;
     let mut failures = Vec::new();
     for case in cases {
