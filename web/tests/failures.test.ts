@@ -106,3 +106,22 @@ test("typing in a run that only a dead peer has waits, until the typist sends it
   await world.agreeOn("One. Two. Three.", doc, [ana], [1, 2]);
   await ana.saved();
 });
+
+test("without locks, as over plain HTTP, a second tab leaves the first's typing alone and a reload keeps it", async () => {
+  const doc = await create("One.");
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.page.context().addInitScript(() => Object.defineProperty(navigator, "locks", { value: undefined }));
+  await ana.page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  await ana.page.reload();
+  await ana.place("One.");
+  await ana.network.setDown(true);
+  await ana.type(" Two.");
+  const second = new Tab(await ana.page.context().newPage());
+  await second.page.goto(ana.page.url());
+  await second.shows("No peer can be reached");
+  await ana.page.reload();
+  await ana.place("One. Two.");
+  await ana.type(" Three.");
+  await ana.network.setDown(false);
+  await world.agreeOn("One. Two. Three.", doc, [ana, second]);
+});

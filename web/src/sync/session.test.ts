@@ -156,3 +156,11 @@ test("typing that its peer lost in a crash is sent afresh, once that peer has as
   expect(script.screen.toString()).toBe("one two");
   expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 3, insert: " two" }] });
 });
+
+test("a colleague's word that starts with the same letter is not mistaken for one's own", async () => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, "a");
+  await script.type(2, "nd");
+  script.other("v1", { at: 1, insert: "as " }).answer("c1", "v2", { at: 4, insert: "a" });
+  expect(script.screen.toString()).toBe("[as and]");
+});

@@ -1,0 +1,59 @@
+# How the editor stays in step
+
+The browser holds no replica. It has a text, and a peer that turns splices at a `base` into changes. Typing must not
+wait, and must show exactly once whatever happens to the tab, the socket or the peer. The code is in `web/src/sync`.
+
+## The problem
+
+A change is a function of its run, its base and its splices. So an edit that is sent again unchanged shows once, on any
+peer. But an editor must also move its unconfirmed typing past other people's changes, and a moved edit is a different
+change. When a socket closes with an edit unanswered, nobody knows whether a peer has it.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A replica in the browser | Not tried. It would need the engine as WebAssembly and a document's whole history in each tab. |
+| Rebase all that is unconfirmed and send it again, as `@codemirror/collab` does with one authority | Tried as a one-line change to the finished code. The random test ended with 67 characters doubled, of 1,664. |
+| Freeze what was sent, but show others' changes while it is unanswered | Reasoned, not built. Later typing then rests on "that version plus my edit", which no version names, so after a failover it has to be placed by a text diff. |
+| Freeze what was sent, and hold others' changes back until it is answered | Chosen. |
+
+Holding back costs others' changes at most one round trip, and only while one is typing. In return all that is unsaved is
+one chain: a version, the frozen requests, then the drafts, each relative to the one before. The chain needs no text. So:
+
+- A failover replays it on the next replica. Drafts typed offline go at their own old base, and the engine merges them by
+  position in the history. No diff places anyone's words.
+- Storage holds only the chain, a few hundred bytes, so it is written synchronously before each send. With the takeover
+  of stored chains switched off, the random test lost typing at a reload.
+- What a closed tab left can be sent by any later tab, without opening the document.
+
+## When the answer comes
+
+The screen shows a prediction, and the peer may have put the edit elsewhere among concurrent ones. The editor tries both
+orders for ties, keeps one if it gives the peer's text, and otherwise diffs the stretches that differ. The text is the
+peer's either way. Only the caret and the unsent letters depend on the guess.
+
+I expected the browser tests to fail with the diff alone. They passed, because their typists use different letters. The
+diff goes wrong when both type the same letter at one spot: it takes the colleague's `a` of `as` for one's own, and `as and`
+comes out as `ands a`. That is now a scripted test, which fails without the tie step.
+
+## When a replica lacks the base
+
+A base can include changes that only the dead peer had. Often another browser brings them, so the editor keeps trying.
+Each request lists the peers that may hold it. If there are none, or the last of them is back, reaches every replica and
+still lacks the base, the request is rebased unasked. Otherwise a rebase could double it, so the editor waits and offers
+a button that says so. A timeout that rebased by itself would break the promise silently.
+
+To make this rare, the first edit of a run waits up to a second for the run's opening to be saved, since an opening cannot
+be rebuilt elsewhere.
+
+## What went wrong
+
+- **Input methods.** I assumed that CodeMirror shields a composition from other changes. With a colleague typing on the
+  same line, Chromium committed the half-composed `か` and began again. The chain made the fix small: others' changes are
+  held back until the composition ends, while its steps still go out, each based on the last.
+- **Windows line ends.** The editor splits lines at `\n` only, so that its offsets are the peer's. I first guessed from
+  the caret's last position whether it was stepping over `\r\n`. That made End jump to the next line. The break is now an
+  atomic range.
+- **The outline.** `content-visibility` on a thousand rows was meant to make them free. A trace showed 3.4 ms of
+  intersection tests for each keystroke, against 0.1 ms in a short document. Only the rows near the window are drawn now.
