@@ -187,7 +187,8 @@ impl Node {
         self.pulls
             .active
             .retain(|(doc, _), pull| now_ms - pull.progress_ms < ABANDON_MS || self.transfers.is_receiving(*doc));
-        let stalled = |pull: &Pull| pull.sent_ms.is_some_and(|sent_ms| now_ms - sent_ms >= pull.repeat_ms);
+        let writable = self.check_writable().is_ok();
+        let stalled = |pull: &Pull| writable && pull.sent_ms.is_some_and(|sent_ms| now_ms - sent_ms >= pull.repeat_ms);
         let due = self.pulls.active.iter().filter(|(_, pull)| stalled(pull)).map(|(key, _)| *key);
         for (doc, peer) in due.collect::<Vec<_>>() {
             if !self.pulls.is_streaming_from_other(doc, peer) && !self.transfers.is_receiving(doc) {
@@ -279,9 +280,10 @@ impl Node {
             Some(end) if live.document.holds(&end) => {
                 self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true }, slice.quality);
             }
-            // A slice was lost or refused. The pull is repeated when its time comes.
+            // The disk is behind, so some of the slice was refused. That is no reason to back off from the sender.
+            _ if !writable => pull.repeat_ms = 1,
+            // A slice was lost. The pull is repeated when its time comes.
             Some(_) => {}
-            None if !writable => {}
             None if second => pull.repeat_ms = 0,
             None => {
                 (pull.sent_ms, pull.progress_ms) = (Some(self.now.steady_ms), self.now.steady_ms);
