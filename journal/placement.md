@@ -80,3 +80,11 @@ miss would be a wrong 404 for the second or so until the old home's offer arrive
   most of the peers was never given up on. It now counts machines.
 - A guest that became a home again trusted what it had heard as a guest, and served a text that was seconds old
   (seed 16471).
+
+## At the end of a long partition
+
+The grace period's clock went on running for a peer that was cut off. Once its first links were back it had a majority
+again, and marked the neighbours that it had yet to redial as down. They corrected that within a second, so no check
+failed, but documents moved just when the 5-second promise was running. A peer now gives no verdict for 10 s after being
+outnumbered. And it no longer starts to fetch a document that it has stopped being a home for. With one of three offices
+cut off from 300 documents, the two changes cut the copies handed off after the heal from 677 to 303, where 300 are needed.

@@ -15,6 +15,8 @@ use crate::{Action, Error, Member, MemberState, Node, PeerId, Profile, Ring, Tim
 const FANOUT: usize = 8;
 /// An operator's order must outrank whatever the peer says about itself meanwhile.
 const ORDER_STEP: u64 = 1_000;
+/// After a partition, links come back one at a time. Those that are last must not be taken for dead.
+const RELINK_MS: u64 = 10_000;
 const ASK_EVERY_MS: u64 = 500;
 /// While news keeps coming, digests differ anyway, so asking is mostly waste.
 const ASK_WHILE_BUSY_EVERY_MS: u64 = 3_000;
@@ -26,6 +28,8 @@ pub(crate) struct Gossip {
     news: BTreeSet<PeerId>,
     revoked_news: Vec<String>,
     changed_ms: u64,
+    /// When this peer last reached no more than half of its neighbours' machines.
+    outnumbered_ms: u64,
     asked_ms: Option<u64>,
     /// How often a newcomer has asked for its first roster.
     unanswered: u32,
@@ -310,7 +314,10 @@ impl Node {
         };
         // A peer that reaches only a minority is more likely the one that is cut off. Machines count, not peers:
         // one dead machine can have had most of them.
-        if 2 * machines(true) > machines(false) {
+        if 2 * machines(true) <= machines(false) {
+            self.gossip.outnumbered_ms = self.now.steady_ms;
+        }
+        if self.now.steady_ms - self.gossip.outnumbered_ms >= RELINK_MS.min(self.tuning.grace_ms) {
             for member in watched {
                 if self.contacts.absent_ms(member.id(), self.now.steady_ms) >= self.tuning.grace_ms {
                     self.adopt(Member { down: true, ..(*member).clone() });

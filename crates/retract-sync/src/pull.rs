@@ -9,7 +9,7 @@ use crate::apply::Arrival;
 use crate::contacts::Reach;
 use crate::ids::{all_peers_of, mix};
 use crate::wire::{DocMessage, Mark, Quality, Slice};
-use crate::{DocId, MIN_REPLICAS, Node, PeerId};
+use crate::{DocId, MAX_REPLICAS, MIN_REPLICAS, Node, PeerId};
 
 /// A change that is missing is usually on its way, so a pull waits this long first.
 const LAG_GRACE_MS: u64 = 40;
@@ -170,6 +170,9 @@ impl Node {
             }
             self.pulls.queue.pop_front();
             let Some(mut lag) = self.pulls.lags.remove(&(doc, peer)) else { continue };
+            if !self.docs.contains_key(&doc) && !self.may_belong_here(doc) {
+                continue;
+            }
             if self.holds(doc, &lag.version) {
                 let Some(newer) = lag.newer.take().filter(|newer| !self.holds(doc, newer)) else { continue };
                 (lag.version, lag.since_ms) = (newer, now_ms);
@@ -179,6 +182,12 @@ impl Node {
             self.pulls.lags.insert((doc, peer), lag);
             self.pulls.queue.push_back((now_ms + LAG_GRACE_MS, doc, peer));
         }
+    }
+
+    /// While many members change at once, a peer can be a document's home for a moment. If it turns out to be one
+    /// after all, the next change of the roster leads to another comparison.
+    fn may_belong_here(&self, doc: DocId) -> bool {
+        self.own_entry().is_laptop() || self.ring.homes(doc, MAX_REPLICAS).contains(&self.me)
     }
 
     pub(crate) fn repeat_pulls(&mut self) {

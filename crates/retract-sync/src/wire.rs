@@ -8,7 +8,7 @@ use serde_bytes::{ByteBuf, Bytes};
 
 use crate::{DocId, Member, PeerId, Query, Status, Summary};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Mark = u64;

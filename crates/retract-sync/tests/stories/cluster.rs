@@ -56,7 +56,7 @@ impl Cluster {
 
     /// Each peer in the office named by its first letter.
     pub fn in_offices(names: &[Name]) -> Self {
-        let mut cluster = Self::default();
+        let mut cluster = Self { tuning: Tuning { grace_ms: 10_000, ..Tuning::default() }, ..Self::default() };
         names.iter().for_each(|name| cluster.add(name, |profile| profile.office = name[..1].into()));
         cluster.pass(2_000);
         cluster
@@ -113,6 +113,10 @@ impl Cluster {
 
     pub fn isolate(&mut self, name: Name) {
         self.names().into_iter().for_each(|other| self.cut(name, other));
+    }
+
+    pub fn mend(&mut self, one: Name, other: Name) {
+        self.cuts.retain(|pair| ![(one, other), (other, one)].contains(pair));
     }
 
     pub fn heal(&mut self) {

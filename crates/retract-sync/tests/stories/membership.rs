@@ -96,6 +96,14 @@ fn a_peer_that_is_cut_off_declares_nobody_down() {
     cluster.pass(15_000);
     assert!(cluster.node("eve").members().all(|member| !member.down));
     assert_eq!(cluster.node("ada").members().filter(|member| member.down).count(), 1);
+
+    // Nor when its links come back one at a time.
+    for name in &FIVE[..4] {
+        cluster.mend("eve", name);
+        cluster.pass(1_000);
+    }
+    let corrected = cluster.node("ada").members().filter(|member| member.incarnation > 0);
+    assert_eq!(corrected.map(|member| &member.profile.name).collect::<Vec<_>>(), ["eve"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use retract_sync::*;
 use retract_text::{Splice, Unit};
 
-use crate::cluster::{Cluster, OFFICE_ROUND_TRIP_MS, creation, writer};
+use crate::cluster::{Cluster, Name, OFFICE_ROUND_TRIP_MS, creation, writer};
 
 #[test]
 fn an_edit_is_saved_within_the_office_that_has_two_homes() {
@@ -45,4 +45,29 @@ fn a_far_office_gets_a_long_backlog_within_five_seconds_of_the_heal() {
         assert_eq!(cluster.node("c").summary(doc).unwrap().version, version);
     }
     assert_eq!(cluster.own_text("c", hot).len(), 300_000);
+}
+
+#[test]
+fn an_office_cut_off_past_the_grace_period_keeps_working_and_merges() {
+    let names: Vec<Name> = (0..18).map(|number| &*format!("{}{number}", ["a", "b", "c"][number % 3]).leak()).collect();
+    let mut cluster = Cluster::in_offices(&names);
+    let docs: Vec<DocId> = (0..300).map(|_| cluster.node("a0").new_doc_id()).collect();
+    docs.iter().for_each(|doc| _ = cluster.begin("a0", creation(*doc, "", None), 1_000));
+    cluster.pass(8_000);
+    let homes: Vec<Vec<Name>> = docs.iter().map(|doc| cluster.holders(*doc)).collect();
+    let (away, rest): (Vec<Name>, Vec<Name>) = names.iter().partition(|name| name.starts_with('c'));
+    away.iter().for_each(|one| rest.iter().for_each(|other| cluster.cut(one, other)));
+    cluster.pass(20_000);
+    assert!(cluster.node("a0").members().any(|member| member.down));
+    for (doc, homes) in docs.iter().zip(&homes) {
+        cluster.append(homes[0], *doc, "lawyer", None, "a");
+        cluster.append(homes[2], *doc, "lawyer", None, "c");
+    }
+    cluster.heal();
+    cluster.pass(5_000);
+    for (doc, homes) in docs.iter().zip(&homes) {
+        assert!(homes.iter().all(|name| cluster.node(name).summary(*doc).unwrap().chars == 2));
+    }
+    cluster.pass(10_000);
+    assert_eq!(docs.iter().map(|doc| cluster.holders(*doc)).collect::<Vec<_>>(), homes);
 }
