@@ -17,9 +17,11 @@ pub fn routes() -> Router {
     })
 }
 
-/// Opens a document, and selects a run, for someone who is signed in. It holds no token, so it is safe to pass on.
-pub fn link(peer_url: &str, doc: &str, run: Option<&str>) -> String {
-    format!("{peer_url}/#doc={doc}{}", run.map(|run| format!("&run={run}")).unwrap_or_default())
+/// A link into the editor. `token` signs in, `doc` opens a document and `run` selects a run in it. The fields follow
+/// the `#`, which a browser sends to no server.
+pub fn link(peer_url: &str, fields: &[(&str, &str)]) -> String {
+    let fields: Vec<_> = fields.iter().map(|(name, value)| format!("{name}={value}")).collect();
+    format!("{peer_url}/#{}", fields.join("&"))
 }
 
 fn serve(path: &str, request: &HeaderMap) -> Response {

@@ -302,7 +302,7 @@ impl Action for Share {
         context.receipt(&about, saved, |about| {
             let who = about.authors.as_ref().map_or("everyone with a token".into(), |names| line(&names.join(", ")));
             say!("“{}” is open to {who}.", line(&about.title));
-            say!("{}", line(&crate::editor::link(&context.client.url(), &about.id, None)));
+            say!("{}", line(&crate::editor::link(&context.client.url(), &[("doc", &about.id)])));
         })
     }
 }

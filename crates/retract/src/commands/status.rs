@@ -41,6 +41,9 @@ impl Action for Status {
             say!("{}\n", verdict(status));
             peers(status, self.all);
             at_risk(&status.at_risk);
+            if status.peers.iter().any(|peer| !peer.up && !peer.laptop) {
+                say!("\nIf a machine is gone for good, this gives up on it at once: retract drain MACHINE");
+            }
         })?;
         Ok(if status.safe { done } else { ExitCode::from(NOT_SAFE) })
     }

@@ -132,7 +132,7 @@ fn report(sweep: &api::Sweep, again: &str) {
     if !sweep.unreachable.is_empty() {
         render::warn(&format!("no answer from {}, so documents may be missing", sweep.unreachable.join(", ")));
     }
-    if sweep.docs.is_empty() {
+    if sweep.docs.is_empty() && sweep.unreachable.is_empty() {
         return say!("That author has no runs to take back in that time.");
     }
     let row = |doc: &api::SweptDoc| {

@@ -56,7 +56,10 @@ pub fn run(demo: Demo) -> Result<()> {
     }
     let token = operate::mint(&cluster.file().key_file, &operate::login_name(), Kind::Person)?;
     say!("\nThe cluster is still up. Open the editor to read the redline or undo the revert:\n");
-    say!("  {}\n", operate::editor_link(&cluster.file().peers[0].url, &token, Some(&doc)));
+    say!(
+        "  {}\n",
+        crate::editor::link(&cluster.file().peers[0].url, &[("token", &token), ("doc", &doc), ("run", &run)])
+    );
     let flag = if dir == operate::default_dir() { String::new() } else { format!(" --dir {}", dir.display()) };
     say!("Or, in another terminal: retract show {} {}{flag}", short(&doc), short(&run));
     say!("Ctrl-C stops the cluster.");

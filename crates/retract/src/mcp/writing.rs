@@ -54,7 +54,7 @@ impl Tools {
             let closed = doc.close_run(&find_run(&doc, &call.run).await?, &api::Write::default()).await?;
             let passages = doc.redline(&closed.run).await?.passages;
             Ok(json!({
-                "review_link": crate::editor::link(&self.client.url(), doc.id(), Some(&closed.run)),
+                "review_link": crate::editor::link(&self.client.url(), &[("doc", doc.id()), ("run", &closed.run)]),
                 "saved": closed.saved,
                 "changes": page(passages.iter().map(reviewing::passage), None),
                 "note": passages.is_empty().then_some("This run changed nothing."),

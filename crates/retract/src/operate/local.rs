@@ -49,7 +49,10 @@ impl Up {
             println!("With one peer no edit can count as saved, since that takes two.\n");
         }
         let token = mint(&file.key_file, &super::login_name(), Kind::Admin)?;
-        println!("Open the editor: {}\nCtrl-C stops the cluster.", editor_link(&file.peers[0].url, &token, None));
+        println!(
+            "Open the editor: {}\nCtrl-C stops the cluster.",
+            crate::editor::link(&file.peers[0].url, &[("token", &token)])
+        );
         cluster.watch(signals);
         Ok(())
     }
@@ -59,11 +62,6 @@ impl Up {
 pub fn default_dir() -> PathBuf {
     let data = std::env::var_os("XDG_DATA_HOME").filter(|data| !data.is_empty()).map(PathBuf::from);
     data.or_else(|| Some(std::env::home_dir()?.join(".local/share"))).unwrap_or_default().join("retract")
-}
-
-/// Opens the editor signed in. A browser sends no server what follows the `#`.
-pub fn editor_link(url: &str, token: &str, doc: Option<&str>) -> String {
-    format!("{url}/#token={token}{}", doc.map(|doc| format!("&doc={doc}")).unwrap_or_default())
 }
 
 /// `cluster.json`, which exists while the cluster runs.

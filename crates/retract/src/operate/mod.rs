@@ -11,7 +11,7 @@ mod signals;
 use std::path::PathBuf;
 
 pub use keys::{login_name, mint, name};
-pub use local::{ClusterFile, LocalCluster, default_dir, editor_link};
+pub use local::{ClusterFile, LocalCluster, default_dir};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

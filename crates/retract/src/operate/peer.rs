@@ -9,7 +9,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use super::editor_link;
 use super::settings::Settings;
 use super::signals::Signals;
 
@@ -43,7 +42,7 @@ impl Args {
         } else {
             // Only to a terminal: a service's output ends up in a log, where a token does not belong.
             if let Some(token) = owner.filter(|_| std::io::stdout().is_terminal()) {
-                println!("Open the editor: {}", editor_link(&peer.profile().url, &token, None));
+                println!("Open the editor: {}", crate::editor::link(&peer.profile().url, &[("token", &token)]));
             }
             signals.interrupt(std::future::pending::<()>());
         }

@@ -208,3 +208,33 @@ async fn a_sweep_takes_back_one_author_everywhere_and_can_be_undone() {
     assert_has(&run(3, &["sweep", "undo", sweep]), &["Restored 8 edits in 8 documents"]);
     all_say(TERMS.replace("Pay", "Settle").replace("post", "fax")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sweep_that_could_not_reach_every_document_says_so_and_resumes() {
+    let mut cluster = Cluster::start(5).await;
+    let mut docs = Vec::new();
+    for index in 0..8 {
+        let id = cluster.import(&format!("Contract {index}"), TERMS).await.id().to_owned();
+        replace(&cluster.client(0, "agent").doc(&id), "post", "fax").await;
+        docs.push(cluster.agreed(&id, 0..5, SOON).await);
+    }
+    let holds_first = |peer: &usize| docs[0].replicas.iter().any(|replica| replica.url == cluster.peers[*peer].url);
+    let (lost, left): (Vec<_>, Vec<_>) = (0..5).partition(holds_first);
+    cluster.kill(lost.clone());
+    let output = cluster.command(left[0], "Rosa", &["sweep", "start", "agent"]).output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{report}");
+    let suggested: Vec<_> = report.split_once("To go on: retract").expect(&report).1.split_whitespace().collect();
+
+    for &peer in &lost {
+        cluster.spawn(peer);
+    }
+    for doc in &docs {
+        cluster.agreed(&doc.id, 0..5, SOON).await;
+    }
+    succeed(&mut cluster.command(lost[0], "Rosa", &["status", "--wait", "60"]));
+    assert_has(&succeed(&mut cluster.command(lost[0], "Ravi", &suggested)), &["Took back 8 edits in 8 documents"]);
+    for doc in &docs {
+        assert_eq!(cluster.agreed(&doc.id, 0..5, SOON).await.text, TERMS);
+    }
+}
