@@ -6,5 +6,6 @@ mod laptops;
 mod membership;
 mod memory;
 mod offices;
+mod regressions;
 mod reverting;
 mod saving;
