@@ -168,3 +168,20 @@ fn a_stalled_reader_is_dropped_while_others_go_on_and_then_catches_up() {
     again.expect("welcome");
     assert!(again.text() == block.repeat(40));
 }
+
+#[test]
+fn a_sparse_client_gets_a_version_at_the_end_of_each_row_of_changes() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document("");
+    let (mut typist, ben) = (cluster.person(0, "ada").live(&doc), cluster.person(0, "ben"));
+    let run = typist.open_run(0);
+    let mut watcher = ben.socket(&doc);
+    watcher.send(&[json!({"hello": {"token": ben.token, "sparse": true}})]);
+    watcher.expect("welcome");
+    let mut requests = typing(1, &run, &typist.version, 0, "one two");
+    requests.push(json!({"cursor": {"anchor": 7, "head": 7}}));
+    typist.send(&requests);
+    let changes: Vec<Value> = (0..7).map(|_| watcher.expect("change")).collect();
+    assert!(changes.iter().all(|change| change["digest"].is_u64()) && changes[0]["version"].is_null());
+    assert_eq!((watcher.text().as_str(), watcher.version), ("one two", ben.version(&doc)));
+}

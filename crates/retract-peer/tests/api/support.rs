@@ -283,7 +283,7 @@ impl Live {
     }
 
     fn apply(&mut self, content: &Value) {
-        self.version = string(&content["version"]);
+        self.version = content["version"].as_str().unwrap_or_default().to_owned();
         if let Some(text) = content["text"].as_str() {
             self.mirror = text.encode_utf16().collect();
         }

@@ -1,10 +1,12 @@
 //! Messages as lines of JSON.
 
+use std::sync::Arc;
+
 use retract_api::live::{self, PeerMessage};
 use retract_text::{ChangeId, Hunk, Patch, RunId, Size, Unit};
 use serde::Serialize;
 
-/// Starts a change. The fields that only its writer gets may follow, and then [`change_fields`].
+/// Starts a change. Its writer's own fields, its version or its digest may follow, and then [`change_fields`].
 pub const CHANGE: &str = r#"{"change":{"#;
 
 pub fn line(message: &PeerMessage) -> String {
@@ -15,8 +17,17 @@ pub fn own_fields(n: u64, id: ChangeId, repeated: bool) -> String {
     format!(r#""n":{n},"id":"{id}",{}"#, if repeated { r#""repeated":true,"# } else { "" })
 }
 
+pub fn version_field(version: &str) -> Arc<str> {
+    [r#""version":""#, version, r#"","#].concat().into()
+}
+
+pub fn digest_field(version: &str) -> String {
+    let digest = version.bytes().fold(0x811c_9dc5_u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
+    format!(r#""digest":{digest},"#)
+}
+
 /// The rest of a [`live::Change`], which is the same for every client that counts in `unit`.
-pub fn change_fields(version: &str, run: RunId, author: &str, patches: &[Patch], unit: Unit) -> String {
+pub fn change_fields(run: RunId, author: &str, patches: &[Patch], unit: Unit) -> String {
     #[derive(Serialize)]
     struct Borrowed<'a> {
         at: u32,
@@ -30,8 +41,8 @@ pub fn change_fields(version: &str, run: RunId, author: &str, patches: &[Patch],
     fn is_zero(count: &u32) -> bool {
         *count == 0
     }
-    let mut out = Vec::with_capacity(version.len() + 128);
-    for piece in [r#""version":""#, version, r#"","run":""#, &run.to_string(), r#"","author":"#] {
+    let mut out = Vec::with_capacity(128);
+    for piece in [r#""run":""#, &run.to_string(), r#"","author":"#] {
         out.extend_from_slice(piece.as_bytes());
     }
     serde_json::to_writer(&mut out, author).expect("a vector takes any length");
@@ -71,12 +82,13 @@ mod tests {
             Patch { at, delete: none, insert: "\"a\"\n".into(), writer: Some(RunId(8)) },
             Patch { at, delete: at, insert: String::new(), writer: None },
         ];
-        let fields = change_fields("vAB", id.run, "o\"neil", &patches, Unit::Utf16);
+        let fields = change_fields(id.run, "o\"neil", &patches, Unit::Utf16);
         let expected = PeerMessage::Change(live::Change {
             n: Some(5),
             id: Some(id.to_string()),
             repeated: true,
-            version: "vAB".into(),
+            version: "foobar".into(),
+            digest: Some(0xbf9c_f968),
             run: id.run.to_string(),
             author: "o\"neil".into(),
             patches: vec![
@@ -84,6 +96,9 @@ mod tests {
                 live::Patch { at: 2, delete: 2, insert: String::new(), writer: None },
             ],
         });
-        assert_eq!([CHANGE, &own_fields(5, id, true), &fields].concat(), line(&expected));
+        assert_eq!(
+            [CHANGE, &own_fields(5, id, true), &version_field("foobar"), &digest_field("foobar"), &fields].concat(),
+            line(&expected)
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! The lines that wait to be written to one client.
 
 use std::future::poll_fn;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use retract_api::live::{self, PeerMessage};
@@ -16,6 +16,8 @@ pub struct Outbox(Mutex<State>);
 #[derive(Default)]
 struct State {
     lines: String,
+    /// If the last line is a change that lacks its version: where that belongs, unless another such change follows.
+    version: Option<(usize, Arc<str>)>,
     /// That of the most urgent line.
     urgency: Option<Urgency>,
     closed: bool,
@@ -32,30 +34,47 @@ pub enum Urgency {
     News,
 }
 
+impl State {
+    fn end_row(&mut self) {
+        if let Some((at, version)) = self.version.take() {
+            self.lines.insert_str(at, &version);
+        }
+    }
+}
+
 impl Outbox {
     /// Adds one message, given in pieces. One of any size is taken unless the client is already too far behind.
     pub fn push(&self, pieces: &[&str]) {
-        self.add(pieces, Urgency::News);
+        self.add(pieces, Urgency::News, None);
     }
 
     /// As [`Outbox::push`], for a line that can wait for the news that it is saved.
     pub fn echo(&self, pieces: &[&str]) {
-        self.add(pieces, Urgency::Echo);
+        self.add(pieces, Urgency::Echo, None);
     }
 
-    fn add(&self, pieces: &[&str], urgency: Urgency) {
+    /// As [`Outbox::push`], for a change that gets `version` after its first piece only if it ends a row of them.
+    pub fn push_sparse(&self, pieces: &[&str], version: &Arc<str>) {
+        self.add(pieces, Urgency::News, Some(version));
+    }
+
+    fn add(&self, pieces: &[&str], urgency: Urgency, version: Option<&Arc<str>>) {
         let mut state = self.state();
         if state.closed {
             return;
         }
         if state.lines.len() > limits::LIVE_BACKLOG_BYTES {
-            state.lines = String::new();
+            (state.lines, state.version) = (String::new(), None);
             drop(state);
             return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
+        }
+        if version.is_none() {
+            state.end_row();
         }
         if !state.lines.is_empty() {
             state.lines.push('\n');
         }
+        state.version = version.map(|version| (state.lines.len() + pieces[0].len(), version.clone()));
         pieces.iter().for_each(|piece| state.lines.push_str(piece));
         state.urgency = state.urgency.max(Some(urgency));
         if let Some(task) = state.idle.take() {
@@ -84,6 +103,7 @@ impl Outbox {
 
     pub fn take(&self) -> Option<String> {
         let mut state = self.state();
+        state.end_row();
         state.urgency = None;
         Some(std::mem::take(&mut state.lines)).filter(|lines| !lines.is_empty())
     }

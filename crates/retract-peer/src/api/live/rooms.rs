@@ -3,6 +3,7 @@
 //! The node reports changes in order, but only when its driver next drains it. So the answer to a request waits here
 //! for its change to come by, and whatever is still waiting after a drain had no change of its own.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -30,8 +31,8 @@ struct State {
 
 struct Room {
     clients: Vec<Client>,
-    /// The version that every client's mirror has reached.
-    version: String,
+    /// The version that every client's mirror has reached, as a field of a change.
+    version: Arc<str>,
 }
 
 impl Room {
@@ -44,7 +45,7 @@ pub(super) struct Client {
     outbox: Arc<Outbox>,
     caller: Caller,
     unit: Unit,
-
+    sparse: bool,
     answers: VecDeque<Answer>,
     /// Its latest presence message, for those who join later.
     presence: Option<String>,
@@ -56,8 +57,8 @@ pub(super) enum Answer {
 }
 
 impl Client {
-    pub fn new(outbox: Arc<Outbox>, caller: Caller, unit: Unit) -> Self {
-        Self { outbox, caller, unit, answers: VecDeque::new(), presence: None }
+    pub fn new(outbox: Arc<Outbox>, caller: Caller, unit: Unit, sparse: bool) -> Self {
+        Self { outbox, caller, unit, sparse, answers: VecDeque::new(), presence: None }
     }
 
     /// Sends the first `count` answers, none of which has a change still to come.
@@ -66,8 +67,8 @@ impl Client {
             match answer {
                 Answer::Line(line) => self.outbox.push(&[&line]),
                 Answer::Change { n, id } => {
-                    let rest = lines::change_fields(version, id.run, self.caller.author(), &[], self.unit);
-                    self.outbox.push(&[lines::CHANGE, &lines::own_fields(n, id, true), &rest]);
+                    let rest = lines::change_fields(id.run, self.caller.author(), &[], self.unit);
+                    self.outbox.push(&[lines::CHANGE, &lines::own_fields(n, id, true), version, &rest]);
                 }
             }
         }
@@ -134,9 +135,10 @@ impl Rooms {
     }
 
     /// The node must have been drained, and `version` be its present one.
-    pub(super) fn join(&self, doc: DocId, version: String, client: Client) {
+    pub(super) fn join(&self, doc: DocId, version: &str, client: Client) {
         let mut state = self.state();
-        let Room { clients, .. } = state.rooms.entry(doc).or_insert(Room { clients: Vec::new(), version });
+        let Room { clients, .. } =
+            state.rooms.entry(doc).or_insert(Room { clients: Vec::new(), version: lines::version_field(version) });
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.outbox.push(&[line]));
         clients.push(client);
     }
@@ -191,14 +193,14 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
 
 fn announce(document: &Document, changed: &Changed, room: &mut Room) {
     let Changed { id, patches, .. } = changed;
-    let version = changed.version.to_string();
+    let plain = changed.version.to_string();
+    let (version, digest) = (lines::version_field(&plain), LazyCell::new(|| lines::digest_field(&plain)));
     let author = document.signature(id.run).map_or("", |signature| &signature.author);
     let notices = notices(document, id.run, patches.is_empty());
     let mut by_unit = [None, None];
     for client in &mut room.clients {
         let unit = client.unit;
-        let fields =
-            by_unit[unit as usize].get_or_insert_with(|| lines::change_fields(&version, id.run, author, patches, unit));
+        let fields = by_unit[unit as usize].get_or_insert_with(|| lines::change_fields(id.run, author, patches, unit));
         let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
             Answer::Change { n, id: asked } if asked == id => Some((index, *n)),
             _ => None,
@@ -207,9 +209,10 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room) {
             Some((index, n)) => {
                 client.send_answers(index, &room.version);
                 client.answers.pop_front();
-                client.outbox.echo(&[lines::CHANGE, &lines::own_fields(n, *id, false), fields]);
+                client.outbox.echo(&[lines::CHANGE, &lines::own_fields(n, *id, false), &version, fields]);
             }
-            None => client.outbox.push(&[lines::CHANGE, fields]),
+            None if client.sparse => client.outbox.push_sparse(&[lines::CHANGE, &digest, fields], &version),
+            None => client.outbox.push(&[lines::CHANGE, &version, fields]),
         }
         notices.iter().for_each(|notice| client.outbox.push(&[notice]));
     }

@@ -82,7 +82,11 @@ impl Session {
             node.watch(doc)?;
             let version = welcome.version.clone();
             outbox.send(&PeerMessage::Welcome(Box::new(welcome)));
-            handle.api.core.rooms().join(doc, version, Client::new(outbox.clone(), handle.caller.clone(), unit));
+            handle.api.core.rooms().join(
+                doc,
+                &version,
+                Client::new(outbox.clone(), handle.caller.clone(), unit, hello.sparse),
+            );
             Ok::<_, Failure>(())
         };
         let enter = async {
