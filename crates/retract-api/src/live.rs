@@ -66,9 +66,9 @@ pub struct Hello {
     pub since: Option<String>,
     /// Accepts this peer's own copy while it is still catching up.
     pub stale: bool,
-/// Of others' changes that come in a row, only the last has its `version`, and each has a `digest`. A version
-/// grows with the number of authors typing at once, and is most of what a busy document would send.
-pub sparse: bool,
+    /// Of others' changes that come in a row, only the last has its `version`, and each has a `digest`. A version
+    /// grows with the number of authors typing at once, and is most of what a busy document would send.
+    pub sparse: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -160,11 +160,11 @@ pub struct Change {
     #[serde(default, skip_serializing_if = "is_default")]
     pub repeated: bool,
     /// The peer's version with this change applied. Absent where a `sparse` connection skips it.
-#[serde(default, skip_serializing_if = "is_default")]
-pub version: String,
-/// Only if `sparse`: the 32-bit FNV-1a hash of that version, to find an HTTP reply's version in the stream.
-#[serde(default, skip_serializing_if = "is_default")]
-pub digest: Option<u32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub version: String,
+    /// Only if `sparse`: the 32-bit FNV-1a hash of that version, to find an HTTP reply's version in the stream.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub digest: Option<u32>,
     /// The run, or the revert or undo, that the change belongs to.
     pub run: String,
     pub author: String,
