@@ -16,7 +16,7 @@ pub const PAGE: u32 = 1_000;
 pub const WAIT_MS: u64 = 60_000;
 /// The edits in one request that has a quote or a whole text among them.
 pub const QUOTES_PER_REQUEST: usize = 10_000;
-/// For such a request, its edits times the document's bytes, since each edit searches the text.
+/// For such a request, its edits times the bytes of the document and of its new text, since each edit searches the text.
 pub const QUOTE_WORK: usize = 1 << 30;
 /// What one author's open requests and sockets may hold on one peer. Each counts 32 KiB besides its body.
 pub const BYTES_IN_FLIGHT: usize = 256 << 20;

@@ -14,6 +14,9 @@ use super::handle::Handle;
 use super::reading::Outlined;
 use super::views::{self, SETTLED};
 
+/// Each standing revert's report is worked out afresh. Past this many reverts, that is done on a copy.
+const FEW_REVERTS: usize = 4;
+
 struct Unsettled {
     kept: Kept,
     revert: RunId,
@@ -21,8 +24,8 @@ struct Unsettled {
 }
 
 /// In document order. Reverts that name the same whole runs share a report, so only the first of them is asked.
-fn unsettled(document: &Document) -> Result<Vec<Unsettled>> {
-    let standing = document.reverts().filter_map(|revert| document.revert_info(revert)).filter(views::is_standing);
+fn unsettled(document: &Document, reverts: impl Iterator<Item = RunId>) -> Result<Vec<Unsettled>> {
+    let standing = reverts.filter_map(|revert| document.revert_info(revert)).filter(views::is_standing);
     let mut whole = BTreeSet::new();
     let reverts: Vec<_> = standing.filter(|info| !info.whole || whole.insert(info.runs.clone())).collect();
     let (mut places, mut seen) = (Vec::new(), HashSet::new());
@@ -48,32 +51,52 @@ fn unsettled(document: &Document) -> Result<Vec<Unsettled>> {
     Ok(places)
 }
 
+async fn has_many_reverts(handle: &Handle) -> Result<bool> {
+    handle.read(|document| Ok(document.reverts().nth(FEW_REVERTS).is_some())).await
+}
+
 pub async fn list(handle: Handle) -> Result<Reply<Places>> {
     let unit = handle.unit;
-    let gather = |document: &mut Document| {
-        let view = |document: &Document, Unsettled { kept, revert, passage }| {
+    let gather = move |document: &mut Document| {
+        let view = |Unsettled { kept, revert, passage }| {
             (Place { kept: views::kept(document, kept, unit), revert: revert.to_string(), passage: None }, passage)
         };
-        Ok(unsettled(document)?.into_iter().map(|place| view(document, place)).collect::<Vec<_>>())
+        Ok(unsettled(document, document.reverts())?.into_iter().map(view).collect::<Vec<_>>())
     };
-    Outlined::read(&handle, gather, move |Outlined { version, text, outline }, places| {
+    let describe = move |Outlined { version, text, outline }, places: Vec<(Place, Option<Passage>)>| {
         let complete = |(place, passage): (Place, Option<Passage>)| Place {
             passage: passage.map(|passage| text.passage(passage, &outline, unit)),
             ..place
         };
         Reply::ok(Places { version, places: places.into_iter().map(complete).collect() })
-    })
-    .await
+    };
+    if !has_many_reverts(&handle).await? {
+        return Outlined::read(&handle, gather, describe).await;
+    }
+    handle.on_copy(move |copy| describe(Outlined::new(copy.version().to_string(), copy.text()), gather(copy)?)).await
+}
+
+/// The reverts among which to look for a place: few enough to do so on the event loop.
+async fn likely_reverts(handle: &Handle, place: String) -> Result<Vec<RunId>> {
+    if !has_many_reverts(handle).await? {
+        return handle.read(|document| Ok(document.reverts().collect())).await;
+    }
+    let search = move |copy: &mut Document| {
+        let places = unsettled(copy, copy.reverts())?;
+        Ok(places.into_iter().filter(|each| each.kept.id == place).map(|each| each.revert).collect())
+    };
+    handle.on_copy(search).await
 }
 
 pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settle>) -> Result<Reply<Receipt>> {
     handle.caller.require_writer()?;
     check_name("place", &place)?;
     let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
+    let reverts = likely_reverts(&handle, place.clone()).await?;
     // In one step, so that two people who settle a place on this peer cannot both edit it.
     let edit_and_mark = |node: &mut Node, now| {
         let Plan { splice, places } =
-            node.read(now, handle.doc, |document| plan(document, &place, request.action, key))??;
+            node.read(now, handle.doc, |document| plan(document, &reverts, &place, request.action, key))??;
         let edit = splice.map(|(at, delete, insert)| {
             let splices = [Splice { at: at as usize, delete: delete as usize, insert: &insert }];
             let edit = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
@@ -97,7 +120,7 @@ struct Plan {
     places: Vec<String>,
 }
 
-fn plan(document: &Document, place: &str, action: Settlement, key: Option<Key>) -> Result<Plan> {
+fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement, key: Option<Key>) -> Result<Plan> {
     let is_retry = key.map(|key| document.written_with(key)).transpose()?.flatten().is_some();
     let settled_by = document.attribute(&format!("{SETTLED}{place}"));
     if is_retry || (settled_by.is_some() && action == Settlement::Leave) {
@@ -106,7 +129,7 @@ fn plan(document: &Document, place: &str, action: Settlement, key: Option<Key>) 
     if let Some(author) = settled_by {
         return Err(Failure::new(Code::Conflict, format!("{author} has already settled this place")));
     }
-    let all = unsettled(document)?;
+    let all = unsettled(document, reverts.iter().copied())?;
     let found = all.iter().find(|each| each.kept.id == place);
     let Unsettled { kept, passage, .. } =
         found.ok_or_else(|| Failure::new(Code::NotFound, "no such place is marked"))?;

@@ -22,6 +22,9 @@ pub struct Outlined {
 }
 
 impl Outlined {
+    pub fn new(version: String, text: String) -> Self {
+        Self { version, outline: retract_prose::outline(&text), text: Text::new(text) }
+    }
     /// Takes `more` from the document in the same moment as its text, and has `work` use both off the event loop.
     pub async fn read<M: Send + 'static, T: Send + 'static>(
         handle: &Handle,
@@ -30,9 +33,7 @@ impl Outlined {
     ) -> Result<T> {
         let (more, version, text) =
             handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)))).await?;
-        let bytes = text.len();
-        let outlined = move || Self { version, outline: retract_prose::outline(&text), text: Text::new(text) };
-        handle.compute(bytes, move || work(outlined(), more)).await
+        handle.compute(text.len(), move || work(Self::new(version, text), more)).await
     }
 }
 

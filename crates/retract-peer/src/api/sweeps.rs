@@ -55,6 +55,7 @@ impl Plan {
         let bytes = name.strip_prefix(PREFIX).and_then(|rest| URL_SAFE_NO_PAD.decode(rest).ok());
         let plan: Option<Self> = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let plan = plan.ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
+        check_name("author", &plan.author)?;
         check_name("reason", &plan.reason).map(|()| plan)
     }
 

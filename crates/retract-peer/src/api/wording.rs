@@ -77,17 +77,16 @@ impl Wording<'_> {
             Some(base) => (self.handle.text_at(&base).await?, base),
             None => self.handle.read(|document| Ok((self.handle.text(document), document.version()))).await?,
         };
-        let work = text.len().saturating_mul(self.edits.len());
-        if self.edits.len() > limits::QUOTES_PER_REQUEST || work > limits::QUOTE_WORK {
-            return Err(Failure::new(Code::TooLarge, "too many quotes at once for this document; send them in parts"));
-        }
         let new_bytes = |edit: &Edit| match edit {
             Edit::Splice(splice) => splice.insert.len(),
             Edit::Quote(quote) => quote.replace.len(),
             Edit::Rewrite(rewrite) => rewrite.text.len(),
         };
         let (edits, unit) = (self.edits.clone(), self.unit);
-        let work = work + edits.iter().map(new_bytes).sum::<usize>();
+        let work = (text.len() + edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(edits.len());
+        if edits.len() > limits::QUOTES_PER_REQUEST || work > limits::QUOTE_WORK {
+            return Err(Failure::new(Code::TooLarge, "too many quotes at once for this document; send them in parts"));
+        }
         match self.handle.compute(work, move || resolve(text, &edits, unit)).await {
             Ok(resolved) => Ok((base, resolved)),
             Err(failure) => Err(failure.with(|error| error.version = Some(base.to_string()))),

@@ -160,3 +160,38 @@ fn a_receipt_says_moved_only_if_the_runs_own_passages_changed_since_the_preview(
         assert_eq!(receipt["moved"] == true, moved, "{old} to {new}");
     }
 }
+
+#[test]
+fn places_are_found_among_many_reverts() {
+    let cluster = Cluster::start(3);
+    let lines = |word: &str| (0..8).map(|line| format!("Line {line} is {word} now.\n")).collect::<String>();
+    let doc = cluster.document(&lines("old"));
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    for line in 0..8 {
+        let run = agent.open_run(&doc);
+        agent.replace(&doc, Some(&run), &format!("{line} is old"), &format!("{line} is new")).ok();
+        ada.replace(&doc, None, "new", "mine").ok();
+        ada.revert(&doc, json!({"run": run})).ok();
+    }
+    assert_eq!(cluster.settled_text(&doc), lines("mine"));
+    let places = ada.get(&format!("{doc}/places")).ok()["places"].take();
+    for place in list(&places).iter().filter(|place| place["kind"] == "not_restored") {
+        ada.post(&format!("{doc}/places/{}/settle", string(&place["id"])), json!({"action": "restore"})).ok();
+    }
+    assert_eq!(cluster.settled_text(&doc), lines("old"));
+    assert_eq!(ada.get(&format!("{doc}/places")).ok()["places"], json!([]));
+}
+
+#[test]
+fn undoing_an_authors_revert_leaves_a_run_that_was_already_taken_back() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let ((run, _), ada) = (redraft(&cluster, &doc), cluster.person(0, "ada"));
+    ada.revert(&doc, json!({"run": run})).ok();
+    let made = ada.revert(&doc, json!({"author": "drafter"})).ok();
+    assert_eq!((&made["runs"], &made["changed"]), (&json!([]), &json!(false)));
+    if let Some(revert) = made["revert"].as_str() {
+        ada.post(&format!("{doc}/reverts/{revert}/undo"), json!({})).ok();
+    }
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+}
