@@ -182,7 +182,7 @@ impl Document {
         };
         self.suppose(std::slice::from_ref(&target), false, &mut Watch::Nothing);
         planned.effects.insert(0, self.withdraw(target));
-        Operation { text: planned.text.into_owned().into(), ..planned }
+        Operation { text: planned.text.into_owned().into(), continues: true, ..planned }
     }
 
     fn withdraw(&mut self, target: Target) -> Effect {

@@ -31,6 +31,8 @@ pub(crate) struct Burst {
     pub keeps: bool,
     /// Its last edit restated what came before it, and wrote nothing.
     pub retyped: bool,
+    /// How many times it has taken edits back.
+    pub restated: u32,
     /// How its first and its latest deletion of others' text start. One of the two is how all that it deleted starts.
     initials: Option<[char; 2]>,
     /// How what is left of its own text starts.
@@ -78,13 +80,20 @@ impl Burst {
     /// Adds the run's next operation, which is in the history already.
     #[inline]
     pub fn absorb(&mut self, history: &History, op: Op, operation: &Operation) {
-        if !operation.continues {
-            *self = Self { adopts: !operation.text.is_empty(), ..Self::default() };
+        let withdrawn = match operation.effects.first() {
+            Some(Effect::Level { target, .. }) if operation.continues => Some(&history.targets[*target as usize].edits),
+            _ => None,
+        };
+        let restated = if operation.continues { self.restated + u32::from(withdrawn.is_some()) } else { 0 };
+        if let Some(tail) = withdrawn.filter(|_| operation.text.is_empty() && operation.effects.len() == 1) {
+            self.rewind(history, tail);
+            (self.last, self.restated) = (Some(op), restated);
+            return;
+        }
+        if !operation.continues || withdrawn.is_some() {
+            *self = Self { adopts: !operation.text.is_empty(), restated, ..Self::default() };
         }
         self.last = Some(op);
-        if let ([Effect::Level { target, .. }], true) = (&operation.effects[..], operation.continues) {
-            return self.rewind(history, &history.targets[*target as usize].edits);
-        }
         if !self.set.ops.last_mut().is_some_and(|ops| ops.join(op.into())) {
             self.set.ops.push(op.into());
         }
@@ -139,8 +148,8 @@ impl Burst {
             });
         }
         let initials = self.initials.zip(caret).map(|([first, _], caret)| [first, history.char(caret)]);
-        let Self { last, replaces, pins, keeps, .. } = *self;
-        *self = Self { set, last, caret, deleted, replaces, pins, keeps, initials, retyped: true, ..Self::default() };
+        let Self { replaces, pins, keeps, .. } = *self;
+        *self = Self { set, caret, deleted, replaces, pins, keeps, initials, retyped: true, ..Self::default() };
     }
 
     /// How many characters, other than its own, some of its edits deleted.

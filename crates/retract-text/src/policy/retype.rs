@@ -16,6 +16,8 @@ use crate::words::{inside_word, is_separator};
 /// can be afforded further at the pace of keys than at that of an agent's tokens.
 const LONGEST_RESTATED_BY_KEY: u32 = 2_048;
 const LONGEST_RESTATED: u32 = 256;
+/// Words and spaces each count. Past these, a burst that goes on retyping is taken back only if it retypes everything.
+const MOST_RESTATEMENTS: u32 = 8;
 
 /// Whether typing `text`, or erasing so many of the burst's own characters, could call for a restatement.
 #[inline]
@@ -26,7 +28,8 @@ pub(super) fn is_possible(burst: &Burst, erased: u32, text: &str) -> bool {
     let left = burst.typed + text.chars().count() as u32 - burst.erased - erased;
     let ends_first_word = || !burst.spaced && (text.contains(is_separator) || burst.echoes_with(text));
     let longest = if text.chars().nth(1).is_none() { LONGEST_RESTATED_BY_KEY } else { LONGEST_RESTATED };
-    left == burst.deleted || (burst.deleted <= longest && if left == 0 { burst.pins } else { ends_first_word() })
+    let affordable = burst.deleted <= longest && burst.restated < MOST_RESTATEMENTS;
+    left == burst.deleted || (affordable && if left == 0 { burst.pins } else { ends_first_word() })
 }
 
 /// What the burst adds up to once `text` is typed at offset `at`, if that is less than it has claimed: its text is
