@@ -95,6 +95,7 @@ fn failure(error: &api::Error) -> Value {
             "Nothing was changed. These passages are the closest, as they stand now; a colleague may have edited yours. Quote from them."
         }
         NoMatch => "Nothing was changed. Read the clause again, and quote it exactly.",
+        NotFound | Ambiguous => "Nothing was changed. list_documents, outline and list_runs give the names to use.",
         RunClosed => "Nothing was changed. Call start_run, and send the edit in the new run.",
         RunReverted => "Nothing was changed. Stop, and tell your user that the run was taken back.",
         KeyReused => "Nothing was changed. Use a new key for a different request.",
