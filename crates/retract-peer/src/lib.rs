@@ -19,7 +19,6 @@ pub use api::openapi;
 pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
 pub use handle::{Core, Pending};
-pub use memory::Allocator;
 pub use net::forward::{ForwardError, Forwarded, Repeat};
 pub use peer::Peer;
 pub use retract_sync::{Profile, Tuning};

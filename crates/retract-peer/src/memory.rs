@@ -1,11 +1,8 @@
-//! The allocator, and giving the memory of evicted documents back to the system, which it does only in part unasked.
+//! Gives the memory of evicted documents back to the system, which the GNU allocator does not do unasked.
 
 use crate::Core;
 
-/// A program that runs a peer should make this its global allocator. Huge pages are off: they cost an idle peer 10 MB.
-pub use mimalloc::MiMalloc as Allocator;
-
-/// Memory that is given back must be faulted in again, so trimming waits until it is worth this much.
+/// Trimming walks the whole heap and holds up allocations meanwhile, so it waits until it is worth this much.
 const WORTH_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
@@ -21,7 +18,16 @@ impl Trimmer {
         self.peak_bytes = self.peak_bytes.max(bytes);
         if self.peak_bytes - bytes >= WORTH_BYTES.max(bytes) {
             self.peak_bytes = bytes;
-            tokio::task::spawn_blocking(|| mimalloc::collect(true));
+            tokio::task::spawn_blocking(trim);
         }
+    }
+}
+
+fn trim() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code)]
+    // SAFETY: It takes no pointer, touches only memory that is free, and may be called from any thread.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }

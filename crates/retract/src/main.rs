@@ -14,9 +14,6 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use retract_client::api;
 
-#[global_allocator]
-static ALLOCATOR: retract_peer::Allocator = retract_peer::Allocator;
-
 /// A shared editor for people and agents in which any run of edits can be taken back.
 #[derive(Parser)]
 #[command(name = "retract", version, after_help = "To see it work, run `retract demo`.")]
