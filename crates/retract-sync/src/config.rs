@@ -66,7 +66,7 @@ impl Default for Tuning {
             grace_ms: 300_000,
             memory_budget_bytes: 512 << 20,
             idle_ms: 120_000,
-            resting_bytes: 24 << 20,
+            resting_bytes: 8 << 20,
             copy_bytes: 1 << 20,
             snapshot_after_bytes: 1 << 20,
             slice_bytes: 64 << 10,
