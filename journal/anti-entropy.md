@@ -35,6 +35,11 @@ The first passed every simulator seed, whose links are short and whose backlogs 
 partition of the hottest document on paper showed the problem, and a story test confirmed it. A fixed large window was
 rejected by reasoning: on a LAN it would put 40,000 changes ahead of the live edits on the same link.
 
+On real processes the limit is then the receiver's event loop, at 70,000 to 115,000 changes a second while it also takes
+live load. Its profile is flat: allocation, hashing, decoding and graph look-ups each take under a tenth. So ten minutes
+of the hottest document, 1.2 million changes, would miss the 5 seconds. Applying a backlog to a copy of the document on
+another core is the next thing to try. It was not built.
+
 A peer with nothing of a long history takes a snapshot. It replays and rehashes that off the event loop, so it trusts the
 sender no more than it would for single changes. Refilling a real peer with 3 million keystrokes took 1.8 s and 5.7 MB
 that way, and 2.0 s and 23.9 MB as changes. The guess had been a hundredfold saving. But that history was typed in 1,800

@@ -53,7 +53,7 @@ pub(crate) struct Entry {
     pub other_homes: usize,
     /// What this document adds to the digest of each of `others`. Zero if nothing.
     pub fingerprint: u64,
-    /// Servers whose whole copy this peer has held at some time since its start.
+    /// Servers whose whole copy this peer has held at some time since its start, and that still have one.
     pub checked: Peers,
     pub caught_up: bool,
     /// When this peer saw the document being created, if it did.

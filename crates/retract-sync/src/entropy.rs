@@ -116,6 +116,12 @@ impl Node {
     }
 
     pub(crate) fn on_listing(&mut self, from: PeerId, mark: Mark, differing: u64, docs: Vec<(DocId, Version)>) {
+        // The neighbour no longer counts as a copy of what it leaves out: it may be back with an empty disk.
+        for (doc, entry) in self.docs.iter_mut().filter(|(doc, _)| differing >> bucket(**doc) & 1 == 1) {
+            if is_shared(entry, from) && docs.binary_search_by_key(doc, |(doc, _)| *doc).is_err() {
+                entry.checked.retain(|peer| *peer != from);
+            }
+        }
         for (doc, version) in docs {
             if self.link_may_write(from, doc) {
                 self.on_have(from, doc, version);

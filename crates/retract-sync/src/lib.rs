@@ -3,6 +3,17 @@
 //! The caller's loop: feed every event that is waiting (`handle_*`, `request`, `write`, ...), then call
 //! [`Node::poll_action`] until it gives `None`, then sleep until the next event or [`Node::next_deadline`].
 //! All that was fed between two drains shares one frame per neighbour.
+//!
+//! [`Node`] holds all the state, and each module adds the methods for one concern:
+//!
+//! | Concern | Modules |
+//! | --- | --- |
+//! | Who is in the cluster, and where a document lives | `roster`, `gossip`, `placement` |
+//! | Links | `contacts`, `links`, `wire`, `laptops` |
+//! | A change's way in, and the saved rule | `apply`, `saving`, `runs` |
+//! | Finding and fetching what is missing | `entropy`, `pull`, `transfer`, `catch_up`, `handoff` |
+//! | Documents in and out of memory | `catalog`, `residency`, `jobs` |
+//! | Clients' requests that wait | `requests`, `reverts`, `survey`, `status` |
 
 mod apply;
 mod catalog;

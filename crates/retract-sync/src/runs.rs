@@ -6,7 +6,7 @@ use retract_text::{AuthorKind, ChangeId, Document, Edit, Key, RunId, Signature};
 
 use crate::catalog::Role;
 use crate::catch_up::Standing;
-use crate::{DocId, EditRequest, Error, Node, PeerId, Time, Writer};
+use crate::{DocId, EditRequest, Error, MemberState, Node, PeerId, Time, Writer};
 
 /// How far back among a document's runs a peer looks for automatic ones that it left open.
 const LOOK_BACK: usize = 256;
@@ -203,16 +203,16 @@ impl Node {
             }
             let age_ms = self.now.unix_ms.saturating_sub(signature.time_ms);
             let origin = signature.origin.parse::<PeerId>().ok();
-            let serving = |peer: PeerId| self.roster.get(peer).is_some_and(|member| member.can_be_home());
+            // A peer that is only down, or a laptop, may come back with more of the run.
+            let has_moved_on = origin.and_then(|peer| self.roster.get(peer)).is_some_and(|member| {
+                member.state == MemberState::Left || (member.can_be_home() && !entry.others.contains(&member.id()))
+            });
             if origin == Some(self.me) && age_ms < length_ms {
                 let recent = Recent { writer: None, last_ms: now_ms, began_ms: Some(now_ms.saturating_sub(age_ms)) };
                 live.activity.runs.insert(run, recent);
                 live.activity.automatic.entry(signature.author.clone()).or_insert(run);
                 live.used_ms = Some(now_ms);
-            } else if origin == Some(self.me)
-                || (age_ms >= 2 * length_ms
-                    && origin.is_some_and(|peer| serving(peer) && !entry.others.contains(&peer)))
-            {
+            } else if origin == Some(self.me) || (age_ms >= 2 * length_ms && has_moved_on) {
                 overdue.push(run);
             }
         }

@@ -11,7 +11,7 @@ pub type Name = &'static str;
 pub const OFFICE_ROUND_TRIP_MS: u64 = 80;
 
 pub struct Peer {
-    config: Config,
+    pub config: Config,
     pub disk: MemoryDisk,
     /// Writes pile up, and nothing is synced.
     pub disk_stalled: bool,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use retract_store::MemoryDisk;
 use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
@@ -72,6 +73,21 @@ fn a_dead_machines_documents_regain_their_copies_and_return_with_it() {
     cluster.pass(8_000);
     assert_three_copies(&mut cluster, &docs);
     assert_eq!(cluster.node("eve").status().documents, lost);
+}
+
+#[test]
+fn a_replaced_disk_counts_as_a_copy_only_once_it_is_refilled() {
+    let (mut cluster, _) = filled(&FIVE);
+    let lost = cluster.node("eve").status().documents;
+    // With no room to fetch anything, Eve is back but stays empty.
+    cluster.peer("eve").config.tuning.background_pulls = 0;
+    cluster.restart_with("eve", MemoryDisk::default());
+    cluster.pass(3_000);
+    assert_eq!(short_of_copies(&mut cluster), lost);
+    cluster.peer("eve").config.tuning.background_pulls = 1;
+    cluster.restart_with("eve", MemoryDisk::default());
+    cluster.pass(3_000);
+    assert_eq!(short_of_copies(&mut cluster), 0);
 }
 
 #[test]
