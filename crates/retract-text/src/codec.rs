@@ -118,3 +118,15 @@ impl<'a> Reader<'a> {
         std::str::from_utf8(self.bytes()?).map_err(|_| Error::Malformed("text is not UTF-8"))
     }
 }
+
+/// Makes a difference small when it is near zero on either side.
+#[inline]
+pub(crate) fn delta(value: u32, from: u32) -> u64 {
+    let difference = value.wrapping_sub(from) as i32;
+    u64::from((difference << 1 ^ difference >> 31) as u32)
+}
+
+#[inline]
+pub(crate) fn undo_delta(delta: u32, from: u32) -> u32 {
+    from.wrapping_add(delta >> 1 ^ (delta & 1).wrapping_neg())
+}

@@ -93,7 +93,7 @@ impl Document {
     #[inline]
     pub(crate) fn begin(&mut self, path: &Path, count: u32, parents: &[Lv], hash: Hash) {
         if path.chain as usize == self.history.chains.len() {
-            self.history.add_chain(path.run, path.prev);
+            self.history.add_chain(path.run, path.prev, path.n);
             self.tree.add_chain(path.chain);
         }
         self.history.begin(path, count, parents, hash);

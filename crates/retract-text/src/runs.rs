@@ -1,8 +1,9 @@
 //! Opens, closes and describes runs. Creating a document and setting its attributes open runs too.
 
 use crate::change::{Bytes, Opening, Place, Role};
-use crate::history::chain::{Body, Chain, Stroke};
+use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
+use crate::history::strokes::{Body, Stroke};
 use crate::history::{Namer, Path};
 use crate::local::{Effect, Op, Operation, RunIx};
 use crate::receive::Resolved;
@@ -209,7 +210,7 @@ fn is_edit(chain: &Chain, stroke: &Stroke) -> bool {
     match stroke.body {
         Body::General { .. } if stroke.seq == 0 => chain.chars_before(1) > 0,
         Body::General { start, end, .. } => {
-            !matches!(chain.effects[start as usize..end as usize], [Effect::Close { .. }])
+            !matches!(chain.strokes().effects[start as usize..end as usize], [Effect::Close { .. }])
         }
         _ => true,
     }

@@ -3,39 +3,20 @@
 //! A run is a tree: two changes may follow the same one. The first to arrive extends the chain, and the other starts
 //! a new chain, so replicas may cut the same run into different chains.
 
+use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use smallvec::SmallVec;
 
 use super::chars::Chars;
-use crate::Hash;
+use super::strokes::{Body, NO_SLOT, Stroke, Strokes};
 use crate::local::{ChainIx, Effect, Lv, Operation, Origins, RunIx, Slot, Slots, count_step};
 use crate::state::Standings;
-
-/// Stands for a missing origin, since `Option<Slot>` would make every stroke larger.
-pub(crate) const NO_SLOT: Slot = Slot { chain: u32::MAX, n: 0 };
+use crate::{Error, Hash};
 
 fn some(slot: Slot) -> Option<Slot> {
     Some(slot).filter(|slot| *slot != NO_SLOT)
-}
-
-/// Operations from `seq` up to the next stroke. The fields describe the first; the others just carry on from it.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Stroke {
-    pub seq: u32,
-    /// How many characters the run had written before it.
-    pub n: u32,
-    pub body: Body,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Body {
-    /// With `typing`, each operation inserts one character. Otherwise one operation inserts them all.
-    Insert { typing: bool, continues: bool, replaces: bool, left: Slot, right: Slot },
-    /// Each operation deletes one slot, the neighbour in its chain of the one before.
-    Erase { continues: bool, forward: bool, first: Slot },
-    /// One operation, whose effects are `start..end` of the chain's.
-    General { continues: bool, replaces: bool, left: Slot, start: u32, end: u32 },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,8 +28,9 @@ pub(crate) struct Chain {
     pub next_seq: u32,
     pub first_char: u32,
     pub text: Chars,
-    pub strokes: Vec<Stroke>,
-    pub effects: Vec<Effect>,
+    /// Old strokes are seldom looked at, so a chain that was loaded or closed holds them packed until they are.
+    strokes: OnceLock<Strokes>,
+    packed: Box<[u8]>,
     /// Its segments in the graph, in order.
     pub segments: SmallVec<[u32; 4]>,
     /// Its last change, if it has grown since it was loaded.
@@ -57,6 +39,51 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
+    /// An empty chain. `first` numbers its first operation and character.
+    pub fn new(run: RunIx, parent: Option<ChainIx>, (first_seq, first_char): (u32, u32)) -> Self {
+        let strokes = Strokes::default().into();
+        Self { run, parent, first_seq, next_seq: first_seq, first_char, strokes, ..Self::default() }
+    }
+
+    /// Fills an empty chain. Nothing may look at its strokes until `unpack` has accepted them.
+    pub fn load(&mut self, text: &str, next_seq: u32, packed: &[u8]) {
+        self.text.push_str(text);
+        self.text.shrink_to_fit();
+        (self.next_seq, self.packed, self.strokes) = (next_seq, packed.into(), OnceLock::new());
+    }
+
+    pub fn unpack(&self) -> Result<&Strokes, Error> {
+        if let Some(strokes) = self.strokes.get() {
+            return Ok(strokes);
+        }
+        let strokes =
+            Strokes::unpack(&self.packed, (self.first_seq, self.first_char), (self.next_seq, self.next_char()))?;
+        Ok(self.strokes.get_or_init(|| strokes))
+    }
+
+    #[inline]
+    pub fn strokes(&self) -> &Strokes {
+        self.strokes.get().unwrap_or_else(|| self.unpack().expect("packed strokes were checked or written here"))
+    }
+
+    pub fn packed(&self) -> Cow<'_, [u8]> {
+        if self.packed.is_empty() {
+            self.strokes().pack((self.next_seq, self.next_char())).into_vec().into()
+        } else {
+            (*self.packed).into()
+        }
+    }
+
+    /// Takes as little room as it can, until it is looked at or grows.
+    pub fn rest(&mut self) {
+        if self.packed.is_empty() {
+            self.packed = self.packed().into();
+        }
+        self.strokes.take();
+        self.text.shrink_to_fit();
+        self.segments.shrink_to_fit();
+    }
+
     pub fn next_char(&self) -> u32 {
         self.first_char + self.text.len() as u32
     }
@@ -76,12 +103,17 @@ impl Chain {
 
     /// Appends an operation. `own` is this chain's index.
     pub fn push(&mut self, own: ChainIx, op: &Operation) {
+        if !self.packed.is_empty() {
+            self.strokes();
+            self.packed = Box::default();
+        }
         let (seq, n) = (self.next_seq, self.next_char());
         self.next_seq += 1;
         self.text.push_str(&op.text);
         let (written, continues, replaces) = (self.next_char() - n, op.continues, op.origins.replaces);
         let (left, right) = (op.origins.left.unwrap_or(NO_SLOT), op.origins.right.unwrap_or(NO_SLOT));
-        let last = self.strokes.last_mut().filter(|_| continues);
+        let Strokes { list, effects } = self.strokes.get_mut().expect("they were just unpacked");
+        let last = list.last_mut().filter(|_| continues);
         let body = match (written, &op.effects[..]) {
             (1.., []) => {
                 let carries_on = written == 1 && !replaces && right == NO_SLOT && left.chain == own && left.n + 1 == n;
@@ -104,20 +136,21 @@ impl Chain {
                 Body::Erase { continues, forward: false, first: slots.first() }
             }
             _ => {
-                let start = self.effects.len() as u32;
-                self.effects.extend(op.origins.right.map(Effect::Right));
-                self.effects.extend_from_slice(&op.effects);
-                Body::General { continues, replaces, left, start, end: self.effects.len() as u32 }
+                let start = effects.len() as u32;
+                effects.extend(op.origins.right.map(Effect::Right));
+                effects.extend_from_slice(&op.effects);
+                Body::General { continues, replaces, left, start, end: effects.len() as u32 }
             }
         };
-        self.strokes.push(Stroke { seq, n, body });
+        list.push(Stroke { seq, n, body });
     }
 
     /// The index of the last stroke for which `before` holds. Most look-ups want the newest.
     fn last_stroke(&self, before: impl Fn(&Stroke) -> bool) -> usize {
         count_step();
-        let last = self.strokes.len() - 1;
-        if before(&self.strokes[last]) { last } else { self.strokes.partition_point(before) - 1 }
+        let list = &self.strokes().list;
+        let last = list.len() - 1;
+        if before(&list[last]) { last } else { list.partition_point(before) - 1 }
     }
 
     fn stroke_of(&self, seq: u32) -> usize {
@@ -132,24 +165,24 @@ impl Chain {
         if seq <= self.first_seq {
             return self.first_char;
         }
-        let stroke = &self.strokes[self.stroke_of(seq)];
+        let stroke = &self.strokes().list[self.stroke_of(seq)];
         if let Body::Insert { typing: true, .. } = stroke.body { stroke.n + (seq - stroke.seq) } else { stroke.n }
     }
 
     /// The operation that wrote character `n`.
     pub fn writer(&self, n: u32) -> u32 {
-        let stroke = &self.strokes[self.last_stroke(|stroke| stroke.n <= n)];
+        let stroke = &self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)];
         if let Body::Insert { typing: true, .. } = stroke.body { stroke.seq + (n - stroke.n) } else { stroke.seq }
     }
 
     pub fn origins(&self, own: ChainIx, n: u32) -> Origins {
-        let stroke = &self.strokes[self.last_stroke(|stroke| stroke.n <= n)];
+        let stroke = &self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)];
         match stroke.body {
             Body::Insert { replaces, left, right, .. } if stroke.n == n => {
                 Origins { left: some(left), right: some(right), replaces }
             }
             Body::General { replaces, left, start, end, .. } if stroke.n == n => {
-                let right = match self.effects[start as usize..end as usize] {
+                let right = match self.strokes().effects[start as usize..end as usize] {
                     [Effect::Right(right), ..] => Some(right),
                     _ => None,
                 };
@@ -161,7 +194,7 @@ impl Chain {
 
     /// Operation `seq` as it was pushed.
     pub fn operation(&self, own: ChainIx, seq: u32) -> Operation<'static> {
-        let stroke = &self.strokes[self.stroke_of(seq)];
+        let stroke = &self.strokes().list[self.stroke_of(seq)];
         let (Body::Insert { continues, .. } | Body::Erase { continues, .. } | Body::General { continues, .. }) =
             stroke.body;
         let mut op = Operation { continues: continues || seq > stroke.seq, ..Operation::default() };
@@ -184,7 +217,7 @@ impl Chain {
                 visit(ops.start, Effect::Delete(Slots { chain: first.chain, start, end: start + count }));
             }
             Body::General { start, end, .. } => {
-                let effects = self.effects[start as usize..end as usize].iter();
+                let effects = self.strokes().effects[start as usize..end as usize].iter();
                 effects
                     .filter(|effect| !matches!(effect, Effect::Right(_)))
                     .for_each(|effect| visit(stroke.seq, *effect));
@@ -201,17 +234,9 @@ impl Chain {
         let mut index = self.stroke_of(seq);
         while seq < end {
             count_step();
-            let stop = self.strokes.get(index + 1).map_or(end, |next| next.seq.min(end));
-            visit(&self.strokes[index], seq..stop);
+            let stop = self.strokes().list.get(index + 1).map_or(end, |next| next.seq.min(end));
+            visit(&self.strokes().list[index], seq..stop);
             (seq, index) = (stop, index + 1);
         }
-    }
-
-    /// Gives back the room kept for growth.
-    pub fn shrink_to_fit(&mut self) {
-        self.text.shrink_to_fit();
-        self.strokes.shrink_to_fit();
-        self.effects.shrink_to_fit();
-        self.segments.shrink_to_fit();
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod graph;
 mod hashes;
 mod naming;
 mod outlook;
+pub(crate) mod strokes;
 
 use std::collections::BTreeSet;
 
@@ -98,15 +99,9 @@ impl History {
     }
 
     /// Adds an empty chain that follows `prev`, or that opens its run.
-    pub fn add_chain(&mut self, run: RunIx, prev: Option<Op>) {
-        let mut chain = Chain { run, ..Chain::default() };
-        if let Some(prev) = prev {
-            let parent = self.chain(prev.chain);
-            chain.parent = Some(prev.chain);
-            (chain.first_seq, chain.next_seq) = (prev.seq + 1, prev.seq + 1);
-            chain.first_char = parent.chars_before(prev.seq + 1);
-            chain.standings.whole = parent.standings.whole;
-        }
+    pub fn add_chain(&mut self, run: RunIx, prev: Option<Op>, first_char: u32) {
+        let mut chain = Chain::new(run, prev.map(|prev| prev.chain), (prev.map_or(0, |prev| prev.seq + 1), first_char));
+        chain.standings.whole = prev.map_or(0, |prev| self.chain(prev.chain).standings.whole);
         self.runs[run as usize].chains.push(self.chains.len() as ChainIx);
         self.chains.push(chain);
     }

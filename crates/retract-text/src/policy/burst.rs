@@ -1,7 +1,7 @@
 //! A run's consecutive edits at one spot. Keystrokes count as the edit that they add up to.
 
 use crate::history::History;
-use crate::history::chain::Body;
+use crate::history::strokes::Body;
 use crate::local::{Effect, Op, Operation, Ops, Slot, Slots};
 use crate::state::OpSet;
 use crate::words::{is_letter, is_separator};

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::window::{Piece, State, Window};
 use super::{LONGEST_WORD, keep, sort_ops};
-use crate::history::chain::Body;
+use crate::history::strokes::Body;
 use crate::local::{Effect, Op, RunIx, Slots};
 use crate::state::{MarkKind, Standing};
 

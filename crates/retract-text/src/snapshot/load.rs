@@ -3,8 +3,9 @@
 use super::*;
 use crate::change::Opening;
 use crate::document::RunState;
-use crate::history::chain::{Body, NO_SLOT, Stroke};
+use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
+use crate::history::strokes::{Body, NO_SLOT};
 use crate::history::{Hashes, History};
 use crate::local::{ChainIx, Effect, Lv, Op, Ops, Slot, Slots, Span, Target};
 use crate::state::{Fragment, Mark, MarkKind, Tree};
@@ -13,8 +14,6 @@ use crate::{Key, RunId};
 struct Loader<'a> {
     from: Columns<Reader<'a>>,
     document: Document,
-    near: Vec<u32>,
-    last_chain: ChainIx,
 }
 
 fn require(holds: bool) -> Result<(), Error> {
@@ -35,10 +34,9 @@ fn holds_op(history: &History, op: Op) -> bool {
 }
 
 pub(super) fn document(from: Columns<Reader>) -> Result<Document, Error> {
-    let mut loader = Loader { from, document: Document::new(), near: Vec::new(), last_chain: 0 };
+    let mut loader = Loader { from, document: Document::new() };
     loader.tables()?;
-    loader.near = vec![0; loader.from.tables.count()?];
-    for own in 0..loader.near.len() {
+    for own in 0..loader.from.tables.count()? {
         loader.chain(own as ChainIx)?;
     }
     loader.graph()?;
@@ -46,8 +44,7 @@ pub(super) fn document(from: Columns<Reader>) -> Result<Document, Error> {
     loader.marks()?;
     loader.fragments()?;
     require(loader.from.each().iter().all(|column| column.is_empty()))?;
-    check_names(&loader.document.history)?;
-    derive_state(&mut loader.document);
+    derive_state(&mut loader.document)?;
     Ok(loader.document)
 }
 
@@ -74,87 +71,18 @@ impl Loader<'_> {
 
     fn chain(&mut self, own: ChainIx) -> Result<(), Error> {
         let (history, from) = (&mut self.document.history, &mut self.from.tables);
-        let (run, mut seq) = (undo_delta(from.u32()?, own), from.u32()?);
+        let (run, seq) = (undo_delta(from.u32()?, own), from.u32()?);
         let prev = if seq > 0 { Some(Op { chain: from.u32()?, seq: seq - 1 }) } else { None };
         let opens = history.runs.get(run as usize).ok_or(DAMAGED)?.chains.is_empty();
         require(prev.map_or(opens, |prev| holds_op(history, prev) && history.chain(prev.chain).run == run))?;
-        history.add_chain(run, prev);
-        let (count, mut n) = (from.u32()? as usize, history.chain(own).first_char);
-        require(count > 0 && count <= self.from.stroke_kinds.len())?;
-        let (mut strokes, mut effects) = (Vec::with_capacity(count), Vec::new());
-        for _ in 0..count {
-            self.near[own as usize] = n;
-            let (body, ops, chars) = self.stroke(own, &mut effects)?;
-            strokes.push(Stroke { seq, n, body });
-            (seq, n) = seq.checked_add(ops).zip(n.checked_add(chars)).ok_or(DAMAGED)?;
-        }
-        let chain = &mut self.document.history.chains[own as usize];
-        chain.text.push_str(self.from.text.text()?);
-        (chain.strokes, chain.effects, chain.next_seq) = (strokes, effects, seq);
-        chain.shrink_to_fit();
-        self.document.history.chars += chain.text.len();
-        require((n - chain.first_char) as usize == chain.text.len() && seq < u32::MAX && n < u32::MAX)
-    }
-
-    /// A stroke, and how many operations and characters it holds.
-    #[inline]
-    fn stroke(&mut self, own: ChainIx, effects: &mut Vec<Effect>) -> Result<(Body, u32, u32), Error> {
-        let (flags, len) = (self.from.stroke_kinds.byte()?, self.from.stroke_lengths.u32()?);
-        let has = |flag| flags & flag != 0;
-        let (continues, replaces) = (has(CONTINUES), has(REPLACES));
-        let left = if has(HAS_LEFT) { self.slot(own)? } else { NO_SLOT };
-        let right = match (has(HAS_RIGHT), has(RIGHT_IS_NEXT)) {
-            (false, _) => NO_SLOT,
-            (true, false) => self.slot(own)?,
-            (true, true) => Slot { n: left.n.wrapping_add(1), ..left },
-        };
-        require(len > 0 || flags & 3 == GENERAL)?;
-        Ok(match flags & 3 {
-            TYPING => (Body::Insert { typing: true, continues, replaces, left, right }, len, len),
-            PASTE => (Body::Insert { typing: false, continues, replaces, left, right }, 1, len),
-            ERASE => {
-                require(has(HAS_LEFT) && if replaces { left.n.checked_add(len).is_some() } else { len - 1 <= left.n })?;
-                (Body::Erase { continues, forward: replaces, first: left }, len, 0)
-            }
-            _ => {
-                let start = effects.len() as u32;
-                for _ in 0..self.from.effects.count()? {
-                    effects.push(self.effect(own)?);
-                }
-                (Body::General { continues, replaces, left, start, end: effects.len() as u32 }, 1, len)
-            }
-        })
-    }
-
-    #[inline]
-    fn slot(&mut self, own: ChainIx) -> Result<Slot, Error> {
-        let chain = match self.from.slot_chains.u32()? {
-            0 => own,
-            moved => {
-                self.last_chain = undo_delta(moved - 1, self.last_chain);
-                self.last_chain
-            }
-        };
-        let near = self.near.get_mut(chain as usize).ok_or(DAMAGED)?;
-        *near = undo_delta(self.from.slot_numbers.u32()?, *near);
-        require(*near < u32::MAX).map(|()| Slot { chain, n: *near })
-    }
-
-    fn effect(&mut self, own: ChainIx) -> Result<Effect, Error> {
-        let from = &mut self.from.effects;
-        Ok(match from.byte()? {
-            kind @ 0..=2 => {
-                let (len, first) = (from.u32()?, self.slot(own)?);
-                [Effect::Delete, Effect::Cover, Effect::Keep][kind as usize](span(first.chain, first.n, len)?)
-            }
-            3 => Effect::Right(self.slot(own)?),
-            4 => Effect::Inherit(Op { chain: undo_delta(from.u32()?, own), seq: from.u32()? }),
-            5 => Effect::Excuse(Op { chain: undo_delta(from.u32()?, own), seq: from.u32()? }),
-            6 => Effect::Level { target: from.u32()?, level: from.u32()? },
-            7 => Effect::Attribute(from.u32()?),
-            8 => Effect::Close { time_ms: [from.u32()?, from.u32()?] },
-            _ => return Err(DAMAGED),
-        })
+        let (first_char, operations, text) = (from.u32()?, from.u32()?, self.from.text.text()?);
+        let fits = |first: u32, more: usize| first as usize + more < u32::MAX as usize;
+        require(fits(seq, operations as usize) && fits(first_char, text.len()))?;
+        history.add_chain(run, prev, first_char);
+        let chain = &mut history.chains[own as usize];
+        chain.load(text, seq + operations, self.from.strokes.bytes()?);
+        history.chars += chain.text.len();
+        Ok(())
     }
 
     fn graph(&mut self) -> Result<(), Error> {
@@ -233,11 +161,11 @@ impl Loader<'_> {
         let count = from.tables.u32()? as usize;
         require(count <= from.fragment_lengths.len())?;
         let (mut fragments, mut chain, mut last_marks) = (Vec::with_capacity(count), 0, 0);
-        self.near.fill(0);
+        let mut near = vec![0; history.chains.len()];
         for _ in 0..count {
             let packed = from.fragment_chains.varint()?;
             chain = undo_delta((packed >> (Fragment::FLAG_BITS + 1)) as u32, chain);
-            let near = self.near.get_mut(chain as usize).ok_or(DAMAGED)?;
+            let near = near.get_mut(chain as usize).ok_or(DAMAGED)?;
             let slots: Slots =
                 span(chain, undo_delta(from.fragment_starts.u32()?, *near), from.fragment_lengths.u32()?)?;
             *near = slots.end;
@@ -254,7 +182,7 @@ impl Loader<'_> {
             }
             fragments.push(fragment);
         }
-        let all = |(index, chain): (usize, &crate::history::chain::Chain)| Slots {
+        let all = |(index, chain): (usize, &Chain)| Slots {
             chain: index as ChainIx,
             start: chain.first_char,
             end: chain.next_char(),
@@ -265,56 +193,73 @@ impl Loader<'_> {
     }
 }
 
-/// Checks what strokes and targets refer to, which may lie in chains that were read after them.
-fn check_names(history: &History) -> Result<(), Error> {
+/// Checks what a chain's strokes refer to, and gives the effects that the document keeps track of.
+fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Error> {
+    let chain = history.chain(own);
+    let effects = &chain.unpack()?.effects;
+    let first_char = chain.parent.map_or(0, |parent| history.chain(parent).chars_before(chain.first_seq));
     let origin = |slot: Slot| slot == NO_SLOT || (slot.n < u32::MAX && holds(history, Slots::from(slot)));
-    let mut sound = history.runs.iter().all(|run| !run.chains.is_empty());
-    sound &= history.targets.iter().flat_map(|target| &target.edits).all(|&ops| holds(history, ops));
-    for chain in &history.chains {
-        chain.each_stroke(chain.numbers::<true>(), |stroke, ops| {
-            sound &= match stroke.body {
-                Body::Insert { left, right, .. } => origin(left) && origin(right),
-                Body::General { left, .. } => origin(left),
-                Body::Erase { forward, first, .. } => {
-                    let last =
-                        if forward { first.n + (ops.end - ops.start - 1) } else { first.n - (ops.end - ops.start - 1) };
-                    origin(first) && origin(Slot { n: last, ..first })
-                }
+    let (mut sound, mut tracked) = (chain.first_char == first_char, Vec::new());
+    chain.each_stroke(chain.numbers::<true>(), |stroke, ops| {
+        sound &= match stroke.body {
+            Body::Insert { left, right, .. } => origin(left) && origin(right),
+            Body::General { left, start, end, .. } => {
+                let marks = |effect: &&Effect| {
+                    matches!(
+                        effect,
+                        Effect::Delete(_) | Effect::Cover(_) | Effect::Keep(_) | Effect::Excuse(_) | Effect::Right(_)
+                    )
+                };
+                let others = effects[start as usize..end as usize].iter().filter(|effect| !marks(effect));
+                tracked.extend(others.map(|effect| (Op { chain: own, seq: stroke.seq }, *effect)));
+                origin(left)
             }
-        });
-        sound &= chain.effects.iter().all(|effect| match *effect {
-            Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => holds(history, slots),
-            Effect::Right(slot) => origin(slot),
-            Effect::Inherit(op) | Effect::Excuse(op) => holds_op(history, op),
-            Effect::Level { target, .. } => (target as usize) < history.targets.len(),
-            Effect::Attribute(index) => (index as usize) < history.attributes.len(),
-            Effect::Close { .. } => true,
-        });
-    }
-    require(sound)
+            Body::Erase { forward, first, .. } => {
+                let reach = ops.end - ops.start - 1;
+                first != NO_SLOT
+                    && origin(first)
+                    && origin(Slot { n: if forward { first.n + reach } else { first.n - reach }, ..first })
+            }
+        }
+    });
+    sound &= effects.iter().all(|effect| match *effect {
+        Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => holds(history, slots),
+        Effect::Right(slot) => origin(slot),
+        Effect::Inherit(op) | Effect::Excuse(op) => holds_op(history, op),
+        Effect::Level { target, .. } => (target as usize) < history.targets.len(),
+        Effect::Attribute(index) => (index as usize) < history.attributes.len(),
+        Effect::Close { .. } => true,
+    });
+    require(sound).map(|()| tracked)
 }
 
 /// Works out levels, attributes, closes and heirs again. Which slots show is stored, so none is looked at.
-fn derive_state(document: &mut Document) {
-    let mut found = Vec::new();
-    for (index, chain) in document.history.chains.iter().enumerate() {
-        for stroke in &chain.strokes {
-            let Body::General { start, end, .. } = stroke.body else { continue };
-            let op = Op { chain: index as ChainIx, seq: stroke.seq };
-            let stateful = |effect: &&Effect| {
-                matches!(
-                    effect,
-                    Effect::Inherit(_) | Effect::Level { .. } | Effect::Attribute(_) | Effect::Close { .. }
-                )
+///
+/// Each chain is unpacked in turn and put to rest again, so effects that reach into other chains wait for the end.
+fn derive_state(document: &mut Document) -> Result<(), Error> {
+    let history = &document.history;
+    require(history.runs.iter().all(|run| !run.chains.is_empty()))?;
+    require(history.targets.iter().flat_map(|target| &target.edits).all(|&ops| holds(history, ops)))?;
+    let (mut waiting, mut unsettled) = (Vec::new(), Vec::new());
+    for own in 0..history.chains.len() as ChainIx {
+        for (op, effect) in check_chain(&document.history, own)? {
+            let at_hand = match effect {
+                Effect::Level { target, .. } => {
+                    matches!(document.history.targets[target as usize].edits[..], [ops] if ops.chain == own)
+                }
+                Effect::Inherit(_) | Effect::Close { .. } => false,
+                _ => true,
             };
-            found.extend(
-                chain.effects[start as usize..end as usize].iter().filter(stateful).map(|effect| (op, *effect)),
-            );
+            if at_hand {
+                document.note_effect(op, effect, &mut unsettled);
+            } else {
+                waiting.push((op, effect));
+            }
         }
+        document.history.chains[own as usize].rest();
     }
     let mut heirs = Vec::new();
-    for (op, effect) in found {
-        let mut unsettled = Vec::new();
+    for (op, effect) in waiting {
         document.note_effect(
             op,
             effect,
@@ -322,4 +267,6 @@ fn derive_state(document: &mut Document) {
         );
     }
     document.affected(&heirs);
+    document.history.chains.iter_mut().for_each(Chain::rest);
+    Ok(())
 }

@@ -6,7 +6,7 @@ mod save;
 
 use std::io::Read;
 
-use crate::codec::{Reader, Sink};
+use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::{Document, Error};
 
 const MAGIC: [u8; 4] = *b"RTXT";
@@ -24,11 +24,7 @@ struct Columns<T> {
     /// Hashes and keys, which do not compress.
     hashes: T,
     text: T,
-    stroke_kinds: T,
-    stroke_lengths: T,
-    slot_chains: T,
-    slot_numbers: T,
-    effects: T,
+    strokes: T,
     segments: T,
     mark_kinds: T,
     mark_bases: T,
@@ -39,16 +35,12 @@ struct Columns<T> {
 }
 
 impl<T> Columns<T> {
-    fn each(&mut self) -> [&mut T; 15] {
+    fn each(&mut self) -> [&mut T; 11] {
         [
             &mut self.tables,
             &mut self.hashes,
             &mut self.text,
-            &mut self.stroke_kinds,
-            &mut self.stroke_lengths,
-            &mut self.slot_chains,
-            &mut self.slot_numbers,
-            &mut self.effects,
+            &mut self.strokes,
             &mut self.segments,
             &mut self.mark_kinds,
             &mut self.mark_bases,
@@ -58,29 +50,6 @@ impl<T> Columns<T> {
             &mut self.fragment_marks,
         ]
     }
-}
-
-// A stroke's kind is in the low two bits of its byte, below these flags.
-const TYPING: u8 = 0;
-const PASTE: u8 = 1;
-const ERASE: u8 = 2;
-const GENERAL: u8 = 3;
-const CONTINUES: u8 = 4;
-/// For an erasure, that it goes forward.
-const REPLACES: u8 = 8;
-const HAS_LEFT: u8 = 16;
-const HAS_RIGHT: u8 = 32;
-/// The right origin is the slot that its chain wrote after the left.
-const RIGHT_IS_NEXT: u8 = 64;
-
-/// Makes a difference small when it is near zero on either side.
-fn delta(value: u32, from: u32) -> u64 {
-    let difference = value.wrapping_sub(from) as i32;
-    u64::from((difference << 1 ^ difference >> 31) as u32)
-}
-
-fn undo_delta(delta: u32, from: u32) -> u32 {
-    from.wrapping_add(delta >> 1 ^ (delta & 1).wrapping_neg())
 }
 
 impl Document {

@@ -1,19 +1,16 @@
 //! Writes the columns of a snapshot.
 
 use super::*;
-use crate::history::chain::{Body, Chain, NO_SLOT};
-use crate::local::{ChainIx, Effect, Op, Slot};
+use crate::history::chain::Chain;
+use crate::local::ChainIx;
 use crate::state::Fragment;
 
 struct Saver {
     out: Columns<Vec<u8>>,
-    /// The last number named in each chain. The next is usually near it.
-    near: Vec<u32>,
-    last_chain: ChainIx,
 }
 
 pub(super) fn columns(document: &Document) -> Columns<Vec<u8>> {
-    let mut saver = Saver { out: Columns::default(), near: vec![0; document.history.chains.len()], last_chain: 0 };
+    let mut saver = Saver { out: Columns::default() };
     saver.tables(document);
     for (index, chain) in document.history.chains.iter().enumerate() {
         saver.chain(index as ChainIx, chain);
@@ -57,66 +54,9 @@ impl Saver {
         out.varint(delta(chain.run, own));
         out.varint(chain.first_seq.into());
         chain.parent.iter().for_each(|&parent| out.varint(parent.into()));
-        out.varint(chain.strokes.len() as u64);
-        for (index, stroke) in chain.strokes.iter().enumerate() {
-            let (seq, n) =
-                chain.strokes.get(index + 1).map_or((chain.next_seq, chain.next_char()), |next| (next.seq, next.n));
-            let (kind, continues, replaces, left, right) = match stroke.body {
-                Body::Insert { typing, continues, replaces, left, right } => {
-                    (if typing { TYPING } else { PASTE }, continues, replaces, left, right)
-                }
-                Body::Erase { continues, forward, first } => (ERASE, continues, forward, first, NO_SLOT),
-                Body::General { continues, replaces, left, .. } => (GENERAL, continues, replaces, left, NO_SLOT),
-            };
-            let is_next = left != NO_SLOT && right == Slot { n: left.n + 1, ..left };
-            let flags = [
-                (continues, CONTINUES),
-                (replaces, REPLACES),
-                (left != NO_SLOT, HAS_LEFT),
-                (right != NO_SLOT, HAS_RIGHT),
-                (is_next, RIGHT_IS_NEXT),
-            ];
-            self.out.stroke_kinds.byte(flags.iter().filter(|(set, _)| *set).fold(kind, |byte, (_, flag)| byte | flag));
-            self.out.stroke_lengths.varint(if kind == ERASE { seq - stroke.seq } else { n - stroke.n }.into());
-            self.near[own as usize] = stroke.n;
-            [left, right]
-                .into_iter()
-                .take(2 - usize::from(is_next))
-                .filter(|slot| *slot != NO_SLOT)
-                .for_each(|slot| self.slot(own, slot));
-            if let Body::General { start, end, .. } = stroke.body {
-                self.out.effects.varint((end - start).into());
-                chain.effects[start as usize..end as usize].iter().for_each(|effect| self.effect(own, *effect));
-            }
-        }
-    }
-
-    fn slot(&mut self, own: ChainIx, slot: Slot) {
-        let chain = if slot.chain == own {
-            0
-        } else {
-            delta(slot.chain, std::mem::replace(&mut self.last_chain, slot.chain)) + 1
-        };
-        self.out.slot_chains.varint(chain);
-        self.out.slot_numbers.varint(delta(slot.n, std::mem::replace(&mut self.near[slot.chain as usize], slot.n)));
-    }
-
-    fn effect(&mut self, own: ChainIx, effect: Effect) {
-        let of_op = |op: Op| [delta(op.chain, own), op.seq.into()];
-        let (kind, slot, values): (u8, _, &[u64]) = match effect {
-            Effect::Delete(slots) => (0, Some(slots.first()), &[slots.len().into()]),
-            Effect::Cover(slots) => (1, Some(slots.first()), &[slots.len().into()]),
-            Effect::Keep(slots) => (2, Some(slots.first()), &[slots.len().into()]),
-            Effect::Right(slot) => (3, Some(slot), &[]),
-            Effect::Inherit(op) => (4, None, &of_op(op)),
-            Effect::Excuse(op) => (5, None, &of_op(op)),
-            Effect::Level { target, level } => (6, None, &[target.into(), level.into()]),
-            Effect::Attribute(index) => (7, None, &[index.into()]),
-            Effect::Close { time_ms: [high, low] } => (8, None, &[high.into(), low.into()]),
-        };
-        self.out.effects.byte(kind);
-        values.iter().for_each(|&value| self.out.effects.varint(value));
-        slot.into_iter().for_each(|slot| self.slot(own, slot));
+        out.varint(chain.first_char.into());
+        out.varint((chain.next_seq - chain.first_seq).into());
+        self.out.strokes.bytes(&chain.packed());
     }
 
     fn graph(&mut self, document: &Document) {
@@ -175,7 +115,8 @@ impl Saver {
 
     fn fragments(&mut self, document: &Document) {
         let (mut last_chain, mut last_marks) = (0, 0);
-        self.near.fill(0);
+        // Where the last fragment of each chain ended. The next usually starts near there.
+        let mut near = vec![0; document.history.chains.len()];
         self.out.tables.varint(document.tree.fragments().count() as u64);
         for fragment in document.tree.fragments() {
             let (slots, marked) = (fragment.slots, fragment.marks() != 0);
@@ -184,7 +125,7 @@ impl Saver {
             self.out.fragment_chains.varint(chain << (Fragment::FLAG_BITS + 1) | flags);
             self.out
                 .fragment_starts
-                .varint(delta(slots.start, std::mem::replace(&mut self.near[slots.chain as usize], slots.end)));
+                .varint(delta(slots.start, std::mem::replace(&mut near[slots.chain as usize], slots.end)));
             self.out.fragment_lengths.varint(slots.len().into());
             if marked {
                 self.out

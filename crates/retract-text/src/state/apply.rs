@@ -2,7 +2,7 @@
 
 use super::{Fragment, Mark, MarkKind, Watch};
 use crate::Document;
-use crate::history::chain::{Body, Stroke};
+use crate::history::strokes::{Body, Stroke};
 use crate::local::{ChainIx, Effect, Op, Operation, Ops, Slots};
 
 impl Document {
@@ -14,7 +14,7 @@ impl Document {
         let in_effect = held.standings.whole == 0 && op.seq < held.standings.cut;
         held.push(chain, operation);
         let written = Slots { chain, start, end: held.next_char() };
-        let step = match held.strokes.last() {
+        let step = match held.strokes().list.last() {
             Some(Stroke { body: Body::Erase { forward, .. }, .. }) => i8::from(*forward) * 2 - 1,
             _ => 0,
         };
@@ -68,7 +68,7 @@ impl Document {
                     self.history.pin(last_edit);
                 }
                 self.runs[run as usize].burst = None;
-                self.history.chains[op.chain as usize].shrink_to_fit();
+                self.history.chains[op.chain as usize].rest();
             }
             _ => {}
         }
