@@ -75,22 +75,32 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Error> {
-        let first = self.byte()?;
-        if first < 0x80 {
-            return Ok(first.into());
+        match *self.rest {
+            [only @ ..0x80, ref rest @ ..] => {
+                self.rest = rest;
+                Ok(only.into())
+            }
+            [low, high @ 1..0x80, ref rest @ ..] => {
+                self.rest = rest;
+                Ok(u64::from(low & 0x7f) | u64::from(high) << 7)
+            }
+            _ => self.long_varint().ok_or(Error::Malformed("a number is cut short, padded or too large")),
         }
-        let mut value = u64::from(first & 0x7f);
+    }
+
+    fn long_varint(&mut self) -> Option<u64> {
+        let mut value = u64::from(self.byte().ok()? & 0x7f);
         for shift in (7..64).step_by(7) {
-            let byte = self.byte()?;
+            let byte = self.byte().ok()?;
             if byte == 0 || (shift == 63 && byte > 1) {
                 break;
             }
             value |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
-                return Ok(value);
+                return Some(value);
             }
         }
-        Err(Error::Malformed("a number is padded or too large"))
+        None
     }
 
     #[inline(always)]

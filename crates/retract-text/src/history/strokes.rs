@@ -66,7 +66,7 @@ impl Near {
         self.note(slot, known == Some(0));
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&mut self, from: &mut Reader) -> Result<Slot, Error> {
         let packed = from.varint()?;
         let (index, difference) = (packed as usize & 3, (packed >> 2) as u32);
@@ -78,7 +78,7 @@ impl Near {
         if slot.n < u32::MAX && slot.chain < u32::MAX { Ok(slot) } else { Err(DAMAGED) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn note(&mut self, slot: Slot, same_chain: bool) {
         self.0 = [(slot.chain, slot.n), self.0[usize::from(same_chain)]];
     }
@@ -129,7 +129,7 @@ impl Strokes {
     }
 
     /// A stroke, and how many operations and characters it holds.
-    #[inline]
+    #[inline(always)]
     fn unpack_stroke(&mut self, from: &mut Reader, near: &mut Near) -> Result<(Body, Numbers), Error> {
         let (flags, len) = (from.byte()?, from.u32()?);
         let has = |flag| flags & flag != 0;
@@ -175,6 +175,7 @@ fn pack_effect(effect: Effect, near: &mut Near, out: &mut Vec<u8>) {
     slot.into_iter().for_each(|slot| near.write(slot, out));
 }
 
+#[inline(always)]
 fn unpack_effect(from: &mut Reader, near: &mut Near) -> Result<Effect, Error> {
     Ok(match from.byte()? {
         kind @ 0..=2 => {
