@@ -7,7 +7,7 @@ use smallvec::smallvec;
 use crate::change::Bytes;
 use crate::history::graph::Lvs;
 use crate::history::{Namer, Path};
-use crate::local::{ChainIx, Effect, Op, Operation, RunIx, Target};
+use crate::local::{ChainIx, Effect, Op, Operation, Ops, RunIx, Target};
 use crate::policy::{self, Burst, Plan};
 use crate::receive::Resolved;
 use crate::state::Watch;
@@ -216,10 +216,34 @@ impl Document {
                 document.look_at_present();
                 return Err(Error::BadSelection("the edits to undo must be in the base version"));
             }
+            let withdrawn = document.withdrawn_by(&target);
             let target = document.history.intern(target);
-            let level = if undo.redo { document.level(target).next_multiple_of(2) } else { document.level(target) | 1 };
-            document.write_one(&footing, &Operation::with([Effect::Level { target, level }]), undo.key, allowed)
+            let set = |target, taken_back| {
+                let level = document.level(target);
+                Effect::Level { target, level: if taken_back { level | 1 } else { level.next_multiple_of(2) } }
+            };
+            let mut operation = Operation::with([set(target, !undo.redo)]);
+            operation.effects.extend(withdrawn.into_iter().map(|earlier| set(earlier, undo.redo)));
+            document.write_one(&footing, &operation, undo.key, allowed)
         })
+    }
+
+    /// The edits from before `span` that its keystrokes took back, as retyping does. Ctrl-Z has to bring them back.
+    fn withdrawn_by(&self, span: &Target) -> Vec<u32> {
+        let inside = |ops: &Ops| span.edits.iter().any(|own| own.chain == ops.chain && own.start <= ops.start);
+        let mut withdrawn = Vec::new();
+        for ops in &span.edits {
+            let chain = self.history.chain(ops.chain);
+            chain.each_effect(ops.start..ops.end, |seq, effect| {
+                if let Effect::Level { target, .. } = effect
+                    && chain.operation(ops.chain, seq).continues
+                    && !self.history.targets[target as usize].edits.iter().all(inside)
+                {
+                    withdrawn.push(target);
+                }
+            });
+        }
+        withdrawn
     }
 
     /// Makes the document look at `base`, and finds the place there for a run's next change.

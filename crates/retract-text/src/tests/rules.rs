@@ -138,6 +138,22 @@ fn ctrl_z_takes_back_only_ones_own_typing_and_is_no_revert() {
 }
 
 #[test]
+fn ctrl_z_of_retyping_brings_back_the_deletion_that_it_cancelled() {
+    let mut document = created("in 30 days");
+    let ann = document.start("ann");
+    let erasing = (document.splice(ann, 4, 1, "").id, document.splice(ann, 3, 1, "").id);
+    let retyping = (document.splice(ann, 3, 0, "3").id, document.splice(ann, 4, 0, "0").id);
+    let mut undo = |(first, last), redo| {
+        document.undo_own(&OwnUndo { run: ann, base: None, first, last, redo, key: None }).unwrap();
+        document.text()
+    };
+    assert_eq!(undo(retyping, false), "in  days");
+    assert_eq!(undo(erasing, false), "in 30 days");
+    assert_eq!(undo(erasing, true), "in  days");
+    assert_eq!(undo(retyping, true), "in 30 days");
+}
+
+#[test]
 fn a_redline_reads_in_whole_words_and_each_passage_can_be_taken_back() {
     let mut document = created("Pay within 100 days of the invoice date. Notices go by post.");
     let (agent, lawyer) = (document.start("agent"), document.start("lawyer"));
