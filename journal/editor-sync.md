@@ -57,3 +57,6 @@ be rebuilt elsewhere.
   atomic range.
 - **The outline.** `content-visibility` on a thousand rows was meant to make them free. A trace showed 3.4 ms of
   intersection tests for each keystroke, against 0.1 ms in a short document. Only the rows near the window are drawn now.
+- **Ctrl-Z inside a burst.** The editor's undo steps end at pauses, and the engine's bursts do not. A keystroke that
+  cancels its burst takes back earlier keystrokes, and undoing it did not bring those back, so Ctrl-Z lost a letter. A test
+  that retraces random corrections found it on the eighth seed. An undo now also lifts what its keystrokes took back.

@@ -93,7 +93,10 @@ export class Cluster {
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
     this.children.push(child);
-    const [line] = (await once(child.stdout, "data")) as [Buffer];
+    const line = await new Promise<Buffer>((resolve, reject) => {
+      child.stdout.once("data", resolve);
+      child.once("exit", (code) => reject(new Error(`${name} did not start: exit code ${code}`)));
+    });
     const profile = JSON.parse(line.toString()) as { url: string; address: string };
     Object.assign(peer, { url: profile.url, listen: profile.address, pid: child.pid });
   }

@@ -111,3 +111,34 @@ test(
     expect(typists.flatMap((typist) => typist.pairs.filter(swapped))).toEqual([]);
   },
 );
+
+// Seed 8 once lost a letter: a step ended in the middle of a burst that the next step cancelled.
+test.for([SEED, 8])("Ctrl-Z and redo retrace random corrections step by step (seed %i)", async (seed) => {
+  const random = generator(seed);
+  const doc = await world.cluster.author("Ines").create("Undo", "pay 30 days at a rate of 60 a day, or at 300 in all");
+  const ana = await world.open("Ana", 0, { doc });
+  const texts = [await ana.text()];
+  for (let step = 1; step <= 25; step++) {
+    // A jump of the clock is a pause, which begins a new step.
+    await ana.page.clock.setFixedTime(step * 10_000);
+    const [anchor, size] = [1 + random(texts.at(-1)!.length - 4), random(2) * random(4)];
+    const select = ({ cmTile }: Content, selection: { anchor: number; head: number }) =>
+      cmTile.view.dispatch({ selection });
+    await ana.content.evaluate(select, { anchor, head: anchor + size });
+    for (let keys = 1 + random(6); keys > 0; keys--) {
+      await ana.press(["Backspace", "Backspace", "a", "0", "3", "y", "Space"][random(7)]!);
+      await ana.page.waitForTimeout(10);
+    }
+    texts.push(await ana.text());
+  }
+  for (const [keys, expected] of [
+    ["Control+z", texts.toReversed()],
+    ["Control+Shift+Z", texts],
+  ] as const) {
+    for (const text of expected.slice(1)) {
+      await ana.press(keys);
+      await expect.poll(() => ana.text()).toBe(text);
+    }
+  }
+  await world.agreeOn(texts.at(-1)!, doc, [ana]);
+});

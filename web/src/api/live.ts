@@ -14,7 +14,7 @@ export interface Span {
 }
 
 export type ClientMessage =
-  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean } }
+  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean; sparse: true } }
   | { open: { n: number; automatic: true } }
   | { edit: { n: number; run: string; base: string; splices: Splice[] } }
   | { undo: Span & { n: number; run: string; base: string; redo: boolean } }
@@ -38,7 +38,9 @@ export interface Welcome extends Attributes {
 export interface Change {
   n?: number;
   id?: string;
-  version: string;
+  /** Of others' changes that come in a row, only the last has its version. */
+  version?: string;
+  digest?: number;
   run: string;
   author: string;
   patches: Splice[];
@@ -63,4 +65,11 @@ export interface PeerMessage {
   revert?: object;
   attributes?: Attributes;
   presence?: Presence;
+}
+
+/** A version's `digest`: its 32-bit FNV-1a hash. */
+export function digestOf(version: string): number {
+  let hash = 0x811c9dc5;
+  for (let at = 0; at < version.length; at++) hash = Math.imul(hash ^ version.charCodeAt(at), 0x01000193) >>> 0;
+  return hash;
 }

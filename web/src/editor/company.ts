@@ -96,8 +96,8 @@ export class Company {
     EditorView.updateListener.of((update) => (update.selectionSet || update.focusChanged) && this.pointSoon()),
   ];
   private view!: EditorView;
-  /** The latest news of each guest, with the version that its offsets refer to. */
-  private readonly news = new Map<string, { guest: Guest; version: string }>();
+  /** The latest news of each guest, with the digest of the version that its offsets refer to. */
+  private readonly news = new Map<string, { guest: Guest; digest: number }>();
   private resting?: ReturnType<typeof setTimeout>;
   private timers: ReturnType<typeof setInterval>[] = [];
 
@@ -158,15 +158,15 @@ export class Company {
 
   private note(guest: Guest): void {
     const first = !this.news.size;
-    this.news.set(guest.client, { guest, version: this.doc.session.version! });
+    this.news.set(guest.client, { guest, digest: this.doc.session.digest! });
     if (first) requestAnimationFrame(() => this.doc.session.whenCaughtUp(() => this.show()));
   }
 
   private show(): void {
     const before = this.view.state.field(guests);
     const all = new Map(before.map((guest) => [guest.client, guest]));
-    for (const { guest, version } of this.news.values()) {
-      const way = this.doc.session.since(version);
+    for (const { guest, digest } of this.news.values()) {
+      const way = this.doc.session.since(digest);
       if (guest.client !== guest.author) all.delete(guest.author);
       if (way) all.set(guest.client, moved(guest, way));
     }

@@ -4,6 +4,9 @@ import { diff } from "@codemirror/merge";
 import { ChangeSet, type ChangeSpec, Text } from "@codemirror/state";
 import type { Splice } from "../api/types";
 
+/** Past it a diff gives coarser stretches, never wrong ones. */
+const BUDGET = { timeout: 300 };
+
 export function textOf(text: string): Text {
   return Text.of(text.split("\n"));
 }
@@ -36,17 +39,12 @@ export function toSplices(changes: ChangeSet): Splice[] {
   return splices;
 }
 
-/** The differing stretches of two texts. Past its budget the search gives coarser stretches, never wrong ones. */
-export function differences(old: string, fresh: string) {
-  return diff(old, fresh, { timeout: 300 });
-}
-
 /** The same result as `changes`, without rewriting characters that it deletes and inserts again. */
 export function narrowed(changes: ChangeSet, text: Text): ChangeSet {
   const edits: ChangeSpec[] = [];
   changes.iterChanges((from, to, _from, _to, inserted) => {
     const fresh = inserted.toString();
-    for (const { fromA, toA, fromB, toB } of differences(text.sliceString(from, to), fresh)) {
+    for (const { fromA, toA, fromB, toB } of diff(text.sliceString(from, to), fresh, BUDGET)) {
       edits.push({ from: from + fromA, to: from + toA, insert: fresh.slice(fromB, toB) });
     }
   });

@@ -3,7 +3,7 @@
 import type { ChangeDesc, ChangeSet } from "@codemirror/state";
 import { batch, signal } from "@preact/signals";
 import { type Client, path } from "../api/client";
-import type { PeerMessage } from "../api/live";
+import { digestOf, type PeerMessage } from "../api/live";
 import { Link } from "./link";
 import { type Obstacle, Session } from "./session";
 import { Shelf } from "./shelf";
@@ -150,7 +150,7 @@ export class LiveDocument {
   async at(versions: string[], use: (ways: ChangeDesc[]) => void): Promise<boolean> {
     const deadline = Date.now() + VERSION_PATIENCE_MS;
     while (Date.now() < deadline && !this.leaving) {
-      const ways = versions.map((version) => this.session.since(version));
+      const ways = versions.map((version) => this.session.since(digestOf(version)));
       if (ways.every((way) => way !== undefined)) {
         use(ways);
         return true;

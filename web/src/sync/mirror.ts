@@ -6,6 +6,7 @@
 //   sent                               The screen is `sent` with the unsent drafts on top.
 
 import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
+import { digestOf } from "../api/live";
 import type { Splice } from "../api/types";
 import { composeAll, fromSplices, narrowed, replacement, textOf } from "./changes";
 
@@ -13,7 +14,8 @@ import { composeAll, fromSplices, narrowed, replacement, textOf } from "./change
 const TRAIL = 4000;
 
 interface Step {
-  version: string;
+  /** Of the version that it led to. */
+  digest: number;
   changes: ChangeSet;
   own: boolean;
 }
@@ -33,26 +35,33 @@ export class Mirror {
   ) {
     this.shown = this.latest = this.sent = text;
     this.ahead = ChangeSet.empty(text.length);
-    if (version) this.trail.push({ version, changes: this.ahead, own: false });
+    if (version) this.trail.push({ digest: digestOf(version), changes: this.ahead, own: false });
+  }
+
+  /** Of the version of `latest`. */
+  get digest(): number | undefined {
+    return (this.behind.at(-1) ?? this.trail.at(-1))?.digest;
   }
 
   get isBehind(): boolean {
     return this.behind.length > 0;
   }
 
-  patch(patches: readonly Splice[], version: string, own = false): void {
-    this.advance({ version, changes: fromSplices(patches, this.latest.length), own });
+  /** The peer may give a digest alone, but never for the last change before another message or a frame's end. */
+  patch(patches: readonly Splice[], { version, digest }: { version?: string; digest?: number }, own = false): void {
+    this.version = version;
+    this.advance({ digest: digest ?? digestOf(version!), changes: fromSplices(patches, this.latest.length), own });
   }
 
   /** For a peer that cannot say how its text came from the mirror's. Catching up will compare the two. */
   replace(text: string, version: string): void {
-    this.advance({ version, changes: replacement(this.latest, textOf(text)), own: true });
+    this.version = version;
+    this.advance({ digest: digestOf(version), changes: replacement(this.latest, textOf(text)), own: true });
     this.trail = [];
   }
 
   private advance(step: Step): void {
     this.latest = step.changes.apply(this.latest);
-    this.version = step.version;
     if (this.behind.push(step) >= TRAIL) this.behind = [{ ...step, changes: this.compose(this.behind), own: true }];
   }
 
@@ -92,9 +101,9 @@ export class Mirror {
     return composeAll(sets, this.shown.length);
   }
 
-  /** The way from the text at `version` to `sent`, if the screen has passed through that version lately. */
-  since(version: string): ChangeDesc | undefined {
-    const index = this.trail.findLastIndex((step) => step.version === version);
+  /** The way from the text at a version to `sent`, if the screen has passed through that version lately. */
+  since(digest: number): ChangeDesc | undefined {
+    const index = this.trail.findLastIndex((step) => step.digest === digest);
     return index < 0 ? undefined : this.compose(this.trail.slice(index + 1)).composeDesc(this.ahead);
   }
 }

@@ -80,9 +80,9 @@ export class Session implements LinkEvents {
     return this.sent && this.outbox.unsent(this.sent.length).apply(this.sent);
   }
 
-  /** The newest version that the peer has sent, which the screen may not show yet. */
-  get version(): string | undefined {
-    return this.mirror?.version;
+  /** Of the newest version that the peer has sent, which the screen may not show yet. */
+  get digest(): number | undefined {
+    return this.mirror?.digest;
   }
 
   get unreachable(): boolean {
@@ -118,9 +118,9 @@ export class Session implements LinkEvents {
     if (this.online) this.wire.send({ cursor });
   }
 
-  /** The way from the text at `version` to the screen, if the screen has passed through that version lately. */
-  since(version: string): ChangeDesc | undefined {
-    const way = this.sent && this.mirror!.since(version);
+  /** The way from the text at a version to the screen, if the screen has passed through that version lately. */
+  since(digest: number): ChangeDesc | undefined {
+    const way = this.sent && this.mirror!.since(digest);
     return way?.composeDesc(this.outbox.unsent(way.newLength));
   }
 
@@ -148,7 +148,7 @@ export class Session implements LinkEvents {
 
   opened(): void {
     const stale = this.wire.exhausted;
-    this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale } });
+    this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true } });
   }
 
   lost(): void {
@@ -175,7 +175,7 @@ export class Session implements LinkEvents {
 
   private welcome({ text, patches, version, peer, replicas }: Welcome): void {
     this.peer = { name: peer, reachesAll: replicas.every((replica) => replica.in_touch) };
-    if (text === null) this.mirror!.patch(patches, version);
+    if (text === null) this.mirror!.patch(patches, { version });
     else if (this.showing) this.mirror!.replace(text, version);
     else this.mirror = new Mirror(textOf(text), version);
     this.online = true;
@@ -190,9 +190,9 @@ export class Session implements LinkEvents {
     return n === this.unanswered[0]?.n ? this.unanswered.shift() : undefined;
   }
 
-  private change({ n, id, version, patches }: Change): void {
+  private change({ n, id, patches, ...name }: Change): void {
     const request = this.answered(n);
-    this.mirror!.patch(patches, version, request !== undefined);
+    this.mirror!.patch(patches, name, request !== undefined);
     if (!request) return;
     this.undoing ||= "redo" in request.body && !request.answered;
     this.outbox.answer(request, id!);
