@@ -138,6 +138,28 @@ async def test_a_rewrite_is_stale_only_if_its_own_clause_changed(cluster: Cluste
         assert [(each["original"], each["written"]) for each in changes] == [("greater", "lesser"), ("24", "12")]
 
 
+async def test_every_name_in_the_outline_finds_its_own_clause(cluster: Cluster) -> None:
+    text = (
+        "# Terms\n\n1. Fees. One.\n\n# Exhibit A\n\n1. Fees. Two.\n\n# Exhibit A\n\n1. Fees. Three.\n\n2. Tax. Four.\n"
+    )
+    async with agent_on(cluster, "stdio", text) as agent:
+        names = [entry["clause"] for entry in (await agent.call("outline"))["clauses"]["items"] if entry["level"] == 2]
+        assert names == ["Terms > 1", "Exhibit A > 1 #1", "Exhibit A > 1 #2", "2"]
+        last_words = [(await agent.call("read", clause=name))["text"].split()[-1] for name in names]
+        assert last_words == ["One.", "Two.", "Three.", "Four."]
+        assert [each["clause"] for each in (await agent.refused("read", clause="1"))["passages"]] == names[:3]
+
+
+async def test_a_document_keeps_its_windows_line_ends(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio", "1. Fees:\r\n\r\n(a) one.\r\n\r\n2. Tax.\r\n") as agent:
+        run, version = await agent.start(), (await agent.call("outline"))["version"]
+        await agent.call("rewrite_clause", run=run, clause="1", text="1. Fees:\n\n(a) one.\n(b) two.", version=version)
+        await agent.call("edit", run=run, edits=change("Tax.", "Tax.\n3. Law."))
+        assert (await agent.call("read"))[
+            "text"
+        ] == "1. Fees:\r\n\r\n(a) one.\r\n(b) two.\r\n\r\n2. Tax.\r\n3. Law.\r\n"
+
+
 async def test_a_reverted_agent_is_told_in_its_next_reply_whatever_it_asks(cluster: Cluster) -> None:
     async with agent_on(cluster, "http") as agent:
         run = await agent.start()

@@ -140,7 +140,8 @@ pub struct Outline {
 /// A heading or a numbered clause, with all that is under it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Clause {
-    /// What to call it in a request: its number, such as `14.2`, or else its heading.
+    /// What to call it in a request: its number, such as `14.2`, or else its heading. Where that stands twice,
+    /// it is longer, as in `Exhibit B > 1.1`.
     pub name: String,
     pub title: String,
     /// 1 for the outermost.

@@ -38,9 +38,20 @@ pub fn diff(old: &str, new: &str) -> Vec<Splice> {
     hunks(old, new).into_iter().map(splice).collect()
 }
 
-/// The splices that turn one stretch of `text`, such as a clause, into `new`.
+/// The splices that turn one stretch of `text`, such as a clause, into `new`. Where the text has Windows line ends,
+/// `new` gets them too, since agents write bare line feeds whatever they read.
 pub fn rewrite(text: &str, span: &Span, new: &str) -> Vec<Splice> {
-    let mut splices = diff(&text[span.bytes.clone()], new);
+    let old = &text[span.bytes.clone()];
+    let is_windows = |end: usize| text[..end].ends_with('\r');
+    let start = span.bytes.start;
+    let nearest = text[start..].find('\n').map(|end| start + end).or_else(|| text.rfind('\n'));
+    // A stretch that starts between the two halves of a line end is taken as it is.
+    let all_windows = old.match_indices('\n').all(|(end, _)| end > 0 && is_windows(start + end));
+    let mut splices = if all_windows && nearest.is_some_and(is_windows) {
+        diff(old, &new.replace("\r\n", "\n").replace('\n', "\r\n"))
+    } else {
+        diff(old, new)
+    };
     splices.iter_mut().for_each(|splice| splice.at += span.chars.start);
     splices
 }

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use rustc_hash::FxHashMap;
 use unicode_segmentation::UnicodeSegmentation;
 
 use crate::Clause;
@@ -22,6 +23,9 @@ pub enum ClauseError {
 
 /// The clause with this number (`14.2`, `Section 14`), title, or both. `Exhibit B > 1.1` looks inside another.
 pub fn find_clause<'a>(outline: &'a [Clause], name: &str) -> Result<&'a Clause, ClauseError> {
+    if let Some(clause) = outline.iter().find(|clause| clause.name == name) {
+        return Ok(clause);
+    }
     let (mut scope, mut last) = (outline, name);
     while let Some((outer, rest)) = last.split_once(" > ") {
         let index = position(scope, outer)?;
@@ -29,6 +33,34 @@ pub fn find_clause<'a>(outline: &'a [Clause], name: &str) -> Result<&'a Clause, 
         (scope, last) = (&scope[index + 1..][..inside], rest);
     }
     Ok(&scope[position(scope, last)?])
+}
+
+/// Exhibits number their clauses afresh. A name that stands twice gets its heading, as in `Exhibit B > 1.1`, and
+/// failing that its place among its namesakes, as in `1.1 #2`.
+pub(crate) fn name_clauses(outline: &mut [Clause]) {
+    let mut names: Vec<String> =
+        outline.iter().map(|clause| clause.number.as_ref().unwrap_or(&clause.title).clone()).collect();
+    let mut headings: Vec<&Clause> = Vec::new();
+    for ((clause, repeat), name) in outline.iter().zip(repeats(&names)).zip(&mut names) {
+        headings.retain(|heading| heading.depth < clause.depth);
+        if let (Some(_), Some(heading)) = (repeat, headings.last()) {
+            *name = format!("{} > {name}", heading.title);
+        }
+        if clause.number.is_none() {
+            headings.push(clause);
+        }
+    }
+    for ((clause, repeat), name) in outline.iter_mut().zip(repeats(&names)).zip(names) {
+        clause.name = repeat.map_or(name.clone(), |place| format!("{name} #{place}"));
+    }
+}
+
+/// For each name that stands more than once, which of them it is, from 1.
+fn repeats(names: &[String]) -> Vec<Option<usize>> {
+    let mut counts: FxHashMap<&str, usize> = FxHashMap::default();
+    let count = |name| *counts.entry(name).and_modify(|count| *count += 1).or_insert(1);
+    let places: Vec<usize> = names.iter().map(String::as_str).map(count).collect();
+    names.iter().zip(places).map(|(name, place)| (counts[name.as_str()] > 1).then_some(place)).collect()
 }
 
 /// The innermost clause that holds the scalar offset `at`.

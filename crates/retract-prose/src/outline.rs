@@ -10,6 +10,8 @@ const EMPHASIS: [char; 2] = ['*', '_'];
 /// A Markdown heading or a numbered clause.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Clause {
+    /// Finds this clause and no other: its number or else its title, with more if that stands twice.
+    pub name: String,
     /// As a lawyer would cite it: `14`, `14.2`, `14.2(a)`.
     pub number: Option<String>,
     /// Its heading, or else its first words.
@@ -71,6 +73,7 @@ pub fn outline(text: &str) -> Vec<Clause> {
         after_blank = false;
     }
     builder.close_from(0);
+    crate::lookup::name_clauses(&mut builder.clauses);
     builder.clauses
 }
 
@@ -151,7 +154,7 @@ impl<'a> Builder<'a> {
             marker.label.map(str::to_owned)
         };
         let title = title(rest, marker.heading.is_some());
-        self.clauses.push(Clause { number, title, depth: self.open.len(), span });
+        self.clauses.push(Clause { name: String::new(), number, title, depth: self.open.len(), span });
         self.open.push((self.clauses.len() - 1, marker));
     }
 }

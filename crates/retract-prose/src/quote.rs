@@ -75,12 +75,10 @@ pub fn replace_quote(
     }
     let (folded_quote, folded_found) = (Folded::new(quote), Folded::new(found));
     let in_found = |at| folded_found.original_offset(folded_quote.folded_offset(at));
-    let windows_lines = found.contains("\r\n") && !replacement.contains('\r');
     let (mut new, mut copied) = (String::new(), 0);
     for hunk in hunks(quote, replacement) {
         new += &found[copied..in_found(hunk.old.start)];
-        let written = &replacement[hunk.new];
-        new += &if windows_lines { written.replace('\n', "\r\n") } else { written.to_owned() };
+        new += &replacement[hunk.new];
         copied = in_found(hunk.old.end);
     }
     Ok(rewrite(text, &span, &(new + &found[copied..])))

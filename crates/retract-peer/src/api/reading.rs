@@ -52,7 +52,7 @@ pub fn find_clause<'a>(text: &str, outline: &'a [Clause], name: &str, unit: Unit
             text: clause.title.clone(),
             before: String::new(),
             after: String::new(),
-            clause: Some(views::clause_name(clause)),
+            clause: Some(clause.name.clone()),
         };
         Failure::new(code, message).with(|error| error.passages = clauses.iter().map(heading).collect())
     })

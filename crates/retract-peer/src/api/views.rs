@@ -193,7 +193,7 @@ impl Text {
         let Span { chars, .. } = &clause.span;
         let at = self.offset(chars.start, unit);
         let (title, level) = (clause.title.clone(), clause.depth as u32 + 1);
-        api::Clause { name: clause_name(clause), title, level, at, len: self.offset(chars.end, unit) - at }
+        api::Clause { name: clause.name.clone(), title, level, at, len: self.offset(chars.end, unit) - at }
     }
 
     pub fn passage(&self, passage: Passage, outline: &[Clause], unit: Unit) -> api::Passage {
@@ -205,12 +205,8 @@ impl Text {
     }
 }
 
-pub fn clause_name(clause: &Clause) -> String {
-    clause.number.clone().unwrap_or_else(|| clause.title.clone())
-}
-
 fn clause_name_at(outline: &[Clause], at: usize) -> Option<String> {
-    retract_prose::clause_at(outline, at).map(clause_name)
+    retract_prose::clause_at(outline, at).map(|clause| clause.name.clone())
 }
 
 /// Which of the two texts that hunks lie between is at hand.

@@ -11,7 +11,6 @@ use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::{Outlined, find_clause};
 use super::resolve::{Resolved, resolve};
-use super::views;
 
 /// A request with quotes or whole texts in it.
 pub struct Wording<'a> {
@@ -147,7 +146,7 @@ impl Wording<'_> {
                 text: text.string[clause.span.bytes.clone()].to_owned(),
                 before: String::new(),
                 after: String::new(),
-                clause: Some(views::clause_name(clause)),
+                clause: Some(clause.name.clone()),
             });
             let message = "someone has changed this passage since `base`; read it again and use this `version`";
             Ok(Failure::new(Code::NoMatch, message).with(|error| {
