@@ -37,6 +37,17 @@ plain HTTP. Tried by hand with a certificate from a private authority, it retrie
 requests straight to the API's router, so the tools still pass through the same token checks and limits. The test of
 the sample config file covers it.
 
+## What real contracts showed
+
+The sample contract hid two faults. They came out when a script read every clause of three public contracts by its
+name in the outline, and sent it back unchanged with bare line feeds.
+
+- In the Series Seed agreement, 14 of 101 names were ambiguous, since each exhibit numbers its clauses afresh, and the
+  error listed the candidates by the same name. A name that stands twice now has its heading too, and then a count.
+- With Windows line ends, the unchanged clause was an edit: it turned CR LF into LF, in the agent's name.
+
+After both fixes, all 206 clauses read by name and come back as no change, with either kind of line end.
+
 ## Replies
 
 Lists and texts are cut at 12,000 characters, with `next_from`. The figure is a judgement: about 3,000 tokens, and more
