@@ -40,6 +40,10 @@ live load. Its profile is flat: allocation, hashing, decoding and graph look-ups
 of the hottest document, 1.2 million changes, would miss the 5 seconds. Applying a backlog to a copy of the document on
 another core is the next thing to try. It was not built.
 
+One log record for a whole slice, and reading a slice without copying it, were tried against the allocations. In three
+alternating runs on a busy machine, 320,000 changes took 1.9 to 2.0 s without them and 2.5 to 3.4 s with. The cause of the
+loss was not found, and the change was dropped without being committed.
+
 A peer with nothing of a long history takes a snapshot. It replays and rehashes that off the event loop, so it trusts the
 sender no more than it would for single changes. Refilling a real peer with 3 million keystrokes took 1.8 s and 5.7 MB
 that way, and 2.0 s and 23.9 MB as changes. The guess had been a hundredfold saving. But that history was typed in 1,800
