@@ -111,7 +111,7 @@ impl Node {
         let heard_all = !poll.unreachable && !self.ring.may_be_stranded(doc);
         if !entry.is_created() {
             let damaged = self.live[&doc].salvage.is_some();
-            return if heard_all && !damaged { self.standing_without_copy(doc) } else { Standing::CutOff };
+            return if heard_all && !damaged { self.standing_without_copy(doc, after) } else { Standing::CutOff };
         }
         if !heard_all && !entry.checked.iter().any(vouched) {
             return Standing::CutOff;
@@ -122,7 +122,7 @@ impl Node {
     }
 
     /// What it means that every peer asked has no copy.
-    fn standing_without_copy(&self, doc: DocId) -> Standing {
+    fn standing_without_copy(&mut self, doc: DocId, after: Mark) -> Standing {
         // Peers that lost their disks or rosters can find only each other, and take that for the whole cluster. So
         // such a peer must have heard of all that it was told to join, and the rest get time to dial it.
         let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
@@ -136,7 +136,20 @@ impl Node {
         } else if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {
             Standing::Waiting
         } else {
-            Standing::Nowhere
+            self.ask_the_rest(doc, after)
+        }
+    }
+
+    /// In an outage, a document can be saved on the peer that took it and on a machine that only that peer has heard
+    /// of. The ring leads to neither. In a cluster too large to ask in full, that takes a far larger outage.
+    fn ask_the_rest(&mut self, doc: DocId, after: Mark) -> Standing {
+        const MOST_ASKED: usize = 64;
+        let servers = self.members().filter(|member| !member.is_laptop()).map(|member| member.id());
+        let servers: Vec<PeerId> = servers.take(MOST_ASKED + 1).collect();
+        match self.poll_peers(doc, if servers.len() > MOST_ASKED { &[] } else { &servers }, after) {
+            Poll { waiting: true, .. } => Standing::Waiting,
+            Poll { unreachable: true, .. } => Standing::CutOff,
+            _ => Standing::Nowhere,
         }
     }
 
