@@ -232,7 +232,8 @@ pub(crate) enum WireEffect<'a> {
     Keep(RefSpan),
     Excuse(Ref),
     RunLevel(RunId, u32),
-    EditsLevel(Vec<RefSpan>, u32),
+    /// The flag says that these edits are withdrawn by their own author, which has a level apart from that of reverts.
+    EditsLevel(Vec<RefSpan>, bool, u32),
     Attribute(&'a str, &'a str),
     Close(u64),
 }
@@ -302,9 +303,10 @@ impl<'a> WireEffect<'a> {
             Self::Keep(_) => 3,
             Self::Excuse(_) => 4,
             Self::RunLevel(..) => 5,
-            Self::EditsLevel(..) => 6,
+            Self::EditsLevel(_, false, _) => 6,
             Self::Attribute(..) => 7,
             Self::Close(_) => 8,
+            Self::EditsLevel(_, true, _) => 9,
         });
         match self {
             Self::Delete(span) | Self::Cover(span) | Self::Keep(span) => span.write(out),
@@ -313,7 +315,7 @@ impl<'a> WireEffect<'a> {
                 out.raw(&run.0.to_be_bytes());
                 out.varint((*level).into());
             }
-            Self::EditsLevel(spans, level) => {
+            Self::EditsLevel(spans, _, level) => {
                 out.varint(spans.len() as u64);
                 spans.iter().for_each(|span| span.write(out));
                 out.varint((*level).into());
@@ -335,13 +337,13 @@ impl<'a> WireEffect<'a> {
             3 => Self::Keep(RefSpan::read(reader, own)?),
             4 => Self::Excuse(Ref::read(reader, own)?),
             5 => Self::RunLevel(read_run(reader)?, reader.u32()?),
-            6 => {
+            kind @ (6 | 9) => {
                 let count = optional_count(reader, true)?;
                 let spans = (0..count).map(|_| RefSpan::read(reader, own)).collect::<Result<Vec<_>, _>>()?;
                 if spans.iter().any(|span| span.last.run != spans[0].last.run) {
                     return Err(Error::Malformed("a target names edits of several runs"));
                 }
-                Self::EditsLevel(spans, reader.u32()?)
+                Self::EditsLevel(spans, kind == 9, reader.u32()?)
             }
             7 => Self::Attribute(reader.text()?, reader.text()?),
             8 => Self::Close(reader.varint()?),

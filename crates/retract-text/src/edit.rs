@@ -7,7 +7,7 @@ use smallvec::smallvec;
 use crate::change::Bytes;
 use crate::history::graph::Lvs;
 use crate::history::{Namer, Path};
-use crate::local::{ChainIx, Effect, Op, Operation, Ops, RunIx, Target};
+use crate::local::{ChainIx, Effect, Op, Operation, RunIx, Target};
 use crate::policy::{self, Burst, Plan};
 use crate::receive::Resolved;
 use crate::state::Watch;
@@ -176,11 +176,11 @@ impl Document {
     /// An operation that takes a burst back and makes one splice of the text without it.
     fn restate(&mut self, burst: &Burst, run: RunIx, range: Range<u32>, text: &str) -> Operation<'static> {
         let target = Target { run, edits: burst.set.ops.clone(), own: true };
-        self.suppose(std::slice::from_ref(&target), true, &mut Watch::Nothing);
+        self.suppose(std::slice::from_ref(&target), &[], &mut Watch::Nothing);
         let Plan::Write(mut planned) = policy::plan(self, &Burst::default(), run, range, text) else {
             unreachable!("an empty burst has nothing to take back")
         };
-        self.suppose(std::slice::from_ref(&target), false, &mut Watch::Nothing);
+        self.suppose(&[], std::slice::from_ref(&target), &mut Watch::Nothing);
         planned.effects.insert(0, self.withdraw(target));
         Operation { text: planned.text.into_owned().into(), continues: true, ..planned }
     }
@@ -226,24 +226,6 @@ impl Document {
             operation.effects.extend(withdrawn.into_iter().map(|earlier| set(earlier, undo.redo)));
             document.write_one(&footing, &operation, undo.key, allowed)
         })
-    }
-
-    /// The edits from before `span` that its keystrokes took back, as retyping does. Ctrl-Z has to bring them back.
-    fn withdrawn_by(&self, span: &Target) -> Vec<u32> {
-        let inside = |ops: &Ops| span.edits.iter().any(|own| own.chain == ops.chain && own.start <= ops.start);
-        let mut withdrawn = Vec::new();
-        for ops in &span.edits {
-            let chain = self.history.chain(ops.chain);
-            chain.each_effect(ops.start..ops.end, |seq, effect| {
-                if let Effect::Level { target, .. } = effect
-                    && chain.operation(ops.chain, seq).continues
-                    && !self.history.targets[target as usize].edits.iter().all(inside)
-                {
-                    withdrawn.push(target);
-                }
-            });
-        }
-        withdrawn
     }
 
     /// Makes the document look at `base`, and finds the place there for a run's next change.

@@ -168,7 +168,7 @@ pub(crate) struct Target {
     pub run: RunIx,
     /// Normalized. Empty means the whole run, with edits that arrive later.
     pub edits: SmallVec<[Ops; 1]>,
-    /// Its levels are written by a run of edits, as Ctrl-Z does, and not by a revert.
+    /// It stands for its author's own withdrawal, as by Ctrl-Z or retyping, and not for a revert.
     pub own: bool,
 }
 

@@ -12,11 +12,14 @@ impl Document {
     /// The revert is `written.id.run`. Reverting what is already reverted names the same level, so it changes nothing.
     pub fn revert(&mut self, selection: &Selection, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
-            let mut operation = Operation::default();
-            for target in document.select(selection)? {
+            let (targets, mut operation) = (document.select(selection)?, Operation::default());
+            let lifted = document.lifted_by(selection, &targets);
+            for target in targets {
                 let target = document.history.intern(target);
                 operation.effects.push(Effect::Level { target, level: document.level(target) | 1 });
             }
+            let lift = |target| Effect::Level { target, level: document.level(target).next_multiple_of(2) };
+            operation.effects.extend(lifted.into_iter().map(lift));
             document.open(Role::Revert, signature, &operation, key)
         })
     }
@@ -28,6 +31,8 @@ impl Document {
             let mut levels = document.selected_levels(run);
             let twins: Vec<_> = levels.iter().flat_map(|&(target, level)| document.twins(run, target, level)).collect();
             levels.extend(twins);
+            let is_lifted = |(target, _): &(u32, u32)| document.history.targets[*target as usize].own;
+            levels.extend(document.levels_written(run).into_iter().filter(is_lifted));
             let effects =
                 levels.into_iter().map(|(target, level)| Effect::Level { target, level: level.saturating_add(1) });
             document.open(Role::Undo(revert), signature, &Operation::with(effects), key)
@@ -37,9 +42,11 @@ impl Document {
     /// What a revert would do now.
     pub fn preview(&mut self, selection: &Selection) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
-        self.suppose(&targets, true, &mut Watch::Nothing);
+        let lifted = self.lifted_by(selection, &targets).into_iter().filter(|&target| self.level(target) % 2 == 1);
+        let lifted: Vec<Target> = lifted.map(|target| self.history.targets[target as usize].clone()).collect();
+        self.suppose(&targets, &lifted, &mut Watch::Nothing);
         let kept = self.kept(targets.iter().map(|target| (target, true)));
-        Ok(Preview { hunks: self.hunks_undone_by(|document, watch| document.suppose(&targets, false, watch)), kept })
+        Ok(Preview { hunks: self.hunks_undone_by(|document, watch| document.suppose(&lifted, &targets, watch)), kept })
     }
 
     /// What a revert or an undo removed and restored when it was made. Costs in proportion to the changes since.
@@ -83,15 +90,21 @@ impl Document {
         if is_revert { Ok(run) } else { Err(Error::UnknownRun(revert)) }
     }
 
-    /// The levels that a revert or an undo wrote on what was first selected, leaving out twins.
+    fn levels_written(&self, revert: RunIx) -> Vec<(u32, u32)> {
+        let mut levels = Vec::new();
+        self.history.chain(self.history.opening(revert).chain).each_effect(0..1, |_, effect| {
+            if let Effect::Level { target, level } = effect {
+                levels.push((target, level));
+            }
+        });
+        levels
+    }
+
+    /// The levels that a revert or an undo wrote on what was first selected, leaving out twins and lifted withdrawals.
     pub(crate) fn selected_levels(&self, revert: RunIx) -> Vec<(u32, u32)> {
         let written = |run: RunIx| {
-            let mut levels = Vec::new();
-            self.history.chain(self.history.opening(run).chain).each_effect(0..1, |_, effect| {
-                if let Effect::Level { target, level } = effect {
-                    levels.push((target, level));
-                }
-            });
+            let mut levels = self.levels_written(run);
+            levels.retain(|&(target, _)| !self.history.targets[target as usize].own);
             levels
         };
         let mut first = revert;
@@ -172,9 +185,50 @@ impl Document {
                 }
                 Ok(named.into_iter().map(|run| Target { run, edits: SmallVec::new(), own: false }).collect())
             }
-            Selection::Span { first, last } => Ok(vec![self.span_target(first, last)?]),
+            Selection::Span { first, last } => Ok(vec![self.with_restatement(self.span_target(first, last)?)]),
             Selection::Passages { run, ids } => Ok(vec![self.passages_target(self.find_edit_run(*run)?, ids)?]),
         }
+    }
+
+    /// A span, and the edit after it if that only says again what the span's last edits added up to.
+    fn with_restatement(&self, mut span: Target) -> Target {
+        let Some(&Ops { chain, start, end }) = span.edits.last() else { return span };
+        let (held, mut restates) = (self.history.chain(chain), false);
+        held.each_effect(end..end + 1, |seq, effect| {
+            if let Effect::Level { target, .. } = effect {
+                let inside = |ops: &Ops| ops.chain == chain && ops.start >= start;
+                let operation = held.operation(chain, seq);
+                let only_deletes = operation.continues && operation.text.is_empty() && operation.effects.len() > 1;
+                restates |= only_deletes && self.history.targets[target as usize].edits.iter().all(inside);
+            }
+        });
+        span.edits.last_mut().into_iter().for_each(|ops| ops.end += u32::from(restates));
+        span
+    }
+
+    /// The withdrawals that a revert has to lift. Only a span can part them from the edit that made them.
+    fn lifted_by(&self, selection: &Selection, targets: &[Target]) -> Vec<u32> {
+        let spans = targets.iter().filter(|_| matches!(selection, Selection::Span { .. }));
+        spans.flat_map(|span| self.withdrawn_by(span)).collect()
+    }
+
+    /// The edits from before `span` that its keystrokes took back, as retyping does. Taking back the span has to
+    /// bring them back.
+    pub(crate) fn withdrawn_by(&self, span: &Target) -> Vec<u32> {
+        let inside = |ops: &Ops| span.edits.iter().any(|own| own.chain == ops.chain && own.start <= ops.start);
+        let mut withdrawn = Vec::new();
+        for ops in &span.edits {
+            let chain = self.history.chain(ops.chain);
+            chain.each_effect(ops.start..ops.end, |seq, effect| {
+                if let Effect::Level { target, .. } = effect
+                    && chain.operation(ops.chain, seq).continues
+                    && !self.history.targets[target as usize].edits.iter().all(inside)
+                {
+                    withdrawn.push(target);
+                }
+            });
+        }
+        withdrawn
     }
 
     /// Two changes of one run, and those of its changes that come no earlier than the first and that either had seen.

@@ -211,7 +211,7 @@ impl<'a> Namer<'a> {
             spans.push(span);
             rest = &rest[taken..];
         }
-        WireEffect::EditsLevel(spans, level)
+        WireEffect::EditsLevel(spans, target.own, level)
     }
 }
 
@@ -293,8 +293,8 @@ impl<'a> Resolver<'a> {
                     let target = self.history.intern(Target { run, edits: SmallVec::new(), own: false });
                     op.effects.push(Effect::Level { target, level: *level });
                 }
-                WireEffect::EditsLevel(spans, level) => {
-                    op.effects.push(Effect::Level { target: self.edits_target(spans)?, level: *level });
+                WireEffect::EditsLevel(spans, own, level) => {
+                    op.effects.push(Effect::Level { target: self.edits_target(spans, *own)?, level: *level });
                 }
                 WireEffect::Attribute(name, value) => {
                     op.effects.push(Effect::Attribute(self.history.attributes.len() as u32));
@@ -307,14 +307,17 @@ impl<'a> Resolver<'a> {
         Ok(op)
     }
 
-    fn edits_target(&mut self, spans: &[RefSpan]) -> Result<u32, Error> {
+    fn edits_target(&mut self, spans: &[RefSpan], own: bool) -> Result<u32, Error> {
+        if self.edits_text && !own {
+            return Err(Error::Malformed("a run of edits cannot hold a revert"));
+        }
         let mut named: Vec<Ops> = Vec::new();
         for span in spans {
             named.extend(self.span(*span)?);
         }
         let edits = Ops::normalize(named.iter().copied());
         self.irregular |= edits[..] != named[..];
-        let target = Target { run: self.run(spans[0].last)?, edits, own: self.edits_text };
+        let target = Target { run: self.run(spans[0].last)?, edits, own };
         Ok(self.history.intern(target))
     }
 }

@@ -43,10 +43,11 @@ impl Document {
         }
     }
 
-    /// Shows the text as if some targets were odd, or stops doing so.
-    pub(crate) fn suppose(&mut self, targets: &[Target], held: bool, watch: &mut Watch) {
+    /// Shows the text as if some targets were odd and some odd ones even. The same call with the two swapped ends that.
+    pub(crate) fn suppose(&mut self, held: &[Target], lifted: &[Target], watch: &mut Watch) {
         let mut unsettled = Vec::new();
-        targets.iter().for_each(|target| self.hold(target, held, &mut unsettled));
+        held.iter().for_each(|target| self.hold(target, true, &mut unsettled));
+        lifted.iter().for_each(|target| self.hold(target, false, &mut unsettled));
         self.settle(&unsettled, watch);
     }
 

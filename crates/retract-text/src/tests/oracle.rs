@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::change::{Header, Place, Ref, RefSpan, Role, WireEffect, WireOp};
+use crate::change::{Header, Place, Ref, RefSpan, WireEffect, WireOp};
 use crate::codec::Reader;
 use crate::{Change, ChangeId, Hash, RunId};
 
@@ -44,7 +44,6 @@ struct Held {
     path: Vec<Hash>,
     /// The last character and the last operation of its run, as of its end.
     last: [Option<usize>; 2],
-    edits_text: bool,
 }
 
 const CHARS: usize = 0;
@@ -74,15 +73,12 @@ impl Oracle {
         let find = |id: &ChangeId| self.changes.iter().find(|held| held.id == *id).expect("parents come first");
         let past =
             header.parents.iter().flat_map(|parent| &find(parent).past).copied().chain([self.changes.len()]).collect();
-        let mut held = Held { id: change.id(), past, path: Vec::new(), last: [None; 2], edits_text: false };
-        match &header.place {
-            Place::Opens(opening) => held.edits_text = matches!(opening.role, Role::Edits | Role::Import),
-            Place::Follows { prev, is_parent } => {
-                let prev = find(prev);
-                assert!(*is_parent || held.past.is_superset(&prev.past), "a change has seen the one before it");
-                held.past.extend(&prev.past);
-                (held.path, held.last, held.edits_text) = (prev.path.clone(), prev.last, true);
-            }
+        let mut held = Held { id: change.id(), past, path: Vec::new(), last: [None; 2] };
+        if let Place::Follows { prev, is_parent } = &header.place {
+            let prev = find(prev);
+            assert!(*is_parent || held.past.is_superset(&prev.past), "a change has seen the one before it");
+            held.past.extend(&prev.past);
+            (held.path, held.last) = (prev.path.clone(), prev.last);
         }
         held.path.push(change.id().hash);
         self.changes.push(held);
@@ -132,9 +128,9 @@ impl Oracle {
                 }
                 WireEffect::Excuse(name) => _ = effects.keeps.insert((kept[0], self.resolve(OPS, *name))),
                 WireEffect::RunLevel(run, level) => self.raise(Target::Run(*run), *level),
-                WireEffect::EditsLevel(spans, level) => {
+                WireEffect::EditsLevel(spans, own, level) => {
                     let ops = spans.iter().flat_map(|span| self.resolve_span(OPS, span)).collect();
-                    self.raise(Target::Edits { own: self.changes.last().unwrap().edits_text, ops }, *level);
+                    self.raise(Target::Edits { own: *own, ops }, *level);
                 }
                 WireEffect::Attribute(..) | WireEffect::Close(_) => {}
             }
