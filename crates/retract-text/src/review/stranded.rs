@@ -2,8 +2,8 @@
 
 use super::Touched;
 use crate::Document;
-use crate::local::{Op, Slot, Slots};
-use crate::state::{MarkKind, OpSet, Point, Standing, Stretch};
+use crate::local::{ChainIx, Op, Slot, Slots};
+use crate::state::{Mark, MarkKind, OpSet, Point, Standing, Stretch};
 use crate::words::{is_letter, is_separator, joined_at};
 
 /// How far a word is followed from a place, in characters.
@@ -16,12 +16,14 @@ struct Finder<'a> {
     document: &'a Document,
     scope: &'a OpSet,
     reverted: bool,
+    /// The Lamport time of the first of the edits.
+    began: u32,
     found: Vec<Slots>,
 }
 
 /// The visible text of others that lies inside what the edits, or their revert, removed.
 pub(super) fn enclosed(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
-    let mut finder = Finder { document, scope, reverted, found: Vec::new() };
+    let mut finder = Finder::new(document, scope, reverted);
     let removed = |one: &&Touched| !one.stretch.visible && if reverted { one.stretch.written } else { one.deleted };
     let mut pairs = touched.iter().filter(removed).peekable();
     while let (Some(left), Some(right)) = (pairs.next(), pairs.peek()) {
@@ -34,7 +36,7 @@ pub(super) fn enclosed(document: &Document, scope: &OpSet, touched: &[Touched], 
 
 /// The visible letters of words that nobody wrote. Here `scope` may hold edits that their own author withdrew.
 pub(super) fn made_up(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
-    let mut finder = Finder { document, scope, reverted, found: Vec::new() };
+    let mut finder = Finder::new(document, scope, reverted);
     let mut checked = None;
     for (index, one) in touched.iter().enumerate() {
         // Where two stretches of the edits meet is only a place if they were not one stretch to begin with.
@@ -57,7 +59,24 @@ pub(super) fn made_up(document: &Document, scope: &OpSet, touched: &[Touched], r
     finder.found
 }
 
-impl Finder<'_> {
+impl<'a> Finder<'a> {
+    fn new(document: &'a Document, scope: &'a OpSet, reverted: bool) -> Self {
+        let starts = scope.ops.iter().map(|ops| document.history.clock(Op { chain: ops.chain, seq: ops.start }));
+        Self { document, scope, reverted, began: starts.min().unwrap_or(0), found: Vec::new() }
+    }
+
+    /// Whether all of a chain is older than the edits. Most are, and asking needs no search.
+    fn is_old(&self, chain: ChainIx) -> bool {
+        self.clock(Op { chain, seq: self.document.history.chain(chain).next_seq - 1 }) < self.began
+    }
+
+    /// Only the edits themselves and old chains wrote or marked it.
+    fn is_quiet(&self, stretch: &Stretch) -> bool {
+        let own = |mark: &Mark| self.scope.holds(mark.op(stretch.slots.start));
+        (stretch.written || self.is_old(stretch.slots.chain))
+            && self.document.marks.iter(stretch.marks).all(|mark| own(mark) || self.is_old(mark.chain))
+    }
+
     fn clock(&self, op: Op) -> u32 {
         self.document.history.clock(op)
     }
@@ -76,6 +95,9 @@ impl Finder<'_> {
     /// Text between two removed stretches is inside the removed text if all of it was written later.
     fn between(&mut self, left: &Stretch, right: &Stretch) {
         let document = self.document;
+        if document.stretch_after(left.end(), self.scope).is_some_and(|next| self.is_old(next.slots.chain)) {
+            return;
+        }
         let removed_at = |stretch: &Stretch, slot: Slot| {
             let deleters =
                 document.marks.of_kind(stretch.marks, slot.n, MarkKind::Delete).filter(|&op| self.scope.holds(op));
@@ -101,7 +123,7 @@ impl Finder<'_> {
 
     /// The stretches around a place, up to and with the first visible character on each side that no word can hold.
     fn surroundings(&self, point: Point) -> Vec<Stretch> {
-        let mut around = Vec::new();
+        let mut around = Vec::with_capacity(8);
         for forward in [false, true] {
             let mut room = WORD_REACH as u32;
             for mut stretch in self.document.stretches(point, forward, self.scope) {
@@ -130,6 +152,9 @@ impl Finder<'_> {
     fn words_at(&mut self, point: Point) {
         let (document, scope) = (self.document, self.scope);
         let around = self.surroundings(point);
+        if around.iter().all(|stretch| self.is_quiet(stretch)) {
+            return;
+        }
         let ops = || around.iter().flat_map(|stretch| document.outer_ops(stretch));
         let own_times = ops().filter(|&op| scope.holds(op)).map(|op| self.clock(op));
         let Some(limit) = (if self.reverted { own_times.min() } else { own_times.max().map(|time| time + 1) }) else {
