@@ -60,3 +60,11 @@ be rebuilt elsewhere.
 - **Ctrl-Z inside a burst.** The editor's undo steps end at pauses, and the engine's bursts do not. A keystroke that
   cancels its burst takes back earlier keystrokes, and undoing it did not bring those back, so Ctrl-Z lost a letter. A test
   that retraces random corrections found it on the eighth seed. An undo now also lifts what its keystrokes took back.
+
+## The keystroke figure
+
+On a machine with a load average of 40 to 60, the p95 in a million characters was 23, 22, 18 and 20 ms in four runs, the
+first before the outline's fix. A 2,000-character document gave 20 ms under tracing, and a bare text area 9 to 13 ms, so
+the document's size is not the limit. A trace showed about 4 ms of script and 5 ms of layout and paint for each key.
+Interleaved trials of 336 keys each moved nothing clearly: as it is 18.8 ms; sending after the paint 17.3; no spelling
+check 18.8; no side panels 18.8; containment on lines 18.6; separate layers 17.9.
