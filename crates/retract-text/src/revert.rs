@@ -209,7 +209,12 @@ impl Document {
     /// The withdrawals that a revert has to lift. Only a span can part them from the edit that made them.
     fn lifted_by(&self, selection: &Selection, targets: &[Target]) -> Vec<u32> {
         let spans = targets.iter().filter(|_| matches!(selection, Selection::Span { .. }));
-        spans.flat_map(|span| self.withdrawn_by(span)).collect()
+        let lifted = |span: &Target| {
+            // A repeated revert names the levels of the first. Otherwise its undo must find what it left alone unchanged.
+            let repeats = self.history.find_target(span).is_some_and(|target| self.level(target) % 2 == 1);
+            self.withdrawn_by(span).into_iter().filter(move |&target| (self.level(target) % 2 == 1) != repeats)
+        };
+        spans.flat_map(lifted).collect()
     }
 
     /// The edits from before `span` that its keystrokes took back, as retyping does. Taking back the span has to

@@ -113,6 +113,10 @@ impl History {
         })
     }
 
+    pub fn find_target(&self, target: &Target) -> Option<u32> {
+        self.target_index.get(target).copied()
+    }
+
     /// Drops the targets and attribute writes of a change that turned out to be malformed.
     pub fn forget_after(&mut self, targets: usize, attributes: usize) {
         for target in self.targets.drain(targets..) {

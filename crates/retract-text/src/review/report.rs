@@ -2,7 +2,7 @@
 
 use super::blame::Blame;
 use super::stranded;
-use crate::local::{Op, Target};
+use crate::local::{Op, Slots, Target};
 use crate::state::{MarkKind, OpSet, Standing, Stretch};
 use crate::{Document, Error, Kept, KeptKind, RunId};
 
@@ -23,7 +23,7 @@ impl Document {
 
     /// The report for some targets, each of which is taken back or brought back.
     pub(crate) fn kept<'a>(&self, targets: impl Iterator<Item = (&'a Target, bool)> + Clone) -> Vec<Kept> {
-        let (mut entries, mut blame) = (Vec::new(), Blame::new(self));
+        let (mut entries, mut stranded, mut blame) = (Vec::<Entry>::new(), Vec::new(), Blame::new(self));
         for reverted in [true, false] {
             let chosen = targets.clone().filter(|target| target.1 == reverted).map(|target| target.0);
             let scope = self.scope(chosen.clone());
@@ -35,7 +35,7 @@ impl Document {
             let withdrawn = self.ops_if(chosen.clone(), |standing| reverted && standing == Standing::Withdrawn);
             let kept = self.stretches_of(withdrawn.written.to_vec(), &withdrawn).filter(|stretch| stretch.visible);
             entries.extend(kept.filter_map(|one| self.departure(one, false, &scope, true, &mut blame)));
-            let mut stranded = stranded::enclosed(self, &scope, &touched, reverted);
+            stranded.extend(stranded::enclosed(self, &scope, &touched, reverted));
             stranded.extend(if withdrawn.ops.is_empty() {
                 stranded::made_up(self, &scope, &touched, reverted)
             } else {
@@ -43,13 +43,15 @@ impl Document {
                 let all = self.ops_if(chosen, |_| true);
                 stranded::made_up(self, &all, &self.touched(&all), reverted)
             });
-            let stranded = self.stretches_of(stranded, &withdrawn);
-            entries.extend(stranded.filter(|stretch| !stretch.written).map(|stretch| Entry {
-                kind: KeptKind::Stranded,
-                stretch,
-                by: [stretch.slots.first(), stretch.slots.last()].map(|slot| self.history.writer(slot)).into(),
-            }));
         }
+        // No character is in two entries.
+        let listed =
+            OpSet { written: Slots::normalize(entries.iter().map(|entry| entry.stretch.slots)), ..OpSet::default() };
+        entries.extend(self.stretches_of(stranded, &listed).filter(|stretch| !stretch.written).map(|stretch| Entry {
+            kind: KeptKind::Stranded,
+            stretch,
+            by: [stretch.slots.first(), stretch.slots.last()].map(|slot| self.history.writer(slot)).into(),
+        }));
         entries.sort_by_cached_key(|entry| (self.tree.order(entry.stretch.at), entry.stretch.slots.start, entry.kind));
         let (mut report, mut end) = (Vec::<(Kept, Vec<Op>)>::new(), 0);
         for Entry { kind, stretch, by } in entries {

@@ -13,7 +13,7 @@ use crate::{
 const WORDS: [&str; 14] =
     ["pay", "fee", "30", "600", "1,500", "not", "the", "Buyer", "x", "é", "契約", "👩", "\n", " "];
 
-const ONCE_FAILED: [u64; 4] = [13_735, 20_686, 32_487, 40_331];
+const ONCE_FAILED: [u64; 9] = [11_442, 13_735, 20_622, 20_686, 32_487, 32_699, 40_331, 43_113, 50_679];
 
 struct Replica {
     document: Document,
