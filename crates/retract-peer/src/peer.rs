@@ -174,8 +174,10 @@ fn profile(config: &Config, http: &HttpServer, listener: Option<&TcpListener>) -
         Some(url) => url.trim_end_matches('/').to_owned(),
         None => format!("{}://{}", http.scheme(), client_address(&config.http, http.address(), &address)),
     };
+    // A peer that has lost its disk finds its old place by what stays the same, and a free port does not.
+    let any_port = config.advertise.is_none() && config.listen.as_ref().is_some_and(|listen| listen.ends_with(":0"));
     Ok(Profile {
-        id: PeerId::derive(&config.machine, &address),
+        id: PeerId::derive(&config.machine, config.name.as_ref().filter(|_| any_port).unwrap_or(&address)),
         name: String::new(),
         machine: config.machine.clone(),
         office: config.office.clone(),

@@ -1,5 +1,6 @@
 //! `retract up`: a cluster of separate processes on this computer.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use super::mint;
 use super::signals::Signals;
 
 const CLUSTER_FILE: &str = "cluster.json";
+const MAX_PEERS: u16 = 1_000;
 const READY_WITHIN: Duration = Duration::from_secs(120);
 const STOP_WITHIN: Duration = Duration::from_secs(5);
 
@@ -25,7 +27,7 @@ pub struct Up {
     #[arg(long, default_value_os_t = default_dir())]
     dir: PathBuf,
     /// How many peers to start
-    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_PEERS)))]
     peers: u16,
     /// Peer i serves HTTP on this port plus i. With 0, each takes a free port
     #[arg(long, value_name = "P", default_value_t = 7400)]
@@ -101,7 +103,7 @@ impl ClusterFile {
 pub struct LocalCluster {
     dir: PathBuf,
     file: ClusterFile,
-    children: Vec<Child>,
+    children: BTreeMap<usize, Child>,
     _lock: File,
 }
 
@@ -111,18 +113,23 @@ impl LocalCluster {
         let port = port.unwrap_or(0);
         ensure!(usize::from(port) + peers <= 1 << 16, "{peers} peers do not fit in the ports from {port} on");
         let mut cluster = Self::claim(dir)?;
+        let earlier: Vec<usize> =
+            (0..MAX_PEERS.into()).filter(|index| dir.join(format!("peer{index}")).exists()).collect();
         // The documents are spread over all the earlier peers, so with fewer some would be missing.
-        let earlier = (0..).take_while(|index| dir.join(format!("peer{index}")).exists()).count();
+        let needed = earlier.last().map_or(0, |last| last + 1);
         ensure!(
-            earlier <= peers,
-            "{} holds a cluster of {earlier} peers; use --peers {earlier} or another --dir",
+            needed <= peers,
+            "{} holds a cluster of {needed} peers; use --peers {needed} or another --dir",
             dir.display()
         );
+        // The others join the first, which would found a new cluster if its folder were empty.
+        let first = earlier.first().copied().unwrap_or(0);
         let http_port = |index: usize| if port == 0 { 0 } else { port + index as u16 };
-        for batch in [0..1, 1..peers] {
-            batch.clone().try_for_each(|index| cluster.spawn(index, http_port(index)))?;
+        for batch in [vec![first], (0..peers).filter(|&index| index != first).collect()] {
+            batch.iter().try_for_each(|&index| cluster.spawn(index, http_port(index)))?;
             batch.into_iter().try_for_each(|index| cluster.await_profile(index))?;
         }
+        cluster.file.peers[..=first].rotate_left(1);
         crate::block_on(cluster.await_ready())?;
         cluster.file.write(&cluster.dir).context("cannot write cluster.json")?;
         Ok(cluster)
@@ -142,7 +149,7 @@ impl LocalCluster {
         signals.interrupt(async {
             loop {
                 tokio::time::sleep(Duration::from_millis(200)).await;
-                for (index, child) in self.children.iter_mut().enumerate() {
+                for (&index, child) in &mut self.children {
                     if let (true, Ok(Some(status))) = (running[index], child.try_wait()) {
                         running[index] = false;
                         eprintln!("peer{index} has ended ({status}); the others keep running.");
@@ -164,7 +171,7 @@ impl LocalCluster {
         if !key_file.exists() {
             ClusterKey::create(&key_file)?;
         }
-        Ok(Self { dir, file: ClusterFile { key_file, peers: Vec::new() }, children: Vec::new(), _lock: lock })
+        Ok(Self { dir, file: ClusterFile { key_file, peers: Vec::new() }, children: BTreeMap::new(), _lock: lock })
     }
 
     fn spawn(&mut self, index: usize, http_port: u16) -> Result<()> {
@@ -181,12 +188,12 @@ impl LocalCluster {
                 &self.file.key_file,
             ]);
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn();
-        self.children.push(child.context("cannot start a peer")?);
+        self.children.insert(index, child.context("cannot start a peer")?);
         Ok(())
     }
 
     fn await_profile(&mut self, index: usize) -> Result<()> {
-        let child = &mut self.children[index];
+        let child = self.child(index);
         let (pid, mut line) = (child.id(), String::new());
         BufReader::new(child.stdout.take().expect("it is piped")).read_line(&mut line)?;
         let Ok(Profile { name, machine, url, address, .. }) = serde_json::from_str(&line) else {
@@ -196,21 +203,30 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// A ready peer is known to the one that it joined, so once all count the same members, all know each other. That
+    /// number need not be the number of processes, since some may have been drained.
     async fn await_ready(&mut self) -> Result<()> {
+        let client = |peer: &LocalPeer| Ok(Client::new([&peer.url], "")?.fixed().patience(Duration::from_secs(1)));
+        let clients: Vec<Client> = self.file.peers.iter().map(client).collect::<Result<_>>()?;
         let deadline = Instant::now() + READY_WITHIN;
-        for (index, peer) in self.file.peers.iter().enumerate() {
-            let client = Client::new([&peer.url], "")?.fixed().patience(Duration::from_secs(1));
-            let expected = self.children.len();
-            while !client.health().await.is_ok_and(|health| health.ready && health.peers as usize >= expected) {
-                if self.children[index].try_wait()?.is_some() {
+        while Instant::now() < deadline {
+            let mut counts = Vec::new();
+            for (index, client) in clients.iter().enumerate() {
+                if self.child(index).try_wait()?.is_some() {
                     return Err(self.failure(index));
-                } else if Instant::now() > deadline {
-                    bail!("{} did not become ready; see {}", peer.name, self.log_path(index).display());
                 }
-                tokio::time::sleep(Duration::from_millis(10)).await;
+                counts.push(client.health().await.ok().filter(|health| health.ready).map(|health| health.peers));
             }
+            if counts.iter().all(|count| count.is_some() && *count == counts[0]) {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        Ok(())
+        bail!("the peers did not become ready; their logs are in {}", self.dir.display())
+    }
+
+    fn child(&mut self, index: usize) -> &mut Child {
+        self.children.get_mut(&index).expect("the peer was started")
     }
 
     fn failure(&self, index: usize) -> anyhow::Error {
@@ -227,9 +243,9 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         fs::remove_file(self.dir.join(CLUSTER_FILE)).ok();
-        self.children.iter_mut().for_each(|child| drop(child.stdin.take()));
+        self.children.values_mut().for_each(|child| drop(child.stdin.take()));
         let deadline = Instant::now() + STOP_WITHIN;
-        for child in &mut self.children {
+        for child in self.children.values_mut() {
             while matches!(child.try_wait(), Ok(None)) && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_millis(5));
             }

@@ -73,6 +73,26 @@ fn up_survives_a_peer_and_finds_its_documents_again() {
 }
 
 #[test]
+fn up_starts_again_after_a_drain_and_a_lost_folder() {
+    let home = TempDir::new().unwrap();
+    let run = |arguments: &[&str]| succeed(&mut at_home(home.path(), arguments));
+    let up = Foreground::start(home.path(), &["up", "--peers", "4", "--port", "0"]);
+    std::fs::write(home.path().join("terms.txt"), "Pay within 30 days.\n").unwrap();
+    run(&["import", "terms.txt"]);
+    run(&["drain", "machine3"]);
+    up.stop();
+
+    std::fs::remove_dir_all(home.path().join("retract/peer0")).unwrap();
+    let up = Foreground::start(home.path(), &["up", "--peers", "4", "--port", "0"]);
+    assert!(up.printed.starts_with("peer0 "), "{}", up.printed);
+    assert_eq!(run(&["print", "terms"]), "Pay within 30 days.\n");
+    let status = at_home(home.path(), &["status", "--json"]).output().unwrap().stdout;
+    let status: Value = serde_json::from_slice(&status).unwrap();
+    assert_eq!(status["peers"].as_array().unwrap().len(), 3, "{status}");
+    up.stop();
+}
+
+#[test]
 fn the_demo_leaves_its_result_up() {
     let home = TempDir::new().unwrap();
     let demo = Foreground::start(home.path(), &["demo"]);
