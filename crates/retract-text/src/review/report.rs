@@ -1,7 +1,7 @@
 //! What a revert or an undo left alone. Nothing is frozen: a report is a function of the changes held.
 
 use super::blame::Blame;
-use super::stranded;
+use super::{Touched, stranded};
 use crate::local::{Op, Slots, Target};
 use crate::state::{MarkKind, OpSet, Standing, Stretch};
 use crate::{Document, Error, Kept, KeptKind, RunId};
@@ -10,6 +10,11 @@ struct Entry {
     kind: KeptKind,
     stretch: Stretch,
     by: Vec<Op>,
+}
+
+/// No character is in two entries. This set has "written" those that are in one.
+fn listed_in(entries: &[Entry]) -> OpSet {
+    OpSet { written: Slots::normalize(entries.iter().map(|entry| entry.stretch.slots)), ..OpSet::default() }
 }
 
 impl Document {
@@ -28,8 +33,17 @@ impl Document {
             let chosen = targets.clone().filter(|target| target.1 == reverted).map(|target| target.0);
             let scope = self.scope(chosen.clone());
             let touched = self.touched(&scope);
+            // Where one run's edits stand taken back and another's do not, both can have touched the same text.
+            let listed = listed_in(&entries);
+            let unlisted = |one: &Touched| {
+                let (slots, deleted) = (one.stretch.slots, one.deleted);
+                let parts = self.stretches_in(slots, &listed).filter(|part| !part.written);
+                let stretch = one.stretch;
+                parts.map(move |part| (Stretch { slots: part.slots, ..stretch }, deleted))
+            };
+            let departures = touched.iter().flat_map(unlisted);
             entries.extend(
-                touched.iter().filter_map(|one| self.departure(one.stretch, one.deleted, &scope, reverted, &mut blame)),
+                departures.filter_map(|(one, deleted)| self.departure(one, deleted, &scope, reverted, &mut blame)),
             );
             // Text that its own writer withdrew still shows where someone else kept it meanwhile.
             let withdrawn = self.ops_if(chosen.clone(), |standing| reverted && standing == Standing::Withdrawn);
@@ -44,9 +58,7 @@ impl Document {
                 stranded::made_up(self, &all, &self.touched(&all), reverted)
             });
         }
-        // No character is in two entries.
-        let listed =
-            OpSet { written: Slots::normalize(entries.iter().map(|entry| entry.stretch.slots)), ..OpSet::default() };
+        let listed = listed_in(&entries);
         entries.extend(self.stretches_of(stranded, &listed).filter(|stretch| !stretch.written).map(|stretch| Entry {
             kind: KeptKind::Stranded,
             stretch,

@@ -235,8 +235,13 @@ impl World {
     }
 
     fn check_end(&mut self) {
-        let reference = self.shuffled();
+        let mut reference = self.shuffled();
         assert_eq!(reference.text(), Oracle::of(&self.log).text(), "the engine follows the rule");
+        // One revert of all runs, of which the first is then brought back alone.
+        let (all, signature) = (Selection::Runs(self.runs.iter().map(|(run, ..)| *run).collect()), self.sign());
+        self.reverts.push(reference.revert(&all, &signature, None).unwrap().id.run);
+        let first = reference.take_back(self.runs[0].0);
+        reference.bring_back(first);
         for Replica { document, versions, .. } in &mut self.replicas {
             assert_eq!(document.text(), Oracle::of(&document.changes_for(&Document::new())).text());
             document.pull(&reference);
