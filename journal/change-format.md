@@ -57,7 +57,7 @@ changes the policy has to keep the old one for retries or be rolled out while wr
 We step the live tree back: the operations beyond the base become absent, through the same code that reverts them, and
 step forward again afterwards. A read-only overlay was the alternative. It would not disturb the tree, but needs a second
 implementation of visibility, with keeps and inherited covers, and its offsets must be recomputed between the splices of
-one request.
+one request. [old-bases.md](old-bases.md) tells how this collapsed on a busy document, and what we added.
 
 A change of several splices has to be applied as it is planned, and the tree has no rollback. When such a change might
 be a retry or invalid, it is first written on a copy of the document. That is a cost in proportion to the document, on a

@@ -81,3 +81,13 @@ Our first plan compared sets of words over a whole tangled region. On paper it a
   reviewer's revert.
 - A keep that excuses a cover also holds against that cover's heirs, since they act through it. This shows only when the
   keep and the heir are concurrent, and it errs towards showing what a person kept.
+
+## What restating broke
+
+A restatement withdraws earlier edits by a level, and levels do not depend on whether the edit that wrote them is in
+effect. So Ctrl-Z of that keystroke, or a revert of a span that held it but not the edits before it, left those withdrawn:
+`60` overwritten by `45`, `45` erased, the erasure alone taken back, and the text was `60`. The editor's random test and
+the simulator each found one half. Making the withdrawal conditional would have changed the replicated rule, and would
+revive a burst whenever its restatement is itself restated. Instead such a revert also lifts the withdrawal, and its undo
+puts it back. Our first version of that lifted withdrawals that were already lifted, so that the undo was not exact; it
+passed the 600 seeds of the test suite and failed about one in 3,000.

@@ -1,0 +1,51 @@
+# Edits at an old base on a busy document
+
+## The problem
+
+A client's offsets refer to the text that it saw, which on a busy document is never the present. Stepping the tree back
+to that base and forward again costs the changes since. We thought of that as a few microseconds.
+
+On 50 machines at 50,000 edits a second, the three replicas of the hottest document (100 authors, 2,000 edits a second)
+stopped answering for over 20 seconds, and took their other documents with them. The profile had 60% in stepping back. The
+cost feeds on itself: one hiccup makes all bases older, older bases make each edit slower, and it never recovers. A
+revert or a 2,000-splice edit in that window was flipped twice for every edit in flight.
+
+## What we tried
+
+The figures are from a scratch program, not kept, in which 100 authors edit one 50 KB document in random turns, each a
+fixed number of changes behind with their own last edit added. The machine was shared and busy, so read the ratios.
+
+| Changes behind | 0-9 | 10 | 100 | 1,000 |
+| --- | --- | --- | --- | --- |
+| Step back for each edit, with the remembered outlook (`4b46dab`), µs an edit | 49 | 129 | 459 | 844 |
+| With the trailing copy (`1082757`) | 60 | 155 | 435 | 424 |
+| And recognising the replica's own past versions (`9981c19`) | 7 | 12 | 41 | 65 |
+
+**The trailing copy.** The bases of lagging writers are near each other, however far all are from the present. So a
+second replica stays at the last base and steps only to the next. Because a change is a function of its request and base,
+it builds the bytes that the document itself would, and the document just receives them. The copy is made once stepping
+back has cost as much as a copy, and dropped after 20,000 operations without a writer far behind.
+
+We weighed two other designs and built neither. Shifting the offset by the sizes of later changes, without flipping
+anything, is perhaps eight times cheaper but still grows with the lag. Keeping two visibilities in one tree, as Eg-walker
+does, needs no copy, but doubles every standing, level and sum, and taxes each edit of every quiet document.
+
+**Our wrong guess** was that this would be the whole fix. The second row shows that it only stopped the growth. Counting
+instructions showed 2.7 million an edit, nearly all in the priority queue that walks the graph to find what the base
+lacks. With 100 concurrent authors a change has some 70 parents, so the walk is the lag times the authors.
+
+**Recognising a past version.** A client's base is nearly always a version that this same replica once had, with the
+client's last change added. Such a version holds exactly the first so many operations in local order. Each segment of the
+graph now records how many heads there were after it, and its first child, which makes that an exact test in one pass over
+the base's heads. Nothing older is walked. That gave 0.25 million instructions.
+
+**Old hashes.** Beyond 1,024 operations of lag, checking a base meant hashing a block again, and one cached block was
+thrashed. Twelve are kept now. We changed this on reasoning and did not measure it apart.
+
+After these, the 50-machine run at 50,000 edits a second held, with no failure and the right text on every replica.
+
+## What is left
+
+The cost still grows with the number of heads, since a change names them all: 2.7 KB a change at 100 behind. Editors were
+also sent the whole version with every change, which was 44 MB a second out of one machine until they could ask for it
+sparsely. A hot document holds twice its memory while it has a trailing copy.
