@@ -90,4 +90,4 @@ effect. So Ctrl-Z of that keystroke, or a revert of a span that held it but not 
 the simulator each found one half. Making the withdrawal conditional would have changed the replicated rule, and would
 revive a burst whenever its restatement is itself restated. Instead such a revert also lifts the withdrawal, and its undo
 puts it back. Our first version of that lifted withdrawals that were already lifted, so that the undo was not exact; it
-passed the 600 seeds of the test suite and failed about one in 3,000.
+passed the 600 seeds of the test suite and failed about one in 2,000.
