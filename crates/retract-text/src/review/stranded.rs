@@ -2,7 +2,7 @@
 
 use super::Touched;
 use crate::Document;
-use crate::local::{ChainIx, Op, Slot, Slots};
+use crate::local::{ChainIx, Op, Ops, Slot, Slots};
 use crate::state::{Mark, MarkKind, OpSet, Point, Standing, Stretch};
 use crate::words::{is_letter, is_separator, joined_at};
 
@@ -61,7 +61,12 @@ pub(super) fn made_up(document: &Document, scope: &OpSet, touched: &[Touched], r
 
 impl<'a> Finder<'a> {
     fn new(document: &'a Document, scope: &'a OpSet, reverted: bool) -> Self {
-        let starts = scope.ops.iter().map(|ops| document.history.clock(Op { chain: ops.chain, seq: ops.start }));
+        // An empty opening has no parents, so its time says nothing.
+        let is_empty_opening = |ops: &Ops| ops.start == 0 && document.history.chain(ops.chain).chars_before(1) == 0;
+        let firsts = scope.ops.iter().map(|ops| Ops { start: ops.start + u32::from(is_empty_opening(ops)), ..*ops });
+        let starts = firsts
+            .filter(|ops| !ops.is_empty())
+            .map(|ops| document.history.clock(Op { chain: ops.chain, seq: ops.start }));
         Self { document, scope, reverted, began: starts.min().unwrap_or(0), found: Vec::new() }
     }
 
