@@ -1,0 +1,85 @@
+# The simulator
+
+## The problem
+
+The five promises must hold through faults whose bad orderings come up once in tens of thousands of runs. Real clusters
+give a few runs an hour and cannot replay any of them.
+
+## Decisions
+
+**Our own event loop over the sans-IO node, not a simulated tokio.** The node and the store take events and return
+actions, so the simulator is a priority queue. The price is that `retract-peer` (TLS, HTTP, forwarding, the threads) is
+not covered, and that `calls.rs` repeats the few steps in which the HTTP layer serves a request. We did not try turmoil.
+
+**Clients and faults are `async` functions** on an executor of about 100 lines. "Stop the machine, wait, start it" and
+"try, time out, retry elsewhere while the first attempt lingers" read as written. As hand-written state machines they
+would have been most of the code.
+
+**Each seed draws its own cluster, thresholds and subset of faults.** With everything on at once the cluster is mostly
+down, and little gets far enough to go wrong.
+
+**Two judges.** The checker sees only what clients saw, and needs a loss to happen before it can complain. The audit
+rebuilds documents from the bytes that are sure to survive a power loss, at the moment of a confirmation or a drop, and
+so needs no crash to follow. With every answer audited, a seed took 380 ms on a loaded machine, and a profile put 42%
+in the audit. It now takes a quarter of the answers, chosen by hash, and every drop.
+
+**How much may be destroyed.** One lost machine per run would have been easy and weak. Instead a fault that destroys
+data is allowed whenever every saved change is on some other machine's disk, even just after another loss. Most of the
+wrong denials below needed that.
+
+## What it found
+
+The first 300 seeds ran a minute after the engine first existed, and 289 passed. The product's bugs came from the
+next few hundred thousand. Seed numbers refer to the commit before each fix.
+
+| Seed | Where | Bug |
+| --- | --- | --- |
+| 701, 2550 | Engine | An edit at a base where its run stood reverted was accepted after an undo, but was hidden in the version that it named. The writer's next offsets deleted other people's text. |
+| 35308 | Engine | The same base with a list of splices indexed past the end of the text. Our first fix had left that path open. |
+| 20775 | Engine | A span revert that starts inside a restated burst also took back the edits before the span. Only one seed ever hit it. |
+| 16471 | Node | A guest that became a home kept what it had heard as a guest, and served a text 8 s old. |
+| 214, 242, 5540, 10237, 13400, 14020, 25371 | Node | Peers that had lost their disks or rosters found each other, took that for the cluster, and said "no such document". It took four rounds to close. |
+| 3711, 8178 | Node | A document was denied while its last holder was declared down. |
+| 146765 | Node | A document saved in an outage, on a guest and on a machine that had just joined, was denied by the peers that came back first. Closed up to 64 servers, by asking them all. |
+| 33988, 43012 | Node | A dead machine with half the peers was never declared down, since the majority rule counted peers. |
+| 33032, 37885 | Node | A laptop kept roster news that every server had lost, and disagreed with them about homes for good. |
+| 35302 | Node | A stray change on a guest showed as damage until the document went idle. |
+| 31381, 66174 | Node | Damage to an idle document's snapshot was never noticed. Peers now check every document once a day. |
+| 94051 | Node | A catch-up that outran the disk backed off as if the sender were slow, and missed the five seconds. It needs a far smaller backlog limit than the default. |
+| 51540 | Store | After a passing error, a queued job removed a segment and left the one before it. |
+
+A seed stops reproducing its bug as soon as the protocol or the simulator changes. All of them stay in
+`tests/seeds.rs`, and the worst also have direct tests, most of them in `retract-sync/tests/stories/regressions.rs`.
+
+**One is open.** In seed 136924 (at `ecfb41d`) every `--join` address is on one machine, which loses its disk and is cut
+off. New machines then join through it, and together they deny a document of the old cluster. Nothing is lost, and the
+rosters merge at the heal. We found no fix: to those peers it is exactly the founding of a cluster. We left the
+simulator able to draw it, about once in 200,000 seeds, and docs/guarantees.md states the limit.
+
+The long runs, in order: 99,994 of seeds 0 to 99,999 at `d9dfba1`; all of them at `a6b3d45`; 99,998 of the next
+100,000 at `ecfb41d`. So a clean 100,000 does not mean that nothing is left at that rate.
+
+## Where the judges were wrong
+
+Each of these failed seeds, and we changed the judge, not the product. They are the places to doubt first.
+
+- **A rotting disk.** The audit blamed a peer whose log file had been removed under it for confirming. No peer can know
+  that. Such a peer now counts as holding what it confirmed, and as the run's one loss.
+- **Covers inside one run.** The checker let only other runs overwrite reverted text. With a span, the same run's later
+  edits can too.
+- **The five seconds.** When a dead machine's grace period ended just before the check, its documents had new, empty
+  homes. The clock now starts again then. A write by a peer itself, closing an automatic run, gets the same 2 s to
+  spread as a client's.
+- **Laptops.** One with an empty disk no longer knows what it pinned, so it counts as a replica only if it and the homes
+  agree. Its stale reads are not recorded as reads.
+- **Drops** to another peer of the same machine, or of stray changes that nobody was told of, lose nothing.
+- **Forgetting the roster.** If several machines lose their disks one after the other and cannot reach the rest, they
+  cannot tell that from founding a cluster, and may deny a document. That limit is real. A second loss now waits until
+  the first victim has stored the roster again.
+
+## The planted bugs
+
+Five of the six were caught at the first try. The revert that goes ahead without its named change was missed by all 200
+seeds: the peer asks for the change anyway, and has it before any client can look. The simulator now checks, as the
+revert is written, that it descends from the change. Counting a replica on the same machine is caught by very few
+seeds, because homes are on different machines, so it only arises when a peer that is no home takes a write.
