@@ -34,7 +34,7 @@ const FIGURES: [&str; 6] = [
     "Memory, MB",
     "Idle CPU, % of a core",
     "Idle bytes sent a second",
-    "Memory 30 s after the import, MB",
+    "Memory after the import, never restarted, MB",
 ];
 
 pub fn run(options: &Options) -> Result<()> {
@@ -54,6 +54,13 @@ async fn measure(options: &Options, documents: usize, text: &str) -> Result<Samp
     trio.start_all().await?;
     let ids = create(&trio, documents, text).await?;
     let mut samples = Samples::default();
+    // The import is over once its log has been compacted and its documents have left memory.
+    let written = || (0..PEERS).map(|peer| bytes_written(&trio.process(peer))).sum::<Result<f64>>();
+    let mut before = 0.0;
+    while written()? - before > 1e5 {
+        before = written()?;
+        tokio::time::sleep(WATCH / 2).await;
+    }
     tokio::time::sleep(3 * WATCH).await;
     (0..PEERS).try_for_each(|peer| resident_mb(&trio.process(peer)).map(|mb| samples.add(FIGURES[5], mb)))?;
     for peer in (0..PEERS).cycle().take(options.repeats) {
