@@ -17,7 +17,7 @@ use retract_sync::Node;
 
 use crate::{Core, now_ms};
 
-/// A peer with the wrong key dials several times a second, which would otherwise flood both logs.
+/// A peer with the wrong key or version dials several times a second, which would otherwise flood both logs.
 const WARN_EVERY_MS: u64 = 10_000;
 
 type RequestLabels = [(&'static str, String); 3];
@@ -58,10 +58,15 @@ impl Metrics {
             return tracing::debug!(address, %error, "no link");
         }
         self.refused_handshakes.inc();
-        if now_ms().abs_diff(self.warned_ms.load(Ordering::Relaxed)) >= WARN_EVERY_MS {
-            self.warned_ms.store(now_ms(), Ordering::Relaxed);
+        if self.may_warn() {
             tracing::warn!(address, %error, "a link was refused; are both ends peers with the same cluster's key?");
         }
+    }
+
+    /// Whether the last warning about a link is long enough ago.
+    pub fn may_warn(&self) -> bool {
+        let due = |last: u64| (now_ms().abs_diff(last) >= WARN_EVERY_MS).then(now_ms);
+        self.warned_ms.fetch_update(Ordering::Relaxed, Ordering::Relaxed, due).is_ok()
     }
 
     fn render(&self, node: &Node, connections: usize) -> String {

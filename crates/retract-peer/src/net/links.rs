@@ -174,7 +174,9 @@ async fn carry(core: &Core, stream: Stream, link: Link, dialled: Option<&str>) {
     if !adopted {
         return;
     }
-    tracing::info!(%peer, dialled, laptop = link.laptop.is_some(), "link up");
+    let bad_frames = || core.peek(|node| node.counters().bad_frames);
+    let bad_before = bad_frames();
+    tracing::debug!(%peer, dialled, laptop = link.laptop.is_some(), "link up");
     let (reader, writer) = tokio::io::split(stream);
     let ended = tokio::select! {
         biased;
@@ -182,7 +184,12 @@ async fn carry(core: &Core, stream: Stream, link: Link, dialled: Option<&str>) {
         ended = link.outbox.drain_into(writer) => ended,
         ended = read_frames(reader, |frame| core.with(|node, now| node.handle_message(now, peer, frame))) => ended,
     };
-    tracing::info!(%peer, reason = ended.err().map_or("closed here".to_owned(), |error| error.to_string()), "link down");
+    if link.since.elapsed() >= CROSSING {
+        let reason = ended.err().map_or("closed here".to_owned(), |error| error.to_string());
+        tracing::info!(%peer, reason, "link down");
+    } else if bad_frames() > bad_before && core.0.metrics.may_warn() {
+        tracing::warn!(%peer, "a peer's messages cannot be understood; do both run the same version?");
+    }
     if core.0.links.retire(&link) {
         core.with(|node, now| node.handle_link_down(now, peer));
     }

@@ -29,10 +29,12 @@ impl Pacer {
     }
 
     /// Waits until a socket that was last written to at `last` may be written to again, and counts that write.
-    pub async fn client_turn(&self, last: &mut Instant) {
+    ///
+    /// A change costs a packet for each client in its `company`, so the gap is at most a step for each of them.
+    pub async fn client_turn(&self, last: &mut Instant, company: usize) {
         let now = Instant::now();
         // Timers fire on the next whole millisecond, which adds half of one on average.
-        let due = *last + self.gap(now).saturating_sub(STEP / 2);
+        let due = *last + self.gap(now).min(STEP * company as u32).saturating_sub(STEP / 2);
         *last = now;
         if due > now {
             tokio::time::sleep_until(due.into()).await;

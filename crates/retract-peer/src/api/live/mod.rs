@@ -103,7 +103,7 @@ async fn write(outbox: &Outbox, sink: &mut Sink, pacer: &Pacer) -> Result<(), tu
             _ = heartbeat.tick() => outbox.send(&PeerMessage::Pong {}),
         }
         timeout(ECHO_WAIT, outbox.holds(Urgency::News)).await.ok();
-        pacer.client_turn(&mut written).await;
+        pacer.client_turn(&mut written, outbox.company()).await;
         if let Some(lines) = outbox.take() {
             sink.send(Message::text(lines)).await?;
         }

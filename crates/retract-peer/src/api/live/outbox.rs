@@ -20,6 +20,8 @@ struct State {
     version: Option<(usize, Arc<str>)>,
     /// That of the most urgent line.
     urgency: Option<Urgency>,
+    /// How many clients of this peer are on the document.
+    company: usize,
     closed: bool,
     /// The connection's one task, while it has nothing to write.
     idle: Option<Waker>,
@@ -99,6 +101,14 @@ impl Outbox {
         if let Some(task) = state.task.take() {
             task.wake();
         }
+    }
+
+    pub fn company(&self) -> usize {
+        self.state().company
+    }
+
+    pub fn set_company(&self, clients: usize) {
+        self.state().company = clients;
     }
 
     pub fn take(&self) -> Option<String> {

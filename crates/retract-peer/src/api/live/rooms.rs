@@ -141,12 +141,14 @@ impl Rooms {
             state.rooms.entry(doc).or_insert(Room { clients: Vec::new(), version: lines::version_field(version) });
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.outbox.push(&[line]));
         clients.push(client);
+        clients.iter().for_each(|client| client.outbox.set_company(clients.len()));
     }
 
     pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {
         let mut state = self.state();
         let Some(Room { clients, .. }) = state.rooms.get_mut(&doc) else { return };
         clients.retain(|client| !Arc::ptr_eq(&client.outbox, outbox));
+        clients.iter().for_each(|client| client.outbox.set_company(clients.len()));
         if clients.is_empty() {
             state.rooms.remove(&doc);
         }
