@@ -228,6 +228,7 @@ impl Document {
                 if let Effect::Level { target, .. } = effect
                     && chain.operation(ops.chain, seq).continues
                     && !self.history.targets[target as usize].edits.iter().all(inside)
+                    && !withdrawn.contains(&target)
                 {
                     withdrawn.push(target);
                 }
