@@ -1,0 +1,64 @@
+# Sharing one event loop between calls and typing
+
+A peer has one event loop. Whatever a call spends there, every typist on that peer waits. Two tools measure this:
+`examples/time_calls.rs` and `examples/runaway.rs` in `retract-peer`. All figures come from a 32-core machine with a load average
+of 35 to 60 from other work, so only large differences mean anything.
+
+## Slow calls
+
+The first timing looked fine: nothing held the loop over 22 ms on a document of 3 million keystrokes. The history was too kind. It
+was typed 500 keys at a place, which the engine stores as a few thousand runs. With 25 keys at a place, the same calls were:
+
+| How long others waited, ms | Before (55c5ec4) | After (0eb2c35) |
+| --- | --: | --: |
+| Changes since the first version | 572 | 24 |
+| Read at the first version | 154 | 18 |
+| Edit at the first version | 148 | 16 |
+| Authorship | 40 | 22 |
+| Redline | 35 | 3 |
+| Edit by quote | 23 | 0.4 |
+| Read | 19 | 0.3 |
+
+**The far past runs on a copy.** Stepping back changes the document in place, so it cannot share it with typing. A copy costs the
+loop 16 to 27 ms, which is why only versions more than a twentieth of the history back use one. An edit is drafted on the copy and
+then received like a change from another peer, which works because a change is a function of its request and base. The call itself
+got slower, from 150 to 200 or 280 ms.
+
+**The text is kept.** I had expected the outline and the diff to be the cost of a quote, and had moved them off the loop from the
+start. The cost was spelling out the text from its fragments. A cache by version would never hit on a document where someone is
+typing (reasoned, not tried), so the kept text is patched with the hunks since its version.
+
+What is left is the copy, and the 3 to 6 ms that a 2,000-edit run's report takes in every revert's reply.
+
+## A runaway agent
+
+A limit on requests a second cannot work here, since the table above spans three orders of magnitude (reasoned). So an author pays
+for the time that their futures spend being polled, with a burst of 4 s. That bounds the average, but 16 connections inside the
+burst ran back to back. Making an agent rest for as long as it has just run (b751751) gave, side by side in the same minute:
+
+| The agent sends | Keystroke p99 and worst, ms: without breaks | With |
+| --- | --- | --- |
+| Nothing | 4.9, 6.8 | 4.7, 8.4 |
+| Single edits | 20, 30 | 18, 36 |
+| 1,000 edits to a request | 37, 61 | 28, 47 |
+| 10,000 edits to a request | 74, 571 | 47, 86 |
+
+It helps only with large requests, and the goal of not slowing lawyers at all is missed. My guess for the rest, not measured: the
+flood makes the links busy, so they are paced, and the other replicas apply its changes with no meter at all.
+
+The tool also found a plain bug. A 429 was sent before the body was read, so a client that writes everything first saw a reset and
+no reason. Refused bodies are now read out.
+
+## Quotes and retries
+
+A quote has to match in the present text, and a retry on another peer has to build the same change. Those conflict, since two
+peers have different presents. So a quote is placed in the text at its base, and the present only decides whether it is refused.
+A quote of text that is newer than its base is placed in the present, but only after every replica has been asked for a first
+copy. Refusing those outright would have been simpler, but an agent that chains its own versions never sees a colleague's words at
+its base.
+
+## Sweeps keep no record
+
+Taking back one author everywhere needs progress, resumption and undo. A job record would need its own replication and would die
+with its peer. Instead the sweep's name spells out its selection, and each document's revert carries a key made from that name, so
+the documents are the record. The price is that asking for progress visits every document again. Only this design was built.
