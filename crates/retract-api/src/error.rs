@@ -36,7 +36,7 @@ pub struct Error {
     pub retry_after_ms: Option<u32>,
 }
 
-/// Why a call failed. After any 4xx nothing has changed. After a 5xx, send the same request to any peer.
+/// Why a call failed. After a 4xx the text is unchanged. After a 5xx a write may have taken effect: retry by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
