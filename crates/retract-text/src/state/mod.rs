@@ -1,6 +1,7 @@
 //! What the history adds up to: the order of the slots, and which of them show.
 
 mod apply;
+mod fragment;
 mod homes;
 mod marks;
 mod order;
@@ -10,9 +11,10 @@ mod stretch;
 mod tree;
 mod watch;
 
+pub(crate) use fragment::Fragment;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use settle::Levels;
 pub(crate) use standings::{Standing, Standings};
 pub(crate) use stretch::{OpSet, Point, Stretch};
-pub(crate) use tree::{Cursor, Fragment, Tree};
+pub(crate) use tree::{Cursor, Tree};
 pub(crate) use watch::Watch;

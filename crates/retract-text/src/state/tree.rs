@@ -1,7 +1,7 @@
 //! Every slot ever inserted, in document order: a B-tree that maps offsets to slots and slots to offsets.
 
+use super::Fragment;
 use super::homes::Homes;
-use super::marks::MarkList;
 use crate::local::{ChainIx, Slot, Slots, count_step};
 use crate::{Size, Unit};
 
@@ -9,68 +9,6 @@ use crate::{Size, Unit};
 const LEAF: usize = if cfg!(test) { 4 } else { 32 };
 const FAN: usize = if cfg!(test) { 4 } else { 16 };
 const NONE: u32 = u32::MAX;
-
-/// Neighbouring slots that one chain wrote in a row and that are alike in every other way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Fragment {
-    pub slots: Slots,
-    /// The marks above three flags.
-    pub meta: u32,
-}
-
-impl Fragment {
-    pub const VISIBLE: u32 = 1;
-    /// Each character takes two UTF-16 units.
-    pub const WIDE: u32 = 2;
-    /// Its last slot has a right child, so text that follows it has siblings to be sorted among.
-    pub const HAS_RIGHT: u32 = 4;
-    pub const FLAG_BITS: u32 = 3;
-
-    pub fn has(&self, flag: u32) -> bool {
-        self.meta & flag != 0
-    }
-
-    pub fn set(&mut self, flag: u32, on: bool) {
-        self.meta = if on { self.meta | flag } else { self.meta & !flag };
-    }
-
-    pub fn visible(&self) -> bool {
-        self.has(Self::VISIBLE)
-    }
-
-    pub fn marks(&self) -> MarkList {
-        self.meta >> Self::FLAG_BITS
-    }
-
-    pub fn set_marks(&mut self, marks: MarkList) {
-        self.meta = self.meta & ((1 << Self::FLAG_BITS) - 1) | marks << Self::FLAG_BITS;
-    }
-
-    /// The size of `chars` of its characters.
-    pub fn measure(&self, chars: u32) -> Size {
-        Size { chars, utf16: chars << u32::from(self.has(Self::WIDE)) }
-    }
-
-    /// What it adds to the text.
-    #[inline]
-    pub fn size(&self) -> Size {
-        self.measure(self.slots.len() * (self.meta & Self::VISIBLE))
-    }
-
-    #[inline]
-    fn holds(&self, slot: Slot) -> bool {
-        self.slots.chain == slot.chain && slot.n.wrapping_sub(self.slots.start) < self.slots.len()
-    }
-
-    #[inline]
-    pub fn join(&mut self, next: Self) -> bool {
-        let joins = (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0 && self.slots.join(next.slots);
-        if joins {
-            self.meta = next.meta;
-        }
-        joins
-    }
-}
 
 /// A fragment's place. Any change to the tree outdates it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
