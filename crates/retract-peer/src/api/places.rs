@@ -95,16 +95,21 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     let reverts = likely_reverts(&handle, place.clone()).await?;
     // In one step, so that two people who settle a place on this peer cannot both edit it.
     let edit_and_mark = |node: &mut Node, now| {
-        let Plan { splice, places } =
+        let Plan { splices, mut places, marked } =
             node.read(now, handle.doc, |document| plan(document, &reverts, &place, request.action, key))??;
-        let edit = splice.map(|(at, delete, insert)| {
-            let splices = [Splice { at: at as usize, delete: delete as usize, insert: &insert }];
-            let edit = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
-            edits::apply(node, now, handle.doc, &handle.caller.writer(), &edit, None)
-        });
+        let mut edit = None;
+        if !splices.is_empty() {
+            let splices: Vec<_> =
+                splices.iter().map(|each| Splice { at: each.at, delete: each.delete, insert: &each.insert }).collect();
+            let request = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+            edit = Some(edits::apply(node, now, handle.doc, &handle.caller.writer(), &request, None)?);
+            // Reports follow later edits, this one too. What it adds to them has just been decided.
+            let after = node.read(now, handle.doc, |document| unsettled(document, reverts.iter().copied()))??;
+            places.extend(after.into_iter().map(|each| each.kept.id).filter(|id| !marked.contains(id)));
+        }
         let names: Vec<String> = places.iter().map(|place| format!("{SETTLED}{place}")).collect();
         let marks: Vec<_> = names.iter().map(|name| (name.as_str(), handle.caller.author())).collect();
-        Ok((edit.transpose()?, write_attributes(node, now, &handle, &marks, key)?))
+        Ok((edit, write_attributes(node, now, &handle, &marks, key)?))
     };
     let (edit, mark) = handle.with(edit_and_mark).await?;
     let wait = wait_ms(request.wait_ms);
@@ -114,17 +119,18 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
 
 /// What a settlement comes to.
 struct Plan {
-    /// An offset, the length to delete there and the text to insert.
-    splice: Option<(u32, u32, String)>,
+    splices: Vec<retract_prose::Splice>,
     /// The marks to take off.
     places: Vec<String>,
+    /// All the marks that stand before the splices.
+    marked: HashSet<String>,
 }
 
 fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement, key: Option<Key>) -> Result<Plan> {
     let is_retry = key.map(|key| document.written_with(key)).transpose()?.flatten().is_some();
     let settled_by = document.attribute(&format!("{SETTLED}{place}"));
     if is_retry || (settled_by.is_some() && action == Settlement::Leave) {
-        return Ok(Plan { splice: None, places: vec![place.to_owned()] });
+        return Ok(Plan { splices: Vec::new(), places: vec![place.to_owned()], marked: HashSet::new() });
     }
     if let Some(author) = settled_by {
         return Err(Failure::new(Code::Conflict, format!("{author} has already settled this place")));
@@ -134,21 +140,36 @@ fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement,
     let Unsettled { kept, passage, .. } =
         found.ok_or_else(|| Failure::new(Code::NotFound, "no such place is marked"))?;
     let shows = matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded);
-    let alone = |splice| Ok(Plan { splice, places: vec![place.to_owned()] });
-    match (action, passage) {
-        (Settlement::Leave, _) => alone(None),
-        (Settlement::Remove, _) if shows => {
-            alone(Some((kept.at.chars, kept.text.chars().count() as u32, String::new())))
+    let marked = all.iter().map(|each| each.kept.id.clone()).collect();
+    let here = |delete, insert| vec![retract_prose::Splice { at: kept.at.chars as usize, delete, insert }];
+    let mut places = vec![place.to_owned()];
+    let splices = match (action, passage) {
+        (Settlement::Leave, _) => Vec::new(),
+        (Settlement::Remove, _) if shows => here(kept.text.chars().count(), String::new()),
+        (Settlement::Restore, None) if kept.kind == KeptKind::NotRestored => here(0, kept.text.clone()),
+        (_, None) => {
+            return Err(Failure::new(Code::Conflict, "this place can only be left as it is, or edited by hand"));
         }
-        (Settlement::Restore, None) if kept.kind == KeptKind::NotRestored => {
-            alone(Some((kept.at.chars, 0, kept.text.clone())))
-        }
-        (_, None) => Err(Failure::new(Code::Conflict, "this place can only be left as it is, or edited by hand")),
-        // Writing over the whole passage decides its other places too.
+        // Deciding the whole passage decides its other places too.
         (_, Some(whole)) => {
-            let insert = if action == Settlement::Restore { whole.original.clone() } else { String::new() };
-            let places = all.iter().filter(|each| each.passage == *passage).map(|each| each.kept.id.clone()).collect();
-            Ok(Plan { splice: Some((whole.at.chars, whole.len.chars, insert)), places })
+            places = all.iter().filter(|each| each.passage == *passage).map(|each| each.kept.id.clone()).collect();
+            towards_original(whole, action == Settlement::Restore)
+        }
+    };
+    Ok(Plan { splices, places, marked })
+}
+
+/// Deletes the words of a passage that its original lacks, and with `restore` puts back those that it has lost. Words
+/// that the revert brought back are left alone.
+fn towards_original(passage: &Passage, restore: bool) -> Vec<retract_prose::Splice> {
+    let mut splices = retract_prose::diff(&passage.present, &passage.original);
+    let mut left_out = 0;
+    for splice in &mut splices {
+        splice.at = passage.at.chars as usize + splice.at - left_out;
+        if !restore {
+            left_out += std::mem::take(&mut splice.insert).chars().count();
         }
     }
+    splices.retain(|splice| splice.delete > 0 || !splice.insert.is_empty());
+    splices
 }

@@ -146,6 +146,30 @@ fn kept_places_stay_marked_until_someone_settles_them() {
 }
 
 #[test]
+fn settling_spares_restored_words_and_raises_no_new_mark() {
+    let cluster = Cluster::start(3);
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    let cases = [
+        ((11, 2, "45"), "not_restored", "remove", "Pay within  days, by post."),
+        ((11, 2, ""), "already_removed", "remove", "Pay within 30 days, by post."),
+        ((13, 0, "5"), "stranded", "restore", "Pay within 30 days, by post."),
+        ((11, 2, "45"), "not_restored", "restore", "Pay within 30 days, by post."),
+    ];
+    for ((at, delete, insert), kind, action, expected) in cases {
+        let doc = cluster.document("Pay within 30 days, by post.");
+        let run = agent.open_run(&doc);
+        agent.replace(&doc, Some(&run), "30 days, by post", "60 days, by fax").ok();
+        let typed = json!({"at": at, "delete": delete, "insert": insert});
+        ada.post(&format!("{doc}/edits"), json!({"base": ada.version(&doc), "edits": [typed]})).ok();
+        let kept = ada.revert(&doc, json!({"run": run})).ok()["kept"].take();
+        let place = string(&list(&kept).iter().find(|place| place["kind"] == kind).unwrap()["id"]).to_owned();
+        ada.post(&format!("{doc}/places/{place}/settle"), json!({"action": action})).ok();
+        assert_eq!(cluster.settled_text(&doc), expected, "{action} {kind}");
+        assert_eq!(ada.get(&format!("{doc}/places")).ok()["places"], json!([]), "{action} {kind}");
+    }
+}
+
+#[test]
 fn a_receipt_says_moved_only_if_the_runs_own_passages_changed_since_the_preview() {
     let cluster = Cluster::start(3);
     let (ada, agent) = (cluster.person(0, "ada"), cluster.agent(0));
