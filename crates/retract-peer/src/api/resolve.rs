@@ -97,6 +97,7 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Step> {
 fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
     let (code, advice, excerpts) = match &error {
         QuoteError::Empty => return Failure::bad("`find` is empty"),
+        QuoteError::NoMatch { nearest } if nearest.is_empty() => (Code::NoMatch, "nothing there is like it", nearest),
         QuoteError::NoMatch { nearest } => (Code::NoMatch, "these passages are the nearest, as they are now", nearest),
         QuoteError::Ambiguous { candidates, .. } => {
             (Code::Ambiguous, "quote more of one of these passages, or name its clause", candidates)
