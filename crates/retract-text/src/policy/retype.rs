@@ -25,7 +25,8 @@ pub(super) fn is_possible(burst: &Burst, erased: u32, text: &str) -> bool {
     if burst.deleted == 0 {
         return false;
     }
-    let left = burst.typed + text.chars().count() as u32 - burst.erased - erased;
+    // A revert can bring back what the burst erased, which may then be erased a second time.
+    let left = (burst.typed + text.chars().count() as u32).saturating_sub(burst.erased + erased);
     let ends_first_word = || !burst.spaced && (text.contains(is_separator) || burst.echoes_with(text));
     let longest = if text.chars().nth(1).is_none() { LONGEST_RESTATED_BY_KEY } else { LONGEST_RESTATED };
     let affordable = burst.deleted <= longest && burst.restated < MOST_RESTATEMENTS;
