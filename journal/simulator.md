@@ -57,7 +57,8 @@ rosters merge at the heal. We found no fix: to those peers it is exactly the fou
 simulator able to draw it, about once in 200,000 seeds, and docs/guarantees.md states the limit.
 
 The long runs, in order: 99,994 of seeds 0 to 99,999 at `d9dfba1`; all of them at `a6b3d45`; 99,998 of the next
-100,000 at `ecfb41d`. So a clean 100,000 does not mean that nothing is left at that rate.
+100,000 at `ecfb41d`; and all of the first again at `5ad58b9`. So a clean 100,000 does not mean that nothing is left
+at that rate.
 
 ## Where the judges were wrong
 
