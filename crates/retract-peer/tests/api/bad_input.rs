@@ -138,6 +138,9 @@ fn a_socket_that_talks_nonsense_is_told_and_closed() {
     let mut live = ada.socket(&doc);
     live.send(&[json!({"ping": {}})]);
     assert_eq!((&live.expect("error")["code"], live.next()), (&json!("unauthorized"), None));
+    let mut live = ada.socket(&doc[..doc.len() - 1]);
+    live.send(&[json!({"hello": {"token": ada.token}})]);
+    assert_eq!((&live.expect("error")["code"], live.next()), (&json!("not_found"), None));
 }
 
 #[test]

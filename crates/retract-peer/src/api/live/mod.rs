@@ -43,16 +43,19 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 
 pub(super) async fn connect(State(api): State<Api>, request: Request) -> Result<Response> {
     let (parts, _) = request.into_parts();
-    let doc = relay::split_path(parts.uri.path()).expect("the route is a document's").0?;
+    // A browser cannot read a refused handshake, so a malformed ID is reported on the socket.
+    let doc = relay::split_path(parts.uri.path()).expect("the route is a document's").0;
     let (upgrade, accepted) = socket::accept(&parts)?;
-    if let Some(response) = relay::pass_on(&api, &parts, &Bytes::new()).await? {
+    if doc.is_ok()
+        && let Some(response) = relay::pass_on(&api, &parts, &Bytes::new()).await?
+    {
         return Ok(response);
     }
     tokio::spawn(serve(api, doc, upgrade));
     Ok(accepted)
 }
 
-async fn serve(api: Api, doc: DocId, upgrade: OnUpgrade) {
+async fn serve(api: Api, doc: Result<DocId>, upgrade: OnUpgrade) {
     let Ok(stream) = upgrade.await else { return };
     let (mut sink, mut frames) = socket::open(stream).await;
     let outbox = Arc::new(Outbox::default());
@@ -60,7 +63,7 @@ async fn serve(api: Api, doc: DocId, upgrade: OnUpgrade) {
         let first = timeout(HELLO_WAIT, frames.next()).await;
         let Some(first) = first.map_err(|_| Failure::new(Code::Unauthorized, "no hello came"))?? else { return Ok(()) };
         let (hello, rest) = first.split_once('\n').unwrap_or((&first, ""));
-        let (handle, hello) = greet(api.clone(), doc, hello).await?;
+        let (handle, hello) = greet(api.clone(), doc?, hello).await?;
         Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
     };
     tokio::select! {
