@@ -42,6 +42,12 @@ the hottest documents' clients: 100 of them, each told of 2,000 edits a second.
 | Later: **1,000 frames a second, 6 ms** | 4,530 | 9,730 | 8.6 ms |
 | Later: 250 frames a second, 10 ms | 4,650 | 9,070 | 9.9 ms |
 
+**That was the wrong trade for small documents.** On a quiet machine, pacing clients and links raised the p99 at 6,000
+keystrokes a second from 3.4 to 12.5 ms, and lowered the highest rate within 20 ms from 33,000-42,000 to 27,000-33,000.
+There each change reaches one client on each peer, so a gap saves little. The gap is now at most 1 ms for each client that
+the document has on the peer (062e4e1). On the loaded machine that gave 31 against 40 ms at 6,000 a second and 32 against
+45 at 30,000, one run each, which is within its noise. It has not been measured on the quiet machine or on real ones.
+
 I paced the links here too (02ebdf1), and took that out unmeasured (0d3fd41): the node knows which messages can wait, and
 [does it better](batching.md).
 
@@ -52,8 +58,14 @@ A snapshot was made from a copy of the document, and the copy was taken on the l
 
 A document over 1 MB is now compacted from its stored bytes, all on a worker. The result must have the version that was in
 memory, or the copy is used after all. That makes a compaction four times as long (164 ms against 39 to 62) and the ratio
-1.3 to 1.7. Workers and the snapshot thread run at nice 5. The idle scheduling class was not tried, since a busy peer would
+1.1 to 2.1. Workers and the snapshot thread run at nice 5. The idle scheduling class was not tried, since a busy peer would
 then never open a document.
+
+## Reverts
+
+Typing during a revert still has 1.6 to 2.6 times its usual p99, and 3.5 in one profiled run. By the profile, the peer that
+takes the request spends about 6 ms on the report and up to 2 on the receipt's effect, all on the loop. Moving them off
+needs a view of the document that another thread can read, and a copy costs more than the report. That was not built.
 
 ## Memory
 
@@ -67,6 +79,9 @@ many, and a fall by half triggers a trim.
 | mimalloc without huge pages | 188 to 246 | 19 | not measured |
 | The same, with a forced collection (082d1ee) | 65 to 71 | | 9.7 and 10.5% |
 | **The system's, with `malloc_trim`** | 70 | 15 to 18 | 9.6 and 13.5% |
+
+After 20,000 imports 102 MB remain. Trimming after falls of 4 MB instead of 16 left 103, so the rest is probably
+fragmentation.
 
 I expected mimalloc to win back a tenth of the CPU. Its share was the same, nearly all in its fast path, which suggests
 that the cost is touching cold memory. It was removed again (ba68b65).

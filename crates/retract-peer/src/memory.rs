@@ -3,7 +3,7 @@
 use crate::Core;
 
 /// Trimming walks the whole heap and holds up allocations meanwhile, so it waits until it is worth this much.
-const WORTH_BYTES: usize = 4 << 20;
+const WORTH_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Trimmer {
