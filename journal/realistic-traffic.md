@@ -13,12 +13,12 @@ agreement (CC0). The seeds were not among those that failures were taken from. T
 92% of the reverts have something to report, so these stories are far more tangled than a working day. All three columns
 use the final judge.
 
-| Per 10,000 reverts | First engine, `22d9831` | With restatement, `37c9ae4` | `046ac77` |
+| Per 10,000 reverts | First engine, `22d9831` | With restatement, `37c9ae4` | `4a3f315` |
 | --- | --- | --- | --- |
 | Words that nobody wrote, unmarked | 1.7 | 8.4 | 0.2 |
 | The same after the undo | 0.5 | 0.4 | 0.2 |
-| Original words left unrestored | 1,024 | 353 | 142 |
-| Reverts that have such a word | 92.1 | 11.5 | 8.5 |
+| Original words left unrestored | 1,024 | 353 | 129 |
+| Reverts that have such a word | 92.1 | 11.5 | 8.3 |
 | Words of the agent's left behind, unmarked | 0 | 3.7 | 0 |
 | Replicas that differ, or an undo that does not give the text before | 0 | 0 | 0 |
 
@@ -66,7 +66,7 @@ it was forbidden to turn a stream into one splice.
 
 ## What is left
 
-Of the 34 failures with an unrestored word in the first 50,000 of these seeds, 30 report text as `not_restored`, and 24
+At `046ac77`, with 8.5 such reverts in 10,000: of the 34 failures with an unrestored word in the first 50,000 of these seeds, 30 report text as `not_restored`, and 24
 need a concurrent round. Reading the shrunk failures of other seeds gave these kinds; they were not counted.
 
 - A lawyer deletes the debris of a concurrent edit, such as a stray letter, together with the agent's words. The engine
