@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::history::cut_of;
-use crate::local::{Effect, Op, Operation, Ops, RunIx, Target};
+use crate::local::{Effect, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::state::{Standing, Watch};
 use crate::{ChangeId, Document, Error, Hunk, Key, Preview, RevertInfo, RunId, Selection, Signature, Written};
 
@@ -185,7 +185,7 @@ impl Document {
                 }
                 Ok(named.into_iter().map(|run| Target { run, edits: SmallVec::new(), own: false }).collect())
             }
-            Selection::Span { first, last } => Ok(vec![self.with_restatement(self.span_target(first, last)?)]),
+            Selection::Span { first, last } => Ok(vec![self.with_restatement(self.edits_between(first, last)?)]),
             Selection::Passages { run, ids } => Ok(vec![self.passages_target(self.find_edit_run(*run)?, ids)?]),
         }
     }
@@ -235,6 +235,27 @@ impl Document {
             });
         }
         withdrawn
+    }
+
+    /// Two changes of one run, and its edits between them. Edits that did not see each other, such as several sent
+    /// with one base, have no order but that in which they reached this replica.
+    fn edits_between(&self, first: &ChangeId, last: &ChangeId) -> Result<Target, Error> {
+        let (history, by_ancestry) = (&self.history, self.span_target(first, last));
+        let forked = |&run: &RunIx| first.run == last.run && history.run(run).chains.len() > 1;
+        let Some(run) = self.find_edit_run(first.run).ok().filter(forked) else { return by_ancestry };
+        let (from, to) = (history.find_change(first)?.1, history.find_change(last)?.1);
+        let mut edits = match by_ancestry {
+            Err(_) if !history.graph.reaches(&[from], to) => self.span_target(last, first)?.edits,
+            span => span?.edits,
+        };
+        let all = self.run(first.run).is_some_and(|info| (info.first, info.last) == (Some(*first), Some(*last)));
+        let arrived = if all { 0..=Lv::MAX } else { from.min(to)..=from.max(to) };
+        for &chain in &history.run(run).chains {
+            let mut seqs =
+                history.chain(chain).numbers::<true>().filter(|&seq| arrived.contains(&history.lv(Op { chain, seq })));
+            edits.extend(seqs.next().map(|start| Ops { chain, start, end: seqs.next_back().unwrap_or(start) + 1 }));
+        }
+        Ok(Target { run, edits: Ops::normalize(edits), own: false })
     }
 
     /// Two changes of one run, and those of its changes that come no earlier than the first and that either had seen.

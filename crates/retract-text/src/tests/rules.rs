@@ -212,3 +212,20 @@ fn an_edit_is_refused_at_a_base_where_its_run_stands_taken_back() {
     let refused = document.edit(&edit(run, &base, &[Splice { at: 0, delete: 0, insert: "Y" }]));
     assert_eq!((refused.err(), document.text().as_str()), (Some(Error::RunReverted(run)), "Xa b"));
 }
+
+#[test]
+fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
+    let mut document = created("a b c d");
+    let (run, base) = (document.start("agent"), document.version());
+    let mut replace = |at, insert| document.splices(run, Some(&base), &[Splice { at, delete: 1, insert }]).id;
+    let edits = [replace(0, "W"), replace(2, "X"), replace(4, "Y"), replace(6, "Z")];
+    let info = document.run(run).unwrap();
+    let without = |first, last| {
+        let mut document = document.clone();
+        document.revert(&Selection::Span { first, last }, &fresh("reviewer"), None).unwrap();
+        document.text()
+    };
+    assert_eq!(without(info.first.unwrap(), info.last.unwrap()), "a b c d");
+    assert_eq!(without(edits[0], edits[3]), "a b c d");
+    assert_eq!(without(edits[1], edits[1]), "W b Y Z");
+}
