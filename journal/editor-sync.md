@@ -63,8 +63,11 @@ be rebuilt elsewhere.
 
 ## The keystroke figure
 
-On a machine with a load average of 40 to 60, the p95 in a million characters was 23, 22, 18 and 20 ms in four runs, the
+On a machine with a load average of 30 to 60, the p95 in a million characters was 23, 22, 18 and 20 ms in four runs, the
 first before the outline's fix. A 2,000-character document gave 20 ms under tracing, and a bare text area 9 to 13 ms, so
 the document's size is not the limit. A trace showed about 4 ms of script and 5 ms of layout and paint for each key.
 Interleaved trials of 336 keys each moved nothing clearly: as it is 18.8 ms; sending after the paint 17.3; no spelling
 check 18.8; no side panels 18.8; containment on lines 18.6; separate layers 17.9.
+
+One later run, at a load of 18 to 27, gave 15.5 ms. With an agent writing on the same screen it stayed at 24 ms. My guess,
+not measured, is that a key then waits for the next 60 Hz frame, since the page is already drawing frames.
