@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use retract_text::Version;
 
-use crate::catalog::Entry;
+use crate::catalog::{Entry, Role};
 use crate::wire::{Beat, Mark, Message};
 use crate::{DocId, Node, PeerId};
 
@@ -116,11 +116,18 @@ impl Node {
     }
 
     pub(crate) fn on_listing(&mut self, from: PeerId, mark: Mark, differing: u64, docs: Vec<(DocId, Version)>) {
+        let mut doubtful_pins = Vec::new();
         // The neighbour no longer counts as a copy of what it leaves out: it may be back with an empty disk.
         for (doc, entry) in self.docs.iter_mut().filter(|(doc, _)| differing >> bucket(**doc) & 1 == 1) {
             if is_shared(entry, from) && docs.binary_search_by_key(doc, |(doc, _)| *doc).is_err() {
                 entry.checked.retain(|peer| *peer != from);
+                doubtful_pins.extend((entry.role == Role::Pinned).then_some(*doc));
             }
+        }
+        // A laptop can lose its own unpinning after a home has it. No home would then send it anything again.
+        let asked = self.mark();
+        for doc in doubtful_pins {
+            self.consult(doc, from, asked);
         }
         for (doc, version) in docs {
             if self.link_may_write(from, doc) {

@@ -65,6 +65,20 @@ fn unpinning_hands_the_copy_back() {
 }
 
 #[test]
+fn a_laptop_that_lost_its_own_unpinning_learns_of_it() {
+    let (mut cluster, doc) = office();
+    let still_pinned = cluster.peer("laptop").disk.durable_copy();
+    cluster.written("laptop", Need::Pin { doc, pinned: false }, 1_000).unwrap();
+    cluster.pass(100);
+    cluster.restart_with("laptop", still_pinned);
+    cluster.append_saved("ada", doc, " Later.");
+    cluster.pass(5_000);
+    let replicas = cluster.node("laptop").replicas(doc);
+    assert!(replicas.iter().all(|replica| !replica.pinned), "nobody sends it changes, yet it has {replicas:?}");
+    assert_eq!(cluster.read("laptop", doc).unwrap(), "Pay. Later.");
+}
+
+#[test]
 fn a_laptop_gets_nothing_that_its_owner_may_not_read() {
     let (mut cluster, pinned) = office();
     let secret = cluster.create("ada", "Secret.");
