@@ -62,9 +62,10 @@ impl<'a> Standing<'a> {
         this
     }
 
-    /// Edits that are taken back together: a run, or the part of one inside or outside a reverted span.
+    /// Edits that cannot overwrite each other: a run, or the part of one up to or after the end of a reverted span.
     pub fn group_of(&self, history: &History<'a>, edit: usize) -> Group<'a> {
-        (&history.edit(edit).run, self.target_of(history, edit).is_some())
+        let run = history.edit(edit).run.as_str();
+        (run, self.targets.get(run).is_some_and(|target| edit <= *target.span.end()))
     }
 
     pub fn target_of(&self, history: &History, edit: usize) -> Option<&Target> {

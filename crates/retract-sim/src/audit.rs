@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_store::{MemoryDisk, Store};
+use retract_store::{MemoryDisk, Request, Store, Stored};
 use retract_sync::{DocId, Node, Time};
 use retract_text::{ChangeId, Document, Version};
 
@@ -20,6 +20,8 @@ pub(crate) struct Audit {
     destroyed: Vec<(usize, MemoryDisk)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
+    /// What each peer has given its store, and would have on a sound medium.
+    written: BTreeMap<(usize, DocId), Stored>,
     /// The machine that is gone for good.
     pub dead: Option<usize>,
 }
@@ -52,12 +54,31 @@ impl World {
         likely.chain(self.disks()).filter(|&(peer, _)| counts(peer)).any(|(peer, disk)| {
             let machine = self.peers[peer].machine;
             // No peer can know that its medium loses what it has synced. That is the one loss that the run allows.
-            let holds = || self.audit.tampered.contains(&peer) || durable_document(disk, doc).holds(version);
+            let spoilt = self.audit.written.get(&(peer, doc)).filter(|_| self.audit.tampered.contains(&peer));
+            let holds =
+                || durable_document(disk, doc).holds(version) || spoilt.is_some_and(|it| it.rebuild().0.holds(version));
             if !machines.contains(&machine) && holds() {
                 machines.insert(machine);
             }
             machines.len() >= enough
         })
+    }
+
+    /// A peer is about to pass a request to its store.
+    pub fn audit_request(&mut self, peer: usize, request: &Request) {
+        match request {
+            Request::Append { doc, changes, .. } => {
+                self.audit.written.entry((peer, DocId(*doc))).or_default().changes.extend_from_slice(changes);
+            }
+            Request::Snapshot { doc, bytes, .. } => {
+                self.audit.written.entry((peer, DocId(*doc))).or_default().snapshot = Some(bytes.clone());
+            }
+            Request::Drop { doc } => {
+                self.audit_drop(peer, DocId(*doc));
+                self.audit.written.remove(&(peer, DocId(*doc)));
+            }
+            _ => {}
+        }
     }
 
     /// A peer has just told a client that it has the change on disk, and perhaps that it is saved.
@@ -79,7 +100,7 @@ impl World {
     }
 
     /// A peer is about to drop its copy.
-    pub fn audit_drop(&mut self, dropper: usize, doc: DocId) {
+    fn audit_drop(&mut self, dropper: usize, doc: DocId) {
         trace!(self, "p{dropper} drops {doc}");
         let copy = durable_document(&self.peers[dropper].disk, doc);
         // Stray changes without the document's first were never confirmed to anyone.
@@ -133,8 +154,8 @@ impl World {
         earlier.all(|peer| self.audit.dead == Some(peer.machine) || stored_roster(peer).is_superset(&at_stake))
     }
 
-    /// The running peers that any holder of the document takes for its homes, and the laptops that all homes and the
-    /// laptop itself take for pinned. One that has lost its disk no longer knows what it pinned.
+    /// The running peers that any holder of the document takes for its homes, and the laptops that take
+    /// themselves for pinned. One that has lost its disk no longer knows what it pinned.
     pub fn replicas(&self, doc: DocId) -> BTreeSet<usize> {
         let named = |peer: usize, pinned: bool| {
             let node = self.peers[peer].node().filter(|node| node.summary(doc).is_some());
@@ -143,7 +164,7 @@ impl World {
         };
         let homes = (0..self.peers.len()).flat_map(|peer| named(peer, false));
         let homes: BTreeSet<usize> = homes.filter(|&peer| self.peers[peer].process.is_some()).collect();
-        let is_pinned = |&peer: &usize| homes.iter().chain([&peer]).all(|&it| named(it, true).any(|pin| pin == peer));
+        let is_pinned = |&peer: &usize| named(peer, true).any(|pin| pin == peer);
         (0..self.peers.len()).filter(is_pinned).chain(homes.iter().copied()).collect()
     }
 
@@ -151,6 +172,21 @@ impl World {
     pub fn declared_dead(&self) -> usize {
         let is_down = |id| self.peers.iter().filter_map(|peer| peer.node()?.member(id)).any(|member| member.down);
         self.peers.iter().filter(|peer| peer.process.is_none() && is_down(peer.id())).count()
+    }
+
+    /// Each replica of each saved document, with what it has on disk.
+    pub fn holdings(&self) -> Vec<(DocId, usize, Version)> {
+        let replicas = self.audit.saved.keys().flat_map(|&doc| self.replicas(doc).into_iter().map(move |it| (doc, it)));
+        replicas.map(|(doc, peer)| (doc, peer, durable_document(&self.peers[peer].disk, doc).version())).collect()
+    }
+
+    /// One of the `earlier` replicas that still is one, and lacks something that another had then.
+    pub fn find_straggler(&self, earlier: &[(DocId, usize, Version)]) -> Option<String> {
+        earlier.iter().filter(|(doc, peer, _)| self.replicas(*doc).contains(peer)).find_map(|(doc, peer, _)| {
+            let copy = durable_document(&self.peers[*peer].disk, *doc);
+            let (_, other, _) = earlier.iter().find(|(of, _, version)| of == doc && !copy.holds(version))?;
+            Some(format!("p{peer} lacks changes of {doc} that p{other} had"))
+        })
     }
 
     /// Looks at disks, because a read would make a lagging replica catch up.

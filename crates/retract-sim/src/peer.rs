@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use retract_store::{Completion, Finished, MemoryDisk, Options, Request, Store};
+use retract_store::{Completion, Finished, MemoryDisk, Options, Store};
 use retract_sync::{Action, Changed, Config, Credential, DocId, Node, Outcome, PeerId, Profile, Ticket, Time, Tuning};
 
 use crate::network::Link;
@@ -309,9 +309,7 @@ impl World {
                 }
             }
             Action::Disk(request) => {
-                if let Request::Drop { doc } = request {
-                    self.audit_drop(number, DocId(doc));
-                }
+                self.audit_request(number, &request);
                 self.peers[number].process_mut().store.submit(request);
                 self.wake_commit_lane(number);
             }

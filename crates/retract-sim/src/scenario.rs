@@ -177,7 +177,12 @@ impl Scenario {
 async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
     let (mut healed, mut dead) = (sim.now(), sim.world().declared_dead());
     let (mut written, mut writes) = (healed, 0);
+    // Neither later writes nor new homes buy any time for what the replicas had at the heal.
+    let (deadline, mut at_heal) = (healed + CONVERGENCE, Some(sim.world().holdings()));
     let is_due = |world: &mut World| {
+        if let Some(why) = at_heal.take_if(|_| world.now >= deadline).and_then(|it| world.find_straggler(&it)) {
+            world.fail(format!("5 s after the heal, {why}"));
+        }
         // Peers write too, when they close an automatic run.
         let total = world.peers.iter().filter_map(Peer::node).map(|node| node.counters().changes_written).sum();
         if std::mem::replace(&mut writes, total) != total || desks.iter().any(|desk| Rc::strong_count(desk) > 1) {
