@@ -253,7 +253,11 @@ impl Document {
         for &chain in &history.run(run).chains {
             let mut seqs =
                 history.chain(chain).numbers::<true>().filter(|&seq| arrived.contains(&history.lv(Op { chain, seq })));
-            edits.extend(seqs.next().map(|start| Ops { chain, start, end: seqs.next_back().unwrap_or(start) + 1 }));
+            let Some(start) = seqs.next() else { continue };
+            let ops = Ops { chain, start, end: seqs.next_back().unwrap_or(start) + 1 };
+            // A concurrent close arrives anywhere, and must not make one span two targets.
+            let real = self.edits_in(&Target { run, edits: [ops].into(), own: false });
+            edits.extend(real.first().zip(real.last()).map(|(first, last)| Ops { end: last.end, ..*first }));
         }
         Ok(Target { run, edits: Ops::normalize(edits), own: false })
     }

@@ -229,3 +229,22 @@ fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
     assert_eq!(without(edits[0], edits[3]), "a b c d");
     assert_eq!(without(edits[1], edits[1]), "W b Y Z");
 }
+
+#[test]
+fn a_span_is_one_target_wherever_a_concurrent_close_arrived() {
+    let mut here = created("a b c");
+    let run = here.start("agent");
+    let replace =
+        |document: &mut Document, at, insert| document.splices(run, None, &[Splice { at, delete: 1, insert }]).id;
+    replace(&mut here, 0, "X");
+    let first = replace(&mut here, 2, "Y");
+    let mut there = here.clone();
+    there.close_run(run, 1).unwrap();
+    let span = Selection::Span { first, last: replace(&mut here, 4, "Z") };
+    let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
+    there.pull(&here);
+    there.revert(&span, &fresh("ben"), None).unwrap();
+    assert_eq!(there.text(), "X b c");
+    there.undo(revert, &fresh("ana"), None).unwrap();
+    assert_eq!(there.text(), "X Y Z");
+}
