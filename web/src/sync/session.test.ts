@@ -145,6 +145,21 @@ test("typing that a dead peer may hold is never rebased unasked", async () => {
   expect(script.edit).toMatchObject({ run: "r2", base: "w0", splices: [{ at: 3, insert: " two" }] });
 });
 
+test("an unanswered keystroke moves to a new run only once the peer that may hold it has refused it too", async () => {
+  const script = new Script().welcome("one", "v0");
+  await script.type(3, "!");
+  const sent = script.edit;
+  script.session.lost();
+  script.welcome("one", "v0", "second").refuse("run_closed");
+  expect(script.session.obstacle?.lacking).toBe(true);
+  script.welcome("one", "v0", "first");
+  expect(script.edit).toMatchObject({ run: sent.run, base: "v0" });
+  script.refuse("run_closed").openRun("r2");
+  expect(script.edit).toMatchObject({ run: "r2", base: "v0", splices: [{ at: 3, insert: "!" }] });
+  expect(script.answer("c1", "v1", { at: 3, insert: "!" }).screen.toString()).toBe("one!");
+  expect(script.session.obstacle).toBeUndefined();
+});
+
 test("typing that its peer lost in a crash is sent afresh, once that peer has asked every replica", async () => {
   const script = new Script().welcome("lost one", "v0");
   await script.type(8, " two");

@@ -224,8 +224,10 @@ export class Session implements LinkEvents {
     const ended = code === "run_closed" || code === "run_reverted";
     if (PASSING.has(code)) return this.wire.drop();
     if (request && !request.answered) {
-      if (ended) return this.openRun();
-      if ("redo" in request.body) return void this.outbox.requests.pop();
+      // Another peer may have taken it before the run was closed, and in a new run it would then show twice.
+      const inDoubt = code === "run_closed" && request.holders.some((peer) => peer !== this.peer.name);
+      if (ended && !inDoubt) return this.openRun();
+      if (!ended && "redo" in request.body) return void this.outbox.requests.pop();
     }
     if (request) {
       Object.assign(request, { refused: true, sentTo: undefined });
