@@ -16,8 +16,23 @@ run wrote, then all that it deleted. Now it only collects the leaves concerned, 
 a running offset. A removal and the restoration beside it become one patch, and hunks come out in order with no sorting.
 That gave about 1.0 ms where yrs took 2.4 in the same minutes.
 
+On a quiet machine with cold caches the ratio is 0.56 to 0.59, so the target of half is missed. The profile of a 2,000-edit
+revert of a freshly loaded document is flat, at 5,700 instructions an edit:
+
+| Part | Instructions an edit |
+| --- | --- |
+| Applying the rule and rebuilding each leaf | 1,900 |
+| Finding and sorting the leaves | 1,300 |
+| Patches: spelling the restored text, and a string for each | 1,000 |
+| Unpacking and reading the run's strokes | 700 |
+
+yrs makes no patches in this comparison, and is handed the run's IDs. We tried copying untouched fragments in bulk and
+looking in the next leaf before asking the index. That saved 6% of the instructions and no time that we could measure
+(0.81 to 0.91 ms against 0.79 to 0.96), so we dropped it. Patches that share one buffer are what we would try next.
+
 The report turned out to cost five times the revert, nearly all in looking for made-up words where nobody else had
-been. It now skips places near which all other text is older than the run.
+been. It now skips places near which all other text is older than the run, which halved it, to about 3 ms. Our first
+version of that skipped nothing: it dated the run by its opening, whose Lamport time is always zero.
 
 ## Local edits
 
