@@ -15,7 +15,7 @@ was due until it was saved and shown on every replica.
 | 25,000 | 9.5 | 64.0 | 18.7 | 73.2 | 78 |
 
 50,000 edits/s was not run on the tag itself. The commits tried on either side of it, `37c9ae4` and `1544dd2`, both
-collapsed at that rate: 5 to 6% of the edits were never saved and shown. [Load at scale](load-at-scale.md) has the cause.
+collapsed at that rate: about 5% of the edits were never saved and shown. [Load at scale](load-at-scale.md) has the cause.
 
 ## One computer
 

@@ -18,7 +18,7 @@ A change on another replica carries no name, only its run. A run's changes arriv
 Ten two-core machines at 10,000 edits/s gave a keystroke p99 of 57 ms, while the peers used under half a core a machine.
 A second hump at 16 to 32 ms in the commit times made the disk the suspect.
 
-| Trial (`22d9831` to `37c9ae4`) | Keystroke p50 | p99 |
+| Trial at `22d9831` | Keystroke p50 | p99 |
 | --- | --- | --- |
 | Two peers to a machine | 15.5 | 57 |
 | One peer, so fewer fsyncs and larger batches | 13.6 | 51 |
