@@ -237,8 +237,8 @@ impl Document {
         withdrawn
     }
 
-    /// Two changes of one run, and its edits between them. Edits that did not see each other, such as several sent
-    /// with one base, have no order but that in which they reached this replica.
+    /// Two changes of one run, and its edits between them. If the last did not see the first, as when both were sent
+    /// with one base, there is no order but that in which edits reached this replica.
     fn edits_between(&self, first: &ChangeId, last: &ChangeId) -> Result<Target, Error> {
         let (history, by_ancestry) = (&self.history, self.span_target(first, last));
         let forked = |&run: &RunIx| first.run == last.run && history.run(run).chains.len() > 1;
@@ -249,6 +249,9 @@ impl Document {
             span => span?.edits,
         };
         let all = self.run(first.run).is_some_and(|info| (info.first, info.last) == (Some(*first), Some(*last)));
+        if !all && history.graph.reaches(&[to], from) {
+            return Ok(Target { run, edits, own: false });
+        }
         let arrived = if all { 0..=Lv::MAX } else { from.min(to)..=from.max(to) };
         for &chain in &history.run(run).chains {
             let mut seqs =

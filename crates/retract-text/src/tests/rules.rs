@@ -248,3 +248,24 @@ fn a_span_is_one_target_wherever_a_concurrent_close_arrived() {
     there.undo(revert, &fresh("ana"), None).unwrap();
     assert_eq!(there.text(), "X Y Z");
 }
+
+#[test]
+fn a_span_whose_last_edit_saw_its_first_is_the_same_wherever_a_concurrent_edit_arrived() {
+    let mut here = created("a b c d");
+    let run = here.start("agent");
+    let replace =
+        |document: &mut Document, at, insert| document.splices(run, None, &[Splice { at, delete: 1, insert }]).id;
+    replace(&mut here, 0, "X");
+    let first = replace(&mut here, 2, "Y");
+    let mut there = here.clone();
+    replace(&mut there, 6, "W");
+    let span = Selection::Span { first, last: replace(&mut here, 4, "Z") };
+    here.pull(&there);
+    there.pull(&here);
+    let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
+    there.revert(&span, &fresh("ben"), None).unwrap();
+    assert_eq!([here.text(), there.text()], ["X b c W"; 2]);
+    there.pull(&here);
+    there.bring_back(revert);
+    assert_eq!(there.text(), "X Y Z W");
+}
