@@ -78,6 +78,36 @@ Each of these failed seeds, and we changed the judge, not the product. They are 
   cannot tell that from founding a cluster, and may deny a document. That limit is real. A second loss now waits until
   the first victim has stored the roster again.
 
+## The corrections, reviewed independently
+
+Each correction was made stricter or taken out again, and played on 22,000 seeds. Four had gone further than their
+reasons, and one of those hid a bug. The list above gives them as first made.
+
+| Correction | Finding | Now |
+| --- | --- | --- |
+| Laptops | **It hid a breach of promise 2.** In seed 155 a laptop's disk failed as it unpinned a document. The homes stopped sending, and the laptop kept an old text as a pinned copy. The judge left it out because they disagreed. Five seeds failed once it counted. | A laptop asks a home that no longer lists its document, and all five pass. It counts whenever it takes itself for pinned. Recording its stale reads failed no seed; they stay out, since they promise no age. |
+| A rotting disk | The peer counted as holding every change, also those that it never had. Nothing was hidden. | It holds only what it gave its store. |
+| The five seconds | A restarted clock also excused the old homes. Nothing was hidden. | A second check, which nothing puts off: 5 s after the heal, those that were replicas then have all that any of them had. |
+| Covers inside one run | Edits before the span counted too. Nothing was hidden. | Only later edits count. |
+| Drops | Right. Two seeds need the exception for one machine, where the number of machines with a copy stays the same. | Unchanged |
+| Forgetting the roster | Outside promise 1, which is about one machine. Without the rule, seeds 5757 and 14394 deny a saved document, each in a run with eight replaced disks, and lose nothing. | Unchanged. docs/guarantees.md lacked this limit, and now states it. |
+
+One change was not on the list: simulated peers check their files every 2 s, not once a day. Another run of 2,000 seeds
+passed with the daily check.
+
+The traffic judge of [realistic-traffic.md](realistic-traffic.md) was reviewed too. On one engine and 5,000 seeds, its
+first version finds an unrestored word in 346 reverts of 10,000, and its last in 8. We read 16 of the first's failures,
+shrunk, and blame the judge in each: most are a lawyer changing a word that the agent had only written again. That is a
+small sample, and that shrinker drifts towards false failures, so the published count rests on the ledger's definitions.
+
+The review's seeds also caught a bug a few minutes old (6182, 14473). Since `836d98a` a span took in whatever had reached
+the peer between its ends, even a concurrent close. One span was then two targets, and an undo lifted only one.
+`5891374` leaves closes out, and `79b4f08` goes by ancestry where the last edit saw the first. Where it did not, two
+peers can still read one span differently, and the simulator's writers never ask for such a span.
+
+With the stricter judges, seeds 0 to 29,999 pass at `5891374`, where all six planted bugs are caught, and 0 to 19,999 at
+`c3d10c8`.
+
 ## The planted bugs
 
 Five of the six were caught at the first try. The revert that goes ahead without its named change was missed by all 200
