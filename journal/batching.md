@@ -33,7 +33,7 @@ separate mechanism, so the fall in packets is that of both together.
 | Links | Packets a second, median machine | Busiest machine | Keystroke p50 |
 | --- | --- | --- | --- |
 | Not paced | 5,811 | 21,410 | 8.6 ms |
-| **3 ms** | 4,770 | 11,209 | 8.6 ms |
+| 3 ms | 4,770 | 11,209 | 8.6 ms |
 | 5 ms | 4,695 | 10,924 | 9.4 ms |
 
 Pacing halves the packets of the machines that hold the hottest documents, and changes the median machine by a fifth. Most
@@ -42,3 +42,6 @@ from 3 ms to 5 saved 3% of the packets and cost 0.8 ms.
 
 These runs say nothing about p99. The longer answers made agents' bases older, and the hottest document then collapsed
 under the cost of edits at old bases.
+
+The pace was 3 ms from then on, through the runs at scale. It is now 1 ms, because 3 ms
+[missed the rate of three peers on one machine](peer-loop.md#packets-to-clients).

@@ -60,7 +60,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             heartbeat_ms: 800,
-            pace_ms: 3,
+            pace_ms: 1,
             link_timeout_ms: 2_500,
             patience_ms: 1_500,
             grace_ms: 300_000,
