@@ -46,7 +46,28 @@ the hottest documents' clients: 100 of them, each told of 2,000 edits a second.
 keystrokes a second from 3.4 to 12.5 ms, and lowered the highest rate within 20 ms from 33,000-42,000 to 27,000-33,000.
 There each change reaches one client on each peer, so a gap saves little. The gap is now at most 1 ms for each client that
 the document has on the peer (062e4e1). On the loaded machine that gave 31 against 40 ms at 6,000 a second and 32 against
-45 at 30,000, one run each, which is within its noise. It has not been measured on the quiet machine or on real ones.
+45 at 30,000, one run each, which is within its noise.
+
+On the quiet machine that was not enough. Three rounds ran `baseline`, then 4a3f315, then 4a3f315 built with `pace_ms: 1`,
+each alone, with `--seconds 4`. The first two searched for the highest rate, and the third had fixed rates. Each cell
+lists the rounds in order.
+
+| p99 in ms, at keys/s | `baseline` | Links at 3 ms | **Links at 1 ms** |
+| --- | --- | --- | --- |
+| 6,000 | 3.3, 3.5, 3.5 | 8.5, 8.1, 8.4 | not run |
+| 24,000 | 6.9, 5.6, 6.8 | 9.7, 11.1, 15.4 | not run |
+| 36,000 | 15.2, 11.5, 21.1 | 31.3, 24.0, 134 | 14.1, 14.8, 35.9 |
+| 42,000 | 86.9, 17.9, not run | not run | 104, 35.7, 138 |
+| 48,000, first trial | 55.7, 44.6, 57.2 | 48.0, 63.8, 2,016 | 167, 33.4, a typist was dropped |
+| Highest rate within 20 ms, thousands | 36, 42, 24 | 27, 30, 27 | not searched |
+
+The shorter client gap took the p99 at 6,000 from 12.5 to 8.4 ms and did not raise the highest rate. The links' pace was
+what missed 36,000: 3 ms failed there in every round, and 1 ms held in the same two rounds as `baseline`. So the default
+became 1 ms. The third round was slower for all three, for no reason that I found, and one trial near the limit is noisy:
+`baseline` once had 120 ms at 27,000.
+
+The price is not measured. A busy link may now send three times the frames, and 3 ms was chosen on real machines for their
+packets. Neither 1 ms nor 2 ms has been run there.
 
 I paced the links here too (02ebdf1), and took that out unmeasured (0d3fd41): the node knows which messages can wait, and
 [does it better](batching.md).
