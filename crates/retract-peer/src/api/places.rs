@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use retract_api::{Code, Place, Places, Receipt, Settle, Settlement};
-use retract_sync::{EditRequest, Node};
-use retract_text::{Document, Kept, KeptKind, Key, Passage, RunId, Splice, Unit, Version};
+use retract_sync::{EditRequest, Node, Time};
+use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RunId, Splice, Unit, Version};
 
-use super::docs::write_attributes;
+use super::docs::{check_size, write_attributes};
 use super::edits;
 use super::extract::{Body, Name, Reply, check_name, wait_ms};
 use super::failure::{Failure, Result};
@@ -17,10 +17,14 @@ use super::views::{self, SETTLED};
 /// Each standing revert's report is worked out afresh. Past this many reverts, that is done on a copy.
 const FEW_REVERTS: usize = 4;
 
+/// Putting back costs tens of bytes for each character, so an original longer than this is inserted as a copy.
+const LONGEST_PUT_BACK: usize = 20_000;
+
 struct Unsettled {
     kept: Kept,
     revert: RunId,
-    passage: Option<Passage>,
+    /// With the run whose passage it is.
+    passage: Option<(RunId, Passage)>,
 }
 
 /// In document order. Reverts that name the same whole runs share a report, so only the first of them is asked.
@@ -39,11 +43,12 @@ fn unsettled(document: &Document, reverts: impl Iterator<Item = RunId>) -> Resul
         }
         let mut passages = Vec::new();
         for run in info.runs {
-            passages.extend(document.redline(run)?);
+            passages.extend(document.redline(run)?.into_iter().map(|passage| (run, passage)));
         }
         places.extend(report.into_iter().map(|kept| {
-            let holds =
-                |passage: &&Passage| (passage.at.chars..=(passage.at + passage.len).chars).contains(&kept.at.chars);
+            let holds = |(_, passage): &&(RunId, Passage)| {
+                (passage.at.chars..=(passage.at + passage.len).chars).contains(&kept.at.chars)
+            };
             Unsettled { passage: passages.iter().find(holds).cloned(), revert: info.revert, kept }
         }));
     }
@@ -59,6 +64,7 @@ pub async fn list(handle: Handle) -> Result<Reply<Places>> {
     let unit = handle.unit;
     let gather = move |document: &mut Document| {
         let view = |Unsettled { kept, revert, passage }| {
+            let passage = Option::map(passage, |(_, passage)| passage);
             (Place { kept: views::kept(document, kept, unit), revert: revert.to_string(), passage: None }, passage)
         };
         Ok(unsettled(document, document.reverts())?.into_iter().map(view).collect::<Vec<_>>())
@@ -95,14 +101,10 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     let reverts = likely_reverts(&handle, place.clone()).await?;
     // In one step, so that two people who settle a place on this peer cannot both edit it.
     let edit_and_mark = |node: &mut Node, now| {
-        let Plan { splices, mut places, marked } =
+        let Plan { rewrite, mut places, marked } =
             node.read(now, handle.doc, |document| plan(document, &reverts, &place, request.action, key))??;
-        let mut edit = None;
-        if !splices.is_empty() {
-            let splices: Vec<_> =
-                splices.iter().map(|each| Splice { at: each.at, delete: each.delete, insert: &each.insert }).collect();
-            let request = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
-            edit = Some(edits::apply(node, now, handle.doc, &handle.caller.writer(), &request, None)?);
+        let edit = rewrite.apply(node, now, &handle)?;
+        if edit.is_some() {
             // Reports follow later edits, this one too. What it adds to them has just been decided.
             let after = node.read(now, handle.doc, |document| unsettled(document, reverts.iter().copied()))??;
             places.extend(after.into_iter().map(|each| each.kept.id).filter(|id| !marked.contains(id)));
@@ -117,12 +119,45 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     Reply::written(saved, Receipt { version: Version::from(mark).to_string(), saved })
 }
 
+/// What a settlement does to the text.
+enum Rewrite {
+    Splices(Vec<retract_prose::Splice>),
+    /// Brings back the original characters of a run's passage, which cannot happen twice.
+    PutBack(RunId, Passage),
+}
+
+impl Rewrite {
+    /// The last change that it made, if any.
+    fn apply(self, node: &mut Node, now: Time, handle: &Handle) -> Result<Option<ChangeId>> {
+        let (doc, writer) = (handle.doc, handle.caller.writer());
+        match self {
+            Self::Splices(splices) if splices.is_empty() => Ok(None),
+            Self::Splices(splices) => {
+                let splices: Vec<_> = splices
+                    .iter()
+                    .map(|each| Splice { at: each.at, delete: each.delete, insert: &each.insert })
+                    .collect();
+                let request = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+                edits::apply(node, now, doc, &writer, &request, None).map(Some)
+            }
+            Self::PutBack(of, passage) => {
+                let chars = node.read(now, doc, |document| document.size().chars as usize)?;
+                check_size(chars, chars - passage.len.chars as usize + passage.original.chars().count())?;
+                // A run of its own, so that the caller's next keystrokes are not read as going on from it.
+                let run = node.open_run(now, doc, &writer, "Put the original back", None)?.run;
+                node.write(now, doc, |document| document.put_back(run, of, &passage.id))?;
+                Ok(Some(node.close_run(now, doc, &writer, run)?))
+            }
+        }
+    }
+}
+
 /// What a settlement comes to.
 struct Plan {
-    splices: Vec<retract_prose::Splice>,
+    rewrite: Rewrite,
     /// The marks to take off.
     places: Vec<String>,
-    /// All the marks that stand before the splices.
+    /// All the marks that stand before the rewrite.
     marked: HashSet<String>,
 }
 
@@ -130,7 +165,11 @@ fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement,
     let is_retry = key.map(|key| document.written_with(key)).transpose()?.flatten().is_some();
     let settled_by = document.attribute(&format!("{SETTLED}{place}"));
     if is_retry || (settled_by.is_some() && action == Settlement::Leave) {
-        return Ok(Plan { splices: Vec::new(), places: vec![place.to_owned()], marked: HashSet::new() });
+        return Ok(Plan {
+            rewrite: Rewrite::Splices(Vec::new()),
+            places: vec![place.to_owned()],
+            marked: HashSet::new(),
+        });
     }
     if let Some(author) = settled_by {
         return Err(Failure::new(Code::Conflict, format!("{author} has already settled this place")));
@@ -141,22 +180,28 @@ fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement,
         found.ok_or_else(|| Failure::new(Code::NotFound, "no such place is marked"))?;
     let shows = matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded);
     let marked = all.iter().map(|each| each.kept.id.clone()).collect();
-    let here = |delete, insert| vec![retract_prose::Splice { at: kept.at.chars as usize, delete, insert }];
+    let here =
+        |delete, insert| Rewrite::Splices(vec![retract_prose::Splice { at: kept.at.chars as usize, delete, insert }]);
     let mut places = vec![place.to_owned()];
-    let splices = match (action, passage) {
-        (Settlement::Leave, _) => Vec::new(),
+    let rewrite = match (action, passage) {
+        (Settlement::Leave, _) => Rewrite::Splices(Vec::new()),
         (Settlement::Remove, _) if shows => here(kept.text.chars().count(), String::new()),
         (Settlement::Restore, None) if kept.kind == KeptKind::NotRestored => here(0, kept.text.clone()),
         (_, None) => {
             return Err(Failure::new(Code::Conflict, "this place can only be left as it is, or edited by hand"));
         }
         // Deciding the whole passage decides its other places too.
-        (_, Some(whole)) => {
+        (_, Some((run, whole))) => {
             places = all.iter().filter(|each| each.passage == *passage).map(|each| each.kept.id.clone()).collect();
-            towards_original(whole, action == Settlement::Restore)
+            let restore = action == Settlement::Restore;
+            if restore && whole.original.chars().count() <= LONGEST_PUT_BACK {
+                Rewrite::PutBack(*run, whole.clone())
+            } else {
+                Rewrite::Splices(towards_original(whole, restore))
+            }
         }
     };
-    Ok(Plan { splices, places, marked })
+    Ok(Plan { rewrite, places, marked })
 }
 
 /// Deletes the words of a passage that its original lacks, and with `restore` puts back those that it has lost. Words

@@ -170,6 +170,38 @@ fn settling_spares_restored_words_and_raises_no_new_mark() {
 }
 
 #[test]
+fn restores_of_one_place_on_two_peers_have_the_effect_of_one() {
+    const ORIGINAL: &str = "Pay within 30 days, by post.";
+    let cluster = Cluster::start(3);
+    let (agent, ada, ben) = (cluster.agent(0), cluster.person(0, "ada"), cluster.person(1, "ben"));
+    // Either may hear of the other first and be refused, so each way of overwriting gets several races.
+    for (at, delete, insert) in [(11, 2, "45"), (11, 1, "9"), (11, 7, "a week"), (13, 0, "5")].repeat(5) {
+        let doc = cluster.document(ORIGINAL);
+        let run = agent.open_run(&doc);
+        agent.replace(&doc, Some(&run), "30 days, by post", "60 days, by fax").ok();
+        let typed = json!({"at": at, "delete": delete, "insert": insert});
+        ada.post(&format!("{doc}/edits"), json!({"base": ada.version(&doc), "edits": [typed]})).ok();
+        let revert = ada.revert(&doc, json!({"run": run})).ok();
+        assert_ne!(cluster.settled_text(&doc), ORIGINAL);
+        let settle = format!("{doc}/places/{}/settle", string(&revert["kept"][0]["id"]));
+        let start = std::sync::Barrier::new(2);
+        std::thread::scope(|scope| {
+            for person in [&ada, &ben] {
+                scope.spawn(|| {
+                    start.wait();
+                    let reply = person.post(&settle, json!({"action": "restore"}));
+                    assert!([200, 409].contains(&reply.code));
+                });
+            }
+        });
+        assert_eq!(cluster.settled_text(&doc), ORIGINAL, "{insert}");
+        assert_eq!(ben.get(&format!("{doc}/places")).ok()["places"], json!([]), "{insert}");
+        ada.post(&format!("{doc}/reverts/{}/undo", string(&revert["revert"])), json!({})).ok();
+        assert!(cluster.settled_text(&doc).starts_with("Pay within 30 days"), "an undo leaves what was settled");
+    }
+}
+
+#[test]
 fn a_receipt_says_moved_only_if_the_runs_own_passages_changed_since_the_preview() {
     let cluster = Cluster::start(3);
     let (ada, agent) = (cluster.person(0, "ada"), cluster.agent(0));

@@ -178,7 +178,7 @@ fn wrote_earlier(window: &mut Window) -> bool {
 }
 
 /// Puts operations into an order that every replica agrees on, without repeats.
-fn sort_ops(document: &Document, ops: &mut SmallVec<[Op; 2]>) {
+pub(crate) fn sort_ops(document: &Document, ops: &mut SmallVec<[Op; 2]>) {
     let history = &document.history;
     let key = |op: &Op| (history.run_of(op.chain).id, op.seq);
     ops.sort_unstable_by(|a, b| key(a).cmp(&key(b)).then_with(|| history.fork_order(a.chain, b.chain)));

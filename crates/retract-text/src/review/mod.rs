@@ -1,6 +1,7 @@
 //! What reviewers read: a revert's report, and a run as a redline. Both walk only that run's own text.
 
 mod blame;
+mod put_back;
 mod redline;
 mod report;
 mod stranded;
@@ -68,15 +69,15 @@ impl Document {
         self.tree.get(stretch.at).measure(if stretch.visible { stretch.slots.len() } else { 0 })
     }
 
-    /// Up to `count` characters from a point on, when just the operations that `acts` accepts count.
-    fn chars_from(
+    /// Up to `count` slots that show from a point on, when just the operations that `acts` accepts count.
+    fn slots_from(
         &self,
         point: Point,
         scope: &OpSet,
         forward: bool,
         count: usize,
         acts: &impl Fn(MarkKind, Op) -> bool,
-    ) -> Vec<char> {
+    ) -> Vec<Slot> {
         // Within a stretch each writer and marker only gets newer or only older, so its ends speak for all of it.
         let all_hidden = |&Stretch { slots, marks, .. }: &Stretch| {
             let hides = |mark: &Mark| acts(mark.kind, mark.op(slots.start)) && acts(mark.kind, mark.op(slots.end - 1));
@@ -89,7 +90,7 @@ impl Document {
             (0..end - start).map(move |step| (nth(step), stretch.marks))
         });
         let shown = cells.filter(|&(slot, marks)| self.shows_if(slot, marks, acts));
-        shown.take(count).map(|(slot, _)| self.history.char(slot)).collect()
+        shown.take(count).map(|(slot, _)| slot).collect()
     }
 
     /// The operations that wrote or marked a stretch's first and last slots: the oldest and the newest of each row.

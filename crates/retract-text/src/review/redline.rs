@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::Touched;
 use crate::codec::{Reader, Sink};
-use crate::local::{Op, Ops, RunIx, Target};
+use crate::local::{Op, Ops, RunIx, Slot, Slots, Target};
 use crate::state::{MarkKind, OpSet, Standing};
 use crate::words::{is_letter, joined_at};
 use crate::{Document, Error, Head, Passage, RunId, Size};
@@ -16,9 +16,20 @@ use crate::{Document, Error, Head, Passage, RunId, Size};
 const LONGEST_BRIDGE: u32 = 12;
 const WORD_REACH: usize = 40;
 
+/// A passage, with the slots that spell its `original` and those that its edits wrote.
+pub(super) struct Traced {
+    pub passage: Passage,
+    pub original: Vec<Slots>,
+    pub written: Vec<Slots>,
+}
+
 impl Document {
     /// A run as readable passages, in document order.
     pub fn redline(&self, run: RunId) -> Result<Vec<Passage>, Error> {
+        Ok(self.traced_passages(run)?.into_iter().map(|traced| traced.passage).collect())
+    }
+
+    pub(super) fn traced_passages(&self, run: RunId) -> Result<Vec<Traced>, Error> {
         let run = self.find_edit_run(run)?;
         let scope = self.scope([Target { run, edits: SmallVec::new(), own: false }].iter());
         let touched = self.touched(&scope);
@@ -73,14 +84,17 @@ impl Document {
     }
 
     /// `None` if the edits add up to nothing.
-    fn passage(&self, touched: &[Touched], ops: &[Ops], scope: &OpSet) -> Option<Passage> {
+    fn passage(&self, touched: &[Touched], ops: &[Ops], scope: &OpSet) -> Option<Traced> {
         let (first, last) = (touched.first()?, touched.last()?);
         let began = ops.iter().map(|ops| self.history.clock(Op { chain: ops.chain, seq: ops.start })).min()?;
         let earlier = |kind, op| !scope.holds(op) && self.acts(kind, op) && self.history.clock(op) <= began;
         let mut texts = [String::new(), String::new(), String::new()];
+        let (mut found_slots, mut written_slots) = (Vec::new(), Vec::new());
         for stretch in self.stretches(first.stretch.start(), true, scope) {
             let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
             let found = !stretch.written && (deleted || self.shows_if(stretch.slots.first(), stretch.marks, earlier));
+            found_slots.extend(found.then_some(stretch.slots));
+            written_slots.extend(stretch.written.then_some(stretch.slots));
             for (text, has) in texts.iter_mut().zip([found, !deleted && (found || stretch.written), stretch.visible]) {
                 if has {
                     self.history.spell(stretch.slots, text);
@@ -93,8 +107,10 @@ impl Document {
         if texts[0] == texts[1] {
             return None;
         }
-        let [before, after] = [(first.stretch.start(), false), (last.stretch.end(), true)]
-            .map(|(point, forward)| self.chars_from(point, scope, forward, WORD_REACH, &earlier));
+        let sides = [(first.stretch.start(), false), (last.stretch.end(), true)]
+            .map(|(point, forward)| self.slots_from(point, scope, forward, WORD_REACH, &earlier));
+        let spell = |side: &Vec<Slot>| side.iter().map(|&slot| self.history.char(slot)).collect::<Vec<_>>();
+        let [before, after] = sides.each_ref().map(spell);
         let (start, end) = (first.at.chars as usize, last.end(self).chars as usize);
         let before_now: Vec<char> = self.slice(start.saturating_sub(WORD_REACH)..start).chars().rev().collect();
         let after_now: Vec<char> = self.slice(end..end + WORD_REACH).chars().collect();
@@ -104,7 +120,11 @@ impl Document {
         let reverted =
             ops.iter().flat_map(|&ops| self.standings_of(ops)).all(|(standing, _)| standing != Standing::InEffect);
         let (at, len) = (first.at - Size::of(&now.0), Size::of(&present));
-        Some(Passage { id: self.passage_id(ops), at, len, original, written, present, reverted })
+        for (side, rest) in sides.iter().zip([&then.0, &then.1]) {
+            found_slots.extend(side.iter().take(rest.chars().count()).map(|&slot| Slots::from(slot)));
+        }
+        let passage = Passage { id: self.passage_id(ops), at, len, original, written, present, reverted };
+        Some(Traced { passage, original: found_slots, written: written_slots })
     }
 
     /// For each chain, its last change, and then the edits among those on the way to that change.

@@ -209,10 +209,14 @@ impl<'a> Finder<'a> {
             return false;
         };
         let point = Point { at: cells[index].1.at, n: cells[index].0.n };
-        let mut chars = document.chars_from(point, self.scope, false, word.len() + 2, acts);
+        let side = |forward| {
+            let slots = document.slots_from(point, self.scope, forward, word.len() + 2, acts);
+            slots.into_iter().map(|slot| document.history.char(slot))
+        };
+        let mut chars: Vec<char> = side(false).collect();
         chars.reverse();
         let middle = chars.len();
-        chars.extend(document.chars_from(point, self.scope, true, word.len() + 2, acts));
+        chars.extend(side(true));
         let start = (0..=middle).rfind(|&index| !joined_at(&chars, index)).unwrap_or(0);
         let end = (middle + 1..=chars.len()).find(|&index| !joined_at(&chars, index)).unwrap_or(chars.len());
         chars[start..end] == *word

@@ -25,6 +25,35 @@ fn an_edit_retried_elsewhere_shows_once_although_others_changed_the_first_copy()
 }
 
 #[test]
+fn an_original_put_back_on_two_replicas_shows_once_whatever_was_written_over_it() {
+    const WRITTEN: &str = "Pay within 60 days.";
+    let spans = (0..=WRITTEN.len()).flat_map(|at| (0..=WRITTEN.len() - at).map(move |delete| (at, delete)));
+    for ((at, delete), insert) in spans.flat_map(|span| ["", "9", "a week"].map(|insert| (span, insert))) {
+        let mut first = created("Pay within 30 days.");
+        let (agent, lawyer) = (first.start("agent"), first.start("lawyer"));
+        first.splice(agent, 11, 2, "60");
+        first.splice(lawyer, at, delete, insert);
+        first.take_back(agent);
+        let (passage, mut expected) = (first.redline(agent).unwrap().remove(0), first.text());
+        expected.replace_range(passage.at.chars as usize..(passage.at + passage.len).chars as usize, &passage.original);
+        let (mut second, overwritten) = (first.clone(), first.text());
+        let runs = [&mut first, &mut second].map(|replica| {
+            let run = replica.start("settler");
+            replica.put_back(run, agent, &passage.id).unwrap();
+            assert_eq!(replica.text(), expected, "{at} {delete} {insert}");
+            run
+        });
+        first.pull(&second);
+        second.pull(&first);
+        let mut first = Document::load(&first.save()).unwrap();
+        first.verify().unwrap();
+        assert_eq!([first.text(), second.text()], [expected.as_str(); 2], "{at} {delete} {insert}");
+        runs.into_iter().for_each(|run| _ = first.take_back(run));
+        assert_eq!(first.text(), overwritten, "{at} {delete} {insert}");
+    }
+}
+
+#[test]
 fn a_closed_or_reverted_run_takes_retries_but_no_new_edits() {
     let mut document = created("Pay within 30 days.");
     let (run, base) = (document.start("agent"), document.version());
