@@ -76,7 +76,8 @@ test("what a closed tab left unsent goes out when the browser next opens the edi
   await world.agreeOn("One. Two.", doc, []);
 });
 
-test("a peer that is alone says so, and the typing is saved once another is back", async () => {
+/** Ana adds a sentence on the one peer that is left. */
+async function typeOnLonePeer(): Promise<{ doc: string; ana: Tab }> {
   const doc = await create("One.");
   const ana = await world.open("Ana", 0, { doc });
   await world.agreeOn("One.", doc, [ana]);
@@ -84,19 +85,18 @@ test("a peer that is alone says so, and the typing is saved once another is back
   await ana.place("One.");
   await ana.type(" Two.");
   await ana.shows("Only on one machine", ".save-state");
+  return { doc, ana };
+}
+
+test("a peer that is alone says so, and the typing is saved once another is back", async () => {
+  const { doc, ana } = await typeOnLonePeer();
   await world.cluster.restart(1);
   await ana.saved();
   await world.agreeOn("One. Two.", doc, [ana], [0, 1]);
 });
 
 test("typing in a run that only a dead peer has waits, until the typist sends it afresh", async () => {
-  const doc = await create("One.");
-  const ana = await world.open("Ana", 0, { doc });
-  await world.agreeOn("One.", doc, [ana]);
-  for (const peer of [1, 2]) world.cluster.signal(peer, "SIGKILL");
-  await ana.place("One.");
-  await ana.type(" Two.");
-  await ana.shows("Only on one machine", ".save-state");
+  const { doc, ana } = await typeOnLonePeer();
   world.cluster.signal(0, "SIGKILL");
   await ana.type(" Three.");
   await Promise.all([1, 2].map((peer) => world.cluster.restart(peer)));

@@ -42,6 +42,7 @@ mod requests;
 mod revert;
 mod review;
 mod runs;
+mod selection;
 mod snapshot;
 mod state;
 #[cfg(test)]

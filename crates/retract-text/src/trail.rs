@@ -5,7 +5,7 @@
 //! *trails*: it stays at the last base and steps only to the next, which is near it however far both are from the present.
 //! A change is a function of its request and base, so the copy builds the same one.
 
-use crate::history::Path;
+use crate::history::{Path, add_cut};
 use crate::local::{Op, RunIx};
 use crate::{Document, Edit, Error, Received, Written};
 
@@ -88,8 +88,7 @@ impl Document {
 
     /// Keeps a change that a trailing copy is about to take out of the version that it looks at.
     pub(crate) fn leave_absent(&mut self, path: &Path) {
-        if let Err(place) = self.cuts.binary_search_by_key(&path.chain, |cut| cut.chain) {
-            self.cuts.insert(place, Op { chain: path.chain, seq: path.seq });
+        if add_cut(&mut self.cuts, Op { chain: path.chain, seq: path.seq }) {
             let standings = &mut self.history.chains[path.chain as usize].standings;
             (standings.cut, standings.cut_char) = (path.seq, path.n);
         }

@@ -195,9 +195,7 @@ impl Chain {
     /// Operation `seq` as it was pushed.
     pub fn operation(&self, own: ChainIx, seq: u32) -> Operation<'static> {
         let stroke = &self.strokes().list[self.stroke_of(seq)];
-        let (Body::Insert { continues, .. } | Body::Erase { continues, .. } | Body::General { continues, .. }) =
-            stroke.body;
-        let mut op = Operation { continues: continues || seq > stroke.seq, ..Operation::default() };
+        let mut op = Operation { continues: stroke.continues() || seq > stroke.seq, ..Operation::default() };
         let chars = self.chars_before(seq)..self.chars_before(seq + 1);
         if !chars.is_empty() {
             op.origins = self.origins(own, chars.start);

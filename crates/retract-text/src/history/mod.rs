@@ -243,9 +243,7 @@ impl History {
         let beyond = self.graph.beyond(heads);
         let mut cuts = Cuts::new();
         for op in beyond.iter().rev().map(|range| self.graph.op(range.start)) {
-            if let Err(place) = cuts.binary_search_by_key(&op.chain, |cut| cut.chain) {
-                cuts.insert(place, op);
-            }
+            add_cut(&mut cuts, op);
         }
         cuts
     }
@@ -254,4 +252,9 @@ impl History {
 /// Where a chain ends in the version that `cuts` describes.
 pub(crate) fn cut_of(cuts: &[Op], chain: ChainIx) -> u32 {
     cuts.binary_search_by_key(&chain, |op| op.chain).map_or(u32::MAX, |index| cuts[index].seq)
+}
+
+/// Cuts a chain at `op` unless it is cut already. Returns whether it did.
+pub(crate) fn add_cut(cuts: &mut Cuts, op: Op) -> bool {
+    cuts.binary_search_by_key(&op.chain, |cut| cut.chain).map_err(|place| cuts.insert(place, op)).is_err()
 }

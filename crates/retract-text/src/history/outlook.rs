@@ -6,7 +6,7 @@
 use std::collections::BinaryHeap;
 
 use super::graph::Lvs;
-use super::{Cuts, History, cut_of};
+use super::{Cuts, History, add_cut, cut_of};
 use crate::local::{Lv, Op, count_step};
 
 /// A version, with what the replica held beyond it when its history had `len` operations.
@@ -46,10 +46,7 @@ impl History {
         let mut arrived = earlier.len;
         while arrived < graph.len {
             count_step();
-            let first = graph.op(arrived);
-            if let Err(place) = unseen.binary_search_by_key(&first.chain, |cut| cut.chain) {
-                unseen.insert(place, first);
-            }
+            add_cut(&mut unseen, graph.op(arrived));
             arrived = graph.segment_end(graph.segment_of(arrived));
         }
         let floor = unseen.iter().map(|&cut| self.lv(cut)).min().unwrap_or(graph.len);

@@ -26,6 +26,15 @@ pub(crate) enum Body {
     General { continues: bool, replaces: bool, left: Slot, start: u32, end: u32 },
 }
 
+impl Stroke {
+    /// Whether its first operation belongs to the same burst as the one before.
+    pub fn continues(&self) -> bool {
+        let (Body::Insert { continues, .. } | Body::Erase { continues, .. } | Body::General { continues, .. }) =
+            self.body;
+        continues
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Strokes {
     pub list: Vec<Stroke>,

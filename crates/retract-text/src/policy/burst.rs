@@ -1,7 +1,6 @@
 //! A run's consecutive edits at one spot. Keystrokes count as the edit that they add up to.
 
 use crate::history::History;
-use crate::history::strokes::Body;
 use crate::local::{Effect, Op, Operation, Ops, Slot, Slots};
 use crate::state::OpSet;
 use crate::words::{is_letter, is_separator};
@@ -46,10 +45,7 @@ impl Burst {
             let part = parts.last_mut().expect("there is always one");
             let (chain, mut continues) = (history.chain(part.chain), false);
             chain.each_stroke(part.start..part.start + 1, |stroke, _| {
-                let (Body::Insert { continues: goes_on, .. }
-                | Body::Erase { continues: goes_on, .. }
-                | Body::General { continues: goes_on, .. }) = stroke.body;
-                (part.start, continues) = (stroke.seq, goes_on);
+                (part.start, continues) = (stroke.seq, stroke.continues());
             });
             match history.prev(Op { chain: part.chain, seq: part.start }).filter(|_| continues) {
                 Some(prev) if prev.chain == part.chain => part.start = prev.seq,

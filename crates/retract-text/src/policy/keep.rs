@@ -39,12 +39,14 @@ fn shown_chars(window: &mut Window, step: isize, most: usize) -> Chars {
 
 /// Keeps what is left of each word that the burst cut into, if its new text makes a word with that.
 pub(super) fn keep_rest_of_words(window: &mut Window, text: &str) {
-    let spelled = |range, state| {
-        window.pieces(range).filter(move |piece| piece.state == state).flat_map(|piece| window.chars(piece))
-    };
     let core = window.core.clone();
-    let old = ends(spelled(core.clone(), State::Taken));
-    let new = ends(spelled(core.start..0, State::Typed).chain(text.chars()).chain(spelled(0..core.end, State::Typed)));
+    let old = ends(window.spelled(core.clone(), State::Taken));
+    let new = ends(
+        window
+            .spelled(core.start..0, State::Typed)
+            .chain(text.chars())
+            .chain(window.spelled(0..core.end, State::Typed)),
+    );
     if old.is_empty() {
         return;
     }

@@ -37,11 +37,10 @@ pub(super) fn is_possible(burst: &Burst, erased: u32, text: &str) -> bool {
 /// gone, or starts with whole words of what it deleted.
 pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'a>> {
     let (burst, core) = (window.burst, window.core.clone());
-    let spelled = |range, state| {
-        window.pieces(range).filter(move |piece| piece.state == state).flat_map(|piece| window.chars(piece))
-    };
-    let (old, new) =
-        (|| spelled(core.clone(), State::Taken), || spelled(core.start..0, State::Typed).chain(text.chars()));
+    let (old, new) = (
+        || window.spelled(core.clone(), State::Taken),
+        || window.spelled(core.start..0, State::Typed).chain(text.chars()),
+    );
     let shared = old().zip(new()).take_while(|(old, new)| old == new).map(|(old, _)| old);
     let words = shared.enumerate().filter(|(_, c)| is_separator(*c)).last().map_or(0, |(index, _)| index + 1);
     let typed = new().count();
@@ -60,7 +59,7 @@ pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'
     let whole = (lead > 0 || typed == 0)
         && taken().map(|piece| piece.slots().len()).sum::<u32>() == burst.deleted
         && own().map(|piece| piece.slots().len()).sum::<u32>() == burst.typed
-        && spelled(0..core.end, State::Typed).next().is_none()
+        && window.spelled(0..core.end, State::Typed).next().is_none()
         && own().all(untouched);
     if !whole {
         return None;
@@ -70,7 +69,7 @@ pub(super) fn restate<'a>(window: &Window, at: u32, text: &str) -> Option<Plan<'
             && nothing_leans_on(window.document, &tail);
         return free.then_some(Plan::Rewind(tail.ops));
     }
-    let start = at - spelled(core.start..0, State::Typed).count() as u32;
+    let start = at - window.spelled(core.start..0, State::Typed).count() as u32;
     let free = taken().all(|piece| older(piece.slots().last())) && nothing_leans_on(window.document, &burst.set);
     let (range, text) = (start + lead..start + burst.deleted, new().skip(lead as usize).collect::<String>());
     free.then(|| {

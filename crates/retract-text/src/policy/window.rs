@@ -245,6 +245,11 @@ impl<'a> Window<'a> {
         (slots.start..slots.end).map(|n| chain.char(n))
     }
 
+    /// The characters of those pieces in a range that are in one state.
+    pub fn spelled(&self, range: Range<isize>, state: State) -> impl DoubleEndedIterator<Item = char> {
+        self.pieces(range).filter(move |piece| piece.state == state).flat_map(|piece| self.chars(piece))
+    }
+
     /// The numbers of all pieces read so far.
     pub fn read_so_far(&self) -> Range<isize> {
         -(self.sides[0].pieces.len() as isize)..self.sides[1].pieces.len() as isize

@@ -22,7 +22,7 @@ impl Document {
     fn putting_back(&self, Traced { passage, original, written }: Traced) -> Operation<'static> {
         let (mut shown, mut operation) = (Vec::new(), Operation::default());
         self.each_visible(passage.at.chars..(passage.at + passage.len).chars, |slots| shown.push(slots));
-        let originals = OpSet { written: Slots::normalize(original.iter().copied()), ..OpSet::default() };
+        let originals = OpSet::of_slots(original.iter().copied());
         let others = |slots, visible| {
             let stretches = self.stretches_of(slots, &originals);
             Slots::normalize(stretches.filter(|one| !one.written && one.visible == visible).map(|one| one.slots))

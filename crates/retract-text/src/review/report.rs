@@ -2,7 +2,7 @@
 
 use super::blame::Blame;
 use super::{Touched, stranded};
-use crate::local::{Op, Slots, Target};
+use crate::local::{Op, Target};
 use crate::state::{MarkKind, OpSet, Standing, Stretch};
 use crate::{Document, Error, Kept, KeptKind, RunId};
 
@@ -14,7 +14,7 @@ struct Entry {
 
 /// No character is in two entries. This set has "written" those that are in one.
 fn listed_in(entries: &[Entry]) -> OpSet {
-    OpSet { written: Slots::normalize(entries.iter().map(|entry| entry.stretch.slots)), ..OpSet::default() }
+    OpSet::of_slots(entries.iter().map(|entry| entry.stretch.slots))
 }
 
 impl Document {
@@ -35,11 +35,8 @@ impl Document {
             let touched = self.touched(&scope);
             // Where one run's edits stand taken back and another's do not, both can have touched the same text.
             let listed = listed_in(&entries);
-            let unlisted = |one: &Touched| {
-                let (slots, deleted) = (one.stretch.slots, one.deleted);
-                let parts = self.stretches_in(slots, &listed).filter(|part| !part.written);
-                let stretch = one.stretch;
-                parts.map(move |part| (Stretch { slots: part.slots, ..stretch }, deleted))
+            let unlisted = |&Touched { stretch, deleted, .. }: &Touched| {
+                listed.others(stretch.slots).map(move |slots| (Stretch { slots, ..stretch }, deleted))
             };
             let departures = touched.iter().flat_map(unlisted);
             entries.extend(

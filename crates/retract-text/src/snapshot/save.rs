@@ -5,29 +5,25 @@ use crate::history::chain::Chain;
 use crate::local::ChainIx;
 use crate::state::Fragment;
 
-struct Saver {
-    out: Columns<Vec<u8>>,
-}
-
 pub(super) fn columns(document: &Document) -> Columns<Vec<u8>> {
-    let mut saver = Saver { out: Columns::default() };
-    saver.tables(document);
+    let mut out = Columns::default();
+    out.tables(document);
     for (index, chain) in document.history.chains.iter().enumerate() {
-        saver.chain(index as ChainIx, chain);
+        out.chain(index as ChainIx, chain);
     }
-    saver.graph(document);
-    saver.hashes(document);
-    saver.marks(document);
-    saver.fragments(document);
-    saver.out
+    out.graph(document);
+    out.hashes(document);
+    out.marks(document);
+    out.fragments(document);
+    out
 }
 
-impl Saver {
+impl Columns<Vec<u8>> {
     fn tables(&mut self, document: &Document) {
-        let (history, out) = (&document.history, &mut self.out.tables);
+        let (history, out) = (&document.history, &mut self.tables);
         out.varint(history.runs.len() as u64);
         for run in &history.runs {
-            self.out.hashes.raw(&run.id.0.to_be_bytes());
+            self.hashes.raw(&run.id.0.to_be_bytes());
             run.opening.write(out);
         }
         out.varint(history.targets.len() as u64);
@@ -49,18 +45,18 @@ impl Saver {
     fn chain(&mut self, own: ChainIx, chain: &Chain) {
         let mut text = String::new();
         chain.spell(chain.numbers::<false>(), &mut text);
-        self.out.text.bytes(text.as_bytes());
-        let out = &mut self.out.tables;
+        self.text.bytes(text.as_bytes());
+        let out = &mut self.tables;
         out.varint(delta(chain.run, own));
         out.varint(chain.first_seq.into());
         chain.parent.iter().for_each(|&parent| out.varint(parent.into()));
         out.varint(chain.first_char.into());
         out.varint((chain.next_seq - chain.first_seq).into());
-        self.out.strokes.bytes(&chain.packed());
+        self.strokes.bytes(&chain.packed());
     }
 
     fn graph(&mut self, document: &Document) {
-        let (graph, out, mut last_chain) = (&document.history.graph, &mut self.out.segments, 0);
+        let (graph, out, mut last_chain) = (&document.history.graph, &mut self.segments, 0);
         out.varint(graph.segments.len() as u64);
         for (index, segment) in graph.segments.iter().enumerate() {
             out.varint(delta(segment.chain, std::mem::replace(&mut last_chain, segment.chain)));
@@ -71,7 +67,7 @@ impl Saver {
     }
 
     fn hashes(&mut self, document: &Document) {
-        let (history, Columns { tables, hashes, .. }) = (&document.history, &mut self.out);
+        let (history, Columns { tables, hashes, .. }) = (&document.history, self);
         // New changes will name the heads and the ends of open runs, and should not have to hash a block for that.
         let open_ends = history.chains.iter().filter(|chain| document.runs[chain.run as usize].closed_ms.is_none());
         let mut changes: Vec<u32> = open_ends.filter_map(|chain| Some(chain.tip?.0)).collect();
@@ -98,10 +94,10 @@ impl Saver {
 
     fn marks(&mut self, document: &Document) {
         let (mut last_chain, mut last_base) = (0, 0);
-        self.out.tables.varint(document.marks.all.len() as u64);
+        self.tables.varint(document.marks.all.len() as u64);
         for (index, mark) in document.marks.all.iter().enumerate() {
             let (moved, linked) = (mark.chain != last_chain, mark.next != 0);
-            let out = &mut self.out.mark_kinds;
+            let out = &mut self.mark_kinds;
             out.byte(mark.kind as u8 | ((mark.step + 1) as u8) << 2 | u8::from(moved) << 4 | u8::from(linked) << 5);
             if moved {
                 out.varint(delta(mark.chain, std::mem::replace(&mut last_chain, mark.chain)));
@@ -109,7 +105,7 @@ impl Saver {
             if linked {
                 out.varint((index as u32 - mark.next).into());
             }
-            self.out.mark_bases.varint(delta(mark.base, std::mem::replace(&mut last_base, mark.base)));
+            self.mark_bases.varint(delta(mark.base, std::mem::replace(&mut last_base, mark.base)));
         }
     }
 
@@ -117,19 +113,17 @@ impl Saver {
         let (mut last_chain, mut last_marks) = (0, 0);
         // Where the last fragment of each chain ended. The next usually starts near there.
         let mut near = vec![0; document.history.chains.len()];
-        self.out.tables.varint(document.tree.fragments().count() as u64);
+        self.tables.varint(document.tree.fragments().count() as u64);
         for fragment in document.tree.fragments() {
             let (slots, marked) = (fragment.slots, fragment.marks() != 0);
             let flags = u64::from(fragment.meta & ((1 << Fragment::FLAG_BITS) - 1)) << 1 | u64::from(marked);
             let chain = delta(slots.chain, std::mem::replace(&mut last_chain, slots.chain));
-            self.out.fragment_chains.varint(chain << (Fragment::FLAG_BITS + 1) | flags);
-            self.out
-                .fragment_starts
+            self.fragment_chains.varint(chain << (Fragment::FLAG_BITS + 1) | flags);
+            self.fragment_starts
                 .varint(delta(slots.start, std::mem::replace(&mut near[slots.chain as usize], slots.end)));
-            self.out.fragment_lengths.varint(slots.len().into());
+            self.fragment_lengths.varint(slots.len().into());
             if marked {
-                self.out
-                    .fragment_marks
+                self.fragment_marks
                     .varint(delta(fragment.marks(), std::mem::replace(&mut last_marks, fragment.marks())));
             }
         }

@@ -37,6 +37,22 @@ impl OpSet {
         Self { written: Slots::normalize(ops.iter().map(|&ops| history.written(ops))), ops }
     }
 
+    /// A set that has no operations, and has "written" just these slots.
+    pub fn of_slots(slots: impl IntoIterator<Item = Slots>) -> Self {
+        Self { written: Slots::normalize(slots), ..Self::default() }
+    }
+
+    /// The parts of `slots` that it did not write.
+    pub fn others(&self, mut slots: Slots) -> impl Iterator<Item = Slots> {
+        let parts = std::iter::from_fn(move || {
+            let (written, same) = (!slots.is_empty()).then(|| locate(&self.written, slots.chain, slots.start))?;
+            let part = Slots { end: same.end.min(slots.end), ..slots };
+            slots.start = part.end;
+            Some((!written).then_some(part))
+        });
+        parts.flatten()
+    }
+
     #[inline]
     pub fn holds(&self, op: Op) -> bool {
         locate(&self.ops, op.chain, op.seq).0

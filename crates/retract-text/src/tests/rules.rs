@@ -263,13 +263,11 @@ fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
 fn a_span_is_one_target_wherever_a_concurrent_close_arrived() {
     let mut here = created("a b c");
     let run = here.start("agent");
-    let replace =
-        |document: &mut Document, at, insert| document.splices(run, None, &[Splice { at, delete: 1, insert }]).id;
-    replace(&mut here, 0, "X");
-    let first = replace(&mut here, 2, "Y");
+    here.splice(run, 0, 1, "X");
+    let first = here.splice(run, 2, 1, "Y").id;
     let mut there = here.clone();
     there.close_run(run, 1).unwrap();
-    let span = Selection::Span { first, last: replace(&mut here, 4, "Z") };
+    let span = Selection::Span { first, last: here.splice(run, 4, 1, "Z").id };
     let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
     there.pull(&here);
     there.revert(&span, &fresh("ben"), None).unwrap();
@@ -282,13 +280,11 @@ fn a_span_is_one_target_wherever_a_concurrent_close_arrived() {
 fn a_span_whose_last_edit_saw_its_first_is_the_same_wherever_a_concurrent_edit_arrived() {
     let mut here = created("a b c d");
     let run = here.start("agent");
-    let replace =
-        |document: &mut Document, at, insert| document.splices(run, None, &[Splice { at, delete: 1, insert }]).id;
-    replace(&mut here, 0, "X");
-    let first = replace(&mut here, 2, "Y");
+    here.splice(run, 0, 1, "X");
+    let first = here.splice(run, 2, 1, "Y").id;
     let mut there = here.clone();
-    replace(&mut there, 6, "W");
-    let span = Selection::Span { first, last: replace(&mut here, 4, "Z") };
+    there.splice(run, 6, 1, "W");
+    let span = Selection::Span { first, last: here.splice(run, 4, 1, "Z").id };
     here.pull(&there);
     there.pull(&here);
     let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;

@@ -1,0 +1,124 @@
+//! Which edits a selection names.
+
+use smallvec::SmallVec;
+
+use crate::history::cut_of;
+use crate::local::{Effect, Lv, Op, Ops, RunIx, Target};
+use crate::{ChangeId, Document, Error, Selection};
+
+impl Document {
+    pub(crate) fn select(&self, selection: &Selection) -> Result<Vec<Target>, Error> {
+        match selection {
+            Selection::Runs(runs) => {
+                let mut named = runs.iter().map(|&run| self.find_edit_run(run)).collect::<Result<Vec<_>, _>>()?;
+                named.sort_by_key(|&run| self.history.run(run).id);
+                named.dedup();
+                if named.len() > 1 {
+                    named.retain(|&run| !self.is_reverted(run));
+                }
+                Ok(named.into_iter().map(|run| Target { run, edits: SmallVec::new(), own: false }).collect())
+            }
+            Selection::Span { first, last } => Ok(vec![self.with_restatement(self.edits_between(first, last)?)]),
+            Selection::Passages { run, ids } => Ok(vec![self.passages_target(self.find_edit_run(*run)?, ids)?]),
+        }
+    }
+
+    /// A span, and the edit after it if that only says again what the span's last edits added up to.
+    fn with_restatement(&self, mut span: Target) -> Target {
+        let Some(&Ops { chain, start, end }) = span.edits.last() else { return span };
+        let (held, mut restates) = (self.history.chain(chain), false);
+        held.each_effect(end..end + 1, |seq, effect| {
+            if let Effect::Level { target, .. } = effect {
+                let inside = |ops: &Ops| ops.chain == chain && ops.start >= start;
+                let operation = held.operation(chain, seq);
+                let only_deletes = operation.continues && operation.text.is_empty() && operation.effects.len() > 1;
+                restates |= only_deletes && self.history.targets[target as usize].edits.iter().all(inside);
+            }
+        });
+        span.edits.last_mut().into_iter().for_each(|ops| ops.end += u32::from(restates));
+        span
+    }
+
+    /// The withdrawals that a revert has to lift. Only a span can part them from the edit that made them.
+    pub(crate) fn lifted_by(&self, selection: &Selection, targets: &[Target]) -> Vec<u32> {
+        let spans = targets.iter().filter(|_| matches!(selection, Selection::Span { .. }));
+        let lifted = |span: &Target| {
+            // A repeated revert names the levels of the first. Otherwise its undo must find what it left alone unchanged.
+            let repeats = self.history.find_target(span).is_some_and(|target| self.level(target) % 2 == 1);
+            self.withdrawn_by(span).into_iter().filter(move |&target| (self.level(target) % 2 == 1) != repeats)
+        };
+        spans.flat_map(lifted).collect()
+    }
+
+    /// The edits from before `span` that its keystrokes took back, as retyping does. Taking back the span has to
+    /// bring them back.
+    pub(crate) fn withdrawn_by(&self, span: &Target) -> Vec<u32> {
+        let inside = |ops: &Ops| span.edits.iter().any(|own| own.chain == ops.chain && own.start <= ops.start);
+        let mut withdrawn = Vec::new();
+        for ops in &span.edits {
+            let chain = self.history.chain(ops.chain);
+            chain.each_effect(ops.start..ops.end, |seq, effect| {
+                if let Effect::Level { target, .. } = effect
+                    && chain.operation(ops.chain, seq).continues
+                    && !self.history.targets[target as usize].edits.iter().all(inside)
+                    && !withdrawn.contains(&target)
+                {
+                    withdrawn.push(target);
+                }
+            });
+        }
+        withdrawn
+    }
+
+    /// Two changes of one run, and its edits between them. If the last did not see the first, as when both were sent
+    /// with one base, there is no order but that in which edits reached this replica.
+    fn edits_between(&self, first: &ChangeId, last: &ChangeId) -> Result<Target, Error> {
+        let (history, by_ancestry) = (&self.history, self.span_target(first, last));
+        let forked = |&run: &RunIx| first.run == last.run && history.run(run).chains.len() > 1;
+        let Some(run) = self.find_edit_run(first.run).ok().filter(forked) else { return by_ancestry };
+        let (from, to) = (history.find_change(first)?.1, history.find_change(last)?.1);
+        let mut edits = match by_ancestry {
+            Err(_) if !history.graph.reaches(&[from], to) => self.span_target(last, first)?.edits,
+            span => span?.edits,
+        };
+        let all = self.run(first.run).is_some_and(|info| (info.first, info.last) == (Some(*first), Some(*last)));
+        if !all && history.graph.reaches(&[to], from) {
+            return Ok(Target { run, edits, own: false });
+        }
+        let arrived = if all { 0..=Lv::MAX } else { from.min(to)..=from.max(to) };
+        for &chain in &history.run(run).chains {
+            let mut seqs =
+                history.chain(chain).numbers::<true>().filter(|&seq| arrived.contains(&history.lv(Op { chain, seq })));
+            let Some(start) = seqs.next() else { continue };
+            let ops = Ops { chain, start, end: seqs.next_back().unwrap_or(start) + 1 };
+            // A concurrent close arrives anywhere, and must not make one span two targets.
+            let real = self.edits_in(&Target { run, edits: [ops].into(), own: false });
+            edits.extend(real.first().zip(real.last()).map(|(first, last)| Ops { end: last.end, ..*first }));
+        }
+        Ok(Target { run, edits: Ops::normalize(edits), own: false })
+    }
+
+    /// Two changes of one run, and those of its changes that come no earlier than the first and that either had seen.
+    pub(crate) fn span_target(&self, first: &ChangeId, last: &ChangeId) -> Result<Target, Error> {
+        let history = &self.history;
+        if first.run != last.run {
+            return Err(Error::BadSelection("the first and the last change are in different runs"));
+        }
+        let ((_, first_lv), (end, last_lv)) = (history.find_change(first)?, history.find_change(last)?);
+        let run = self.find_edit_run(first.run)?;
+        let start = history.graph.op(history.graph.change_of(first_lv).start).seq;
+        if start > end.seq {
+            return Err(Error::BadSelection("the first change comes after the last"));
+        }
+        let chains = &history.run(run).chains;
+        let cuts = match chains[..] {
+            [chain] => [Op { chain, seq: end.seq + 1 }][..].into(),
+            _ => history.cuts(&[first_lv, last_lv][..1 + usize::from(first_lv != last_lv)]),
+        };
+        let part = |&chain: &u32| {
+            let held = history.chain(chain);
+            Ops { chain, start: start.max(held.first_seq), end: cut_of(&cuts, chain).min(held.next_seq) }
+        };
+        Ok(Target { run, edits: Ops::normalize(chains.iter().map(part)), own: false })
+    }
+}
