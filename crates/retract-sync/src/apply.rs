@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use retract_store::Request;
-use retract_text::{Change, ChangeId, Document, Head, Patch, Received, Written};
+use retract_text::{Change, ChangeId, Document, Head, Patches, Received, Written};
 use serde_bytes::Bytes;
 
 use crate::wire::{DocMessage, Mark, Urgency};
@@ -214,7 +214,7 @@ impl Node {
 
     /// Logs a change that the document has just applied. The log thus has parents before children, so a durable
     /// change has durable ancestors. `origin` is the peer where the change was made, if that is known.
-    fn record(&mut self, doc: DocId, change: &Change, patches: Vec<Patch>, origin: Option<PeerId>) {
+    fn record(&mut self, doc: DocId, change: &Change, patches: Patches, origin: Option<PeerId>) {
         let (id, altered) = (change.id(), self.mark());
         let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get_mut(&doc)) else { return };
         // A ticket counts the bytes appended so far, which makes the disk's backlog a subtraction.

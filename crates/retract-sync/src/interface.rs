@@ -1,6 +1,6 @@
 //! What a caller asks of a node, and what the node asks of its caller.
 
-use retract_text::{AuthorKind, ChangeId, Key, Patch, RunId, Selection, Splice, Unit, Version};
+use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Splice, Unit, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{DocId, Job, PeerId, Summary};
@@ -33,7 +33,7 @@ pub enum Action {
 pub struct Changed {
     pub doc: DocId,
     pub id: ChangeId,
-    pub patches: Vec<Patch>,
+    pub patches: Patches,
     /// All that this replica holds after the change.
     pub version: Version,
 }

@@ -11,7 +11,9 @@ use crate::local::{ChainIx, Effect, Op, Operation, RunIx, Target};
 use crate::policy::{self, Burst, Plan};
 use crate::receive::Resolved;
 use crate::state::Watch;
-use crate::{Change, Document, Edit, Error, Hash, Key, OwnUndo, Patch, Received, Size, Splice, Unit, Version, Written};
+use crate::{
+    Change, Document, Edit, Error, Hash, Key, OwnUndo, Patches, Received, Size, Splice, Unit, Version, Written,
+};
 
 /// Where a change goes. While one is held, the document looks at `parents`.
 pub(crate) struct Footing {
@@ -92,7 +94,7 @@ impl Document {
         })
     }
 
-    fn write_many(&mut self, footing: &Footing, edit: &Edit) -> Result<(Change, Vec<Patch>), Error> {
+    fn write_many(&mut self, footing: &Footing, edit: &Edit) -> Result<(Change, Patches), Error> {
         let (start, count) = (footing.path, edit.splices.len() as u32);
         let (mut bytes, mut burst) = (self.header(footing, edit.key), self.burst(&start));
         let mut watch = if self.cuts.is_empty() && !self.trails { Watch::patches() } else { Watch::Nothing };

@@ -9,7 +9,7 @@ use crate::history::graph::Lvs;
 use crate::history::{Path, Resolver};
 use crate::local::{Lv, Operation};
 use crate::state::Watch;
-use crate::{Change, Document, Error, Hash, Key, Patch, Received};
+use crate::{Change, Document, Error, Hash, Key, Patches, Received};
 
 /// A change whose names have been found in this replica.
 pub(crate) struct Resolved<'a> {
@@ -72,7 +72,7 @@ impl Document {
 
     /// Applies a change that is known to be new and sound.
     #[inline]
-    pub(crate) fn commit(&mut self, resolved: Resolved, absent: bool) -> Vec<Patch> {
+    pub(crate) fn commit(&mut self, resolved: Resolved, absent: bool) -> Patches {
         let Resolved { change, path, opening, parents, key, operations, irregular } = resolved;
         if let Some(opening) = opening {
             self.history.add_run(change.id().run, *opening);

@@ -1,5 +1,8 @@
 //! What a writer asks of a document, and what it gets back.
 
+use compact_str::CompactString;
+use smallvec::SmallVec;
+
 use crate::{Change, ChangeId, RunId, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -138,10 +141,14 @@ pub enum Selection {
 pub struct Patch {
     pub at: Size,
     pub delete: Size,
-    pub insert: String,
+    /// A word or two fit without an allocation.
+    pub insert: CompactString,
     /// The run that first wrote `insert`, if there is any.
     pub writer: Option<RunId>,
 }
+
+/// What one change did to the text. Most make one patch.
+pub type Patches = SmallVec<[Patch; 1]>;
 
 /// The result of a write.
 #[derive(Clone, Debug)]
@@ -151,12 +158,12 @@ pub struct Written {
     /// The change to store and send. `None` if the document already held it, which makes this write a retry.
     pub change: Option<Change>,
     /// What the write did to this replica's present text.
-    pub patches: Vec<Patch>,
+    pub patches: Patches,
 }
 
 /// What a document did with a change from elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Received {
-    Applied(Vec<Patch>),
+    Applied(Patches),
     Duplicate,
 }

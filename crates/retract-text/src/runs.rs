@@ -7,11 +7,11 @@ use crate::history::strokes::{Body, Stroke};
 use crate::history::{Namer, Path};
 use crate::local::{Effect, Op, Operation, RunIx};
 use crate::receive::Resolved;
-use crate::{Change, ChangeId, Document, Error, Key, RunId, RunInfo, Signature, Written};
+use crate::{Change, ChangeId, Document, Error, Key, Patches, RunId, RunInfo, Signature, Written};
 
 impl Written {
     pub(crate) fn retry(id: ChangeId) -> Self {
-        Self { id, change: None, patches: Vec::new() }
+        Self { id, change: None, patches: Patches::new() }
     }
 }
 

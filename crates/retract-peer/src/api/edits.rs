@@ -115,7 +115,7 @@ pub async fn draft(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: 
 
 /// Takes in a drafted change, unless a copy of its request got here meanwhile.
 fn adopt(document: &mut Document, change: &Change, key: Option<Key>) -> Result<Written, retract_text::Error> {
-    let repeat = |id| Written { id, change: None, patches: Vec::new() };
+    let repeat = |id| Written { id, change: None, patches: Default::default() };
     if let Some(first) = key.map(|key| document.written_with(key)).transpose()?.flatten() {
         return Ok(repeat(first));
     }

@@ -98,7 +98,13 @@ impl Chain {
     }
 
     pub fn spell(&self, chars: Range<u32>, out: &mut String) {
-        self.text.spell((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize, out);
+        self.spell_with(chars, |text| out.push_str(text));
+    }
+
+    /// Hands over some of its text, in one piece or several.
+    #[inline]
+    pub fn spell_with(&self, chars: Range<u32>, take: impl FnMut(&str)) {
+        self.text.spell((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize, take);
     }
 
     /// Appends an operation. `own` is this chain's index.

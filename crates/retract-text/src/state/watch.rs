@@ -2,19 +2,19 @@
 
 use crate::history::History;
 use crate::local::Slots;
-use crate::{Document, Hunk, Patch, Size};
+use crate::{Document, Hunk, Patch, Patches, Size};
 
 /// Each list comes with the offset at which its last entry ends in the text as it is by now.
 pub(crate) enum Watch {
     Nothing,
-    Patches(Vec<Patch>, Size),
+    Patches(Patches, Size),
     /// The way back from the text after the flips, which must come in document order.
     Hunks(Vec<Hunk>, Size),
 }
 
 impl Watch {
     pub fn patches() -> Self {
-        Self::Patches(Vec::with_capacity(1), Size::default())
+        Self::Patches(Patches::new(), Size::default())
     }
 
     pub fn is_on(&self) -> bool {
@@ -37,15 +37,12 @@ impl Watch {
                 let writer = shown.then(|| history.run_of(slots.chain).id);
                 let fits = |last: &Patch| *end == at && (!shown || last.writer.is_none() || last.writer == writer);
                 if !patches.last().is_some_and(fits) {
-                    patches.push(Patch { at, delete: Size::default(), insert: String::new(), writer: None });
+                    patches.push(Patch { at, delete: Size::default(), insert: "".into(), writer: None });
                 }
                 let patch = patches.last_mut().expect("there is one now");
                 if shown {
                     (patch.writer, *end) = (writer, at + size);
-                    if patch.insert.is_empty() {
-                        patch.insert = String::with_capacity(slots.len() as usize);
-                    }
-                    history.spell(slots, &mut patch.insert);
+                    history.chain(slots.chain).spell_with(slots.start..slots.end, |text| patch.insert.push_str(text));
                 } else {
                     (patch.delete, *end) = (patch.delete + size, at);
                 }
@@ -61,8 +58,8 @@ impl Watch {
         }
     }
 
-    pub fn into_patches(self) -> Vec<Patch> {
-        if let Self::Patches(patches, _) = self { patches } else { Vec::new() }
+    pub fn into_patches(self) -> Patches {
+        if let Self::Patches(patches, _) = self { patches } else { Patches::new() }
     }
 }
 

@@ -80,7 +80,7 @@ mod tests {
         let (at, none) = (Size { chars: 1, utf16: 2 }, Size::default());
         let patches = [
             Patch { at, delete: none, insert: "\"a\"\n".into(), writer: Some(RunId(8)) },
-            Patch { at, delete: at, insert: String::new(), writer: None },
+            Patch { at, delete: at, insert: "".into(), writer: None },
         ];
         let fields = change_fields(id.run, "o\"neil", &patches, Unit::Utf16);
         let expected = PeerMessage::Change(live::Change {
@@ -93,7 +93,7 @@ mod tests {
             author: "o\"neil".into(),
             patches: vec![
                 live::Patch { at: 2, delete: 0, insert: "\"a\"\n".into(), writer: Some(RunId(8).to_string()) },
-                live::Patch { at: 2, delete: 2, insert: String::new(), writer: None },
+                live::Patch { at: 2, delete: 2, insert: "".into(), writer: None },
             ],
         });
         assert_eq!(
