@@ -124,13 +124,11 @@ impl Node {
     /// What it means that every peer asked has no copy.
     fn standing_without_copy(&mut self, doc: DocId, after: Mark) -> Standing {
         // Peers that lost their disks or rosters can find only each other, and take that for the whole cluster. So
-        // such a peer must have heard of all that it was told to join, and the rest get time to dial it.
-        let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
-        let own_machine = &self.own_entry().profile.machine;
-        let has_company = self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop());
+        // each of them must have heard of all that it was told to join, and the rest get time to dial them.
         let is_lone_founder = self.roster.len() == 1 && self.summaries().next().is_some();
-        let knows_cluster = (has_company && !self.started_bare)
-            || (self.contacts.seeds.iter().all(is_known) && (has_company || is_lone_founder));
+        let mut servers = self.links.open.values().filter(|link| link.is_server());
+        let no_strangers = self.accounts_for_seeds() && servers.all(|link| link.last_beat.accounts_for_seeds);
+        let knows_cluster = self.remembers_cluster() || (no_strangers && (self.has_company() || is_lone_founder));
         if !knows_cluster || self.ring.may_be_on_a_down_peer(doc) {
             Standing::CutOff
         } else if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {

@@ -16,6 +16,10 @@ const FIRST_REDIAL_MS: u64 = 50;
 const SLOWEST_REDIAL_MS: u64 = 400;
 /// A newcomer may be one of thousands that dial one address.
 const SLOWEST_JOIN_MS: u64 = 1_000;
+/// So many links in a row that ended before a frame was understood lead to a peer on another release. That lasts until
+/// one of the two is restarted, which then dials by itself.
+const MUTE_LINKS: u32 = 5;
+const MUTE_REDIAL_MS: u64 = 10_000;
 /// In case the driver never reports how a dial ended.
 const DIAL_LOST_MS: u64 = 15_000;
 
@@ -40,6 +44,7 @@ struct Dial {
     backoff_ms: u64,
     /// Who answered last time. It may not be who the roster says.
     answered_by: Option<PeerId>,
+    mute_links: u32,
 }
 
 #[derive(Default)]
@@ -107,6 +112,7 @@ impl Node {
 
     pub fn handle_link_down(&mut self, now: Time, peer: PeerId) {
         self.enter(now);
+        self.note_link_end(peer);
         self.forget_link(peer);
         self.dial_absent();
         self.advance_all_requests();
@@ -122,6 +128,21 @@ impl Node {
         self.forget_link(peer);
         self.contacts.absences.entry(peer).or_insert(Absence { since_ms: self.now.steady_ms, failed: true });
         self.actions.push_back(Action::Close { peer });
+    }
+
+    /// The link was dropped by its far end, or for a frame that made no sense.
+    pub(crate) fn note_link_end(&mut self, peer: PeerId) {
+        let Some(link) = self.links.open.get(&peer) else { return };
+        for (address, dial) in self.contacts.dials.iter_mut().filter(|(_, dial)| dial.answered_by == Some(peer)) {
+            dial.mute_links = if link.expected == 0 { dial.mute_links + 1 } else { 0 };
+            if dial.mute_links >= MUTE_LINKS {
+                dial.next_ms = self.now.steady_ms + MUTE_REDIAL_MS;
+            }
+            if self.roster.get(peer).is_none() {
+                // It never said who it is, so only its address leads back to it.
+                self.contacts.seeds.insert(address.clone());
+            }
+        }
     }
 
     fn forget_link(&mut self, peer: PeerId) {
@@ -215,6 +236,7 @@ impl Node {
             docs: self.digests.total(peer),
             wanted: self.is_wanted(peer),
             disk_failed: self.disk.failure.is_some(),
+            accounts_for_seeds: self.accounts_for_seeds(),
         };
         if let Some(link) = self.links.open.get_mut(&peer).filter(|_| beat.wanted) {
             link.wanted_ms = self.now.steady_ms;

@@ -138,6 +138,23 @@ impl Node {
         self.gossip.joined |= self.contacts.seeds.is_empty() && self.roster.len() == 1 && self.links.open.is_empty();
     }
 
+    /// Whether the roster lists a server on another machine.
+    pub(crate) fn has_company(&self) -> bool {
+        let own_machine = &self.own_entry().profile.machine;
+        self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop())
+    }
+
+    /// This peer kept its documents and its roster through its last start, so it knows which cluster it belongs to.
+    pub(crate) fn remembers_cluster(&self) -> bool {
+        !self.started_bare && self.has_company()
+    }
+
+    /// Whether nothing that this peer was told to join hints at members that it has never heard of.
+    pub(crate) fn accounts_for_seeds(&self) -> bool {
+        let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
+        self.remembers_cluster() || self.contacts.seeds.iter().all(is_known)
+    }
+
     pub(crate) fn introduce_to(&mut self, peer: PeerId) {
         let members = self.roster.get(self.me).into_iter().cloned().collect();
         self.links.send(peer, &Message::Roster { members, revoked: Vec::new(), whole: false });

@@ -256,6 +256,7 @@ impl Node {
 
     fn reject_link(&mut self, peer: PeerId) {
         self.counters.bad_frames += 1;
+        self.note_link_end(peer);
         self.close_link(peer);
     }
 

@@ -8,7 +8,7 @@ use serde_bytes::{ByteBuf, Bytes};
 
 use crate::{DocId, Member, PeerId, Query, Status, Summary};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Mark = u64;
@@ -150,6 +150,8 @@ pub(crate) struct Beat {
     /// The sender has a use for this link.
     pub wanted: bool,
     pub disk_failed: bool,
+    /// See `Node::accounts_for_seeds`.
+    pub accounts_for_seeds: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,6 +15,8 @@ pub struct Peer {
     pub disk: MemoryDisk,
     /// Writes pile up, and nothing is synced.
     pub disk_stalled: bool,
+    /// Its frames are in another format, and it takes the others' to be.
+    pub other_release: bool,
     running: Option<(Node, Store<MemoryDisk>)>,
     done: BTreeMap<Ticket, Result<Outcome, Error>>,
     pub changed: Vec<Changed>,
@@ -77,7 +79,10 @@ impl Cluster {
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
         let config = Config { me, join, seed: 0, tuning: self.tuning.clone() };
         let (disk, done, changed) = Default::default();
-        self.peers.insert(name, Peer { config, disk, disk_stalled: false, running: None, done, changed });
+        self.peers.insert(
+            name,
+            Peer { config, disk, disk_stalled: false, other_release: false, running: None, done, changed },
+        );
         self.start(name);
     }
 
@@ -185,8 +190,9 @@ impl Cluster {
         let now = self.now();
         match action {
             Action::Dial { address } => self.dial(name, &address),
-            Action::Send { peer, bytes } => {
+            Action::Send { peer, mut bytes } => {
                 let to = self.name_of(peer);
+                bytes[0] += u8::from(self.peers[name].other_release != self.peers[to].other_release);
                 let far = self.peers[name].config.me.office != self.peers[to].config.me.office;
                 let arrival = self.now_ms + if far { OFFICE_ROUND_TRIP_MS / 2 } else { 1 };
                 self.frames.entry(arrival).or_default().push((name, to, bytes));

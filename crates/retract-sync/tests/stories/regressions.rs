@@ -58,6 +58,39 @@ fn a_wiped_machine_whose_peers_find_only_each_other_denies_nothing() {
 }
 
 #[test]
+fn a_wiped_founder_denies_nothing_while_its_newcomer_was_told_of_others() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ben", "Terms");
+    cluster.add("new", |_| {});
+    cluster.peer("new").config.join = vec!["ada".into(), "ben".into()];
+    for name in ["ada", "new"] {
+        ["ben", "cyd"].into_iter().for_each(|other| cluster.cut(name, other));
+        cluster.restart_with(name, MemoryDisk::default());
+    }
+    cluster.pass(5_000);
+    assert_eq!(cluster.node("ada").members().count(), 2);
+    assert_eq!([cluster.read("ada", doc), cluster.read("new", doc)], [Err(Error::CatchingUp), Err(Error::CatchingUp)]);
+    cluster.heal();
+    cluster.pass(3_000);
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Terms");
+    assert_eq!(cluster.read("ada", DocId([1; 16])), Err(Error::NoSuchDocument));
+}
+
+#[test]
+fn a_peer_on_another_release_is_dialled_seldom_and_joined_once_it_is_upgraded() {
+    let mut cluster = Cluster::of(&["ada"]);
+    cluster.peer("ada").other_release = true;
+    cluster.add("ben", |_| {});
+    cluster.pass(25_000);
+    let refused = cluster.node("ada").counters().bad_frames;
+    assert!((5..10).contains(&refused), "{refused} links");
+    assert!(!cluster.node("ben").is_ready());
+    cluster.peer("ada").other_release = false;
+    cluster.pass(10_000);
+    assert_eq!(cluster.node("ben").members().count(), 2);
+}
+
+#[test]
 fn nothing_is_denied_while_a_server_that_could_hold_it_is_down() {
     let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dot"], impatient());
     cluster.power_off("dot");
