@@ -102,8 +102,8 @@ small sample, and that shrinker drifts towards false failures, so the published 
 
 The review's seeds also caught a bug a few minutes old (6182, 14473). Since `836d98a` a span took in whatever had reached
 the peer between its ends, even a concurrent close. One span was then two targets, and an undo lifted only one.
-`5891374` leaves closes out, and `79b4f08` goes by ancestry where the last edit saw the first. Where it did not, two
-peers can still read one span differently, and the simulator's writers never ask for such a span.
+`5891374` leaves closes out, and `79b4f08` goes by ancestry where the last edit saw the first. The simulator's
+writers never ask for a span where it did not; [the undo's journal](undo-design.md#spans-among-edits-that-share-a-base) has that case.
 
 With the stricter judges, seeds 0 to 29,999 pass at `5891374`, where all six planted bugs are caught, and 0 to 19,999 at
 `c3d10c8`.

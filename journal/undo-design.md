@@ -91,3 +91,29 @@ the simulator each found one half. Making the withdrawal conditional would have 
 revive a burst whenever its restatement is itself restated. Instead such a revert also lifts the withdrawal, and its undo
 puts it back. Our first version of that lifted withdrawals that were already lifted, so that the undo was not exact; it
 passed the 600 seeds of the test suite and failed about one in 2,000.
+
+## Spans among edits that share a base
+
+An agent may send many edits that all name one base. They are then siblings, and history holds no order among them. A
+span between two of them goes by the order in which they reached the peer, which is the order sent unless a link failed.
+Two things went wrong with that.
+
+- Two peers could read one span as different edits, and their concurrent reverts then needed an undo each. A span's revert
+  now notes its two ends, and an undo lifts the concurrent reverts that noted the same. Ordering siblings by hash would be
+  the same everywhere, but would take back edits that the reviewer never meant.
+- A run listed as its `first` and `last` the least and the greatest of the siblings' names, and a span with those ends meant
+  the whole run. A reviewer who named two edits from their receipts hit that pair by chance, one time in twelve among four
+  edits, and lost the others too. We saw it only because the test for the first bug had random nonces and failed on its
+  third run. Such a run now lists its opening as `first`, which no edit's receipt names.
+
+## Long originals
+
+"Put the original back" keeps the original characters, so that two at once have the effect of one. An excuse could follow
+the keep of one character only, so the change cost tens of bytes a character, and over 20,000 characters we inserted a copy,
+which could double. An excuse now holds for a whole span, and 100,000 characters take under 400 bytes.
+
+The test for that found a worse fault. The policy looks 16,384 characters and 48 breaks to each side, and took the edge of
+that window for a line's end. So when a lawyer overwrote an agent's paragraph, only the end of a long original was covered,
+and the revert brought back its beginning, cut in mid-word. Forty-eight breaks is a paragraph with two dozen changed words.
+Generated traffic could not find this, since its originals are imported in one piece. The window now grows with the
+overwritten text, and an original that still reaches its edge is not covered at all.

@@ -282,8 +282,7 @@ impl<'a> WireOp<'a> {
         let mut effects = SmallVec::new();
         for _ in 0..optional_count(reader, has(HAS_EFFECTS))? {
             let effect = WireEffect::read(reader, own)?;
-            let excusable =
-                matches!(effects.last(), Some(WireEffect::Keep(RefSpan { len: 1, .. }) | WireEffect::Excuse(_)));
+            let excusable = matches!(effects.last(), Some(WireEffect::Keep(_) | WireEffect::Excuse(_)));
             if matches!(effect, WireEffect::Excuse(_)) && !excusable {
                 return Err(NOT_CANONICAL);
             }

@@ -7,6 +7,9 @@ use crate::local::{Effect, Op, Operation, Ops, RunIx, Target};
 use crate::state::{Standing, Watch};
 use crate::{Document, Error, Hunk, Key, Preview, RevertInfo, RunId, Selection, Signature, Written};
 
+/// The attribute in which a revert notes the ends of its span.
+const SPAN: &str = "revert/span";
+
 impl Document {
     /// The revert is `written.id.run`. Reverting what is already reverted names the same level, so it changes nothing.
     pub fn revert(&mut self, selection: &Selection, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
@@ -19,6 +22,9 @@ impl Document {
             }
             let lift = |target| Effect::Level { target, level: document.level(target).next_multiple_of(2) };
             operation.effects.extend(lifted.into_iter().map(lift));
+            if let Some(ends) = Self::ends_of(selection) {
+                operation.effects.extend(document.attribute_writes(&[(SPAN, &ends)]).effects);
+            }
             document.open(Role::Revert, signature, &operation, key)
         })
     }
@@ -156,17 +162,30 @@ impl Document {
         Ops::normalize(edits)
     }
 
-    /// The levels of reverts concurrent with `revert` that name the very same edits in another way.
+    /// The ends that a revert noted for its span.
+    fn noted_span(&self, revert: Op) -> Option<&str> {
+        let mut ends = None;
+        self.history.chain(revert.chain).each_effect(revert.seq..revert.seq + 1, |_, effect| {
+            if let Effect::Attribute(index) = effect {
+                ends = Some(self.history.attributes[index as usize].1.as_str());
+            }
+        });
+        ends
+    }
+
+    /// The levels of reverts concurrent with `revert` that name the very same edits in another way, or the same span.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let history = &self.history;
         let (named, own) = (&history.targets[target as usize], history.lv(history.opening(revert)));
         let concurrent = |other| !history.graph.reaches(&[own.max(other)], own.min(other));
+        let span = self.noted_span(history.opening(revert));
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
         for &other in self.runs[named.run as usize].targets.iter().filter(|&&other| other != target) {
-            if level % 2 == 1 && self.level(other) % 2 == 1 && self.edits_in(&history.targets[other as usize]) == *edits
-            {
+            if level % 2 == 1 && self.level(other) % 2 == 1 {
+                let same_edits = self.edits_in(&history.targets[other as usize]) == *edits;
+                let alike = |op| same_edits || (span.is_some() && self.noted_span(op) == span);
                 let writes = self.levels[other as usize].writes.iter();
-                let racing = writes.filter(|&&(op, level)| level % 2 == 1 && concurrent(history.lv(op)));
+                let racing = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && concurrent(history.lv(op)));
                 twins.extend(racing.map(|&(_, level)| (other, level)).max());
             }
         }

@@ -71,7 +71,7 @@ impl Document {
         })
     }
 
-    fn attribute_writes(&mut self, attributes: &[(&str, &str)]) -> Operation<'static> {
+    pub(crate) fn attribute_writes(&mut self, attributes: &[(&str, &str)]) -> Operation<'static> {
         let log = &mut self.history.attributes;
         let first = log.len() as u32;
         log.extend(attributes.iter().map(|(name, value)| (name.to_string(), value.to_string())));
@@ -179,12 +179,17 @@ impl Document {
         }
         let names_at =
             |seq: Option<u32>| ends.iter().filter(move |op| Some(op.seq) == seq).map(|&op| history.id(history.lv(op)));
-
+        let (first, last) = (ends.iter().map(|op| op.seq).min(), ends.iter().map(|op| op.seq).max());
+        let in_one_line = first.zip(last).is_none_or(|(first, last)| edits <= last - first + 1);
         Some(RunInfo {
             run,
             signature: history.run(index).opening.signature.clone(),
-            first: names_at(ends.iter().map(|op| op.seq).min()).min(),
-            last: names_at(ends.iter().map(|op| op.seq).max()).max(),
+            first: if in_one_line {
+                names_at(first).min()
+            } else {
+                Some(history.id(history.lv(history.opening(index))))
+            },
+            last: names_at(last).max(),
             edits,
             inserted,
             deleted,

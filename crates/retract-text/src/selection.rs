@@ -23,6 +23,13 @@ impl Document {
         }
     }
 
+    /// Names a span by its ends, since what lies between them can depend on the order in which a replica got its edits.
+    /// Concurrent reverts of it are then still known for one.
+    pub(crate) fn ends_of(selection: &Selection) -> Option<String> {
+        let Selection::Span { first, last } = selection else { return None };
+        Some(format!("{} {}", first.min(last), first.max(last)))
+    }
+
     /// A span, and the edit after it if that only says again what the span's last edits added up to.
     fn with_restatement(&self, mut span: Target) -> Target {
         let Some(&Ops { chain, start, end }) = span.edits.last() else { return span };
@@ -81,7 +88,8 @@ impl Document {
             Err(_) if !history.graph.reaches(&[from], to) => self.span_target(last, first)?.edits,
             span => span?.edits,
         };
-        let all = self.run(first.run).is_some_and(|info| (info.first, info.last) == (Some(*first), Some(*last)));
+        // No receipt for an edit names the opening, so a part of the run is never mistaken for all of it.
+        let all = first.seq == 0 && self.run(first.run).is_some_and(|info| info.last == Some(*last));
         if !all && history.graph.reaches(&[to], from) {
             return Ok(Target { run, edits, own: false });
         }

@@ -6,7 +6,7 @@ use crate::{ChangeId, RunId, Signature, Size};
 pub struct RunInfo {
     pub run: RunId,
     pub signature: Signature,
-    /// The first and the last change that hold edits.
+    /// The first and the last change that hold edits. Where edits did not see each other, `first` is the opening.
     pub first: Option<ChangeId>,
     pub last: Option<ChangeId>,
     pub edits: u32,

@@ -17,9 +17,6 @@ use super::views::{self, SETTLED};
 /// Each standing revert's report is worked out afresh. Past this many reverts, that is done on a copy.
 const FEW_REVERTS: usize = 4;
 
-/// Putting back costs tens of bytes for each character, so an original longer than this is inserted as a copy.
-const LONGEST_PUT_BACK: usize = 20_000;
-
 struct Unsettled {
     kept: Kept,
     revert: RunId,
@@ -43,7 +40,7 @@ fn unsettled(document: &Document, reverts: impl Iterator<Item = RunId>) -> Resul
         }
         let mut passages = Vec::new();
         for run in info.runs {
-            passages.extend(document.redline(run)?.into_iter().map(|passage| (run, passage)));
+            passages.extend(document.passages(run)?.into_iter().map(|passage| (run, passage)));
         }
         places.extend(report.into_iter().map(|kept| {
             let holds = |(_, passage): &&(RunId, Passage)| {
@@ -180,41 +177,37 @@ fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement,
         found.ok_or_else(|| Failure::new(Code::NotFound, "no such place is marked"))?;
     let shows = matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded);
     let marked = all.iter().map(|each| each.kept.id.clone()).collect();
-    let here =
-        |delete, insert| Rewrite::Splices(vec![retract_prose::Splice { at: kept.at.chars as usize, delete, insert }]);
     let mut places = vec![place.to_owned()];
     let rewrite = match (action, passage) {
         (Settlement::Leave, _) => Rewrite::Splices(Vec::new()),
-        (Settlement::Remove, _) if shows => here(kept.text.chars().count(), String::new()),
-        (Settlement::Restore, None) if kept.kind == KeptKind::NotRestored => here(0, kept.text.clone()),
+        (Settlement::Remove, _) if shows => {
+            let (at, delete) = (kept.at.chars as usize, kept.text.chars().count());
+            Rewrite::Splices(vec![retract_prose::Splice { at, delete, insert: String::new() }])
+        }
         (_, None) => {
             return Err(Failure::new(Code::Conflict, "this place can only be left as it is, or edited by hand"));
         }
         // Deciding the whole passage decides its other places too.
         (_, Some((run, whole))) => {
             places = all.iter().filter(|each| each.passage == *passage).map(|each| each.kept.id.clone()).collect();
-            let restore = action == Settlement::Restore;
-            if restore && whole.original.chars().count() <= LONGEST_PUT_BACK {
+            if action == Settlement::Restore {
                 Rewrite::PutBack(*run, whole.clone())
             } else {
-                Rewrite::Splices(towards_original(whole, restore))
+                Rewrite::Splices(without_new_words(whole))
             }
         }
     };
     Ok(Plan { rewrite, places, marked })
 }
 
-/// Deletes the words of a passage that its original lacks, and with `restore` puts back those that it has lost. Words
-/// that the revert brought back are left alone.
-fn towards_original(passage: &Passage, restore: bool) -> Vec<retract_prose::Splice> {
+/// Deletes the words of a passage that its original lacks. Words that the revert brought back are left alone.
+fn without_new_words(passage: &Passage) -> Vec<retract_prose::Splice> {
     let mut splices = retract_prose::diff(&passage.present, &passage.original);
     let mut left_out = 0;
     for splice in &mut splices {
         splice.at = passage.at.chars as usize + splice.at - left_out;
-        if !restore {
-            left_out += std::mem::take(&mut splice.insert).chars().count();
-        }
+        left_out += std::mem::take(&mut splice.insert).chars().count();
     }
-    splices.retain(|splice| splice.delete > 0 || !splice.insert.is_empty());
+    splices.retain(|splice| splice.delete > 0);
     splices
 }

@@ -281,13 +281,13 @@ impl<'a> Resolver<'a> {
     pub fn operation<'b>(&mut self, wire: &WireOp<'b>) -> Result<Operation<'b>, Error> {
         let origins = Origins { left: self.slot(wire.left)?, right: self.slot(wire.right)?, replaces: wire.replaces };
         let mut op = Operation { text: wire.text.into(), origins, continues: wire.continues, effects: SmallVec::new() };
-        for effect in &wire.effects {
+        for (index, effect) in wire.effects.iter().enumerate() {
             match effect {
                 WireEffect::Delete(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Delete)),
                 WireEffect::Cover(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Cover)),
-                WireEffect::Keep(span) => op.effects.extend(self.span(*span)?.into_iter().map(Effect::Keep)),
+                WireEffect::Keep(span) => self.keep(*span, &wire.effects[index + 1..], &mut op)?,
                 WireEffect::Inherit(name) => op.effects.push(Effect::Inherit(self.op(*name)?)),
-                WireEffect::Excuse(name) => op.effects.push(Effect::Excuse(self.op(*name)?)),
+                WireEffect::Excuse(_) => {}
                 WireEffect::RunLevel(run, level) => {
                     let run = self.history.find_run(*run).ok().filter(|_| !self.edits_text).ok_or(DANGLING)?;
                     let target = self.history.intern(Target { run, edits: SmallVec::new(), own: false });
@@ -305,6 +305,18 @@ impl<'a> Resolver<'a> {
         }
         self.path.advance(wire.text);
         Ok(op)
+    }
+
+    /// A keep with the excuses that follow it, which hold for its part in each chain.
+    fn keep(&mut self, span: RefSpan, after: &[WireEffect], op: &mut Operation) -> Result<(), Error> {
+        for part in self.span(span)? {
+            op.effects.push(Effect::Keep(part));
+            for effect in after {
+                let WireEffect::Excuse(name) = effect else { break };
+                op.effects.push(Effect::Excuse(self.op(*name)?));
+            }
+        }
+        Ok(())
     }
 
     fn edits_target(&mut self, spans: &[RefSpan], own: bool) -> Result<u32, Error> {

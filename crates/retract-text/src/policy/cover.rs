@@ -136,6 +136,10 @@ impl Coverer<'_, '_> {
             // Text that came back stands only for its replacement, not for what the run's other edits deleted.
             hidden.retain(|index| window[*index].stretch.writer != Standing::InEffect);
         }
+        // Covering only as much as is in reach would bring back the rest of the original as a scrap.
+        if hidden.iter().any(|&index| window.is_near_limit(index) && !self.is_covered_by(index, run)) {
+            return;
+        }
         site.spaces.iter().for_each(|&index| keep::keep(self.window, index));
         let [before, after] = [(first, -1), (last, 1)].map(|(index, step)| self.found_char_beyond(index, step));
         let window = &*self.window;

@@ -9,8 +9,9 @@ use crate::Document;
 use crate::local::{Op, RunIx, Slots};
 use crate::state::{MarkKind, MarkList, Point, Standing, Stretch};
 
-/// How far a window reaches past the last text that the burst took. The limits count what is the same on every
-/// replica: characters, and breaks at which the next slot is not the next that its run wrote.
+/// How far a window reaches past the last text that the burst took, and further in proportion to that text. The limits
+/// count what is the same on every replica: characters, and breaks at which the next slot is not the next that its run
+/// wrote.
 const MOST_BREAKS: u32 = 48;
 const MOST_CHARS: u32 = 16_384;
 
@@ -66,6 +67,8 @@ struct Side {
     next: Option<Point>,
     breaks_left: u32,
     chars_left: u32,
+    /// It ends at a limit, and not at the end of the document.
+    cut_short: bool,
     /// Text that the run deleted earlier still counts as replaced: nothing shown has been passed, nor any replacement
     /// that the run wrote for it.
     adopts: bool,
@@ -100,8 +103,14 @@ impl<'a> Window<'a> {
         writes: bool,
     ) -> Self {
         let adopts = if burst.set.ops.is_empty() { writes } else { burst.adopts };
-        let side =
-            || Side { pieces: SmallVec::new(), next: point, breaks_left: MOST_BREAKS, chars_left: MOST_CHARS, adopts };
+        let side = || Side {
+            pieces: SmallVec::new(),
+            next: point,
+            breaks_left: MOST_BREAKS,
+            chars_left: MOST_CHARS,
+            cut_short: false,
+            adopts,
+        };
         Self { document, burst, run, core: 0..0, sides: [side(), side()], pending: deletes, writes }
     }
 
@@ -130,6 +139,13 @@ impl<'a> Window<'a> {
             self.read(side)?;
         }
         Some(&self.sides[side].pieces[offset])
+    }
+
+    /// Whether a piece is so near a limit of the window that the passage which it belongs to may go on beyond it.
+    pub fn is_near_limit(&self, index: isize) -> bool {
+        const NEAR: u32 = 8;
+        let side = &self.sides[locate(index).0];
+        side.cut_short && side.pieces.last().is_some_and(|last| self[index].reach + NEAR >= last.reach)
     }
 
     /// Splits a piece so that it keeps the `chars` nearest to the edit.
@@ -166,10 +182,13 @@ impl<'a> Window<'a> {
         let reach = last.map_or(0, |last| last.reach) + u32::from(is_break);
         // Holding down backspace must not read all that it has deleted again for each key.
         if deleted_now || (state == State::Taken && self.writes) {
-            (this.breaks_left, this.chars_left) =
-                (MOST_BREAKS, this.chars_left.saturating_add(4 * stretch.slots.len()));
+            this.breaks_left = this.breaks_left.max(MOST_BREAKS).saturating_add(2 * stretch.slots.len());
+            this.chars_left = this.chars_left.saturating_add(4 * stretch.slots.len());
+        } else if this.breaks_left < is_break.into() || this.chars_left == 0 {
+            this.cut_short = true;
+            return None;
         } else {
-            this.breaks_left = this.breaks_left.checked_sub(is_break.into()).filter(|_| this.chars_left > 0)?;
+            this.breaks_left -= u32::from(is_break);
             clip(&mut stretch.slots, side, this.chars_left);
             this.chars_left -= stretch.slots.len();
         }

@@ -8,8 +8,7 @@ use crate::{Document, Error, RunId, Written};
 
 impl Document {
     /// An edit in `run` that makes a passage of the run `of` read as its `original`. It inserts nothing: it keeps the
-    /// original slots against all that hides them, so any number of these made at once have the effect of one. The
-    /// change lists each character that comes back.
+    /// original slots against all that hides them, so any number of these made at once have the effect of one.
     pub fn put_back(&mut self, run: RunId, of: RunId, passage: &str) -> Result<Written, Error> {
         let run = self.find_edit_run(run)?;
         let traced = self.traced_passages(of)?.into_iter().find(|traced| traced.passage.id == passage);
@@ -31,14 +30,17 @@ impl Document {
         // Otherwise an undo of the revert could show the run's words beside the original.
         operation.effects.extend(others(written, false).into_iter().map(Effect::Cover));
         for stretch in self.stretches_of(original, &originals) {
-            for slot in stretch.slots.each() {
-                let mut hiders = self.marks.hiders(stretch.marks, slot.n).map(|(_, op)| op).collect();
+            // Only a row of backspaces hides each of its characters by another operation.
+            let alike = self.marks.iter(stretch.marks).all(|mark| mark.step == 0);
+            let (Slots { chain, start, end }, step) = (stretch.slots, if alike { stretch.slots.len() } else { 1 });
+            for start in (start..end).step_by(step as usize) {
+                let mut hiders = self.marks.hiders(stretch.marks, start).map(|(_, op)| op).collect();
                 sort_ops(self, &mut hiders);
                 // What the revert brought back is kept too, or its undo would leave half of the original.
                 if stretch.visible && hiders.is_empty() {
                     continue;
                 }
-                operation.effects.push(Effect::Keep(slot.into()));
+                operation.effects.push(Effect::Keep(Slots { chain, start, end: start + step }));
                 operation.effects.extend(hiders.into_iter().map(Effect::Excuse));
             }
         }

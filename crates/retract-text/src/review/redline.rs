@@ -26,6 +26,11 @@ pub(super) struct Traced {
 impl Document {
     /// A run as readable passages, in document order.
     pub fn redline(&self, run: RunId) -> Result<Vec<Passage>, Error> {
+        Ok(self.passages(run)?.into_iter().filter(|passage| passage.original != passage.written).collect())
+    }
+
+    /// The redline, and also the passages that the run rewrote as they were. Others may have overwritten those too.
+    pub fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
         Ok(self.traced_passages(run)?.into_iter().map(|traced| traced.passage).collect())
     }
 
@@ -83,7 +88,6 @@ impl Document {
         }
     }
 
-    /// `None` if the edits add up to nothing.
     fn passage(&self, touched: &[Touched], ops: &[Ops], scope: &OpSet) -> Option<Traced> {
         let (first, last) = (touched.first()?, touched.last()?);
         let began = ops.iter().map(|ops| self.history.clock(Op { chain: ops.chain, seq: ops.start })).min()?;
@@ -103,9 +107,6 @@ impl Document {
             if stretch.slots.overlap(last.stretch.slots.last().into()) > 0 {
                 break;
             }
-        }
-        if texts[0] == texts[1] {
-            return None;
         }
         let sides = [(first.stretch.start(), false), (last.stretch.end(), true)]
             .map(|(point, forward)| self.slots_from(point, scope, forward, WORD_REACH, &earlier));

@@ -3,9 +3,11 @@
 mod cases;
 mod lag;
 mod oracle;
+mod originals;
 mod random;
 mod replica;
 mod rules;
+mod spans;
 mod work;
 
 use std::cell::Cell;

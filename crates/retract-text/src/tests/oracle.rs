@@ -126,7 +126,9 @@ impl Oracle {
                     kept = self.resolve_span(CHARS, span);
                     effects.keeps.extend(kept.iter().map(|&slot| (slot, self.characters[slot].writer)));
                 }
-                WireEffect::Excuse(name) => _ = effects.keeps.insert((kept[0], self.resolve(OPS, *name))),
+                WireEffect::Excuse(name) => {
+                    effects.keeps.extend(kept.iter().map(|&slot| (slot, self.resolve(OPS, *name))));
+                }
                 WireEffect::RunLevel(run, level) => self.raise(Target::Run(*run), *level),
                 WireEffect::EditsLevel(spans, own, level) => {
                     let ops = spans.iter().flat_map(|span| self.resolve_span(OPS, span)).collect();

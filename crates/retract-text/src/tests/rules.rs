@@ -25,35 +25,6 @@ fn an_edit_retried_elsewhere_shows_once_although_others_changed_the_first_copy()
 }
 
 #[test]
-fn an_original_put_back_on_two_replicas_shows_once_whatever_was_written_over_it() {
-    const WRITTEN: &str = "Pay within 60 days.";
-    let spans = (0..=WRITTEN.len()).flat_map(|at| (0..=WRITTEN.len() - at).map(move |delete| (at, delete)));
-    for ((at, delete), insert) in spans.flat_map(|span| ["", "9", "a week"].map(|insert| (span, insert))) {
-        let mut first = created("Pay within 30 days.");
-        let (agent, lawyer) = (first.start("agent"), first.start("lawyer"));
-        first.splice(agent, 11, 2, "60");
-        first.splice(lawyer, at, delete, insert);
-        first.take_back(agent);
-        let (passage, mut expected) = (first.redline(agent).unwrap().remove(0), first.text());
-        expected.replace_range(passage.at.chars as usize..(passage.at + passage.len).chars as usize, &passage.original);
-        let (mut second, overwritten) = (first.clone(), first.text());
-        let runs = [&mut first, &mut second].map(|replica| {
-            let run = replica.start("settler");
-            replica.put_back(run, agent, &passage.id).unwrap();
-            assert_eq!(replica.text(), expected, "{at} {delete} {insert}");
-            run
-        });
-        first.pull(&second);
-        second.pull(&first);
-        let mut first = Document::load(&first.save()).unwrap();
-        first.verify().unwrap();
-        assert_eq!([first.text(), second.text()], [expected.as_str(); 2], "{at} {delete} {insert}");
-        runs.into_iter().for_each(|run| _ = first.take_back(run));
-        assert_eq!(first.text(), overwritten, "{at} {delete} {insert}");
-    }
-}
-
-#[test]
 fn a_closed_or_reverted_run_takes_retries_but_no_new_edits() {
     let mut document = created("Pay within 30 days.");
     let (run, base) = (document.start("agent"), document.version());
@@ -240,57 +211,4 @@ fn an_edit_is_refused_at_a_base_where_its_run_stands_taken_back() {
     document.bring_back(revert);
     let refused = document.edit(&edit(run, &base, &[Splice { at: 0, delete: 0, insert: "Y" }]));
     assert_eq!((refused.err(), document.text().as_str()), (Some(Error::RunReverted(run)), "Xa b"));
-}
-
-#[test]
-fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
-    let mut document = created("a b c d");
-    let (run, base) = (document.start("agent"), document.version());
-    let mut replace = |at, insert| document.splices(run, Some(&base), &[Splice { at, delete: 1, insert }]).id;
-    let edits = [replace(0, "W"), replace(2, "X"), replace(4, "Y"), replace(6, "Z")];
-    let info = document.run(run).unwrap();
-    let without = |first, last| {
-        let mut document = document.clone();
-        document.revert(&Selection::Span { first, last }, &fresh("reviewer"), None).unwrap();
-        document.text()
-    };
-    assert_eq!(without(info.first.unwrap(), info.last.unwrap()), "a b c d");
-    assert_eq!(without(edits[0], edits[3]), "a b c d");
-    assert_eq!(without(edits[1], edits[1]), "W b Y Z");
-}
-
-#[test]
-fn a_span_is_one_target_wherever_a_concurrent_close_arrived() {
-    let mut here = created("a b c");
-    let run = here.start("agent");
-    here.splice(run, 0, 1, "X");
-    let first = here.splice(run, 2, 1, "Y").id;
-    let mut there = here.clone();
-    there.close_run(run, 1).unwrap();
-    let span = Selection::Span { first, last: here.splice(run, 4, 1, "Z").id };
-    let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
-    there.pull(&here);
-    there.revert(&span, &fresh("ben"), None).unwrap();
-    assert_eq!(there.text(), "X b c");
-    there.undo(revert, &fresh("ana"), None).unwrap();
-    assert_eq!(there.text(), "X Y Z");
-}
-
-#[test]
-fn a_span_whose_last_edit_saw_its_first_is_the_same_wherever_a_concurrent_edit_arrived() {
-    let mut here = created("a b c d");
-    let run = here.start("agent");
-    here.splice(run, 0, 1, "X");
-    let first = here.splice(run, 2, 1, "Y").id;
-    let mut there = here.clone();
-    there.splice(run, 6, 1, "W");
-    let span = Selection::Span { first, last: here.splice(run, 4, 1, "Z").id };
-    here.pull(&there);
-    there.pull(&here);
-    let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
-    there.revert(&span, &fresh("ben"), None).unwrap();
-    assert_eq!([here.text(), there.text()], ["X b c W"; 2]);
-    there.pull(&here);
-    there.bring_back(revert);
-    assert_eq!(there.text(), "X Y Z W");
 }

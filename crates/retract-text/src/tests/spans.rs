@@ -1,0 +1,80 @@
+//! Which edits a span holds when its run has forked.
+
+use super::replica::{created, fresh};
+use crate::{Document, Selection, Splice};
+
+#[test]
+fn a_span_holds_the_edits_sent_between_its_ends_although_all_named_one_base() {
+    let mut document = created("a b c d");
+    let (run, base) = (document.start("agent"), document.version());
+    let mut replace = |at, insert| document.splices(run, Some(&base), &[Splice { at, delete: 1, insert }]).id;
+    let edits = [replace(0, "W"), replace(2, "X"), replace(4, "Y"), replace(6, "Z")];
+    let info = document.run(run).unwrap();
+    let without = |first, last| {
+        let mut document = document.clone();
+        document.revert(&Selection::Span { first, last }, &fresh("reviewer"), None).unwrap();
+        document.text()
+    };
+    assert_eq!(without(info.first.unwrap(), info.last.unwrap()), "a b c d");
+    for (first, last) in (0..4).flat_map(|first| (0..4).map(move |last| (first, last))) {
+        let taken = first.min(last)..=first.max(last);
+        let word = |at| if taken.contains(&at) { ["a", "b", "c", "d"][at] } else { ["W", "X", "Y", "Z"][at] };
+        assert_eq!(without(edits[first], edits[last]), [0, 1, 2, 3].map(word).join(" "));
+    }
+}
+
+#[test]
+fn a_span_is_one_target_wherever_a_concurrent_close_arrived() {
+    let mut here = created("a b c");
+    let run = here.start("agent");
+    here.splice(run, 0, 1, "X");
+    let first = here.splice(run, 2, 1, "Y").id;
+    let mut there = here.clone();
+    there.close_run(run, 1).unwrap();
+    let span = Selection::Span { first, last: here.splice(run, 4, 1, "Z").id };
+    let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
+    there.pull(&here);
+    there.revert(&span, &fresh("ben"), None).unwrap();
+    assert_eq!(there.text(), "X b c");
+    there.undo(revert, &fresh("ana"), None).unwrap();
+    assert_eq!(there.text(), "X Y Z");
+}
+
+#[test]
+fn a_span_whose_last_edit_saw_its_first_is_the_same_wherever_a_concurrent_edit_arrived() {
+    let mut here = created("a b c d");
+    let run = here.start("agent");
+    here.splice(run, 0, 1, "X");
+    let first = here.splice(run, 2, 1, "Y").id;
+    let mut there = here.clone();
+    there.splice(run, 6, 1, "W");
+    let span = Selection::Span { first, last: here.splice(run, 4, 1, "Z").id };
+    here.pull(&there);
+    there.pull(&here);
+    let revert = here.revert(&span, &fresh("ana"), None).unwrap().id.run;
+    there.revert(&span, &fresh("ben"), None).unwrap();
+    assert_eq!([here.text(), there.text()], ["X b c W"; 2]);
+    there.pull(&here);
+    there.bring_back(revert);
+    assert_eq!(there.text(), "X Y Z W");
+}
+
+#[test]
+fn one_undo_lifts_concurrent_reverts_of_a_span_whose_edits_arrived_in_different_orders() {
+    let mut here = created("a b c d");
+    let (run, base) = (here.start("agent"), here.version());
+    let mut there = here.clone();
+    let replace =
+        |replica: &mut Document, at, insert| replica.splices(run, Some(&base), &[Splice { at, delete: 1, insert }]).id;
+    let [first, _, last, _] = [(0, "W"), (2, "X"), (4, "Y"), (6, "Z")].map(|(at, key)| replace(&mut here, at, key));
+    [(2, "X"), (0, "W"), (6, "Z"), (4, "Y")].into_iter().for_each(|(at, key)| _ = replace(&mut there, at, key));
+    let reverts = [&mut here, &mut there]
+        .map(|replica| replica.revert(&Selection::Span { first, last }, &fresh("ana"), None).unwrap().id.run);
+    assert_eq!([here.text(), there.text()], ["a b c Z", "a X c d"]);
+    here.pull(&there);
+    for revert in reverts {
+        let mut replica = Document::load(&here.save()).unwrap();
+        replica.bring_back(revert);
+        assert_eq!(replica.text(), "W X Y Z");
+    }
+}
