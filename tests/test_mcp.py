@@ -228,3 +228,28 @@ async def test_the_agent_carries_on_when_its_peer_dies(cluster: Cluster) -> None
         assert (await agent.call("edit", run=run, edits=change("48 hours", "72 hours")))["repeated"]
         assert (await agent.call("edit", run=run, edits=change("72 hours", "96 hours")))["saved"]
     assert cluster.command("Rosa", "print", agent.doc) == CONTRACT.replace("48 hours", "96 hours")
+
+
+async def test_an_edit_is_made_again_once_the_run_has_undone_it_and_retries_still_count_once(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http", "1. Pay in 30 days.\n\n2. No fraud.\n") as agent:
+        run = await agent.start()
+
+        async def repeated(find: str, replace: str) -> bool:
+            return bool((await agent.call("edit", run=run, edits=change(find, replace)))["repeated"])
+
+        for find, replace in [("30", "60"), ("60", "30")] * 2 + [("30", "60")]:
+            assert [await repeated(find, replace), await repeated(find, replace)] == [False, True]
+            assert f"in {replace} days" in (await agent.call("read"))["text"]
+
+        assert not await repeated("fraud", "fraud or theft")
+        assert not await repeated("Pay", "Remit")
+        assert await repeated("fraud", "fraud or theft"), "another edit in between does not make a retry new"
+        assert not await repeated(" or theft", "")
+        assert not await repeated("fraud", "fraud or theft")
+
+        read = await agent.call("read", clause="1")
+        rewrite = {"run": run, "clause": "1", "text": read["text"].replace("60", "90"), "version": read["version"]}
+        await agent.call("rewrite_clause", **rewrite)
+        assert not await repeated("90", "60")
+        assert [(await agent.call("rewrite_clause", **rewrite))["repeated"] for _ in range(2)] == [False, True]
+        assert (await agent.call("read"))["text"] == "1. Remit in 90 days.\n\n2. No fraud or theft.\n"

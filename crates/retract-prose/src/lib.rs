@@ -24,5 +24,5 @@ pub use diff::{Splice, apply, diff, rewrite};
 pub use lookup::{ClauseError, clause_at, find_clause};
 pub use outline::{Clause, outline};
 pub use quote::{QuoteError, find_quote, replace_quote};
-pub use search::{Matches, search};
+pub use search::{Matches, occurrences, search};
 pub use span::{Excerpt, Span};

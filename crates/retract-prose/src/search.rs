@@ -22,6 +22,12 @@ pub struct Matches {
     pub first: Vec<Excerpt>,
 }
 
+/// How often some words stand in a text, matched as a quote is.
+pub fn occurrences(text: &str, words: &str) -> usize {
+    let wanted = Folded::new(words).text;
+    if wanted.is_empty() { 0 } else { memmem::find_iter(Folded::new(text).text.as_bytes(), &wanted).count() }
+}
+
 /// Where a phrase stands, whatever its case. Marks and spaces match their look-alikes, as in a quote.
 pub fn search(text: &str, phrase: &str, limit: usize) -> Matches {
     let (folded, wanted) = (Folded::caseless(text), Folded::caseless(phrase).text);

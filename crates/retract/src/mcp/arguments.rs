@@ -108,7 +108,7 @@ pub struct Edit {
     pub run: String,
     /// Applied in order, and all or none.
     pub edits: Vec<Replacement>,
-    /// Needed only to make an edit that is identical to an earlier one in this run. Any new text will do.
+    /// Needed only to apply an edit a second time on top of its own result. Any new text will do.
     pub key: Option<String>,
 }
 

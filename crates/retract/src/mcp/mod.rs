@@ -2,6 +2,7 @@
 
 mod arguments;
 mod reading;
+mod repeats;
 mod reviewing;
 mod transport;
 mod writing;

@@ -7,7 +7,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, page, reviewing};
+use super::{Tools, arguments, page, repeats, reviewing};
 use crate::connect::find_run;
 
 #[tool_router(router = writing, vis = "pub(super)")]
@@ -26,11 +26,10 @@ impl Tools {
     /// Others' edits elsewhere do not matter. If a quote fails, the reply has the passages to quote instead.
     #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
     async fn edit(&self, Parameters(call): Parameters<arguments::Edit>) -> CallToolResult {
-        let key = call.key.clone().unwrap_or_else(|| key_of(&(&call.run, &call.edits)));
         self.on_doc(&call.doc, async |doc, about| {
             let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
             let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
-            self.write(&doc, &call.run, edits, about.version, key).await
+            self.write(&doc, &call.run, edits, about.version, call.key).await
         })
         .await
     }
@@ -39,10 +38,9 @@ impl Tools {
     /// It is refused if someone has edited the clause since you read it, and the reply has the clause as it is now.
     #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
     async fn rewrite_clause(&self, Parameters(call): Parameters<arguments::RewriteClause>) -> CallToolResult {
-        let key = call.key.clone().unwrap_or_else(|| key_of(&(&call.run, &call.clause, &call.text, &call.version)));
         self.on_doc(&call.doc, async |doc, _| {
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause) })];
-            self.write(&doc, &call.run, edits, call.version, key).await
+            self.write(&doc, &call.run, edits, call.version, call.key).await
         })
         .await
     }
@@ -64,9 +62,17 @@ impl Tools {
         .await
     }
 
-    async fn write(&self, doc: &Doc, run: &str, edits: Vec<api::Edit>, base: String, key: String) -> Result<Value> {
-        let (run, base, key) = (Some(find_run(doc, run).await?), Some(base), Some(key));
-        let reply = doc.edit(api::EditRequest { edits, run, base, key, ..Default::default() }).await?;
+    async fn write(
+        &self,
+        doc: &Doc,
+        run: &str,
+        edits: Vec<api::Edit>,
+        base: String,
+        key: Option<String>,
+    ) -> Result<Value> {
+        let (run, base) = (Some(find_run(doc, run).await?), Some(base));
+        let request = api::EditRequest { edits, run, base, key, ..Default::default() };
+        let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };
         let note = match reply {
             api::EditReply { repeated: true, .. } => Some(
                 "This is the receipt of an earlier, identical call. Nothing was applied again; to do that, pass a new key.",
@@ -86,9 +92,4 @@ impl Tools {
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
         }))
     }
-}
-
-/// Agents seldom choose keys, and they repeat calls that timed out. So equal arguments count as one call.
-fn key_of(arguments: &impl serde::Serialize) -> String {
-    blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
 }
