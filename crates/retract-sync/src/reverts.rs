@@ -1,6 +1,6 @@
 //! When a revert, or anything else that names changes, has to wait or be refused.
 
-use retract_text::{ChangeId, Key, RunId, Selection, Version};
+use retract_text::{ChangeId, Document, Key, RunId, Selection, Version};
 
 use crate::catch_up::Poll;
 use crate::pull::Consulted;
@@ -168,10 +168,16 @@ impl Node {
             Some(Ok(None)) | None => {}
         }
         let selection = match self.step_select(doc, request, target)? {
-            Ok(Outcome::Selected(selection)) => selection,
+            Ok(Outcome::Selected(selection)) => Some(selection),
+            Err(Error::NothingSelected) if key.is_some() => None,
             other => return Some(other),
         };
         let signature = self.sign(self.now, writer, reason);
+        let Some(selection) = selection else {
+            // The key alone is stored, or a retry would take back the runs begun since.
+            let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
+            return Some(self.write(self.now, doc, key_alone).map(Outcome::Written));
+        };
         Some(self.write(self.now, doc, |document| document.revert(&selection, &signature, key)).map(Outcome::Written))
     }
 }

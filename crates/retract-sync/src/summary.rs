@@ -12,6 +12,8 @@ pub mod attribute {
     pub const REPLICAS: &str = "replicas";
     /// The authors who may open the document, one to a line. Empty or absent: the whole firm.
     pub const ACCESS: &str = "access";
+    /// A value of `ACCESS` that no caller can set.
+    pub const NOBODY: &str = " ";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
 }
@@ -41,6 +43,11 @@ pub struct Summary {
 impl Summary {
     pub fn may_read(&self, author: &str) -> bool {
         self.access.is_empty() || self.access.iter().any(|name| name == author)
+    }
+
+    /// The document is the cluster's own record of something, and is in no list.
+    pub fn is_record(&self) -> bool {
+        self.access == [attribute::NOBODY]
     }
 
     /// Looks at every run, so it belongs off the event loop.

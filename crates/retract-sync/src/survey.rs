@@ -71,6 +71,7 @@ impl Filter {
         };
         let has_words = |title: String| words.iter().all(|word| title.contains(word));
         self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
+            && !summary.is_record()
             && self.before.is_none_or(|before| (summary.changed_ms, doc) < before)
             && self.author.as_ref().is_none_or(wrote)
             && prints_with(doc, &self.id_prefix)

@@ -75,7 +75,7 @@ impl Caller {
     }
 
     pub fn may_read(&self, doc: DocId, summary: &Summary) -> bool {
-        self.covers(doc) && (self.is_admin() || summary.may_read(self.author()))
+        self.covers(doc) && !summary.is_record() && (self.is_admin() || summary.may_read(self.author()))
     }
 
     pub fn require_writer(&self) -> Result<()> {

@@ -148,6 +148,10 @@ async fn receipt(
 ) -> Result<Reply<RevertReply>> {
     let saved = handle.saved(change, wait).await?;
     let receipt = |document: &mut Document| {
+        if document.revert_info(change.run).is_none() {
+            // Nothing was selected, and the change holds only the key.
+            return Ok(RevertReply { saved, ..no_revert(document) });
+        }
         let retract_api::Revert { revert, state, runs, undone_by, .. } = views::revert(document, change.run)?;
         let effect = document.effect(change.run)?;
         let (kept, changed) = (views::report(document, change.run, unit)?, !effect.is_empty());

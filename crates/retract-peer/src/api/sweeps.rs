@@ -1,6 +1,6 @@
 //! Takes back one author's work across the cluster, with one revert in each document.
 //!
-//! No peer keeps a record of a sweep. Its name spells out what it selects, and each document's revert carries a key
+//! No peer keeps a sweep's progress. Its name spells out what it selects, and each document's revert carries a key
 //! made from that name. So any peer can report on it, resume it or undo it, whatever became of the one that began it.
 
 use std::sync::{Arc, Mutex};
@@ -11,17 +11,18 @@ use axum::http::{HeaderMap, Request, header};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use retract_api::{
     Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, Wait, limits,
 };
-use retract_sync::{DocId, Filter, Need, Target};
+use retract_sync::{DocId, Filter, MIN_REPLICAS, Need, NewDocument, Target, attribute};
 use retract_text::{ChangeId, Document, Key, RunId, Selection};
 use serde::{Deserialize, Serialize};
 
 use super::docs::{ALL_DOCUMENTS, find};
 use super::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use super::failure::{Failure, Result};
-use super::handle::{Handle, written};
+use super::handle::{Handle, saved, written};
 use super::{Api, relay, reverts, views};
 use crate::clock::{now_ms, random};
 
@@ -65,6 +66,11 @@ impl Plan {
         Key::new("", &name, &to_json(&(&self.author, self.since_ms, self.until_ms)))
     }
 
+    /// Hashed again, since a caller's own key for a new document could be the one that the nonce was made from.
+    fn record(&self) -> DocId {
+        DocId::for_key("", &URL_SAFE_NO_PAD.encode(self.nonce))
+    }
+
     fn target(&self) -> Target {
         Target::Author {
             author: self.author.clone(),
@@ -83,11 +89,34 @@ pub(super) async fn start(
     check_name("author", &request.author)?;
     check_name("reason", &request.reason)?;
     let (since_ms, until_ms) = parse_period(request.since.as_ref(), request.until.as_ref())?;
-    let nonce = request.key.map_or_else(random, |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
-    let plan = Plan { nonce, author: request.author, since_ms, until_ms, began_ms: now_ms(), reason: request.reason };
-    let action = if request.dry_run { SweepAction::Look } else { SweepAction::Revert };
-    let Reply(status, sweep) = Sweeper { api, caller, headers, plan, action }.run(request.wait_ms).await?;
-    Ok(Reply(status, Sweep { sweep: sweep.sweep.filter(|_| !request.dry_run), ..sweep }))
+    let SweepRequest { author, reason, key, dry_run, .. } = request;
+    let nonce = key.as_ref().map_or_else(random, |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
+    let mut plan = Plan { nonce, author, since_ms, until_ms, began_ms: now_ms(), reason };
+    if dry_run {
+        let Reply(status, sweep) = Sweeper { api, caller, headers, plan, action: SweepAction::Look }.run(None).await?;
+        return Ok(Reply(status, Sweep { sweep: None, ..sweep }));
+    }
+    caller.require_writer()?;
+    let (wait, mut record_saved) = (wait_ms(request.wait_ms), None);
+    if let Some(key) = caller.key(key.as_deref(), &("sweep", &plan.author, since_ms, until_ms))? {
+        let change;
+        (change, plan.began_ms) = record(&api, &caller, plan.record(), key, wait).await?;
+        record_saved = Some(saved(&api, plan.record(), change, wait));
+    }
+    let reply = Sweeper { api, caller, headers, plan, action: SweepAction::Revert }.run(request.wait_ms).await?;
+    OptionFuture::from(record_saved).await.transpose()?;
+    Ok(reply)
+}
+
+/// Stores a key with the time of its first use, so that a retry spares the runs begun since, also in documents where
+/// the first found nothing. The record is an empty document that nobody can open, and so is kept like any other.
+async fn record(api: &Api, caller: &Caller, doc: DocId, key: Key, wait: u64) -> Result<(ChangeId, u64)> {
+    let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::NOBODY.to_owned()]);
+    let content = NewDocument { title: String::new(), text: String::new(), replicas, access };
+    let create = Need::Create { doc, content, writer: caller.writer(), key: Some(key) };
+    let change = written(api.core.request(create, wait).await?);
+    let made = api.core.with(|node, now| node.read(now, doc, |document| document.run(change.run)))?;
+    Ok((change, made.and_then(|import| import.closed_ms).expect("creating a document closes its import")))
 }
 
 pub(super) async fn read(

@@ -251,3 +251,17 @@ fn undoing_an_authors_revert_leaves_a_run_that_was_already_taken_back() {
     }
     assert_eq!(cluster.settled_text(&doc), CONTRACT);
 }
+
+#[test]
+fn the_retry_of_a_revert_that_selected_nothing_spares_runs_begun_since() {
+    let cluster = Cluster::start(3);
+    let (doc, body) = (cluster.document(CONTRACT), json!({"author": "drafter", "key": "k"}));
+    cluster.person(0, "ada").revert(&doc, body.clone()).ok();
+    redraft(&cluster, &doc);
+    for ada in [0, 2].map(|peer| cluster.person(peer, "ada")) {
+        let again = ada.revert(&doc, body.clone()).ok();
+        assert_eq!((&again["revert"], &again["changed"], &again["saved"]), (&json!(null), &json!(false), &json!(true)));
+        assert_eq!(ada.get(&format!("{doc}/reverts")).ok()["reverts"], json!([]));
+    }
+    assert_eq!(cluster.settled_text(&doc), redrafted());
+}

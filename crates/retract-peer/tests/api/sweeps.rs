@@ -54,3 +54,20 @@ fn a_sweep_goes_on_after_its_reply_and_spares_later_work() {
     assert_eq!(list(&ada.post(&format!("{sweep}/resume"), json!({})).ok()["docs"]).len(), 5);
     assert!(cluster.settled_text(&later).contains("60 days"));
 }
+
+#[test]
+fn a_retry_spares_work_begun_since_even_if_the_first_found_none() {
+    let cluster = Cluster::start(5);
+    let (doc, body) = (cluster.document(CONTRACT), json!({"author": "drafter", "key": "k"}));
+    let first = cluster.person(0, "ada").post("/v1/sweeps", body.clone()).ok();
+    assert_eq!((&first["complete"], &first["docs"]), (&json!(true), &json!([])));
+    // Times are in whole milliseconds, and the run has to begin in a later one.
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    cluster.agent(1).replace(&doc, None, "30", "60").ok();
+    for peer in 0..5 {
+        assert_eq!(cluster.person(peer, "ada").post("/v1/sweeps", body.clone()).ok(), first);
+    }
+    assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("30", "60"));
+    cluster.person(2, "ada").post("/v1/sweeps", json!({"author": "ben", "key": "k"})).refused(409, "key_reused");
+    assert_eq!(list(&cluster.admin(3).get("/v1/docs").ok()["docs"]).len(), 1, "the key's record is in no list");
+}
