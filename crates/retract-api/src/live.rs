@@ -17,7 +17,8 @@
 //! no patches, so leave the screen alone until all are answered.
 //!
 //! A client that falls 4 MiB behind is disconnected, and comes back with `since`. The peer sends `pong` for `ping`,
-//! and also every 5 s, so that a client can tell a dead peer from a quiet document.
+//! after 5 s of silence, and after 50 ms of it while a request is held up. So a client can tell a dead peer from a
+//! quiet or a busy one.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -69,12 +70,14 @@ pub struct Hello {
     /// Of others' changes that come in a row, only the last has its `version`, and each has a `digest`. A version
     /// grows with the number of authors typing at once, and is most of what a busy document would send.
     pub sparse: bool,
+    /// For a writer that keeps no mirror. It gets no text and no news of others, only its answers, without `version`.
+    pub write_only: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Welcome {
     pub version: String,
-    /// The whole text. Null if `patches` lead from `since` to it.
+    /// The whole text. Null if `patches` lead from `since` to it, or the client is `write_only`.
     pub text: Option<String>,
     pub patches: Vec<Patch>,
     pub title: String,

@@ -46,11 +46,10 @@ impl Core {
                         core.with(|node, now| node.handle_job(now, result));
                     });
                 }
-                Action::Done { ticket, result } => {
-                    if let Some(waiter) = waiting.remove(&ticket) {
-                        waiter.send(result).ok();
-                    }
-                }
+                Action::Done { ticket, result } => match waiting.remove(&ticket) {
+                    Some(waiter) => drop(waiter.send(result)),
+                    None => self.rooms().done(node, now, ticket, result),
+                },
                 Action::Changed(changed) => self.rooms().changed(node, now, changed),
                 Action::Moved { doc } => self.rooms().moved(node, doc),
                 Action::Presence { doc, bytes, .. } => self.rooms().presence(doc, &bytes),

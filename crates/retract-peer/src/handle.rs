@@ -23,7 +23,6 @@ use crate::disk::Disk;
 use crate::metrics::Metrics;
 use crate::net::forward::{ForwardError, Forwarder, Repeat};
 use crate::net::links::Links;
-use crate::net::pacer::Pacer;
 
 const STORE_WITHIN: Duration = Duration::from_secs(5);
 
@@ -42,7 +41,6 @@ pub(crate) struct Shared {
     pub disk: Disk,
     pub links: Links,
     pub forwarder: Forwarder,
-    pub pacer: Pacer,
     pub workers: Semaphore,
     pub metrics: Metrics,
 }

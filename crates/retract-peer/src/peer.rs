@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
 use retract_store::{Completion, Folder, Recovered, Store};
@@ -21,7 +21,6 @@ use crate::metrics::{self, Metrics};
 use crate::net::forward::Forwarder;
 use crate::net::http::HttpServer;
 use crate::net::links::{Links, laptop_id};
-use crate::net::pacer::Pacer;
 use crate::net::secure::Secure;
 use crate::{Config, Core, StartError, driver, net};
 
@@ -130,7 +129,6 @@ async fn assemble(
     let core = Core(Arc::new(Shared {
         state: Mutex::new(State { node, waiting: Default::default() }),
         touched: Notify::new(),
-        pacer: Pacer::new(Instant::now()),
         rooms: Default::default(),
         links: Links::new(secure.clone(), profile.id),
         forwarder: Forwarder::new(secure.clone()),

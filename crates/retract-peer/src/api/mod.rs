@@ -48,6 +48,7 @@ struct Api {
 
 /// Every route under `/v1`, and those that `extra` builds on them, all with the security headers.
 pub fn router(core: Core, extra: impl FnOnce(Router) -> Router) -> Router {
+    tokio::spawn(core.rooms().deliver());
     let api = Api { core, pace: Arc::default(), texts: Arc::default() };
     let (open, guarded) = routes::table().into_routers();
     let routes = guarded

@@ -109,6 +109,11 @@ impl Account {
         Self { price, takes_breaks, state: Mutex::new(AccountState { paid_until: now, rested_at: now, bytes_held: 0 }) }
     }
 
+    /// For work that many authors ask for at once, and that must leave half of the loop to others.
+    pub fn for_crowd() -> Self {
+        Self::new(Kind::Agent, Instant::now())
+    }
+
     /// Waits for the author's turn, or refuses if that is too far off.
     pub async fn admit(&self) -> Result<()> {
         let delay = self.book(Instant::now(), MAX_DELAY).map_err(|delay| {

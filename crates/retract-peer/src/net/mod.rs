@@ -5,7 +5,6 @@ mod frames;
 pub mod http;
 pub mod links;
 pub mod listen;
-pub mod pacer;
 pub mod secure;
 
 use axum::Router;

@@ -1,33 +1,46 @@
 //! Messages as lines of JSON.
 
+use std::fmt::Write;
 use std::sync::Arc;
 
 use retract_api::live::{self, PeerMessage};
-use retract_text::{ChangeId, Hunk, Patch, RunId, Size, Unit};
+use retract_text::{ChangeId, Hunk, Patch, RunId, Size, Unit, Version};
 use serde::Serialize;
 
 /// Starts a change. Its writer's own fields, its version or its digest may follow, and then [`change_fields`].
 pub const CHANGE: &str = r#"{"change":{"#;
+const VERSION_OPENS: &str = r#""version":""#;
+const VERSION_ENDS: &str = r#"","#;
 
 pub fn line(message: &PeerMessage) -> String {
     serde_json::to_string(message).expect("the API's types are plain data")
 }
 
-pub fn own_fields(n: u64, id: ChangeId, repeated: bool) -> String {
-    format!(r#""n":{n},"id":"{id}",{}"#, if repeated { r#""repeated":true,"# } else { "" })
+/// Replaces what `out` held.
+pub fn own_fields(out: &mut String, n: u64, id: ChangeId, repeated: bool) {
+    out.clear();
+    write!(out, r#""n":{n},"id":"{id}","#).expect("a string takes any length");
+    if repeated {
+        out.push_str(r#""repeated":true,"#);
+    }
 }
 
-pub fn version_field(version: &str) -> Arc<str> {
-    [r#""version":""#, version, r#"","#].concat().into()
+pub fn version_field(scratch: &mut String, version: &Version) -> Arc<str> {
+    scratch.clear();
+    write!(scratch, r#"{VERSION_OPENS}{version}{VERSION_ENDS}"#).expect("a string takes any length");
+    scratch.as_str().into()
 }
 
-pub fn digest_field(version: &str) -> String {
+/// Replaces what `out` held with the digest of a [`version_field`]'s version.
+pub fn digest_field(out: &mut String, field: &str) {
+    let version = &field[VERSION_OPENS.len()..field.len() - VERSION_ENDS.len()];
     let digest = version.bytes().fold(0x811c_9dc5_u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
-    format!(r#""digest":{digest},"#)
+    out.clear();
+    write!(out, r#""digest":{digest},"#).expect("a string takes any length");
 }
 
 /// The rest of a [`live::Change`], which is the same for every client that counts in `unit`.
-pub fn change_fields(run: RunId, author: &str, patches: &[Patch], unit: Unit) -> String {
+pub fn change_fields<'o>(out: &'o mut Vec<u8>, run: RunId, author: &str, patches: &[Patch], unit: Unit) -> &'o str {
     #[derive(Serialize)]
     struct Borrowed<'a> {
         at: u32,
@@ -41,11 +54,11 @@ pub fn change_fields(run: RunId, author: &str, patches: &[Patch], unit: Unit) ->
     fn is_zero(count: &u32) -> bool {
         *count == 0
     }
-    let mut out = Vec::with_capacity(128);
-    for piece in [r#""run":""#, &run.to_string(), r#"","author":"#] {
-        out.extend_from_slice(piece.as_bytes());
-    }
-    serde_json::to_writer(&mut out, author).expect("a vector takes any length");
+    out.clear();
+    out.extend_from_slice(br#""run":""#);
+    out.extend((0..16).rev().map(|digit| b"0123456789abcdef"[(run.0 >> (4 * digit)) as usize & 15]));
+    out.extend_from_slice(br#"","author":"#);
+    serde_json::to_writer(&mut *out, author).expect("a vector takes any length");
     out.extend_from_slice(br#","patches":"#);
     let patches = patches.iter().map(|patch| Borrowed {
         at: patch.at.get(unit),
@@ -53,10 +66,10 @@ pub fn change_fields(run: RunId, author: &str, patches: &[Patch], unit: Unit) ->
         insert: &patch.insert,
         writer: patch.writer.filter(|&writer| writer != run).map(|writer| writer.to_string()),
     });
-    serde::Serializer::collect_seq(&mut serde_json::Serializer::new(&mut out), patches)
+    serde::Serializer::collect_seq(&mut serde_json::Serializer::new(&mut *out), patches)
         .expect("a vector takes any length");
     out.extend_from_slice(b"}}");
-    String::from_utf8(out).expect("JSON is UTF-8")
+    str::from_utf8(out).expect("JSON is UTF-8")
 }
 
 /// Hunks all count in the older text, while each patch sees the text as those before it left it.
@@ -76,18 +89,22 @@ mod tests {
 
     #[test]
     fn a_change_put_together_from_pieces_is_what_the_types_would_write() {
-        let id = ChangeId { run: RunId(7), seq: 3, hash: [9; 32] };
+        let id = ChangeId { run: RunId(0xa7), seq: 3, hash: [9; 32] };
         let (at, none) = (Size { chars: 1, utf16: 2 }, Size::default());
         let patches = [
             Patch { at, delete: none, insert: "\"a\"\n".into(), writer: Some(RunId(8)) },
             Patch { at, delete: at, insert: "".into(), writer: None },
         ];
-        let fields = change_fields(id.run, "o\"neil", &patches, Unit::Utf16);
+        let (mut buffer, mut own, mut digest) = (Vec::new(), String::new(), String::new());
+        let fields = change_fields(&mut buffer, id.run, "o\"neil", &patches, Unit::Utf16);
+        own_fields(&mut own, 5, id, true);
+        digest_field(&mut digest, r#""version":"foobar","#);
+        let version = version_field(&mut String::new(), &id.into());
         let expected = PeerMessage::Change(live::Change {
             n: Some(5),
             id: Some(id.to_string()),
             repeated: true,
-            version: "foobar".into(),
+            version: Version::from(id).to_string(),
             digest: Some(0xbf9c_f968),
             run: id.run.to_string(),
             author: "o\"neil".into(),
@@ -96,9 +113,6 @@ mod tests {
                 live::Patch { at: 2, delete: 2, insert: "".into(), writer: None },
             ],
         });
-        assert_eq!(
-            [CHANGE, &own_fields(5, id, true), &version_field("foobar"), &digest_field("foobar"), &fields].concat(),
-            line(&expected)
-        );
+        assert_eq!([CHANGE, &own, &version, &digest, fields].concat(), line(&expected));
     }
 }

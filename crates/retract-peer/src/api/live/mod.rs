@@ -1,45 +1,43 @@
 //! The live socket. `retract_api::live` defines its messages.
 //!
-//! Each connection is one task: [`session`] turns its requests into changes, [`rooms`] turns each change that the
-//! node applies into one line for everyone on the document, and the task writes whatever its [`outbox`] holds.
+//! Each connection has a task, in which its [`session`] turns requests into changes. [`rooms`] turns each change that
+//! the node applies into one line for every [`outbox`] on the document, and the [`post`] writes those when they are due.
 
+mod client;
 mod lines;
 mod outbox;
+mod pacer;
+mod post;
 mod rooms;
 mod session;
 mod socket;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::response::Response;
 use bytes::Bytes;
-use futures_util::SinkExt;
 use hyper::upgrade::OnUpgrade;
-use retract_api::live::{ClientMessage, Hello, PeerMessage};
+use retract_api::live::{ClientMessage, Hello};
 use retract_api::{Code, Read};
 use retract_sync::DocId;
-use tokio::time::timeout;
-use tungstenite::Message;
+use tokio::time::{sleep, timeout};
 
-use self::outbox::{Outbox, Urgency};
+use self::outbox::Outbox;
 pub use self::rooms::Rooms;
 use self::session::Session;
-use self::socket::Sink;
 use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{Api, relay};
-use crate::net::pacer::Pacer;
 use crate::now_ms;
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// How long a closing connection gets to take its last lines.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
-/// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
-const ECHO_WAIT: Duration = Duration::from_millis(10);
-const HEARTBEAT: Duration = Duration::from_secs(5);
+/// The longest that a connection stays silent.
+const HEARTBEAT_MS: u64 = 5_000;
 
 pub(super) async fn connect(State(api): State<Api>, request: Request) -> Result<Response> {
     let (parts, _) = request.into_parts();
@@ -57,8 +55,7 @@ pub(super) async fn connect(State(api): State<Api>, request: Request) -> Result<
 
 async fn serve(api: Api, doc: Result<DocId>, upgrade: OnUpgrade) {
     let Ok(stream) = upgrade.await else { return };
-    let (mut sink, mut frames) = socket::open(stream).await;
-    let outbox = Arc::new(Outbox::default());
+    let (outbox, mut frames) = socket::open(stream, api.core.rooms().post.clone()).await;
     let read = async {
         let first = timeout(HELLO_WAIT, frames.next()).await;
         let Some(first) = first.map_err(|_| Failure::new(Code::Unauthorized, "no hello came"))?? else { return Ok(()) };
@@ -67,20 +64,18 @@ async fn serve(api: Api, doc: Result<DocId>, upgrade: OnUpgrade) {
         Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
     };
     tokio::select! {
-        // Writing last lets one frame carry all that the other branches produced in this turn.
         biased;
+        result = outbox.attend() => if result.is_err() { return },
         result = read => if let Err(failure) = result { outbox.fail(failure) },
-        () = outbox.closed() => {}
-        _ = write(&outbox, &mut sink, &api.core.0.pacer) => return,
+        () = break_silence(&outbox, HEARTBEAT_MS) => {}
     }
     let farewell = async {
-        if let Some(lines) = outbox.take() {
-            sink.send(Message::text(lines)).await?;
-        }
-        sink.close().await?;
+        outbox.finish().await?;
+        frames.close().await;
+        outbox.finish().await?;
         // Hanging up on unread data would reset the connection, and could destroy the last lines on their way.
         while let Ok(Some(_)) = frames.next().await {}
-        Ok::<_, tungstenite::Error>(())
+        std::io::Result::Ok(())
     };
     timeout(FAREWELL_WAIT, farewell).await.ok();
 }
@@ -95,20 +90,12 @@ async fn greet(api: Api, doc: DocId, line: &str) -> Result<(Handle, Hello)> {
     Ok((Handle::open(api, caller, doc, &read).await?, hello))
 }
 
-/// Sends all that has gathered as one frame, so that a busy connection costs fewer system calls per message.
-async fn write(outbox: &Outbox, sink: &mut Sink, pacer: &Pacer) -> Result<(), tungstenite::Error> {
-    let mut written = Instant::now();
-    let mut heartbeat = tokio::time::interval_at(tokio::time::Instant::now() + HEARTBEAT, HEARTBEAT);
+/// Sends a `pong` whenever the client has been told nothing for `most_ms`. Never ends.
+async fn break_silence(outbox: &Arc<Outbox>, most_ms: u64) {
+    let mut wait_ms = most_ms;
     loop {
-        tokio::select! {
-            biased;
-            () = outbox.holds(Urgency::Echo) => {}
-            _ = heartbeat.tick() => outbox.send(&PeerMessage::Pong {}),
-        }
-        timeout(ECHO_WAIT, outbox.holds(Urgency::News)).await.ok();
-        pacer.client_turn(&mut written, outbox.company()).await;
-        if let Some(lines) = outbox.take() {
-            sink.send(Message::text(lines)).await?;
-        }
+        sleep(Duration::from_millis(wait_ms)).await;
+        let quiet_ms = outbox.show_life(most_ms);
+        wait_ms = if quiet_ms < most_ms { most_ms - quiet_ms } else { most_ms };
     }
 }

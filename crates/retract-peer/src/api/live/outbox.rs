@@ -1,165 +1,329 @@
-//! The lines that wait to be written to one client.
+//! The lines that wait to be written to one client, and the socket that takes them.
+//!
+//! The [`Post`] writes each frame. Only when the socket is full does the connection's own task take over.
 
+use std::fmt::Write;
 use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
 use retract_api::live::{self, PeerMessage};
 use retract_api::{Code, limits};
+use tokio::io::AsyncWrite;
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use super::lines;
+use super::post::{Post, Urgency, Written};
 use crate::api::failure::Failure;
 
-#[derive(Default)]
-pub struct Outbox(Mutex<State>);
+/// A buffer that a large frame has grown past this is given back.
+const KEPT_BYTES: usize = 16 << 10;
 
-#[derive(Default)]
+pub struct Outbox {
+    post: Arc<Post>,
+    state: Mutex<State>,
+}
+
 struct State {
-    lines: String,
-    /// If the last line is a change that lacks its version: where that belongs, unless another such change follows.
-    version: Option<(usize, Arc<str>)>,
-    /// That of the most urgent line.
-    urgency: Option<Urgency>,
-    /// How many clients of this peer are on the document.
-    company: usize,
+    next: Frame,
+    /// Whole control frames, which follow it.
+    control: Vec<u8>,
+    socket: Pin<Box<dyn AsyncWrite + Send>>,
+    /// The bytes on their way into the socket, of which it has taken `sent`.
+    sending: Vec<u8>,
+    sent: usize,
+    /// The socket did not take them all, so the connection's task has to go on.
+    stuck: bool,
+    /// That of the most urgent line, and when the post will come for it.
+    booked: Option<(Urgency, u64)>,
+    written: Written,
     closed: bool,
-    /// The connection's one task, while it has nothing to write.
-    idle: Option<Waker>,
-    /// The same task, at any time. It may be stuck in a write to a client that does not read.
     task: Option<Waker>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    /// A client's own change, which is on its screen already.
-    Echo,
-    News,
+/// The text of a frame that is still gathering.
+#[derive(Default)]
+struct Frame {
+    lines: String,
+    /// If the last line is a change that lacks its version: where that belongs, unless another such change follows.
+    version_at: Option<usize>,
+    version: Option<Arc<str>>,
+    /// Each `saved` covers those before it, so a row of changes needs only the last.
+    saved: Option<u64>,
+}
+
+impl Frame {
+    fn begin_line(&mut self) {
+        if !self.lines.is_empty() {
+            self.lines.push('\n');
+        }
+    }
+
+    fn add(&mut self, pieces: &[&str]) {
+        self.begin_line();
+        pieces.iter().for_each(|piece| self.lines.push_str(piece));
+    }
+
+    fn end_row(&mut self) {
+        if let (Some(at), Some(version)) = (self.version_at.take(), self.version.take()) {
+            self.lines.insert_str(at, &version);
+        }
+    }
+
+    /// Writes out what has been put off.
+    fn settle(&mut self) {
+        self.end_row();
+        if let Some(n) = self.saved.take() {
+            self.begin_line();
+            write!(self.lines, r#"{{"saved":{{"n":{n}}}}}"#).expect("a string takes any length");
+        }
+    }
 }
 
 impl State {
-    fn end_row(&mut self) {
-        if let Some((at, version)) = self.version.take() {
-            self.lines.insert_str(at, &version);
+    /// Writes until nothing is left.
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            if self.sending.is_empty() {
+                self.seal();
+            }
+            if self.sending.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            while self.sent < self.sending.len() {
+                match ready!(self.socket.as_mut().poll_write(context, &self.sending[self.sent..]))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    taken => self.sent += taken,
+                }
+            }
+            ready!(self.socket.as_mut().poll_flush(context))?;
+            self.sent = 0;
+            self.sending.clear();
+            self.sending.shrink_to(KEPT_BYTES);
         }
+    }
+
+    fn seal(&mut self) {
+        self.booked = None;
+        self.next.settle();
+        let lines = &mut self.next.lines;
+        if !lines.is_empty() {
+            let header = FrameHeader { opcode: OpCode::Data(Data::Text), ..FrameHeader::default() };
+            header.format(lines.len() as u64, &mut self.sending).expect("a vector takes any length");
+            self.sending.extend_from_slice(lines.as_bytes());
+            lines.clear();
+            lines.shrink_to(KEPT_BYTES);
+        }
+        self.sending.append(&mut self.control);
+    }
+
+    fn wake(&mut self) {
+        self.task.take().into_iter().for_each(Waker::wake);
     }
 }
 
 impl Outbox {
-    /// Adds one message, given in pieces. One of any size is taken unless the client is already too far behind.
-    pub fn push(&self, pieces: &[&str]) {
-        self.add(pieces, Urgency::News, None);
+    pub fn new(post: Arc<Post>, socket: impl AsyncWrite + Send + 'static) -> Arc<Self> {
+        let state = State {
+            next: Frame::default(),
+            control: Vec::new(),
+            socket: Box::pin(socket),
+            sending: Vec::new(),
+            sent: 0,
+            stuck: false,
+            booked: None,
+            written: Written { any_ms: post.now_ms(), answer_ms: 0 },
+            closed: false,
+            task: None,
+        };
+        Arc::new(Self { post, state: Mutex::new(state) })
     }
 
-    /// As [`Outbox::push`], for a line that can wait for the news that it is saved.
-    pub fn echo(&self, pieces: &[&str]) {
-        self.add(pieces, Urgency::Echo, None);
+    /// Adds a message. One of any size is taken unless the client is already too far behind.
+    pub fn push(self: &Arc<Self>, urgency: Urgency, line: &str) {
+        self.add(urgency, |state| {
+            state.next.settle();
+            state.next.add(&[line]);
+        });
     }
 
-    /// As [`Outbox::push`], for a change that gets `version` after its first piece only if it ends a row of them.
-    pub fn push_sparse(&self, pieces: &[&str], version: &Arc<str>) {
-        self.add(pieces, Urgency::News, Some(version));
+    pub fn send(self: &Arc<Self>, message: &PeerMessage) {
+        self.push(Urgency::Now, &lines::line(message));
     }
 
-    fn add(&self, pieces: &[&str], urgency: Urgency, version: Option<&Arc<str>>) {
+    /// Adds a change, given in pieces.
+    pub fn change(self: &Arc<Self>, urgency: Urgency, pieces: &[&str]) {
+        self.add(urgency, |state| {
+            state.next.end_row();
+            state.next.add(pieces);
+        });
+    }
+
+    /// Adds a change that gets its version only if it ends a row of them. `fields` follow [`lines::CHANGE`].
+    pub fn sparse_change(self: &Arc<Self>, urgency: Urgency, fields: [&str; 2], version: &Arc<str>) {
+        self.add(urgency, |State { next, .. }| {
+            next.add(&[lines::CHANGE]);
+            (next.version_at, next.version) = (Some(next.lines.len()), Some(version.clone()));
+            next.lines.extend(fields);
+        });
+    }
+
+    pub fn saved(self: &Arc<Self>, n: u64) {
+        self.add(Urgency::Answer, |state| state.next.saved = Some(n));
+    }
+
+    /// Sends a `pong` if nothing has been written for so long. Returns how long nothing had been.
+    pub fn show_life(self: &Arc<Self>, after_ms: u64) -> u64 {
+        let quiet_ms = self.post.now_ms().saturating_sub(self.state().written.any_ms);
+        if quiet_ms >= after_ms {
+            self.send(&PeerMessage::Pong {});
+        }
+        quiet_ms
+    }
+
+    /// Adds what the WebSocket library has to say. That may be a goodbye, so a closed outbox takes it too.
+    pub fn control(self: &Arc<Self>, frames: &[u8]) -> io::Result<()> {
+        let mut state = self.state();
+        if state.control.len() > KEPT_BYTES {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        state.control.extend_from_slice(frames);
+        self.book(&mut state, Urgency::Now);
+        Ok(())
+    }
+
+    fn add(self: &Arc<Self>, urgency: Urgency, write: impl FnOnce(&mut State)) {
         let mut state = self.state();
         if state.closed {
             return;
         }
-        if state.lines.len() > limits::LIVE_BACKLOG_BYTES {
-            (state.lines, state.version) = (String::new(), None);
+        if state.next.lines.len() > limits::LIVE_BACKLOG_BYTES {
+            state.next = Frame::default();
             drop(state);
             return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
         }
-        if version.is_none() {
-            state.end_row();
-        }
-        if !state.lines.is_empty() {
-            state.lines.push('\n');
-        }
-        state.version = version.map(|version| (state.lines.len() + pieces[0].len(), version.clone()));
-        pieces.iter().for_each(|piece| state.lines.push_str(piece));
-        state.urgency = state.urgency.max(Some(urgency));
-        if let Some(task) = state.idle.take() {
-            task.wake();
+        write(&mut state);
+        self.book(&mut state, urgency);
+    }
+
+    fn book(self: &Arc<Self>, state: &mut State, urgency: Urgency) {
+        if !state.stuck && state.booked.is_none_or(|(most, _)| most < urgency) {
+            let booked_ms = state.booked.map(|(_, due_ms)| due_ms);
+            state.booked = Some((urgency, self.post.book(self, urgency, state.written, booked_ms)));
         }
     }
 
-    pub fn send(&self, message: &PeerMessage) {
-        self.push(&[&lines::line(message)]);
+    /// Writes one frame if one is due, and says whether it did.
+    pub fn write_due(&self, now_ms: u64) -> bool {
+        let mut state = self.state();
+        let Some((urgency, _)) = state.booked.filter(|&(_, due_ms)| due_ms <= now_ms && !state.stuck) else {
+            return false;
+        };
+        state.written.any_ms = now_ms;
+        if urgency >= Urgency::Answer {
+            state.written.answer_ms = now_ms;
+        }
+        if !matches!(state.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(()))) {
+            state.stuck = true;
+            state.wake();
+        }
+        true
     }
 
     /// Says why, and ends the connection.
-    pub fn fail(&self, failure: Failure) {
+    pub fn fail(self: &Arc<Self>, failure: Failure) {
         self.close(&PeerMessage::Error(Box::new(live::Failure { n: None, error: *failure.0 })));
     }
 
     /// Nothing is sent after `last`.
-    pub fn close(&self, last: &PeerMessage) {
+    pub fn close(self: &Arc<Self>, last: &PeerMessage) {
         self.send(last);
         let mut state = self.state();
         state.closed = true;
-        if let Some(task) = state.task.take() {
-            task.wake();
-        }
+        state.wake();
     }
 
-    pub fn company(&self) -> usize {
-        self.state().company
-    }
-
-    pub fn set_company(&self, clients: usize) {
-        self.state().company = clients;
-    }
-
-    pub fn take(&self) -> Option<String> {
-        let mut state = self.state();
-        state.end_row();
-        state.urgency = None;
-        Some(std::mem::take(&mut state.lines)).filter(|lines| !lines.is_empty())
-    }
-
-    /// Waits until it holds a line that is at least this urgent.
-    pub async fn holds(&self, urgency: Urgency) {
+    /// The part of the connection's task: writes what a full socket held up. Ends when the outbox is closed.
+    pub async fn attend(&self) -> io::Result<()> {
         poll_fn(|context| {
             let mut state = self.state();
-            if state.urgency >= Some(urgency) {
-                return Poll::Ready(());
+            if state.stuck {
+                state.stuck = state.poll_write(context)?.is_pending();
             }
-            state.idle = Some(context.waker().clone());
-            Poll::Pending
-        })
-        .await;
-    }
-
-    pub async fn closed(&self) {
-        poll_fn(|context| {
-            let mut state = self.state();
             if state.closed {
-                return Poll::Ready(());
+                return Poll::Ready(Ok(()));
             }
             state.task.get_or_insert_with(|| context.waker().clone());
             Poll::Pending
         })
-        .await;
+        .await
+    }
+
+    /// Takes no more messages, and writes those that are left.
+    pub async fn finish(&self) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut state = self.state();
+            (state.closed, state.stuck) = (true, true);
+            state.poll_write(context)
+        })
+        .await
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the lock panics")
+        self.state.lock().expect("no holder of the lock panics")
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures_util::StreamExt;
+    use tokio::io::DuplexStream;
+    use tokio_tungstenite::WebSocketStream;
+    use tungstenite::protocol::Role;
+
     use super::*;
 
-    #[test]
-    fn a_stalled_reader_is_dropped_with_its_backlog_and_told_why() {
-        let outbox = Outbox::default();
+    /// An outbox whose socket holds 64 bytes.
+    async fn connected() -> (Arc<Outbox>, WebSocketStream<DuplexStream>) {
+        let (post, (near, far)) = (Arc::<Post>::default(), tokio::io::duplex(64));
+        tokio::spawn(post.clone().deliver());
+        let outbox = Outbox::new(post, near);
+        let attended = outbox.clone();
+        tokio::spawn(async move { attended.attend().await.and(attended.finish().await) });
+        (outbox, WebSocketStream::from_raw_socket(far, Role::Client, None).await)
+    }
+
+    async fn frame(client: &mut WebSocketStream<DuplexStream>) -> String {
+        client.next().await.unwrap().unwrap().into_text().unwrap().to_string()
+    }
+
+    #[tokio::test]
+    async fn what_gathers_behind_a_full_socket_follows_as_one_frame_with_one_saved() {
+        let (outbox, mut client) = connected().await;
+        let long = "x".repeat(1_000);
+        outbox.push(Urgency::Now, &long);
+        while !outbox.state().stuck {
+            tokio::task::yield_now().await;
+        }
+        for n in 1..=2 {
+            outbox.sparse_change(Urgency::News, ["a", "}}"], &format!("v{n},").into());
+            outbox.saved(n);
+        }
+        assert_eq!(frame(&mut client).await, long);
+        assert_eq!(frame(&mut client).await, "{\"change\":{a}}\n{\"change\":{v2,a}}\n{\"saved\":{\"n\":2}}");
+    }
+
+    #[tokio::test]
+    async fn a_stalled_reader_is_dropped_with_its_backlog_and_told_why() {
+        let (outbox, mut client) = connected().await;
         let line = "x".repeat(1 << 20);
         for _ in 0..100 {
-            outbox.push(&[&line]);
+            outbox.push(Urgency::News, &line);
         }
-        let last = serde_json::from_str(&outbox.take().unwrap()).unwrap();
+        let last = serde_json::from_str(&frame(&mut client).await).unwrap();
         assert!(matches!(last, PeerMessage::Error(failure) if failure.error.code == Code::Unavailable));
         assert!(outbox.state().closed);
     }

@@ -3,30 +3,56 @@
 //! The node reports changes in order, but only when its driver next drains it. So the answer to a request waits here
 //! for its change to come by, and whatever is still waiting after a drain had no change of its own.
 
-use std::cell::LazyCell;
-use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use retract_api::limits;
 use retract_api::live::{Attributes, Elsewhere, PeerMessage};
-use retract_sync::{Changed, DocId, Node, Time};
-use retract_text::{ChangeId, Document, RunId, Unit};
+use retract_sync::{Changed, DocId, Need, Node, Outcome, Ticket, Time};
+use retract_text::{Document, RunId, Version};
+use rustc_hash::FxHashMap;
 
+use super::client::{Answer, Client, Unsaved};
 use super::lines;
 use super::outbox::Outbox;
+use super::post::{Post, Urgency};
 use crate::access::Gate;
-use crate::api::extract::Caller;
 use crate::api::handle::check_access;
+use crate::api::pace::Account;
 use crate::api::views;
 
-/// Locked only while the node is, or alone.
-#[derive(Default)]
-pub struct Rooms(Mutex<State>);
+/// Encoding a large change leaves no more than this behind.
+const SCRATCH_BYTES: usize = 16 << 10;
+
+pub struct Rooms {
+    /// Locked only while the node is, or alone.
+    state: Mutex<State>,
+    pub(super) post: Arc<Post>,
+    /// Pays for every welcome and resend, so that a crowd at the door leaves time for those inside.
+    pub(super) door: Account,
+}
+
+impl Default for Rooms {
+    fn default() -> Self {
+        Self { state: Mutex::default(), post: Arc::default(), door: Account::for_crowd() }
+    }
+}
 
 #[derive(Default)]
 struct State {
-    rooms: HashMap<DocId, Room>,
+    rooms: FxHashMap<DocId, Room>,
     /// Documents on which an answer has been queued since the last flush.
     answering: Vec<DocId>,
+    /// Whose request each question to the node is about.
+    saving: FxHashMap<Ticket, (DocId, Arc<Outbox>)>,
+    scratch: Scratch,
+}
+
+/// The pieces of the change that is being announced, kept to save allocating them.
+#[derive(Default)]
+struct Scratch {
+    text: String,
+    digest: String,
+    by_unit: [Vec<u8>; 2],
 }
 
 struct Room {
@@ -41,57 +67,53 @@ impl Room {
     }
 }
 
-pub(super) struct Client {
-    outbox: Arc<Outbox>,
-    caller: Caller,
-    unit: Unit,
-    sparse: bool,
-    answers: VecDeque<Answer>,
-    /// Its latest presence message, for those who join later.
-    presence: Option<String>,
-}
-
-pub(super) enum Answer {
-    Change { n: u64, id: ChangeId },
-    Line(String),
-}
-
-impl Client {
-    pub fn new(outbox: Arc<Outbox>, caller: Caller, unit: Unit, sparse: bool) -> Self {
-        Self { outbox, caller, unit, sparse, answers: VecDeque::new(), presence: None }
-    }
-
-    /// Sends the first `count` answers, none of which has a change still to come.
-    fn send_answers(&mut self, count: usize, version: &str) {
-        for answer in self.answers.drain(..count) {
-            match answer {
-                Answer::Line(line) => self.outbox.push(&[&line]),
-                Answer::Change { n, id } => {
-                    let rest = lines::change_fields(id.run, self.caller.author(), &[], self.unit);
-                    self.outbox.push(&[lines::CHANGE, &lines::own_fields(n, id, true), version, &rest]);
-                }
-            }
-        }
-    }
-}
-
 impl Rooms {
+    /// Writes to the clients' sockets, for as long as the peer runs.
+    pub fn deliver(&self) -> impl Future<Output = ()> + use<> {
+        self.post.clone().deliver()
+    }
+
     /// Tells everyone on the document of a change.
     pub fn changed(&self, node: &mut Node, now: Time, changed: Changed) {
-        let mut state = self.state();
-        let Some(room) = state.rooms.get_mut(&changed.doc) else { return };
+        let State { rooms, scratch, .. } = &mut *self.state();
+        let Some(room) = rooms.get_mut(&changed.doc) else { return };
         // Only a change without patches can restrict the document, and nothing after it may reach those shut out.
         if changed.patches.is_empty() {
             check_all(node, changed.doc, &room.clients);
         }
-        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, room)) {
+        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, room, scratch)) {
             room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
+        }
+        scratch
+            .by_unit
+            .iter_mut()
+            .filter(|fields| fields.capacity() > SCRATCH_BYTES)
+            .for_each(|fields| *fields = Vec::new());
+    }
+
+    /// Takes the node's word on whether a client's request is saved. That may take as long as a laptop is offline.
+    pub fn done(&self, node: &mut Node, now: Time, ticket: Ticket, result: Result<Outcome, retract_sync::Error>) {
+        let State { rooms, saving, .. } = &mut *self.state();
+        let Some((doc, outbox)) = saving.remove(&ticket) else { return };
+        let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(&outbox)) else { return };
+        let Some(request) = client.unsaved.iter_mut().find(|request| request.ticket == Some(ticket)) else { return };
+        match result {
+            Ok(Outcome::Saved(true)) => {
+                request.ticket = None;
+                client.confirm();
+            }
+            Ok(_) => {
+                let ticket = node.request(now, Need::Saved { doc, change: request.change }, limits::WAIT_MS);
+                request.ticket = Some(ticket);
+                saving.insert(ticket, (doc, outbox));
+            }
+            Err(error) => outbox.fail(error.into()),
         }
     }
 
     /// Sends the answers that are still waiting. Call it after each drain of the node.
     pub fn flush(&self) {
-        let State { rooms, answering } = &mut *self.state();
+        let State { rooms, answering, .. } = &mut *self.state();
         for doc in answering.drain(..) {
             let Some(Room { clients, version }) = rooms.get_mut(&doc) else { continue };
             clients.iter_mut().for_each(|client| client.send_answers(client.answers.len(), version));
@@ -115,7 +137,7 @@ impl Rooms {
             && let Ok(message @ PeerMessage::Presence(_)) = serde_json::from_slice(bytes)
         {
             let line = lines::line(&message);
-            room.clients.iter().for_each(|client| client.outbox.push(&[&line]));
+            room.clients.iter().for_each(|client| client.tell(Urgency::Cursor, &line));
         }
     }
 
@@ -135,20 +157,18 @@ impl Rooms {
     }
 
     /// The node must have been drained, and `version` be its present one.
-    pub(super) fn join(&self, doc: DocId, version: &str, client: Client) {
-        let mut state = self.state();
-        let Room { clients, .. } =
-            state.rooms.entry(doc).or_insert(Room { clients: Vec::new(), version: lines::version_field(version) });
-        clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.outbox.push(&[line]));
+    pub(super) fn join(&self, doc: DocId, version: &Version, client: Client) {
+        let State { rooms, scratch, .. } = &mut *self.state();
+        let new = || Room { clients: Vec::new(), version: lines::version_field(&mut scratch.text, version) };
+        let Room { clients, .. } = rooms.entry(doc).or_insert_with(new);
+        clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.tell(Urgency::Cursor, line));
         clients.push(client);
-        clients.iter().for_each(|client| client.outbox.set_company(clients.len()));
     }
 
     pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {
         let mut state = self.state();
         let Some(Room { clients, .. }) = state.rooms.get_mut(&doc) else { return };
         clients.retain(|client| !Arc::ptr_eq(&client.outbox, outbox));
-        clients.iter().for_each(|client| client.outbox.set_company(clients.len()));
         if clients.is_empty() {
             state.rooms.remove(&doc);
         }
@@ -156,10 +176,10 @@ impl Rooms {
 
     /// Queues an answer. One with a change must be queued while the node is still locked from making it.
     pub(super) fn answer(&self, doc: DocId, outbox: &Arc<Outbox>, answer: Answer) {
-        let State { rooms, answering } = &mut *self.state();
+        let State { rooms, answering, .. } = &mut *self.state();
         let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return };
         match answer {
-            Answer::Line(line) if client.answers.is_empty() => outbox.push(&[&line]),
+            Answer::Line(line) if client.answers.is_empty() => outbox.push(Urgency::Now, &line),
             answer => {
                 if client.answers.is_empty() {
                     answering.push(doc);
@@ -169,19 +189,31 @@ impl Rooms {
         }
     }
 
+    /// Has the client told, in order, as these requests become saved. Returns how many confirmations it is owed.
+    pub(super) fn confirm(&self, doc: DocId, outbox: &Arc<Outbox>, requests: impl Iterator<Item = Unsaved>) -> usize {
+        let State { rooms, saving, .. } = &mut *self.state();
+        let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return 0 };
+        for request in requests {
+            saving.extend(request.ticket.map(|ticket| (ticket, (doc, outbox.clone()))));
+            client.unsaved.push_back(request);
+        }
+        client.confirm();
+        client.unsaved.len()
+    }
+
     /// Shows one client's cursor to the others on this peer.
     pub(super) fn show(&self, doc: DocId, outbox: &Arc<Outbox>, line: &str) {
         for client in self.state().rooms.get_mut(&doc).into_iter().flat_map(|room| &mut room.clients) {
             if Arc::ptr_eq(&client.outbox, outbox) {
                 client.presence = Some(line.to_owned());
             } else {
-                client.outbox.push(&[line]);
+                client.tell(Urgency::Cursor, line);
             }
         }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the lock panics")
+        self.state.lock().expect("no holder of the lock panics")
     }
 }
 
@@ -193,16 +225,21 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
     }
 }
 
-fn announce(document: &Document, changed: &Changed, room: &mut Room) {
-    let Changed { id, patches, .. } = changed;
-    let plain = changed.version.to_string();
-    let (version, digest) = (lines::version_field(&plain), LazyCell::new(|| lines::digest_field(&plain)));
+fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &mut Scratch) {
+    let (Changed { id, patches, .. }, Scratch { text, digest, by_unit }) = (changed, scratch);
+    let version = lines::version_field(text, &changed.version);
     let author = document.signature(id.run).map_or("", |signature| &signature.author);
     let notices = notices(document, id.run, patches.is_empty());
-    let mut by_unit = [None, None];
+    // Only a revert has both, and somebody is watching for it.
+    let urgency = if patches.is_empty() || notices.is_empty() { Urgency::News } else { Urgency::Now };
+    let (mut buffers, mut encoded) = (by_unit.each_mut().map(Some), [""; 2]);
+    digest.clear();
     for client in &mut room.clients {
         let unit = client.unit;
-        let fields = by_unit[unit as usize].get_or_insert_with(|| lines::change_fields(id.run, author, patches, unit));
+        if let Some(buffer) = buffers[unit as usize].take() {
+            encoded[unit as usize] = lines::change_fields(buffer, id.run, author, patches, unit);
+        }
+        let fields = encoded[unit as usize];
         let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
             Answer::Change { n, id: asked } if asked == id => Some((index, *n)),
             _ => None,
@@ -211,12 +248,20 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room) {
             Some((index, n)) => {
                 client.send_answers(index, &room.version);
                 client.answers.pop_front();
-                client.outbox.echo(&[lines::CHANGE, &lines::own_fields(n, *id, false), &version, fields]);
+                lines::own_fields(text, n, *id, false);
+                let version = if client.write_only { "" } else { &version };
+                client.outbox.change(Urgency::Echo, &[lines::CHANGE, text, version, fields]);
             }
-            None if client.sparse => client.outbox.push_sparse(&[lines::CHANGE, &digest, fields], &version),
-            None => client.outbox.push(&[lines::CHANGE, &version, fields]),
+            None if client.write_only => {}
+            None if client.sparse => {
+                if digest.is_empty() {
+                    lines::digest_field(digest, &version);
+                }
+                client.outbox.sparse_change(urgency, [digest, fields], &version);
+            }
+            None => client.outbox.change(urgency, &[lines::CHANGE, &version, fields]),
         }
-        notices.iter().for_each(|notice| client.outbox.push(&[notice]));
+        notices.iter().for_each(|notice| client.tell(urgency, notice));
     }
     room.version = version;
 }

@@ -1,27 +1,24 @@
 //! One client's requests, from its welcome until it leaves.
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use retract_api::live::{
     self, ClientMessage, Cursor, Hello, LiveEdit, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
 };
 use retract_api::{Code, limits};
-use retract_sync::{EditRequest, Node, Time, Writer};
+use retract_sync::{EditRequest, Need, Node, Time, Writer};
 use retract_text::{ChangeId, OwnUndo, RunId, Version};
-use tokio::sync::mpsc;
 use tungstenite::Utf8Bytes;
 
-use super::lines;
+use super::client::{Answer, Client, Unsaved};
 use super::outbox::Outbox;
-use super::rooms::{Answer, Client};
 use super::socket::Frames;
+use super::{break_silence, lines};
 use crate::access::Denied;
-
 use crate::api::extract::{parse_change, parse_run, parse_version, wait_ms};
 use crate::api::failure::{Failure, Result};
-use crate::api::handle::{Handle, check_access, is_far, saved};
+use crate::api::handle::{Handle, check_access, is_far};
 use crate::api::{edits, runs, views};
 use crate::clock::{now_ms, random};
 
@@ -31,15 +28,12 @@ const MAX_UNSAVED: usize = 100_000;
 const TURN: usize = 64;
 /// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
 const OPEN_WAIT_MS: u64 = 300;
-
-type Saving = Pin<Box<dyn Future<Output = Result<bool>> + Send + Sync>>;
-
-/// A request that is not yet saved, with those before it on which its change builds.
-struct Unsaved {
-    n: u64,
-    change: ChangeId,
-    saving: Saving,
-}
+/// How long a peer waits for the version that a returning client names, before it sends the whole text instead.
+const SINCE_WAIT_MS: u64 = 30;
+/// How long after its return a client's requests are taken for resends, which cost more than new ones.
+const RESENDING: Duration = Duration::from_secs(1);
+/// While a request is held up, its client hears a sign of life this often, and so does not take the peer for dead.
+const PULSE_MS: u64 = 50;
 
 pub struct Session {
     handle: Handle,
@@ -55,38 +49,42 @@ pub struct Session {
     previous_was_far: bool,
     /// The newest requests of this turn, whose saving nobody has asked for yet.
     written: Vec<(u64, ChangeId)>,
+    /// When it came back with `since`, if just now. Its first requests may be ones that another peer has had.
+    returned: Option<Instant>,
 }
 
 impl Session {
     /// Sends the welcome and enters the room in one step, so that no change falls between them.
     pub async fn join(handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
-        let since = hello.since.map(|since| parse_version("since", &since)).transpose()?;
+        let since = hello.since.as_deref().map(|since| parse_version("since", since)).transpose()?;
+        if let Some(since) = since.as_ref().filter(|_| !hello.write_only && !hello.stale) {
+            // The client's last peer was probably only a moment ahead of this one. If not, it gets the whole text.
+            handle.await_version(since, SINCE_WAIT_MS).await.ok();
+        }
+        let returned = since.is_some().then(Instant::now);
         let (doc, unit) = (handle.doc, handle.unit);
         let enter = |node: &mut Node, now| {
             check_access(node, doc, &handle.caller)?;
             let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
-            let welcome = node.read(now, doc, |document| {
-                let since = since.filter(|since| !is_far(document, since));
+            let (version, welcome) = node.read(now, doc, |document| {
+                let since = since.filter(|since| !hello.write_only && !is_far(document, since));
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
-                Welcome {
-                    version: document.version().to_string(),
-                    text: hunks.is_none().then(|| handle.text(document)),
+                let version = document.version();
+                let welcome = Welcome {
+                    version: version.to_string(),
+                    text: (hunks.is_none() && !hello.write_only).then(|| handle.text(document)),
                     patches: lines::patches(hunks.unwrap_or_default(), unit),
                     title: views::title(document),
                     authors: views::authors(document),
                     replicas,
                     peer,
                     read_only: handle.caller.0.read_only,
-                }
+                };
+                (version, welcome)
             })?;
             node.watch(doc)?;
-            let version = welcome.version.clone();
             outbox.send(&PeerMessage::Welcome(Box::new(welcome)));
-            handle.api.core.rooms().join(
-                doc,
-                &version,
-                Client::new(outbox.clone(), handle.caller.clone(), unit, hello.sparse),
-            );
+            handle.api.core.rooms().join(doc, &version, Client::new(outbox.clone(), handle.caller.clone(), &hello));
             Ok::<_, Failure>(())
         };
         let enter = async {
@@ -94,7 +92,7 @@ impl Session {
             handle.api.core.flush();
             handle.api.core.with(enter)
         };
-        handle.api.pace.account(&handle.caller).meter(enter).await?;
+        handle.api.pace.account(&handle.caller).meter(handle.api.core.rooms().door.meter(enter)).await?;
         let (writer, name) = (handle.caller.writer(), format!("{:016x}", u64::from_le_bytes(random())));
         Ok(Self {
             handle,
@@ -106,6 +104,7 @@ impl Session {
             previous: None,
             previous_was_far: false,
             written: Vec::new(),
+            returned,
         })
     }
 
@@ -117,19 +116,27 @@ impl Session {
         frames.charge_to(account.clone());
         // A revocation that came during the welcome found nobody in the room.
         handle.api.core.gate().recheck(&handle.caller.0, now_ms())?;
-        let (to_confirm, unsaved) = mpsc::channel(MAX_UNSAVED);
         let read = async {
             let mut frame = Utf8Bytes::from(first);
             loop {
                 let mut messages = frame.lines().peekable();
                 while messages.peek().is_some() {
-                    account.wait_turn().await;
-                    account.meter(self.take_turn(&mut messages, &to_confirm)).await?;
+                    self.returned.take_if(|returned| returned.elapsed() > RESENDING);
+                    let returning = self.returned.is_some();
+                    let turn = async {
+                        account.wait_turn().await;
+                        let turn = account.meter(self.take_turn(&mut messages));
+                        if returning { Box::pin(handle.api.core.rooms().door.meter(turn)).await } else { turn.await }
+                    };
+                    tokio::select! {
+                        biased;
+                        result = turn => result?,
+                        () = break_silence(&outbox, PULSE_MS) => {}
+                    }
                     if messages.peek().is_some() {
                         tokio::task::yield_now().await;
                     }
                 }
-
                 drop(frame);
                 let Some(next) = frames.next().await? else { return Ok(()) };
                 frame = next;
@@ -139,16 +146,11 @@ impl Session {
         tokio::select! {
             biased;
             () = tokio::time::sleep(life) => Err(Denied::Expired.into()),
-            result = confirm(&handle, &outbox, unsaved) => result,
             result = read => result,
         }
     }
 
-    async fn take_turn(
-        &mut self,
-        messages: &mut std::iter::Peekable<std::str::Lines<'_>>,
-        to_confirm: &mpsc::Sender<Unsaved>,
-    ) -> Result<()> {
+    async fn take_turn(&mut self, messages: &mut std::iter::Peekable<std::str::Lines<'_>>) -> Result<()> {
         for line in messages.take(TURN) {
             if line.trim().is_empty() {
                 continue;
@@ -157,11 +159,23 @@ impl Session {
                 serde_json::from_str(line).map_err(|error| Failure::bad(format!("a message is not valid: {error}")));
             self.take(message?).await?;
         }
-        for (n, change) in self.written.drain(..) {
-            let saving = Box::pin(saved(&self.handle.api, self.handle.doc, change, limits::WAIT_MS));
-            to_confirm.send(Unsaved { n, change, saving }).await.ok();
+        while self.confirm() >= MAX_UNSAVED {
+            tokio::time::sleep(Duration::from_millis(PULSE_MS)).await;
         }
         Ok(())
+    }
+
+    /// Asks for word of the saving of this turn's requests. Returns how many the client is still waiting for.
+    fn confirm(&mut self) -> usize {
+        let (core, doc) = (&self.handle.api.core, self.handle.doc);
+        core.with(|node, now| {
+            let ask = |(n, change)| Unsaved {
+                n,
+                change,
+                ticket: Some(node.request(now, Need::Saved { doc, change }, limits::WAIT_MS)),
+            };
+            core.rooms().confirm(doc, &self.outbox, self.written.drain(..).map(ask))
+        })
     }
 
     async fn take(&mut self, message: ClientMessage) -> Result<()> {
@@ -194,10 +208,15 @@ impl Session {
         let (handle, label) = (&self.handle, (!open.automatic).then_some(open.label.as_str()));
         handle.caller.require_writer()?;
         let opening = handle.with(|node, now| runs::begin(node, now, handle.doc, &self.writer, label, None)).await?;
-        handle.saved(opening, OPEN_WAIT_MS).await?;
+        let is_saved = handle.saved(opening, OPEN_WAIT_MS).await?;
         self.run = Some(opening.run);
         self.say(&PeerMessage::Opened(Opened { n: open.n, run: opening.run.to_string() }));
-        self.written.push((open.n, opening));
+        if is_saved && self.written.is_empty() {
+            let saved = Unsaved { n: open.n, change: opening, ticket: None };
+            handle.api.core.rooms().confirm(handle.doc, &self.outbox, [saved].into_iter());
+        } else {
+            self.written.push((open.n, opening));
+        }
         Ok(())
     }
 
@@ -299,16 +318,4 @@ impl Drop for Session {
         core.rooms().leave(doc, &self.outbox);
         core.with(|node, _| node.unwatch(doc));
     }
-}
-
-/// Tells the client, in order, as its requests become saved. That may take as long as a laptop is offline.
-async fn confirm(handle: &Handle, outbox: &Arc<Outbox>, mut unsaved: mpsc::Receiver<Unsaved>) -> Result<()> {
-    while let Some(Unsaved { n, change, saving }) = unsaved.recv().await {
-        let mut is_saved = saving.await?;
-        while !is_saved {
-            is_saved = handle.saved(change, limits::WAIT_MS).await?;
-        }
-        handle.api.core.rooms().answer(handle.doc, outbox, Answer::Line(format!(r#"{{"saved":{{"n":{n}}}}}"#)));
-    }
-    Ok(())
 }

@@ -11,23 +11,22 @@ use std::task::{Context, Poll, ready};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
-use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use retract_api::{Code, limits};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf};
 use tokio_tungstenite::WebSocketStream;
 use tungstenite::protocol::{Role, WebSocketConfig};
 use tungstenite::{Message, Utf8Bytes};
 
+use super::outbox::Outbox;
+use super::post::Post;
 use crate::api::failure::{Failure, Result};
 use crate::api::pace::{Account, Held};
 
 /// The library clears its whole read buffer before each read, so a large one costs time as well as memory.
 const READ_BUFFER_BYTES: usize = 2 << 10;
-
-pub type Sink = SplitSink<WebSocketStream<Counted>, Message>;
 
 /// The reply that accepts a request for a WebSocket. One that another peer tunnels comes as an HTTP/2 CONNECT.
 pub fn accept(parts: &Parts) -> Result<(OnUpgrade, Response)> {
@@ -47,20 +46,22 @@ pub fn accept(parts: &Parts) -> Result<(OnUpgrade, Response)> {
     accepted().ok_or_else(|| Failure::bad("this route takes only a WebSocket"))
 }
 
-pub async fn open(stream: Upgraded) -> (Sink, Frames) {
+pub async fn open(stream: Upgraded, post: Arc<Post>) -> (Arc<Outbox>, Frames) {
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .write_buffer_size(0)
         .max_frame_size(Some(limits::REQUEST_BYTES))
         .max_message_size(Some(limits::REQUEST_BYTES));
     let intake = Arc::new(Intake::default());
-    let counted = Counted { stream: TokioIo::new(stream), intake: intake.clone() };
-    let (sink, messages) = WebSocketStream::from_raw_socket(counted, Role::Server, Some(config)).await.split();
-    (sink, Frames { messages, intake })
+    let (stream, writing) = tokio::io::split(TokioIo::new(stream));
+    let outbox = Outbox::new(post, writing);
+    let counted = Counted { stream, outbox: outbox.clone(), intake: intake.clone() };
+    let messages = WebSocketStream::from_raw_socket(counted, Role::Server, Some(config)).await;
+    (outbox, Frames { messages, intake })
 }
 
 pub struct Frames {
-    messages: SplitStream<WebSocketStream<Counted>>,
+    messages: WebSocketStream<Counted>,
     intake: Arc<Intake>,
 }
 
@@ -68,6 +69,11 @@ impl Frames {
     /// Allows frames of full size from now on, at this author's expense.
     pub fn charge_to(&self, account: Arc<Account>) {
         self.intake.state().account = Some(account);
+    }
+
+    /// Adds the closing frame to the outbox.
+    pub async fn close(&mut self) {
+        SinkExt::close(&mut self.messages).await.ok();
     }
 
     /// The next text frame, or `None` once the client has gone. It counts as held until this is called again.
@@ -129,8 +135,10 @@ impl Intake {
     }
 }
 
-pub struct Counted {
-    stream: TokioIo<Upgraded>,
+/// The library's view of the socket. It reads every frame, but writes only control frames, and those to the outbox.
+struct Counted {
+    stream: ReadHalf<TokioIo<Upgraded>>,
+    outbox: Arc<Outbox>,
     intake: Arc<Intake>,
 }
 
@@ -147,15 +155,15 @@ impl AsyncRead for Counted {
 }
 
 impl AsyncWrite for Counted {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, frames: &[u8]) -> Poll<io::Result<usize>> {
+        Poll::Ready(self.outbox.control(frames).map(|()| frames.len()))
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }

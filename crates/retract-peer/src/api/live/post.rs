@@ -1,0 +1,151 @@
+//! Writes to every live socket of a peer, from one task with one timer.
+//!
+//! A notice thus wakes no connection's task and sets no timer of its own, however many clients it is for.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use super::outbox::Outbox;
+use super::pacer::Pacer;
+
+/// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
+const ECHO_WAIT_MS: u64 = 8;
+
+/// How soon a line has to leave. A frame leaves with its most urgent line.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A client's own change, which is on its screen already.
+    Echo,
+    /// Others' cursors, which usually find a change to ride with.
+    Cursor,
+    /// Held if more is likely to follow soon.
+    News,
+    /// What the client is waiting for. It leaves at once, but not twice within one hold.
+    Answer,
+    /// A revert, a refusal, a sign of life.
+    Now,
+}
+
+/// When a socket was last written to, on the [`Post`]'s clock.
+#[derive(Clone, Copy, Default)]
+pub struct Written {
+    pub any_ms: u64,
+    pub answer_ms: u64,
+}
+
+pub struct Post {
+    epoch: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    pacer: Pacer,
+    ready: Vec<Weak<Outbox>>,
+    /// By when they are due. An outbox that was written sooner stays listed, and is skipped.
+    held: BTreeMap<u64, Vec<Weak<Outbox>>>,
+    task: Option<Waker>,
+}
+
+impl Default for Post {
+    fn default() -> Self {
+        Self { epoch: Instant::now(), state: Mutex::default() }
+    }
+}
+
+impl Post {
+    pub fn now_ms(&self) -> u64 {
+        self.epoch.elapsed().as_millis() as u64
+    }
+
+    /// Books a write for a line of this urgency, unless the one booked for `booked_ms` is soon enough. Returns its time.
+    pub fn book(&self, outbox: &Arc<Outbox>, urgency: Urgency, written: Written, booked_ms: Option<u64>) -> u64 {
+        let (now_ms, mut state) = (self.now_ms(), self.state());
+        let due_ms = due_ms(urgency, written, now_ms, state.pacer.hold_ms(now_ms));
+        if let Some(booked_ms) = booked_ms.filter(|&booked_ms| booked_ms <= due_ms) {
+            return booked_ms;
+        }
+        let is_first = due_ms <= now_ms || state.held.first_key_value().is_none_or(|(&first_ms, _)| due_ms < first_ms);
+        let list = if due_ms <= now_ms { &mut state.ready } else { state.held.entry(due_ms).or_default() };
+        list.push(Arc::downgrade(outbox));
+        if let Some(task) = state.task.take_if(|_| is_first) {
+            task.wake();
+        }
+        due_ms
+    }
+
+    /// Never ends.
+    pub async fn deliver(self: Arc<Self>) {
+        let (mut alarm, mut alarm_ms) = (pin!(tokio::time::sleep(Duration::ZERO)), 0);
+        let mut due = Vec::new();
+        let deliver = poll_fn(|context| {
+            let now_ms = self.now_ms();
+            let late_ms = self.take_due(now_ms, &mut due);
+            let frames = due.drain(..).filter(|outbox| outbox.upgrade().is_some_and(|it| it.write_due(now_ms))).count();
+            let mut state = self.state();
+            state.pacer.count(now_ms, frames as u64, late_ms);
+            state.task = Some(context.waker().clone());
+            if let Some((&next_ms, _)) = state.held.first_key_value() {
+                if std::mem::replace(&mut alarm_ms, next_ms) != next_ms {
+                    alarm.as_mut().reset((self.epoch + Duration::from_millis(next_ms)).into());
+                }
+                if alarm.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
+            }
+            Poll::Pending
+        });
+        // The runtime would otherwise make every socket after the 128th of a round look full.
+        tokio::task::unconstrained(deliver).await
+    }
+
+    /// Returns how long the oldest is overdue.
+    fn take_due(&self, now_ms: u64, due: &mut Vec<Weak<Outbox>>) -> u64 {
+        let (mut state, mut late_ms) = (self.state(), 0);
+        due.append(&mut state.ready);
+        while let Some(first) = state.held.first_entry().filter(|first| *first.key() <= now_ms) {
+            late_ms = late_ms.max(now_ms - first.key());
+            due.extend(first.remove());
+        }
+        late_ms
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// Held frames leave on a beat that all sockets share, since a burst of packets costs less than as many apart.
+fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 {
+    let beat_after = |wait_ms: u64| (now_ms + wait_ms + 1).next_multiple_of(hold_ms.max(1));
+    match urgency {
+        // Most of these bookings are overtaken, so they share few alarms.
+        Urgency::Echo if hold_ms == 0 => (now_ms + ECHO_WAIT_MS).next_multiple_of(ECHO_WAIT_MS),
+        Urgency::Echo => beat_after(ECHO_WAIT_MS),
+        Urgency::Cursor if hold_ms > 0 => beat_after(2 * hold_ms),
+        Urgency::News if now_ms < written.any_ms + 2 * hold_ms => beat_after(0),
+        Urgency::Answer if now_ms < written.answer_ms + hold_ms => beat_after(0),
+        _ => now_ms,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_socket_of_a_busy_peer_waits() {
+        let wait =
+            |urgency, any_ms, answer_ms, hold_ms| due_ms(urgency, Written { any_ms, answer_ms }, 100, hold_ms) - 100;
+        assert_eq!(wait(Urgency::News, 100, 100, 0), 0);
+        assert_eq!(wait(Urgency::News, 99, 0, 9), 8);
+        assert_eq!(wait(Urgency::News, 50, 0, 9), 0);
+        assert_eq!(wait(Urgency::Answer, 99, 50, 9), 0);
+        assert_eq!(wait(Urgency::Answer, 99, 99, 9), 8);
+        assert_eq!(wait(Urgency::Now, 100, 100, 9), 0);
+    }
+}
