@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::codec::{Reader, Sink};
+use crate::codec::{Bytes, Reader, Sink};
 use crate::ids::tag_of;
 use crate::{AuthorKind, ChangeId, Error, Hash, Key, RunId, Signature};
 
@@ -22,9 +22,6 @@ const HAS_EFFECTS: u8 = 32;
 
 const NOT_CANONICAL: Error = Error::Malformed("a change is not in its canonical encoding");
 
-/// A keystroke fits without an allocation.
-pub(crate) type Bytes = SmallVec<[u8; 72]>;
-
 /// One change in its canonical encoding. The same bytes go to the log and to other peers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
@@ -37,7 +34,8 @@ impl Change {
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let mut reader = Reader::new(bytes);
         let header = Header::read(&mut reader)?;
-        let place = header.place();
+        let place = header.place.first();
+        header.read_rest(&mut reader, |_| Ok(()))?;
         let mut count = 0u32;
         while !reader.is_empty() {
             WireOp::read(&mut reader, place.map(|(run, _)| run))?;
@@ -52,16 +50,19 @@ impl Change {
     }
 
     /// Names well-formed bytes that hold `count` operations from `place` on, or that open a run.
+    #[inline(always)]
     pub(crate) fn seal(bytes: Bytes, place: Option<(RunId, u32)>, count: u32) -> Self {
         let hash: Hash = blake3::hash(&bytes).into();
         let (run, seq) = place.unwrap_or((RunId(tag_of(&hash)), 0));
         Self { id: ChangeId { run, seq: seq + count - 1, hash }, bytes }
     }
 
+    #[inline]
     pub fn id(&self) -> ChangeId {
         self.id
     }
 
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -143,45 +144,48 @@ pub(crate) enum Place {
     },
 }
 
-pub(crate) struct Header {
-    pub place: Place,
-    /// Sorted, and without `prev`.
-    pub parents: SmallVec<[ChangeId; 2]>,
-    pub key: Option<Key>,
-}
-
-impl Header {
+impl Place {
     /// The run and the place of the first operation, unless the change opens a run.
-    pub fn place(&self) -> Option<(RunId, u32)> {
-        match &self.place {
-            Place::Opens(_) => None,
-            Place::Follows { prev, .. } => Some((prev.run, prev.seq.saturating_add(1))),
+    #[inline(always)]
+    pub fn first(&self) -> Option<(RunId, u32)> {
+        match self {
+            Self::Opens(_) => None,
+            Self::Follows { prev, .. } => Some((prev.run, prev.seq.saturating_add(1))),
         }
     }
 
+    /// `parents` are sorted, and without `prev`.
     #[inline(always)]
-    pub fn write(&self, out: &mut Bytes) {
-        let flags = FORMAT << 4 | flag(self.key.is_some(), KEYED) | flag(!self.parents.is_empty(), HAS_PARENTS);
-        match &self.place {
-            Place::Opens(opening) => {
+    pub fn write_header(&self, parents: &[ChangeId], key: Option<Key>, out: &mut Bytes) {
+        let flags = FORMAT << 4 | flag(key.is_some(), KEYED) | flag(!parents.is_empty(), HAS_PARENTS);
+        match self {
+            Self::Opens(opening) => {
                 out.byte(flags | OPENS);
                 opening.write(out);
             }
-            Place::Follows { prev, is_parent } => {
+            Self::Follows { prev, is_parent } => {
                 out.byte(flags | flag(*is_parent, PREV_IS_PARENT));
                 write_id(out, prev);
             }
         }
-        if !self.parents.is_empty() {
-            out.varint(self.parents.len() as u64);
-            self.parents.iter().for_each(|parent| write_id(out, parent));
+        if !parents.is_empty() {
+            out.varint(parents.len() as u64);
+            parents.iter().for_each(|parent| write_id(out, parent));
         }
-        if let Some(key) = &self.key {
+        if let Some(key) = &key {
             out.raw(&key.name);
             out.raw(&key.content);
         }
     }
+}
 
+/// The start of a change. Its parents can be many, so they are not gathered but read in a second step.
+pub(crate) struct Header {
+    pub place: Place,
+    flags: u8,
+}
+
+impl Header {
     #[inline(always)]
     pub fn read(reader: &mut Reader) -> Result<Self, Error> {
         let flags = reader.byte()?;
@@ -193,17 +197,27 @@ impl Header {
             (true, false) => Place::Opens(Box::new(Opening::read(reader)?)),
             (false, is_parent) => Place::Follows { prev: read_id(reader)?, is_parent },
         };
-        let mut parents = SmallVec::new();
-        for _ in 0..optional_count(reader, flags & HAS_PARENTS != 0)? {
+        Ok(Self { place, flags })
+    }
+
+    /// Hands over each parent but `prev`, and returns the key.
+    #[inline(always)]
+    pub fn read_rest(
+        &self,
+        reader: &mut Reader,
+        mut visit: impl FnMut(&ChangeId) -> Result<(), Error>,
+    ) -> Result<Option<Key>, Error> {
+        let mut last = None;
+        for _ in 0..optional_count(reader, self.flags & HAS_PARENTS != 0)? {
             let parent = read_id(reader)?;
-            let is_prev = matches!(&place, Place::Follows { prev, .. } if *prev == parent);
-            if is_prev || parents.last().is_some_and(|last| *last >= parent) {
+            let is_prev = matches!(&self.place, Place::Follows { prev, .. } if *prev == parent);
+            if is_prev || last.is_some_and(|last| last >= parent) {
                 return Err(NOT_CANONICAL);
             }
-            parents.push(parent);
+            visit(&parent)?;
+            last = Some(parent);
         }
-        let key = if flags & KEYED == 0 { None } else { Some(Key { name: reader.array()?, content: reader.array()? }) };
-        Ok(Self { place, parents, key })
+        Ok(if self.flags & KEYED == 0 { None } else { Some(Key { name: reader.array()?, content: reader.array()? }) })
     }
 }
 
@@ -262,7 +276,12 @@ impl<'a> WireOp<'a> {
         if !self.text.is_empty() {
             out.bytes(self.text.as_bytes());
         }
-        self.left.iter().chain(&self.right).for_each(|origin| origin.write(out));
+        if let Some(left) = &self.left {
+            left.write(out);
+        }
+        if let Some(right) = &self.right {
+            right.write(out);
+        }
         if !self.effects.is_empty() {
             out.varint(self.effects.len() as u64);
             self.effects.iter().for_each(|effect| effect.write(out));

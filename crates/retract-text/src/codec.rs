@@ -18,26 +18,93 @@ pub(crate) trait Sink {
     #[inline(always)]
     fn bytes(&mut self, bytes: &[u8]) {
         self.varint(bytes.len() as u64);
-        self.raw(bytes);
+        match *bytes {
+            [only] => self.byte(only),
+            _ => self.raw(bytes),
+        }
     }
 }
 
-macro_rules! sinks {
-    ($($buffer:ty),*) => {$(
-        impl Sink for $buffer {
-            #[inline(always)]
-            fn byte(&mut self, byte: u8) {
-                self.push(byte);
-            }
+impl Sink for Vec<u8> {
+    #[inline(always)]
+    fn byte(&mut self, byte: u8) {
+        self.push(byte);
+    }
 
-            #[inline(always)]
-            fn raw(&mut self, bytes: &[u8]) {
-                self.extend_from_slice(bytes);
-            }
-        }
-    )*};
+    #[inline(always)]
+    fn raw(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
 }
-sinks!(Vec<u8>, crate::change::Bytes);
+
+/// A keystroke that names two other writers' changes fits.
+const INLINE_BYTES: usize = 144;
+
+/// A buffer that allocates only when it is long. A `SmallVec` is several times slower to write in small pieces.
+#[derive(Clone, Debug)]
+pub(crate) struct Bytes {
+    len: usize,
+    inline: [u8; INLINE_BYTES],
+    /// All the bytes, once they do not fit inline.
+    spilled: Vec<u8>,
+}
+
+impl Bytes {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self { len: 0, inline: [0; INLINE_BYTES], spilled: Vec::new() }
+    }
+
+    #[inline(always)]
+    pub fn from_slice(bytes: &[u8]) -> Self {
+        let mut all = Self::new();
+        all.raw(bytes);
+        all
+    }
+
+    #[inline(never)]
+    fn spill(&mut self, bytes: &[u8]) {
+        if let Some(inline) = self.inline.get(..self.len) {
+            self.spilled.reserve(bytes.len() + 4 * self.len);
+            self.spilled.extend_from_slice(inline);
+        }
+        self.spilled.extend_from_slice(bytes);
+    }
+}
+
+impl Sink for Bytes {
+    #[inline(always)]
+    fn byte(&mut self, byte: u8) {
+        self.raw(&[byte]);
+    }
+
+    #[inline(always)]
+    fn raw(&mut self, bytes: &[u8]) {
+        let end = self.len + bytes.len();
+        match self.inline.get_mut(self.len..end) {
+            Some(room) => room.copy_from_slice(bytes),
+            None => self.spill(bytes),
+        }
+        self.len = end;
+    }
+}
+
+impl std::ops::Deref for Bytes {
+    type Target = [u8];
+
+    #[inline(always)]
+    fn deref(&self) -> &[u8] {
+        self.inline.get(..self.len).unwrap_or(&self.spilled)
+    }
+}
+
+impl PartialEq for Bytes {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for Bytes {}
 
 #[derive(Default)]
 pub(crate) struct Reader<'a> {
@@ -84,8 +151,18 @@ impl<'a> Reader<'a> {
                 self.rest = rest;
                 Ok(u64::from(low & 0x7f) | u64::from(high) << 7)
             }
+            [low, middle @ 0x80..=0xff, high @ 1..0x80, ref rest @ ..] => {
+                self.rest = rest;
+                Ok(u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7 | u64::from(high) << 14)
+            }
             _ => self.long_varint().ok_or(Error::Malformed("a number is cut short, padded or too large")),
         }
+    }
+
+    /// A number that this process wrote itself.
+    #[inline(always)]
+    pub fn trusted(&mut self) -> u64 {
+        self.varint().expect("it was written here")
     }
 
     fn long_varint(&mut self) -> Option<u64> {

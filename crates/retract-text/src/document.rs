@@ -164,7 +164,7 @@ impl Document {
         2 * self.tree.memory_bytes()
             + self.trail.memory_bytes()
             + 2 * history.chars
-            + 16 * self.marks.all.len()
+            + self.marks.memory_bytes()
             + 40 * (history.graph.segments.len() + history.keys.len())
             + 800 * history.chains.len()
             + 32 * history.graph.len.min(1024) as usize

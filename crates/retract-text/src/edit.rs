@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::smallvec;
 
-use crate::change::Bytes;
+use crate::codec::Bytes;
 use crate::history::graph::Lvs;
 use crate::history::{Namer, Path};
 use crate::local::{ChainIx, Effect, Op, Operation, RunIx, Target};
@@ -96,9 +96,12 @@ impl Document {
 
     fn write_many(&mut self, footing: &Footing, edit: &Edit) -> Result<(Change, Patches), Error> {
         let (start, count) = (footing.path, edit.splices.len() as u32);
-        let (mut bytes, mut burst) = (self.header(footing, edit.key), self.burst(&start));
-        let mut watch = if self.cuts.is_empty() && !self.trails { Watch::patches() } else { Watch::Nothing };
-        self.begin(&start, count, &footing.parents, Hash::default());
+        let (mut bytes, mut burst, mut patches) = (Bytes::new(), self.burst(&start), Patches::new());
+        self.header(footing, edit.key, &mut bytes);
+        let mut watch =
+            if self.cuts.is_empty() && !self.trails { Watch::patches(&mut patches) } else { Watch::Nothing };
+        self.begin(&start, count, &footing.parents);
+        self.history.hashes.unsealed = Hash::default();
         let (mut path, mut irregular) = (start, false);
         for (index, splice) in edit.splices.iter().enumerate() {
             let operation =
@@ -111,15 +114,14 @@ impl Document {
             path.advance(&operation.text);
         }
         let change = Change::seal(bytes, Some((edit.run, start.seq)), count);
-        self.history.seal(&start, &change, edit.key, irregular);
+        self.history.seal(&start, &change.id(), edit.key, irregular.then(|| change.bytes()));
         self.runs[start.run as usize].burst = Some(burst);
         if !self.cuts.is_empty() && !self.trails {
             // The patches must fit the present text, so step to it without this change and then add the change.
             self.look_at(smallvec![Op { chain: start.chain, seq: start.seq }], &mut watch);
-            watch = Watch::patches();
-            self.look_at(smallvec![], &mut watch);
+            self.look_at(smallvec![], &mut Watch::patches(&mut patches));
         }
-        Ok((change, watch.into_patches()))
+        Ok((change, patches))
     }
 
     /// Checks that every splice is in range. Returns whether one might split a surrogate pair.
@@ -262,12 +264,10 @@ impl Document {
         tip.expect("a run's opening is never absent from its own changes")
     }
 
-    #[inline]
-    fn header(&self, footing: &Footing, key: Option<Key>) -> Bytes {
-        let (history, mut bytes) = (&self.history, Bytes::new());
-        let prev = history.lv(footing.path.prev.expect("an edit follows its run's opening"));
-        history.header(prev, &footing.parents, key, |lv| history.hash(lv)).write(&mut bytes);
-        bytes
+    #[inline(always)]
+    fn header(&self, footing: &Footing, key: Option<Key>, out: &mut Bytes) {
+        let (history, prev) = (&self.history, footing.path.prev.expect("an edit follows its run's opening"));
+        history.header(prev, &footing.parents, key, |lv| history.hash(lv), out);
     }
 
     /// Writes a change of one operation, and returns to the present. `allowed` is ignored for a retry.
@@ -280,7 +280,8 @@ impl Document {
         allowed: Result<(), Error>,
     ) -> Result<Written, Error> {
         let Footing { path, parents } = footing;
-        let (mut bytes, mut namer) = (self.header(footing, key), Namer::writing(&self.history, path));
+        let (mut bytes, mut namer) = (Bytes::new(), Namer::writing(&self.history, path));
+        self.header(footing, key, &mut bytes);
         namer.operation(operation).write(&mut bytes);
         let irregular = namer.irregular;
         let change = Change::seal(bytes, Some((self.history.run(path.run).id, path.seq)), 1);
@@ -289,11 +290,9 @@ impl Document {
             return Ok(Written::retry(change.id()));
         }
         allowed?;
-        let operations = std::slice::from_ref(operation);
-        let patches = self.commit(
-            Resolved { change: &change, path: *path, opening: None, parents, key, operations, irregular },
-            false,
-        );
-        Ok(Written { id: change.id(), change: Some(change), patches })
+        let (id, operations, mut patches) = (change.id(), std::slice::from_ref(operation), Patches::new());
+        let verbatim = irregular.then(|| change.bytes());
+        self.commit(&Resolved { id: &id, path: *path, parents, key, operations, verbatim }, false, &mut patches);
+        Ok(Written { id, change: Some(change), patches })
     }
 }

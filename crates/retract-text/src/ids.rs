@@ -4,12 +4,13 @@ use std::fmt;
 use std::str::FromStr;
 
 use base64::Engine;
+use base64::display::Base64Display;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Error;
-use crate::codec::{Reader, Sink};
+use crate::codec::{Bytes, Reader, Sink};
 
 /// The BLAKE3 hash of a change's canonical encoding.
 pub type Hash = [u8; 32];
@@ -42,13 +43,18 @@ pub struct Head {
 /// A set of changes, named by its newest members: they and all their ancestors. Prints as URL-safe text.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<Head>", into = "Vec<Head>")]
-pub struct Version(SmallVec<[Head; 1]>);
+pub struct Version(Heads);
 
+/// A few people who type at once leave no more heads than this.
+type Heads = SmallVec<[Head; 3]>;
+
+#[inline]
 pub(crate) fn tag_of(hash: &Hash) -> u64 {
     u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl ChangeId {
+    #[inline]
     pub fn head(&self) -> Head {
         Head { run: self.run, seq: self.seq, tag: tag_of(&self.hash) }
     }
@@ -62,9 +68,11 @@ impl Version {
 
 impl FromIterator<Head> for Version {
     fn from_iter<T: IntoIterator<Item = Head>>(heads: T) -> Self {
-        let mut heads: SmallVec<[Head; 1]> = heads.into_iter().collect();
-        heads.sort_unstable();
-        heads.dedup();
+        let mut heads: Heads = heads.into_iter().collect();
+        if heads.len() > 1 {
+            heads.sort_unstable();
+            heads.dedup();
+        }
         Self(heads)
     }
 }
@@ -83,7 +91,7 @@ impl From<Version> for Vec<Head> {
 
 impl From<ChangeId> for Version {
     fn from(change: ChangeId) -> Self {
-        Self(SmallVec::from_buf([change.head()]))
+        Self(Heads::from_slice(&[change.head()]))
     }
 }
 
@@ -127,14 +135,15 @@ impl FromStr for ChangeId {
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = Vec::with_capacity(self.0.len() * 20);
+        let mut bytes = Bytes::new();
         for head in &self.0 {
-            bytes.extend_from_slice(&head.tag.to_be_bytes());
-            bytes.extend_from_slice(&head.run.0.to_be_bytes());
+            bytes.raw(&head.tag.to_be_bytes());
+            bytes.raw(&head.run.0.to_be_bytes());
             bytes.varint(head.seq.into());
         }
         // The letter keeps a version from starting with `-`, which a command line would take for a flag.
-        write!(f, "v{}", URL_SAFE_NO_PAD.encode(bytes))
+        f.write_str("v")?;
+        Base64Display::new(&bytes, &URL_SAFE_NO_PAD).fmt(f)
     }
 }
 
@@ -143,14 +152,14 @@ impl FromStr for Version {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
-            let bytes = URL_SAFE_NO_PAD.decode(text.strip_prefix('v')?).ok()?;
-            let mut reader = Reader::new(&bytes);
-            let mut heads = Vec::new();
+            let mut bytes = SmallVec::<[u8; 128]>::from_elem(0, text.len());
+            let len = URL_SAFE_NO_PAD.decode_slice(text.strip_prefix('v')?, &mut bytes).ok()?;
+            let (mut reader, mut heads) = (Reader::new(&bytes[..len]), Heads::new());
             while !reader.is_empty() {
                 let tag = u64::from_be_bytes(reader.array().ok()?);
                 heads.push(Head { tag, run: RunId(u64::from_be_bytes(reader.array().ok()?)), seq: reader.u32().ok()? });
             }
-            (!heads.is_empty()).then(|| heads.into())
+            (!heads.is_empty()).then(|| heads.into_iter().collect())
         };
         parse().ok_or(Error::Malformed("not a version"))
     }

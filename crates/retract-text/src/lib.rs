@@ -44,6 +44,7 @@ mod review;
 mod runs;
 mod selection;
 mod snapshot;
+mod snug;
 mod state;
 #[cfg(test)]
 mod tests;

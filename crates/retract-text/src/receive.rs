@@ -8,56 +8,53 @@ use crate::document::RunState;
 use crate::history::graph::Lvs;
 use crate::history::{Path, Resolver};
 use crate::local::{Lv, Operation};
+use crate::snug::Snug;
 use crate::state::Watch;
-use crate::{Change, Document, Error, Hash, Key, Patches, Received};
+use crate::{Change, ChangeId, Document, Error, Key, Patches, Received, RunId};
 
 /// A change whose names have been found in this replica.
 pub(crate) struct Resolved<'a> {
-    pub change: &'a Change,
+    pub id: &'a ChangeId,
     pub path: Path,
-    pub opening: Option<Box<Opening>>,
     pub parents: &'a [Lv],
     pub key: Option<Key>,
     pub operations: &'a [Operation<'a>],
-    pub irregular: bool,
+    /// Its bytes, if they do not follow from the rest.
+    pub verbatim: Option<&'a [u8]>,
 }
 
 impl Document {
     /// Applies a change from a peer or the log. `Error::Missing` names a parent to wait for; nothing is queued here.
     pub fn receive(&mut self, change: &Change) -> Result<Received, Error> {
-        let mut reader = Reader::new(change.bytes());
+        let (id, mut reader, mut parents) = (&change.id(), Reader::new(change.bytes()), Lvs::new());
         let header = Header::read(&mut reader)?;
-        let own_run = header.place().map(|(run, _)| run);
-        let mut parents = Lvs::new();
-        let (path, opening) = match header.place {
-            Place::Opens(opening) => (Path::opening(&self.history), Some(opening)),
+        let (path, edits_text) = match &header.place {
+            Place::Opens(opening) => (Path::opening(&self.history), opening.role.edits_text()),
             Place::Follows { prev, is_parent } => {
-                let (op, lv) = self.history.find_change(&prev)?;
-                parents.extend(is_parent.then_some(lv));
-                (Path::after(&self.history, op), None)
+                let (op, lv) = self.history.find_change(prev)?;
+                if *is_parent {
+                    parents.push(lv);
+                }
+                (Path::after(&self.history, op), self.history.chain(op.chain).edits_text)
             }
         };
-        if (opening.is_some() || path.forks()) && self.history.find_change(&change.id()).is_ok() {
+        let opens = path.prev.is_none();
+        if (opens || path.forks()) && self.history.find_change(id).is_ok() {
             return Ok(Received::Duplicate);
         }
-        for parent in &header.parents {
-            parents.push(self.history.find_change(parent)?.1);
+        let key =
+            header.read_rest(&mut reader, |parent| self.history.find_change(parent).map(|(_, lv)| parents.push(lv)))?;
+        if opens && self.history.find_run(id.run).is_ok() {
+            return Err(Error::Malformed("two different changes open runs of the same name"));
         }
-        let edits_text = opening.as_deref().unwrap_or_else(|| &self.history.run(path.run).opening).role.edits_text();
-        match &opening {
-            Some(_) if self.history.find_run(change.id().run).is_ok() => {
-                return Err(Error::Malformed("two different changes open runs of the same name"));
-            }
-            None if !edits_text || parents.is_empty() => {
-                return Err(Error::Malformed("a change cannot follow this one"));
-            }
-            _ => {}
+        if !opens && (!edits_text || parents.is_empty()) {
+            return Err(Error::Malformed("a change cannot follow this one"));
         }
         let known = (self.history.targets.len(), self.history.attributes.len());
         let mut resolver = Resolver::new(&mut self.history, path, &parents, edits_text);
         let mut operations = SmallVec::<[Operation; 1]>::new();
         while !reader.is_empty() {
-            match WireOp::read(&mut reader, own_run).and_then(|wire| resolver.operation(&wire)) {
+            match WireOp::read(&mut reader, (!opens).then_some(id.run)).and_then(|wire| resolver.operation(&wire)) {
                 Ok(operation) => operations.push(operation),
                 Err(error) => {
                     self.history.forget_after(known.0, known.1);
@@ -65,38 +62,43 @@ impl Document {
                 }
             }
         }
-        let (irregular, key) = (resolver.irregular, header.key);
-        let resolved = Resolved { change, path, opening, parents: &parents, key, operations: &operations, irregular };
-        Ok(Received::Applied(self.commit(resolved, self.trails)))
+        let (verbatim, mut patches) = (resolver.irregular.then(|| change.bytes()), Patches::new());
+        if let Place::Opens(opening) = header.place {
+            self.add_run(id.run, opening);
+        }
+        let resolved = Resolved { id, path, parents: &parents, key, operations: &operations, verbatim };
+        self.commit(&resolved, self.trails, &mut patches);
+        Ok(Received::Applied(patches))
+    }
+
+    /// Adds a run, whose opening must be committed next.
+    pub(crate) fn add_run(&mut self, id: RunId, opening: Box<Opening>) {
+        self.history.add_run(id, opening);
+        self.runs.push_snug(RunState::default());
     }
 
     /// Applies a change that is known to be new and sound.
-    #[inline]
-    pub(crate) fn commit(&mut self, resolved: Resolved, absent: bool) -> Patches {
-        let Resolved { change, path, opening, parents, key, operations, irregular } = resolved;
-        if let Some(opening) = opening {
-            self.history.add_run(change.id().run, *opening);
-            self.runs.push(RunState::default());
-        }
-        self.begin(&path, operations.len() as u32, parents, change.id().hash);
+    pub(crate) fn commit(&mut self, resolved: &Resolved, absent: bool, patches: &mut Patches) {
+        let Resolved { id, ref path, parents, key, operations, verbatim } = *resolved;
+        self.begin(path, operations.len() as u32, parents);
+        self.history.hashes.unsealed = id.hash;
         if absent {
-            self.leave_absent(&path);
+            self.leave_absent(path);
         }
-        let mut watch = if self.trails { Watch::Nothing } else { Watch::patches() };
+        let mut watch = if self.trails { Watch::Nothing } else { Watch::patches(patches) };
         for operation in operations {
             self.apply(path.chain, operation, &mut watch);
         }
-        self.history.seal(&path, change, key, irregular);
-        watch.into_patches()
+        self.history.seal(path, id, key, verbatim);
     }
 
-    #[inline]
-    pub(crate) fn begin(&mut self, path: &Path, count: u32, parents: &[Lv], hash: Hash) {
+    #[inline(always)]
+    pub(crate) fn begin(&mut self, path: &Path, count: u32, parents: &[Lv]) {
         if path.chain as usize == self.history.chains.len() {
             self.history.add_chain(path.run, path.prev, path.n);
-            self.tree.add_chain(path.chain);
+            self.tree.add_chain();
         }
-        self.history.begin(path, count, parents, hash);
+        self.history.begin(path, count, parents);
         self.trail.age(self.history.graph.len);
     }
 

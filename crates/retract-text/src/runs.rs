@@ -1,6 +1,7 @@
 //! Opens, closes and describes runs. Creating a document and setting its attributes open runs too.
 
-use crate::change::{Bytes, Opening, Place, Role};
+use crate::change::{Opening, Place, Role};
+use crate::codec::Bytes;
 use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
 use crate::history::strokes::{Body, Stroke};
@@ -91,9 +92,8 @@ impl Document {
         let opening = Box::new(Opening { role, signature: signature.clone() });
         let parents = if role.edits_text() { Lvs::new() } else { history.graph.heads.clone() };
         let (path, mut bytes) = (Path::opening(history), Bytes::new());
-        history
-            .header_at(Place::Opens(opening.clone()), parents.iter().copied(), key, |lv| history.hash(lv))
-            .write(&mut bytes);
+        let place = Place::Opens(opening.clone());
+        history.header_at(&place, parents.iter().copied(), key, |lv| history.hash(lv), &mut bytes);
         let mut namer = Namer::writing(history, &path);
         namer.operation(operation).write(&mut bytes);
         let (change, irregular) = (Change::seal(bytes, None, 1), namer.irregular);
@@ -103,10 +103,11 @@ impl Document {
         if history.find_run(change.id().run).is_ok() || (role == Role::Import && history.created) {
             return Err(Error::Malformed("this document or run exists already, with other content"));
         }
-        let (opening, operations) = (Some(opening), std::slice::from_ref(operation));
-        let patches = self
-            .commit(Resolved { change: &change, path, opening, parents: &parents, key, operations, irregular }, false);
-        Ok(Written { id: change.id(), change: Some(change), patches })
+        let (id, operations, mut patches) = (change.id(), std::slice::from_ref(operation), Patches::new());
+        self.add_run(id.run, opening);
+        let verbatim = irregular.then(|| change.bytes());
+        self.commit(&Resolved { id: &id, path, parents: &parents, key, operations, verbatim }, false, &mut patches);
+        Ok(Written { id, change: Some(change), patches })
     }
 
     /// Closing a closed run is a retry.
@@ -119,9 +120,10 @@ impl Document {
         self.write_one(&footing, &Operation::with([Effect::close(time_ms)]), None, Ok(()))
     }
 
+    #[inline]
     pub(crate) fn find_edit_run(&self, run: RunId) -> Result<RunIx, Error> {
-        let index = self.history.find_run(run)?;
-        if self.history.run(index).opening.role.edits_text() { Ok(index) } else { Err(Error::UnknownRun(run)) }
+        let first = self.history.first_chain(run).map(|chain| self.history.chain(chain));
+        first.filter(|chain| chain.edits_text).map(|chain| chain.run).ok_or(Error::UnknownRun(run))
     }
 
     /// `Ok` if the run takes edits; otherwise `UnknownRun`, `RunClosed` or `RunReverted`. Constant time.
@@ -141,6 +143,7 @@ impl Document {
         }
     }
 
+    #[inline]
     pub(crate) fn is_reverted(&self, run: RunIx) -> bool {
         self.history.chain(self.history.opening(run).chain).standings.whole > 0
     }

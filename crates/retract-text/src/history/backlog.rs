@@ -19,7 +19,8 @@ impl Backlog {
 
 impl Document {
     pub fn version(&self) -> Version {
-        self.history.graph.heads.iter().map(|&head| self.history.id(head).head()).collect()
+        let history = &self.history;
+        history.graph.heads.iter().map(|&head| history.id_with(head, |head| history.hash(head)).head()).collect()
     }
 
     pub fn holds(&self, version: &Version) -> bool {
@@ -55,7 +56,9 @@ impl Document {
         let mut known: Vec<Lv> = known.iter().filter_map(|head| Some(self.history.find_head(head).ok()?.1)).collect();
         known.sort_unstable();
         known.dedup();
-        Backlog { newest_first: self.history.graph.beyond(&known) }
+        let mut newest_first = Vec::new();
+        self.history.graph.beyond(&known, |_, range| newest_first.push(range));
+        Backlog { newest_first }
     }
 
     /// Takes the next changes off a backlog: about `max_bytes`, and at least one.

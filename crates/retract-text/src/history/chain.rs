@@ -9,40 +9,71 @@ use std::sync::OnceLock;
 
 use smallvec::SmallVec;
 
+use super::Run;
 use super::chars::Chars;
 use super::strokes::{Body, NO_SLOT, Stroke, Strokes};
 use crate::local::{ChainIx, Effect, Lv, Operation, Origins, RunIx, Slot, Slots, count_step};
 use crate::state::Standings;
-use crate::{Error, Hash};
+use crate::{Error, Hash, RunId};
 
 fn some(slot: Slot) -> Option<Slot> {
     Some(slot).filter(|slot| *slot != NO_SLOT)
 }
 
-#[derive(Clone, Debug, Default)]
+/// A chain's last change. Nearly every name that a new change holds is one of these.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tip {
+    pub seq: u32,
+    pub lv: Lv,
+    pub hash: Hash,
+}
+
+/// What finding or naming a change reads comes first, since a busy peer has few of its documents in the caches.
+#[derive(Clone, Debug)]
+#[repr(C)]
 pub(crate) struct Chain {
+    /// The name of its run.
+    pub name: RunId,
     pub run: RunIx,
-    /// The chain that holds the operation before `first_seq`.
-    pub parent: Option<ChainIx>,
     pub first_seq: u32,
     pub next_seq: u32,
+    /// Its run has other chains.
+    pub forked: bool,
+    /// Its run is one of edits.
+    pub edits_text: bool,
+    /// `None` unless it has grown since it was loaded.
+    pub tip: Option<Tip>,
     pub first_char: u32,
+    pub standings: Standings,
     pub text: Chars,
     /// Old strokes are seldom looked at, so a chain that was loaded or closed holds them packed until they are.
     strokes: OnceLock<Strokes>,
     packed: Box<[u8]>,
     /// Its segments in the graph, in order.
     pub segments: SmallVec<[u32; 4]>,
-    /// Its last change, if it has grown since it was loaded.
-    pub tip: Option<(Lv, Hash)>,
-    pub standings: Standings,
+    /// The chain that holds the operation before `first_seq`.
+    pub parent: Option<ChainIx>,
 }
 
 impl Chain {
-    /// An empty chain. `first` numbers its first operation and character.
-    pub fn new(run: RunIx, parent: Option<ChainIx>, (first_seq, first_char): (u32, u32)) -> Self {
-        let strokes = Strokes::default().into();
-        Self { run, parent, first_seq, next_seq: first_seq, first_char, strokes, ..Self::default() }
+    /// An empty chain of a run. `first` numbers its first operation and character.
+    pub fn new(run: RunIx, of: &Run, parent: Option<ChainIx>, (first_seq, first_char): (u32, u32)) -> Self {
+        Self {
+            name: of.id,
+            run,
+            first_seq,
+            next_seq: first_seq,
+            forked: parent.is_some(),
+            edits_text: of.opening.role.edits_text(),
+            tip: None,
+            first_char,
+            standings: Standings::default(),
+            text: Chars::default(),
+            strokes: Strokes::default().into(),
+            packed: Box::default(),
+            segments: SmallVec::new(),
+            parent,
+        }
     }
 
     /// Fills an empty chain. Nothing may look at its strokes until `unpack` has accepted them.
@@ -84,15 +115,18 @@ impl Chain {
         self.segments.shrink_to_fit();
     }
 
+    #[inline]
     pub fn next_char(&self) -> u32 {
         self.first_char + self.text.len() as u32
     }
 
     /// The numbers of its operations, or of its characters.
+    #[inline]
     pub fn numbers<const OF_OPS: bool>(&self) -> Range<u32> {
         if OF_OPS { self.first_seq..self.next_seq } else { self.first_char..self.next_char() }
     }
 
+    #[inline]
     pub fn char(&self, n: u32) -> char {
         self.text.get((n - self.first_char) as usize)
     }
@@ -108,6 +142,7 @@ impl Chain {
     }
 
     /// Appends an operation. `own` is this chain's index.
+    #[inline(always)]
     pub fn push(&mut self, own: ChainIx, op: &Operation) {
         if !self.packed.is_empty() {
             self.strokes();
@@ -164,13 +199,16 @@ impl Chain {
     }
 
     /// How many characters the run had written before operation `seq`.
+    #[inline]
     pub fn chars_before(&self, seq: u32) -> u32 {
-        if seq >= self.next_seq {
-            return self.next_char();
+        match seq {
+            _ if seq >= self.next_seq => self.next_char(),
+            _ if seq <= self.first_seq => self.first_char,
+            _ => self.chars_before_inner(seq),
         }
-        if seq <= self.first_seq {
-            return self.first_char;
-        }
+    }
+
+    fn chars_before_inner(&self, seq: u32) -> u32 {
         let stroke = &self.strokes().list[self.stroke_of(seq)];
         if let Body::Insert { typing: true, .. } = stroke.body { stroke.n + (seq - stroke.seq) } else { stroke.n }
     }

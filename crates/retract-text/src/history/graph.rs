@@ -6,6 +6,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::local::{ChainIx, Lv, Op, count_step};
+use crate::snug::Snug;
 
 pub(crate) type Lvs = SmallVec<[Lv; 4]>;
 
@@ -24,6 +25,13 @@ pub(crate) struct Segment {
     /// How many heads the graph had once this was added, and the first change that names its last as a parent.
     width: u16,
     first_child: Lv,
+}
+
+impl Segment {
+    #[inline]
+    fn op(&self, lv: Lv) -> Op {
+        Op { chain: self.chain, seq: self.seq + (lv - self.lv) }
+    }
 }
 
 /// A change is known here by the [`Lv`] of its last operation.
@@ -52,6 +60,7 @@ pub(crate) fn last_where<T>(items: &[T], passes: impl Fn(&T) -> bool) -> usize {
 
 impl Graph {
     /// Adds a change of `count` operations. Returns the index of its segment if it starts one.
+    #[inline]
     pub fn push(&mut self, first: Op, count: u32, parents: &[Lv]) -> Option<u32> {
         let carries_on = count == 1
             && matches!(parents, [parent] if parent + 1 == self.len)
@@ -73,27 +82,30 @@ impl Graph {
             clock = clock.max(segment.clock + (parent - segment.lv) + 1);
             if is_last && segment.first_child == Lv::MAX {
                 segment.first_child = lv;
-                self.heads.retain(|head| *head != parent);
+                self.heads.remove(self.heads.binary_search(&parent).expect("a change without children is a head"));
             }
         }
+        self.parents.make_room(parents.len());
         self.parents.extend_from_slice(parents);
         self.len += count;
         self.heads.push(self.len - 1);
         let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
-        self.segments.push(Segment { lv, chain, seq, clock, parents: start, batch, width, first_child: Lv::MAX });
+        self.segments.push_snug(Segment { lv, chain, seq, clock, parents: start, batch, width, first_child: Lv::MAX });
         self.segments.len() as u32 - 1
     }
 
     #[inline]
     pub fn segment_of(&self, lv: Lv) -> usize {
-        // Where writers take turns, each segment is one operation, and counting back finds it at once.
-        let guess = self.segments.len().wrapping_sub((self.len - lv) as usize);
-        if self.segments.get(guess).is_some_and(|segment| segment.lv == lv) {
-            return guess;
+        // A segment holds at least one operation, and just one where writers take turns, so counting back finds it
+        // at once or bounds the search.
+        let lowest = self.segments.len().saturating_sub((self.len - lv) as usize);
+        if self.segments[lowest].lv == lv {
+            return lowest;
         }
-        last_where(&self.segments, |segment| segment.lv <= lv)
+        lowest + last_where(&self.segments[lowest..], |segment| segment.lv <= lv)
     }
 
+    #[inline]
     pub fn segment_end(&self, index: usize) -> Lv {
         self.segments.get(index + 1).map_or(self.len, |next| next.lv)
     }
@@ -103,9 +115,9 @@ impl Graph {
         &self.parents[self.segments[index].parents as usize..end]
     }
 
+    #[inline]
     pub fn op(&self, lv: Lv) -> Op {
-        let segment = &self.segments[self.segment_of(lv)];
-        Op { chain: segment.chain, seq: segment.seq + (lv - segment.lv) }
+        self.segments[self.segment_of(lv)].op(lv)
     }
 
     /// The operations of the change that holds `lv`.
@@ -121,15 +133,15 @@ impl Graph {
         if segment.batch || segment.lv == change { self.segment_parents(index).into() } else { [change - 1][..].into() }
     }
 
-    /// The operations that are not among `heads`, which has no repeats, and their ancestors. The newest come first, and
-    /// each range lies in one segment.
-    pub fn beyond(&self, heads: &[Lv]) -> Vec<Range<Lv>> {
-        let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads) };
+    /// Visits the operations that are not among `heads`, which has no repeats, and their ancestors. The newest come
+    /// first, in ranges that each lie in one segment, with the first operation of each.
+    pub fn beyond(&self, heads: &[Lv], mut visit: impl FnMut(Op, Range<Lv>)) {
+        let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads, visit) };
         let mut reached: BinaryHeap<Lv> = heads.iter().copied().filter(|&lv| lv >= floor).collect();
-        let mut found = Vec::new();
+        let mut end = self.len;
         for (index, segment) in self.segments.iter().enumerate().rev() {
             count_step();
-            let (mut start, end) = (segment.lv.max(floor), self.segment_end(index));
+            let mut start = segment.lv.max(floor);
             if start >= end {
                 break;
             }
@@ -140,9 +152,11 @@ impl Graph {
                 reached.extend(self.segment_parents(index).iter().filter(|&&parent| parent >= floor));
                 start = top + 1;
             }
-            found.extend((start < end).then_some(start..end));
+            if start < end {
+                visit(segment.op(start), start..end);
+            }
+            end = segment.lv;
         }
-        found
     }
 
     /// How many operations this replica held when its heads were those among `heads`, if they ever were. A client's
@@ -163,11 +177,11 @@ impl Graph {
     }
 
     /// The same for any heads. It walks both sets of ancestors until they meet.
-    fn difference(&self, outer: &[Lv], inner: &[Lv]) -> Vec<Range<Lv>> {
+    fn difference(&self, outer: &[Lv], inner: &[Lv], mut visit: impl FnMut(Op, Range<Lv>)) {
         // At equal places the shared entry sorts higher, so it is taken first.
         let marked = outer.iter().map(|&lv| (lv, false)).chain(inner.iter().map(|&lv| (lv, true)));
         let mut queue: BinaryHeap<(Lv, bool)> = marked.collect();
-        let (mut unshared, mut found) = (outer.len(), Vec::new());
+        let mut unshared = outer.len();
         while unshared > 0 {
             count_step();
             let (top, mut shared) = queue.pop().expect("an unshared entry is queued");
@@ -183,13 +197,12 @@ impl Graph {
                 }
             }
             if low <= top {
-                found.push(low..top + 1);
+                visit(self.segments[index].op(low), low..top + 1);
             }
             let parents = self.segment_parents(index);
             queue.extend(parents.iter().map(|&parent| (parent, shared)));
             unshared += if shared { 0 } else { parents.len() };
         }
-        found
     }
 
     /// Whether `change` is among `heads` or their ancestors. Walks no further back than it.

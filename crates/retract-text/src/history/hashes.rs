@@ -7,11 +7,14 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
+use super::chain::Tip;
 use super::{History, Namer, Path};
-use crate::change::{Bytes, Change, Header, Place};
+use crate::change::{Change, Place};
+use crate::codec::Bytes;
 use crate::local::{Lv, Op};
-use crate::{Hash, Key};
+use crate::{ChangeId, Hash, Key};
 
 const BLOCK: u32 = if cfg!(test) { 8 } else { 1024 };
 const REHASHED_BLOCKS: usize = 12;
@@ -25,7 +28,7 @@ pub(crate) struct Hashes {
     /// Operations from here on belong to a change that is still being written.
     sealed: Lv,
     /// The hash of that change, if it is known already.
-    unsealed: Hash,
+    pub unsealed: Hash,
     rehashed: Rehashed,
 }
 
@@ -44,12 +47,13 @@ impl Hashes {
         Self { pinned, recent_from: operations, sealed: operations, ..Self::default() }
     }
 
+    #[inline]
     fn push(&mut self, change: Lv, hash: Hash) {
         let index = ((change - self.recent_from) % BLOCK) as usize;
-        if index >= self.recent.len() {
-            self.recent.resize(index + 1, Hash::default());
+        match self.recent.get_mut(index) {
+            Some(known) => *known = hash,
+            None => self.recent.resize(index + 1, hash),
         }
-        self.recent[index] = hash;
         self.sealed = change + 1;
     }
 }
@@ -64,7 +68,7 @@ impl History {
         if change >= hashes.recent_from && change + BLOCK >= hashes.sealed {
             return hashes.recent[((change - hashes.recent_from) % BLOCK) as usize];
         }
-        let tip = self.chain(self.graph.op(change).chain).tip.filter(|(lv, _)| *lv == change).map(|(_, hash)| hash);
+        let tip = self.chain(self.graph.op(change).chain).tip.filter(|tip| tip.lv == change).map(|tip| tip.hash);
         tip.or_else(|| hashes.pinned.get(&change).copied()).unwrap_or_else(|| self.rehash(change))
     }
 
@@ -108,24 +112,24 @@ impl History {
     }
 
     /// Adds a change of `count` operations to the graph. They are applied next, and then the change is sealed.
-    #[inline]
-    pub fn begin(&mut self, path: &Path, count: u32, parents: &[Lv], hash: Hash) {
-        let block = (self.graph.len + count - 1) / BLOCK;
-        let prev = path.prev.map(|prev| self.lv(prev));
-        for &named in prev.iter().chain(parents).filter(|&&named| named / BLOCK < block) {
-            self.pin(named);
+    #[inline(always)]
+    pub fn begin(&mut self, path: &Path, count: u32, parents: &[Lv]) {
+        let block_start = (self.graph.len + count - 1) / BLOCK * BLOCK;
+        if let Some(prev) = path.prev.map(|prev| self.lv(prev)).filter(|&prev| prev < block_start) {
+            self.pin(prev);
         }
-        self.hashes.unsealed = hash;
-        let segment = self.graph.push(Op { chain: path.chain, seq: path.seq }, count, parents);
-        self.chains[path.chain as usize].segments.extend(segment);
+        parents.iter().filter(|&&parent| parent < block_start).for_each(|&parent| self.pin(parent));
+        if let Some(segment) = self.graph.push(Op { chain: path.chain, seq: path.seq }, count, parents) {
+            self.chains[path.chain as usize].segments.push(segment);
+        }
     }
 
-    /// Records the name of the newest change, which began at `path`.
-    #[inline]
-    pub fn seal(&mut self, path: &Path, change: &Change, key: Option<Key>, irregular: bool) {
-        let (lv, hash) = (self.graph.len - 1, change.id().hash);
-        self.hashes.push(lv, hash);
-        self.chains[path.chain as usize].tip = Some((lv, hash));
+    /// Records the name of the newest change, which began at `path`. `verbatim` is its bytes, if it is irregular.
+    #[inline(always)]
+    pub fn seal(&mut self, path: &Path, id: &ChangeId, key: Option<Key>, verbatim: Option<&[u8]>) {
+        let lv = self.graph.len - 1;
+        self.hashes.push(lv, id.hash);
+        self.chains[path.chain as usize].tip = Some(Tip { seq: id.seq, lv, hash: id.hash });
         if path.seq == 1 {
             // A listing names each run's first edit.
             self.pin(lv);
@@ -133,27 +137,40 @@ impl History {
         if let Some(key) = key {
             self.add_key(lv, key);
         }
-        if irregular {
-            self.verbatim.insert(lv, change.bytes().into());
+        if let Some(bytes) = verbatim {
+            self.verbatim.insert(lv, bytes.into());
         }
     }
 
-    /// The header of a change that follows `prev` in its run.
-    pub fn header(&self, prev: Lv, parents: &[Lv], key: Option<Key>, hash_of: impl Fn(Lv) -> Hash) -> Header {
-        let place = Place::Follows { prev: self.id_with(prev, hash_of(prev)), is_parent: parents.contains(&prev) };
-        self.header_at(place, parents.iter().copied().filter(|&parent| parent != prev), key, hash_of)
+    /// Writes the header of a change that follows `prev` in its run.
+    #[inline(always)]
+    pub fn header(&self, prev: Op, parents: &[Lv], key: Option<Key>, hash_of: impl Fn(Lv) -> Hash, out: &mut Bytes) {
+        let lv = self.lv(prev);
+        let place = Place::Follows { prev: self.id_at(prev, lv, &hash_of), is_parent: parents.contains(&lv) };
+        if parents == [lv] {
+            place.write_header(&[], key, out);
+        } else {
+            self.header_at(&place, parents.iter().copied().filter(|&parent| parent != lv), key, hash_of, out);
+        }
     }
 
+    #[inline(never)]
     pub fn header_at(
         &self,
-        place: Place,
+        place: &Place,
         parents: impl Iterator<Item = Lv>,
         key: Option<Key>,
         hash_of: impl Fn(Lv) -> Hash,
-    ) -> Header {
-        let mut header = Header { place, parents: parents.map(|lv| self.id_with(lv, hash_of(lv))).collect(), key };
-        header.parents.sort_unstable();
-        header
+        out: &mut Bytes,
+    ) {
+        let mut names = SmallVec::<[ChangeId; 16]>::new();
+        parents.for_each(|parent| names.push(self.id_with(parent, &hash_of)));
+        names.sort_unstable();
+        place.write_header(&names, key, out);
+    }
+
+    pub fn key_of(&self, change: Lv) -> Option<Key> {
+        self.keys.binary_search_by_key(&change, |(lv, _)| *lv).ok().map(|index| self.keys[index].1)
     }
 
     /// Builds a held change's bytes again.
@@ -165,14 +182,11 @@ impl History {
         if let Some(bytes) = self.verbatim.get(&change) {
             return Change::seal(Bytes::from_slice(bytes), place, count);
         }
-        let key = self.keys.binary_search_by_key(&change, |(lv, _)| *lv).ok().map(|index| self.keys[index].1);
-        let parents = self.graph.parents(change);
-        let header = match self.prev(first) {
-            Some(prev) => self.header(self.lv(prev), &parents, key, hash_of),
-            None => self.header_at(Place::Opens(Box::new(run.opening.clone())), parents.into_iter(), key, hash_of),
-        };
-        let mut bytes = Bytes::new();
-        header.write(&mut bytes);
+        let (key, parents, mut bytes) = (self.key_of(change), self.graph.parents(change), Bytes::new());
+        match self.prev(first) {
+            Some(prev) => self.header(prev, &parents, key, hash_of, &mut bytes),
+            None => self.header_at(&Place::Opens(run.opening.clone()), parents.into_iter(), key, hash_of, &mut bytes),
+        }
         let mut namer = Namer::regular(self, self.chain(first.chain).run);
         for Op { chain, seq } in (first.seq..first.seq + count).map(|seq| Op { seq, ..first }) {
             namer.operation(&self.chain(chain).operation(chain, seq)).write(&mut bytes);

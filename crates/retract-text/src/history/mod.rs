@@ -10,8 +10,10 @@ mod outlook;
 pub(crate) mod strokes;
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 
 pub use backlog::Backlog;
@@ -24,12 +26,13 @@ pub(crate) use outlook::Outlook;
 use crate::change::{Opening, Role};
 use crate::ids::tag_of;
 use crate::local::{ChainIx, Lv, Op, Ops, RunIx, Slot, Slots, Span, Target};
+use crate::snug::Snug;
 use crate::{ChangeId, Error, Head, Key, RunId, Version};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Run {
     pub id: RunId,
-    pub opening: Opening,
+    pub opening: Box<Opening>,
     /// The first holds the opening. There are more only if the run forked.
     pub chains: SmallVec<[ChainIx; 2]>,
 }
@@ -40,7 +43,8 @@ pub(crate) type Cuts = SmallVec<[Op; 4]>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct History {
     pub runs: Vec<Run>,
-    run_index: FxHashMap<RunId, RunIx>,
+    /// Each run's first chain.
+    run_index: FxHashMap<RunId, ChainIx>,
     /// Runs of edits, and reverts, by the time at which they began.
     pub edit_runs: BTreeSet<(u64, RunId)>,
     pub revert_runs: BTreeSet<(u64, RunId)>,
@@ -51,7 +55,7 @@ pub(crate) struct History {
     pub graph: Graph,
     pub hashes: Hashes,
     pub targets: Vec<Target>,
-    target_index: FxHashMap<Target, u32>,
+    target_index: HashTable<u32>,
     /// Every attribute write, as a name and a value.
     pub attributes: Vec<(String, String)>,
     /// The changes that carry a key, in order.
@@ -74,8 +78,14 @@ impl History {
         self.run(self.chain(chain).run)
     }
 
+    #[inline]
     pub fn find_run(&self, run: RunId) -> Result<RunIx, Error> {
-        self.run_index.get(&run).copied().ok_or(Error::UnknownRun(run))
+        Ok(self.chain(self.first_chain(run).ok_or(Error::UnknownRun(run))?).run)
+    }
+
+    #[inline]
+    pub fn first_chain(&self, run: RunId) -> Option<ChainIx> {
+        self.run_index.get(&run).copied()
     }
 
     /// The operation that opened a run.
@@ -84,7 +94,7 @@ impl History {
     }
 
     /// Adds a run, still without a chain.
-    pub fn add_run(&mut self, id: RunId, opening: Opening) -> RunIx {
+    pub fn add_run(&mut self, id: RunId, opening: Box<Opening>) {
         let by_time = (opening.signature.time_ms, id);
         match opening.role {
             Role::Import | Role::Edits => _ = self.edit_runs.insert(by_time),
@@ -92,42 +102,54 @@ impl History {
             Role::Attributes => {}
         }
         self.created |= opening.role == Role::Import;
-        let run = self.runs.len() as RunIx;
-        self.run_index.insert(id, run);
-        self.runs.push(Run { id, opening, chains: SmallVec::new() });
-        run
+        self.runs.push_snug(Run { id, opening, chains: SmallVec::new() });
     }
 
     /// Adds an empty chain that follows `prev`, or that opens its run.
     pub fn add_chain(&mut self, run: RunIx, prev: Option<Op>, first_char: u32) {
-        let mut chain = Chain::new(run, prev.map(|prev| prev.chain), (prev.map_or(0, |prev| prev.seq + 1), first_char));
-        chain.standings.whole = prev.map_or(0, |prev| self.chain(prev.chain).standings.whole);
-        self.runs[run as usize].chains.push(self.chains.len() as ChainIx);
-        self.chains.push(chain);
+        let (index, first_seq) = (self.chains.len() as ChainIx, prev.map_or(0, |prev| prev.seq + 1));
+        let mut chain = Chain::new(run, self.run(run), prev.map(|prev| prev.chain), (first_seq, first_char));
+        if let Some(prev) = prev {
+            let parent = &mut self.chains[prev.chain as usize];
+            (chain.standings.whole, parent.forked) = (parent.standings.whole, true);
+        } else {
+            self.run_index.insert(chain.name, index);
+        }
+        self.runs[run as usize].chains.push(index);
+        self.chains.push_snug(chain);
+    }
+
+    pub fn reserve_targets(&mut self, count: usize) {
+        self.targets.reserve_loaded(count);
+        self.target_index.reserve(count, |&index| FxBuildHasher.hash_one(&self.targets[index as usize]));
     }
 
     pub fn intern(&mut self, target: Target) -> u32 {
-        *self.target_index.entry(target).or_insert_with_key(|target| {
-            self.targets.push(target.clone());
-            self.targets.len() as u32 - 1
+        self.find_target(&target).unwrap_or_else(|| {
+            let index = self.targets.len() as u32;
+            self.targets.push_snug(target);
+            let hash = |&index: &u32| FxBuildHasher.hash_one(&self.targets[index as usize]);
+            *self.target_index.insert_unique(hash(&index), index, hash).get()
         })
     }
 
     pub fn find_target(&self, target: &Target) -> Option<u32> {
-        self.target_index.get(target).copied()
+        let is_it = |&index: &u32| self.targets[index as usize] == *target;
+        self.target_index.find(FxBuildHasher.hash_one(target), is_it).copied()
     }
 
     /// Drops the targets and attribute writes of a change that turned out to be malformed.
     pub fn forget_after(&mut self, targets: usize, attributes: usize) {
-        for target in self.targets.drain(targets..) {
-            self.target_index.remove(&target);
+        for (index, target) in (targets as u32..).zip(self.targets.drain(targets..)) {
+            let entry = self.target_index.find_entry(FxBuildHasher.hash_one(&target), |&known| known == index);
+            entry.expect("every target is in the index").remove();
         }
         self.attributes.truncate(attributes);
     }
 
     pub fn add_key(&mut self, change: Lv, key: Key) {
         self.key_index.entry(key.name).or_insert(self.keys.len() as u32);
-        self.keys.push((change, key));
+        self.keys.push_snug((change, key));
     }
 
     pub fn written_with(&self, key: Key) -> Result<Option<ChangeId>, Error> {
@@ -143,7 +165,11 @@ impl History {
         at(segments[last_where(segments, |&index| at(index).seq <= op.seq)])
     }
 
+    #[inline]
     pub fn lv(&self, op: Op) -> Lv {
+        if let Some(tip) = self.chain(op.chain).tip.as_ref().filter(|tip| tip.seq == op.seq) {
+            return tip.lv;
+        }
         let segment = self.segment(op);
         segment.lv + (op.seq - segment.seq)
     }
@@ -159,6 +185,7 @@ impl History {
     }
 
     /// The slots that some operations wrote.
+    #[inline]
     pub fn written(&self, ops: Ops) -> Slots {
         let chain = self.chain(ops.chain);
         Slots { chain: ops.chain, start: chain.chars_before(ops.start), end: chain.chars_before(ops.end) }
@@ -190,6 +217,7 @@ impl History {
     }
 
     /// Whether `next` carries on from `span` in their run. Unlike their chains, this is the same on every replica.
+    #[inline]
     pub fn follows<const OF_OPS: bool>(&self, span: Span<OF_OPS>, next: Span<OF_OPS>) -> bool {
         span.end == next.start && self.holder::<OF_OPS>(next.chain, span.end - 1) == span.chain
     }
@@ -201,36 +229,61 @@ impl History {
 
     /// The name of the change that holds an operation.
     pub fn id(&self, lv: Lv) -> ChangeId {
-        let last = self.graph.change_of(lv).end - 1;
-        self.id_with(last, self.hash(last))
+        self.id_with(self.graph.change_of(lv).end - 1, |change| self.hash(change))
     }
 
-    fn id_with(&self, change: Lv, hash: crate::Hash) -> ChangeId {
-        let op = self.graph.op(change);
-        ChangeId { run: self.run_of(op.chain).id, seq: op.seq, hash }
+    #[inline(always)]
+    pub fn id_with(&self, change: Lv, hash_of: impl Fn(Lv) -> crate::Hash) -> ChangeId {
+        self.id_at(self.graph.op(change), change, hash_of)
+    }
+
+    /// The same, for a caller that knows the change's last operation.
+    #[inline(always)]
+    fn id_at(&self, op: Op, change: Lv, hash_of: impl Fn(Lv) -> crate::Hash) -> ChangeId {
+        let chain = self.chain(op.chain);
+        let hash = chain.tip.as_ref().filter(|tip| tip.lv == change).map_or_else(|| hash_of(change), |tip| tip.hash);
+        ChangeId { run: chain.name, seq: op.seq, hash }
     }
 
     /// The change that ends at a place in a run and whose hash passes the test.
+    #[inline(always)]
     fn find(&self, run: RunId, seq: u32, is_it: impl Fn(&crate::Hash) -> bool) -> Option<(Op, Lv)> {
-        let chains = self.run(*self.run_index.get(&run)?).chains.iter().rev();
-        let claims = chains.filter(|&&chain| self.chain(chain).numbers::<true>().contains(&seq));
-        claims
-            .map(|&chain| (Op { chain, seq }, self.lv(Op { chain, seq })))
-            .find(|&(_, lv)| self.graph.change_of(lv).end == lv + 1 && is_it(&self.hash(lv)))
+        let chain = self.first_chain(run)?;
+        let first = self.chain(chain);
+        match &first.tip {
+            Some(tip) if tip.seq == seq && is_it(&tip.hash) => Some((Op { chain, seq }, tip.lv)),
+            _ if first.forked => self.find_in(&self.run(first.run).chains, seq, is_it),
+            _ => self.find_in(&[chain], seq, is_it),
+        }
     }
 
+    #[inline(never)]
+    fn find_in(&self, chains: &[ChainIx], seq: u32, is_it: impl Fn(&crate::Hash) -> bool) -> Option<(Op, Lv)> {
+        let mut claims = chains.iter().rev().filter(|&&chain| self.chain(chain).numbers::<true>().contains(&seq));
+        claims.find_map(|&chain| {
+            let segment = self.segment(Op { chain, seq });
+            let lv = segment.lv + (seq - segment.seq);
+            let ends_change = !segment.batch || self.graph.change_of(lv).end == lv + 1;
+            (ends_change && is_it(&self.hash(lv))).then_some((Op { chain, seq }, lv))
+        })
+    }
+
+    #[inline(always)]
     pub fn find_change(&self, id: &ChangeId) -> Result<(Op, Lv), Error> {
         self.find(id.run, id.seq, |hash| *hash == id.hash).ok_or_else(|| Error::Missing(id.head()))
     }
 
+    #[inline(always)]
     pub fn find_head(&self, head: &Head) -> Result<(Op, Lv), Error> {
         self.find(head.run, head.seq, |hash| tag_of(hash) == head.tag).ok_or(Error::Missing(*head))
     }
 
     /// A version's heads, in order.
     pub fn find_version(&self, version: &Version) -> Result<Lvs, Error> {
-        let mut heads =
-            version.heads().iter().map(|head| Ok(self.find_head(head)?.1)).collect::<Result<Lvs, Error>>()?;
+        let mut heads = Lvs::with_capacity(version.heads().len());
+        for head in version.heads() {
+            heads.push(self.find_head(head)?.1);
+        }
         heads.sort_unstable();
         Ok(heads)
     }
@@ -240,11 +293,11 @@ impl History {
         if heads == &self.graph.heads[..] {
             return Cuts::new();
         }
-        let beyond = self.graph.beyond(heads);
         let mut cuts = Cuts::new();
-        for op in beyond.iter().rev().map(|range| self.graph.op(range.start)) {
-            add_cut(&mut cuts, op);
-        }
+        self.graph.beyond(heads, |first, _| match cuts.binary_search_by_key(&first.chain, |cut| cut.chain) {
+            Ok(place) => cuts[place] = first,
+            Err(place) => cuts.insert(place, first),
+        });
         cuts
     }
 }

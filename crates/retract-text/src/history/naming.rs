@@ -35,6 +35,7 @@ impl Path {
         Self { run, chain, prev: None, first_char: 0, seq: 0, n: 0 }
     }
 
+    #[inline]
     pub fn after(history: &History, prev: Op) -> Self {
         let (held, seq) = (history.chain(prev.chain), prev.seq + 1);
         let chain = if held.next_seq == seq { prev.chain } else { history.chains.len() as ChainIx };
@@ -43,20 +44,35 @@ impl Path {
     }
 
     /// Whether another change already follows `prev`.
+    #[inline]
     pub fn forks(&self) -> bool {
         self.prev.is_some_and(|prev| prev.chain != self.chain)
     }
 
+    #[inline]
     pub fn advance(&mut self, text: &str) {
         self.seq += 1;
-        self.n += text.chars().count() as u32;
+        self.n += if text.len() <= 1 { text.len() } else { text.chars().count() } as u32;
     }
 
     fn first<const OF_OPS: bool>(&self) -> u32 {
         if OF_OPS { self.prev.map_or(0, |prev| prev.seq + 1) } else { self.first_char }
     }
 
+    /// Which of those that hold number `n` of its run `chain` is, while the chains are cut at the change's parents.
+    fn rank<const OF_OPS: bool>(&self, history: &History, chain: ChainIx, n: u32) -> u32 {
+        let run = history.chain(chain).run;
+        let own = self.holder::<OF_OPS>(history, run, n);
+        if own == Some(chain) {
+            return 0;
+        }
+        let rivals = history.rivals::<OF_OPS>(run, n, own, |chain| history.chain(chain).standings.cut);
+        let place = rivals.iter().position(|&rival| rival == chain).expect("a writer names only what it holds");
+        place as u32 + u32::from(own.is_some())
+    }
+
     /// The chain that holds number `n` of `run` on this path.
+    #[inline]
     fn holder<const OF_OPS: bool>(&self, history: &History, run: RunIx, n: u32) -> Option<ChainIx> {
         if run != self.run || n >= if OF_OPS { self.seq } else { self.n } {
             None
@@ -122,20 +138,14 @@ impl<'a> Namer<'a> {
         Self { history, run: path.run, path: Some(path), irregular: false }
     }
 
+    #[inline(always)]
     fn name<const OF_OPS: bool>(&mut self, chain: ChainIx, n: u32) -> Ref {
         let history = self.history;
-        let run = history.chain(chain).run;
-        let mut rank = 0;
-        if let Some(path) = self.path.filter(|_| history.run(run).chains.len() > 1 || run == self.run) {
-            let own = path.holder::<OF_OPS>(history, run, n);
-            if own != Some(chain) {
-                let rivals = history.rivals::<OF_OPS>(run, n, own, |chain| history.chain(chain).standings.cut);
-                let place = rivals.iter().position(|&rival| rival == chain).expect("a writer names only what it holds");
-                rank = place as u32 + u32::from(own.is_some());
-            }
-        }
+        let held = history.chain(chain);
+        let contested = |path: &&Path| held.forked || (held.run == self.run && chain != path.chain);
+        let rank = self.path.filter(contested).map_or(0, |path| path.rank::<OF_OPS>(history, chain, n));
         self.irregular |= rank > 0;
-        Ref { run: (run != self.run).then(|| history.run(run).id), n, rank }
+        Ref { run: (held.run != self.run).then_some(held.name), n, rank }
     }
 
     pub fn op(&mut self, op: Op) -> Ref {
@@ -159,12 +169,14 @@ impl<'a> Namer<'a> {
         (RefSpan { last: self.name::<OF_OPS>(last.chain, last.end - 1), len: last.end - span.start }, taken)
     }
 
+    #[inline(always)]
     pub fn operation<'b>(&mut self, op: &'b Operation) -> WireOp<'b>
     where
         'a: 'b,
     {
         let Origins { left, right, replaces } = op.origins;
-        let [left, right] = [left, right].map(|origin| origin.map(|slot| self.name::<false>(slot.chain, slot.n)));
+        let left = left.map(|slot| self.name::<false>(slot.chain, slot.n));
+        let right = right.map(|slot| self.name::<false>(slot.chain, slot.n));
         let mut wire =
             WireOp { text: &op.text, left, right, replaces, continues: op.continues, effects: SmallVec::new() };
         let mut rest = &op.effects[..];
@@ -235,7 +247,15 @@ impl<'a> Resolver<'a> {
         name.run.map_or(Ok(self.path.run), |run| self.history.find_run(run).map_err(|_| DANGLING))
     }
 
+    #[inline(always)]
     fn chain<const OF_OPS: bool>(&mut self, name: Ref) -> Result<ChainIx, Error> {
+        let chain = name.run.map_or(Some(self.path.chain), |run| self.history.first_chain(run));
+        let held = chain.and_then(|chain| self.history.chains.get(chain as usize));
+        let sole = held.is_some_and(|held| !held.forked && held.numbers::<OF_OPS>().contains(&name.n));
+        chain.filter(|_| sole && name.rank == 0).map_or_else(|| self.ranked_chain::<OF_OPS>(name), Ok)
+    }
+
+    fn ranked_chain<const OF_OPS: bool>(&mut self, name: Ref) -> Result<ChainIx, Error> {
         let (history, run) = (&*self.history, self.run(name)?);
         self.irregular |= name.rank > 0;
         let own = self.path.holder::<OF_OPS>(history, run, name.n);
@@ -247,6 +267,7 @@ impl<'a> Resolver<'a> {
         rivals.get((name.rank - u32::from(own.is_some())) as usize).copied().ok_or(DANGLING)
     }
 
+    #[inline(always)]
     fn slot(&mut self, name: Option<Ref>) -> Result<Option<Slot>, Error> {
         name.map(|name| Ok(Slot { chain: self.chain::<false>(name)?, n: name.n })).transpose()
     }
@@ -278,6 +299,7 @@ impl<'a> Resolver<'a> {
     }
 
     /// Resolves the change's next operation.
+    #[inline(always)]
     pub fn operation<'b>(&mut self, wire: &WireOp<'b>) -> Result<Operation<'b>, Error> {
         let origins = Origins { left: self.slot(wire.left)?, right: self.slot(wire.right)?, replaces: wire.replaces };
         let mut op = Operation { text: wire.text.into(), origins, continues: wire.continues, effects: SmallVec::new() };

@@ -80,7 +80,7 @@ impl Document {
     ) -> Vec<Slot> {
         // Within a stretch each writer and marker only gets newer or only older, so its ends speak for all of it.
         let all_hidden = |&Stretch { slots, marks, .. }: &Stretch| {
-            let hides = |mark: &Mark| acts(mark.kind, mark.op(slots.start)) && acts(mark.kind, mark.op(slots.end - 1));
+            let hides = |mark: Mark| acts(mark.kind, mark.op(slots.start)) && acts(mark.kind, mark.op(slots.end - 1));
             self.marks.of_kind(marks, 0, MarkKind::Keep).next().is_none()
                 && (!acts(MarkKind::Delete, self.history.writer(slots.first())) || self.marks.iter(marks).any(hides))
         };

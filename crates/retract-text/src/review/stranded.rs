@@ -77,7 +77,7 @@ impl<'a> Finder<'a> {
 
     /// Only the edits themselves and old chains wrote or marked it.
     fn is_quiet(&self, stretch: &Stretch) -> bool {
-        let own = |mark: &Mark| self.scope.holds(mark.op(stretch.slots.start));
+        let own = |mark: Mark| self.scope.holds(mark.op(stretch.slots.start));
         (stretch.written || self.is_old(stretch.slots.chain))
             && self.document.marks.iter(stretch.marks).all(|mark| own(mark) || self.is_old(mark.chain))
     }

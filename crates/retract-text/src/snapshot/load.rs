@@ -8,7 +8,8 @@ use crate::history::graph::Lvs;
 use crate::history::strokes::{Body, NO_SLOT};
 use crate::history::{Hashes, History};
 use crate::local::{ChainIx, Effect, Lv, Op, Ops, Slot, Slots, Span, Target};
-use crate::state::{Fragment, Mark, MarkKind, Tree};
+use crate::snug::Snug;
+use crate::state::{Fragment, Mark, MarkKind, Tree, Unsettled};
 use crate::{Key, RunId};
 
 struct Loader<'a> {
@@ -36,7 +37,9 @@ fn holds_op(history: &History, op: Op) -> bool {
 pub(super) fn document(from: Columns<Reader>) -> Result<Document, Error> {
     let mut loader = Loader { from, document: Document::new() };
     loader.tables()?;
-    for own in 0..loader.from.tables.count()? {
+    let chains = loader.from.tables.count()?;
+    loader.document.history.chains.reserve_loaded(chains);
+    for own in 0..chains {
         loader.chain(own as ChainIx)?;
     }
     loader.graph()?;
@@ -51,11 +54,17 @@ pub(super) fn document(from: Columns<Reader>) -> Result<Document, Error> {
 impl Loader<'_> {
     fn tables(&mut self) -> Result<(), Error> {
         let (history, from) = (&mut self.document.history, &mut self.from.tables);
-        for _ in 0..from.count()? {
-            history.add_run(RunId(u64::from_be_bytes(self.from.hashes.array()?)), Opening::read(from)?);
-            self.document.runs.push(RunState::default());
+        let runs = from.count()?;
+        history.runs.reserve_loaded(runs);
+        for _ in 0..runs {
+            history.add_run(RunId(u64::from_be_bytes(self.from.hashes.array()?)), Box::new(Opening::read(from)?));
         }
-        for index in 0..from.count()? {
+        self.document.runs.reserve_loaded(runs);
+        self.document.runs.resize_with(runs, RunState::default);
+        let targets = from.count()?;
+        history.reserve_targets(targets);
+        self.document.levels.reserve_loaded(targets);
+        for index in 0..targets {
             let (run, own) = (from.u32()?, from.byte()? != 0);
             let edits =
                 (0..from.count()?).map(|_| span(from.u32()?, from.u32()?, from.u32()?)).collect::<Result<_, _>>()?;
@@ -89,7 +98,7 @@ impl Loader<'_> {
         let (History { chains, graph, .. }, from) = (&mut self.document.history, &mut self.from.segments);
         let mut next_seqs: Vec<u32> = chains.iter().map(|chain| chain.first_seq).collect();
         let (mut chain, count) = (0, from.count()?);
-        graph.segments.reserve_exact(count);
+        graph.segments.reserve_loaded(count);
         for _ in 0..count {
             chain = undo_delta(from.u32()?, chain);
             let (packed, seq) = (from.u32()?, next_seqs.get_mut(chain as usize).ok_or(DAMAGED)?);
@@ -141,11 +150,11 @@ impl Loader<'_> {
     fn marks(&mut self) -> Result<(), Error> {
         let (count, from) = (self.from.tables.u32()?, &mut self.from.mark_kinds);
         require(count as usize <= from.len())?;
-        let (all, mut chain, mut base) = (&mut self.document.marks.all, 0, 0);
-        all.reserve_exact(count as usize + 1024);
+        let (all, mut chain, mut base) = (&mut self.document.marks, 0, 0);
+        all.reserve(count as usize);
         for index in 0..count {
             let flags = from.byte()?;
-            let kind = [MarkKind::Delete, MarkKind::Cover, MarkKind::Keep, MarkKind::Excuse][usize::from(flags & 3)];
+            let kind = MarkKind::from_bits(flags);
             if flags & 16 != 0 {
                 chain = undo_delta(from.u32()?, chain);
             }
@@ -172,7 +181,7 @@ impl Loader<'_> {
             let mut fragment = Fragment { slots, meta: packed as u32 >> 1 & ((1 << Fragment::FLAG_BITS) - 1) };
             if packed & 1 != 0 {
                 last_marks = undo_delta(from.fragment_marks.u32()?, last_marks);
-                require(last_marks as usize <= marks.all.len())?;
+                require(last_marks as usize <= marks.all().len())?;
                 require(
                     marks
                         .iter(last_marks)
@@ -240,7 +249,7 @@ fn derive_state(document: &mut Document) -> Result<(), Error> {
     let history = &document.history;
     require(history.runs.iter().all(|run| !run.chains.is_empty()))?;
     require(history.targets.iter().flat_map(|target| &target.edits).all(|&ops| holds(history, ops)))?;
-    let (mut waiting, mut unsettled) = (Vec::new(), Vec::new());
+    let (mut waiting, mut unsettled) = (Vec::new(), Unsettled::new());
     for own in 0..history.chains.len() as ChainIx {
         for (op, effect) in check_chain(&document.history, own)? {
             let at_hand = match effect {
@@ -258,7 +267,7 @@ fn derive_state(document: &mut Document) -> Result<(), Error> {
         }
         document.history.chains[own as usize].rest();
     }
-    let mut heirs = Vec::new();
+    let mut heirs = Unsettled::new();
     for (op, effect) in waiting {
         document.note_effect(
             op,

@@ -70,7 +70,7 @@ impl Columns<Vec<u8>> {
         let (history, Columns { tables, hashes, .. }) = (&document.history, self);
         // New changes will name the heads and the ends of open runs, and should not have to hash a block for that.
         let open_ends = history.chains.iter().filter(|chain| document.runs[chain.run as usize].closed_ms.is_none());
-        let mut changes: Vec<u32> = open_ends.filter_map(|chain| Some(chain.tip?.0)).collect();
+        let mut changes: Vec<u32> = open_ends.filter_map(|chain| Some(chain.tip?.lv)).collect();
         changes.extend(history.hashes.pinned.keys().chain(&history.graph.heads));
         changes.sort_unstable();
         changes.dedup();
@@ -94,8 +94,8 @@ impl Columns<Vec<u8>> {
 
     fn marks(&mut self, document: &Document) {
         let (mut last_chain, mut last_base) = (0, 0);
-        self.tables.varint(document.marks.all.len() as u64);
-        for (index, mark) in document.marks.all.iter().enumerate() {
+        self.tables.varint(document.marks.all().len() as u64);
+        for (index, mark) in document.marks.all().enumerate() {
             let (moved, linked) = (mark.chain != last_chain, mark.next != 0);
             let out = &mut self.mark_kinds;
             out.byte(mark.kind as u8 | ((mark.step + 1) as u8) << 2 | u8::from(moved) << 4 | u8::from(linked) << 5);
@@ -116,7 +116,7 @@ impl Columns<Vec<u8>> {
         self.tables.varint(document.tree.fragments().count() as u64);
         for fragment in document.tree.fragments() {
             let (slots, marked) = (fragment.slots, fragment.marks() != 0);
-            let flags = u64::from(fragment.meta & ((1 << Fragment::FLAG_BITS) - 1)) << 1 | u64::from(marked);
+            let flags = u64::from(fragment.flags()) << 1 | u64::from(marked);
             let chain = delta(slots.chain, std::mem::replace(&mut last_chain, slots.chain));
             self.fragment_chains.varint(chain << (Fragment::FLAG_BITS + 1) | flags);
             self.fragment_starts

@@ -1,9 +1,9 @@
 //! Applies one operation to the history and the text.
 
-use super::{Fragment, Mark, MarkKind, Watch};
+use super::{Fragment, Mark, MarkKind, Unsettled, Watch};
 use crate::Document;
 use crate::history::strokes::{Body, Stroke};
-use crate::local::{ChainIx, Effect, Op, Operation, Ops, Slots};
+use crate::local::{ChainIx, Effect, Op, Operation, Slots};
 
 impl Document {
     /// Appends an operation to a chain. Its change must already be in the graph.
@@ -14,11 +14,14 @@ impl Document {
         let in_effect = held.standings.whole == 0 && op.seq < held.standings.cut;
         held.push(chain, operation);
         let written = Slots { chain, start, end: held.next_char() };
+        if operation.effects.is_empty() {
+            return self.insert(written, &operation.text, operation.origins, in_effect, watch);
+        }
         let step = match held.strokes().list.last() {
             Some(Stroke { body: Body::Erase { forward, .. }, .. }) => i8::from(*forward) * 2 - 1,
             _ => 0,
         };
-        let (mut kept, mut unsettled) = (None, Vec::new());
+        let (mut kept, mut unsettled) = (None, Unsettled::new());
         for &effect in &operation.effects {
             match effect {
                 Effect::Delete(slots) => {
@@ -36,10 +39,7 @@ impl Document {
                 _ => self.note_effect(op, effect, &mut unsettled),
             }
         }
-        if !written.is_empty() {
-            self.history.chars += written.len() as usize;
-            self.insert(written, &operation.text, operation.origins, in_effect, watch);
-        }
+        self.insert(written, &operation.text, operation.origins, in_effect, watch);
         if kept.is_some() {
             unsettled.push(op.into());
         }
@@ -49,7 +49,7 @@ impl Document {
     }
 
     /// Records an effect that marks no slot. Adds the operations whose slots may have to flip to `unsettled`.
-    pub(crate) fn note_effect(&mut self, op: Op, effect: Effect, unsettled: &mut Vec<Ops>) {
+    pub(crate) fn note_effect(&mut self, op: Op, effect: Effect, unsettled: &mut Unsettled) {
         let run = self.history.chain(op.chain).run;
         match effect {
             Effect::Inherit(_) if unsettled.last() != Some(&op.into()) => unsettled.push(op.into()),
@@ -81,7 +81,7 @@ impl Document {
             let at = self.tree.find(slots.first());
             let fragment = self.tree.get(at);
             let part = Slots { end: slots.end.min(fragment.slots.end), ..slots };
-            let marks = self.marks.push(Mark { next: fragment.marks(), ..mark });
+            let marks = self.marks.list_of(Mark { next: fragment.marks(), ..mark });
             if hides && fragment.visible() && watch.is_on() {
                 let offset = self.tree.remember_position(at, part.start);
                 watch.note(&self.history, part, fragment.measure(part.len()), false, offset);

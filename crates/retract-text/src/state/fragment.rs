@@ -32,12 +32,16 @@ impl Fragment {
         self.has(Self::VISIBLE)
     }
 
+    pub fn flags(&self) -> u32 {
+        self.meta & ((1 << Self::FLAG_BITS) - 1)
+    }
+
     pub fn marks(&self) -> MarkList {
         self.meta >> Self::FLAG_BITS
     }
 
     pub fn set_marks(&mut self, marks: MarkList) {
-        self.meta = self.meta & ((1 << Self::FLAG_BITS) - 1) | marks << Self::FLAG_BITS;
+        self.meta = self.flags() | marks << Self::FLAG_BITS;
     }
 
     /// The size of `chars` of its characters.
@@ -58,10 +62,26 @@ impl Fragment {
 
     #[inline]
     pub fn join(&mut self, next: Self) -> bool {
-        let joins = (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0 && self.slots.join(next.slots);
+        let joins = self.joins(&next);
         if joins {
-            self.meta = next.meta;
+            (self.slots.end, self.meta) = (next.slots.end, next.meta);
         }
         joins
+    }
+
+    #[inline]
+    pub fn joins(&self, next: &Self) -> bool {
+        self.slots.end == next.slots.start
+            && self.slots.chain == next.slots.chain
+            && (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0
+    }
+
+    /// Keeps the slots before `n`, and returns the rest.
+    #[inline]
+    pub fn split_off(&mut self, n: u32) -> Self {
+        let rest = Self { slots: Slots { start: n, ..self.slots }, meta: self.meta };
+        self.slots.end = n;
+        self.set(Self::HAS_RIGHT, true);
+        rest
     }
 }

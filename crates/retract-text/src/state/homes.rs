@@ -2,16 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use crate::local::{ChainIx, Slot, Slots};
+use smallvec::SmallVec;
+
+use crate::local::{Slot, Slots};
+use crate::snug::Snug;
+
+/// A sorted list is smaller and faster than a B-tree, until inserting into it moves this many entries.
+const MOST_LISTED: usize = if cfg!(test) { 4 } else { 1_024 };
 
 /// A chain's slots from each key up to the next are in that key's leaf. Text is mostly written in order, so there are
 /// far fewer keys than fragments, and splitting a fragment changes none.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
+enum Leaves {
+    Few(SmallVec<[(u32, u32); 2]>),
+    Many(BTreeMap<u32, u32>),
+}
+
+#[derive(Clone, Debug)]
 struct ChainHomes {
-    leaves: BTreeMap<u32, u32>,
+    leaves: Leaves,
     end: u32,
     /// The leaf of the chain's last slot.
     last: u32,
+}
+
+impl ChainHomes {
+    fn new(leaves: Vec<(u32, u32)>, end: u32) -> Self {
+        let last = leaves.last().map_or(u32::MAX, |&(_, leaf)| leaf);
+        let leaves = match leaves.len() {
+            ..=MOST_LISTED => Leaves::Few(SmallVec::from_slice(&leaves)),
+            _ => Leaves::Many(leaves.into_iter().collect()),
+        };
+        Self { leaves, end, last }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -30,60 +53,77 @@ impl Homes {
                 _ => known.push((slots.start, slots.end, leaf)),
             }
         }
-        let build = |(mut spans, all): (Vec<(u32, u32, u32)>, &Slots)| {
+        let mut homes = Self::default();
+        homes.chains.reserve_loaded(chains.len());
+        for (mut spans, all) in by_chain.into_iter().zip(chains) {
             spans.sort_unstable_by_key(|span| span.0);
             let end = spans.iter().try_fold(all.start, |next, &(start, end, _)| (start == next).then_some(end));
             spans.dedup_by_key(|span| span.2);
-            let last = spans.last().map_or(0, |span| span.2);
             let leaves = spans.into_iter().map(|(start, _, leaf)| (start, leaf)).collect();
-            (end == Some(all.end)).then_some(ChainHomes { leaves, end: all.end, last })
-        };
-        Some(Self { chains: by_chain.into_iter().zip(chains).map(build).collect::<Option<_>>()? })
+            homes.chains.push(ChainHomes::new(leaves, end.filter(|&end| end == all.end)?));
+        }
+        Some(homes)
     }
 
-    pub fn add_chain(&mut self, chain: ChainIx) {
-        self.chains.resize_with(chain as usize + 1, ChainHomes::default);
+    pub fn add_chain(&mut self) {
+        self.chains.push_snug(ChainHomes::new(Vec::new(), 0));
     }
 
     #[inline]
     pub fn get(&self, slot: Slot) -> u32 {
         let homes = &self.chains[slot.chain as usize];
-        if slot.n + 1 == homes.end { homes.last } else { homes.leaf_before(slot.n + 1).expect("every slot has a home") }
+        if slot.n + 1 == homes.end {
+            homes.last
+        } else {
+            homes.leaves.before(slot.n + 1).expect("every slot has a home")
+        }
     }
 
     /// Places a chain's newest slots.
     #[inline]
     pub fn append(&mut self, slots: Slots, leaf: u32) {
         let homes = &mut self.chains[slots.chain as usize];
-        if homes.last != leaf || homes.leaves.is_empty() {
-            homes.leaves.insert(slots.start, leaf);
+        if homes.last != leaf {
+            homes.leaves.set(slots.start, Some(leaf));
         }
         (homes.end, homes.last) = (slots.end, leaf);
     }
 
     /// Moves slots, which share a leaf, to another.
     pub fn assign(&mut self, slots: Slots, leaf: u32) {
-        let homes = &mut self.chains[slots.chain as usize];
-        if slots.end == homes.end {
-            homes.last = leaf;
-        } else if homes.leaf_before(slots.end + 1) == Some(leaf) {
-            homes.leaves.remove(&slots.end);
+        let ChainHomes { leaves, end, last } = &mut self.chains[slots.chain as usize];
+        let unless_same = |own: Option<u32>, before: Option<u32>| own.filter(|_| own != before);
+        if slots.end == *end {
+            *last = leaf;
         } else {
-            let old = homes.leaf_before(slots.end).expect("every slot has a home");
-            homes.leaves.entry(slots.end).or_insert(old);
+            leaves.set(slots.end, unless_same(leaves.before(slots.end + 1), Some(leaf)));
         }
-        if homes.leaf_before(slots.start) == Some(leaf) {
-            homes.leaves.remove(&slots.start);
-        } else {
-            homes.leaves.insert(slots.start, leaf);
-        }
+        leaves.set(slots.start, unless_same(Some(leaf), leaves.before(slots.start)));
     }
 }
 
-impl ChainHomes {
+impl Leaves {
     /// The leaf of slot `n - 1`.
     #[inline]
-    fn leaf_before(&self, n: u32) -> Option<u32> {
-        self.leaves.range(..n).next_back().map(|(_, &leaf)| leaf)
+    fn before(&self, n: u32) -> Option<u32> {
+        match self {
+            Self::Few(list) => list[..list.partition_point(|&(key, _)| key < n)].last().map(|&(_, leaf)| leaf),
+            Self::Many(map) => map.range(..n).next_back().map(|(_, &leaf)| leaf),
+        }
+    }
+
+    /// Gives a key a leaf, or removes it.
+    fn set(&mut self, key: u32, leaf: Option<u32>) {
+        match (&mut *self, leaf) {
+            (Self::Many(map), Some(leaf)) => _ = map.insert(key, leaf),
+            (Self::Many(map), None) => _ = map.remove(&key),
+            (Self::Few(list), _) => match (list.binary_search_by_key(&key, |&(key, _)| key), leaf) {
+                (Ok(index), Some(leaf)) => list[index].1 = leaf,
+                (Ok(index), None) => _ = list.remove(index),
+                (Err(index), Some(leaf)) if list.len() < MOST_LISTED => list.insert(index, (key, leaf)),
+                (Err(_), Some(leaf)) => *self = Self::Many(list.iter().copied().chain([(key, leaf)]).collect()),
+                (Err(_), None) => {}
+            },
+        }
     }
 }

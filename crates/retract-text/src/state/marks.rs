@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use super::Standing;
 use crate::Document;
 use crate::local::{ChainIx, Op, count_step};
+use crate::snug::Snug;
 
 /// The newest mark of a list, or zero for none. Lists share their tails, so splitting a fragment copies nothing.
 pub(crate) type MarkList = u32;
@@ -17,6 +18,14 @@ pub(crate) enum MarkKind {
     Keep,
     /// Its operation is excused by the next `Keep` in the list.
     Excuse,
+}
+
+impl MarkKind {
+    /// From the lowest two bits.
+    #[inline(always)]
+    pub fn from_bits(bits: u8) -> Self {
+        [Self::Delete, Self::Cover, Self::Keep, Self::Excuse][usize::from(bits & 3)]
+    }
 }
 
 /// Slot `n` is marked by operation `base + step * n`, so that one mark serves a whole row of backspaces.
@@ -49,28 +58,95 @@ pub(crate) struct Lineage {
     pub upholds: bool,
 }
 
+/// A mark in eight bytes: from the lowest bits up its kind, step, chain and next, and then its signed base. One whose
+/// numbers do not fit has the step `WIDE`, and above that its index among the wide marks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Narrow(u64);
+
+const WIDE: u64 = 3 << 2;
+const CHAIN_BITS: u32 = if cfg!(test) { 3 } else { 18 };
+const NEXT_BITS: u32 = if cfg!(test) { 4 } else { 20 };
+const BASE_SHIFT: u32 = if cfg!(test) { 59 } else { 4 + CHAIN_BITS + NEXT_BITS };
+
+impl Narrow {
+    #[inline]
+    fn new(mark: Mark) -> Option<Self> {
+        let base = i64::from(mark.base as i32);
+        let fits =
+            mark.chain >> CHAIN_BITS == 0 && mark.next >> NEXT_BITS == 0 && base << BASE_SHIFT >> BASE_SHIFT == base;
+        let numbers = u64::from(mark.next) << CHAIN_BITS | u64::from(mark.chain);
+        fits.then_some(Self(
+            (base as u64) << BASE_SHIFT | numbers << 4 | ((mark.step + 1) as u64) << 2 | mark.kind as u64,
+        ))
+    }
+
+    #[inline(always)]
+    fn widen(self, wide: &[Mark]) -> Mark {
+        if self.0 & WIDE == WIDE {
+            return wide[(self.0 >> 4) as usize];
+        }
+        Mark {
+            kind: MarkKind::from_bits(self.0 as u8),
+            step: (self.0 >> 2 & 3) as i8 - 1,
+            chain: (self.0 >> 4) as u32 & ((1 << CHAIN_BITS) - 1),
+            base: (self.0 as i64 >> BASE_SHIFT) as u32,
+            next: (self.0 >> (4 + CHAIN_BITS)) as u32 & ((1 << NEXT_BITS) - 1),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Marks {
-    pub all: Vec<Mark>,
+    all: Vec<Narrow>,
+    wide: Vec<Mark>,
     pub lineage: FxHashMap<Op, Lineage>,
 }
 
 impl Marks {
+    pub fn reserve(&mut self, count: usize) {
+        self.all.reserve_loaded(count);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.all[..]) + size_of_val(&self.wide[..])
+    }
+
+    /// Oldest first. The list that starts with the first is number one.
+    pub fn all(&self) -> impl ExactSizeIterator<Item = Mark> {
+        self.all.iter().map(|mark| mark.widen(&self.wide))
+    }
+
     /// A list that starts with `mark`. A recent equal one is used again, so that erased neighbours can merge.
-    pub fn push(&mut self, mark: Mark) -> MarkList {
+    #[inline]
+    pub fn list_of(&mut self, mark: Mark) -> MarkList {
         const RECENT: usize = 16;
-        let again = self.all.iter().rev().take(RECENT).position(|known| *known == mark);
+        let (narrow, mut recent) = (Narrow::new(mark), self.all.iter().rev().take(RECENT));
+        let again = match narrow {
+            Some(narrow) => recent.position(|&known| known == narrow),
+            None => recent.position(|known| known.widen(&self.wide) == mark),
+        };
         if again.is_none() {
-            self.all.push(mark);
+            self.push(mark);
         }
         (self.all.len() - again.unwrap_or(0)) as MarkList
     }
 
-    /// Newest first.
     #[inline]
-    pub fn iter(&self, list: MarkList) -> impl Iterator<Item = &Mark> + Clone {
-        let get = |list: MarkList| list.checked_sub(1).map(|index| &self.all[index as usize]);
-        std::iter::successors(get(list), move |mark| get(mark.next))
+    pub fn push(&mut self, mark: Mark) {
+        self.all.push_snug(Narrow::new(mark).unwrap_or_else(|| {
+            self.wide.push_snug(mark);
+            Narrow((self.wide.len() as u64 - 1) << 4 | WIDE)
+        }));
+    }
+
+    /// Newest first.
+    #[inline(always)]
+    pub fn iter(&self, mut list: MarkList) -> impl Iterator<Item = Mark> + Clone {
+        std::iter::from_fn(move || {
+            let mark = self.all[list.checked_sub(1)? as usize].widen(&self.wide);
+            list = mark.next;
+            Some(mark)
+        })
     }
 
     /// The operations that mark slot `n` in one way, whatever their standing.
@@ -80,7 +156,7 @@ impl Marks {
 
     /// The operations that delete or cover slot `n`, whatever their standing.
     pub fn hiders(&self, list: MarkList, n: u32) -> impl Iterator<Item = (MarkKind, Op)> + Clone {
-        let hides = |mark: &&Mark| matches!(mark.kind, MarkKind::Delete | MarkKind::Cover);
+        let hides = |mark: &Mark| matches!(mark.kind, MarkKind::Delete | MarkKind::Cover);
         self.iter(list).filter(hides).map(move |mark| (mark.kind, mark.op(n)))
     }
 

@@ -5,6 +5,7 @@ mod fragment;
 mod homes;
 mod marks;
 mod order;
+mod packed;
 mod settle;
 mod standings;
 mod stretch;
@@ -13,7 +14,7 @@ mod watch;
 
 pub(crate) use fragment::Fragment;
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
-pub(crate) use settle::Levels;
+pub(crate) use settle::{Levels, Unsettled};
 pub(crate) use standings::{Standing, Standings};
 pub(crate) use stretch::{OpSet, Point, Stretch};
 pub(crate) use tree::{Cursor, Tree};

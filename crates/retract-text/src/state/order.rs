@@ -10,6 +10,10 @@ impl Document {
     /// Puts a chain's newest slots, which spell `text`, into the tree.
     #[inline]
     pub(super) fn insert(&mut self, slots: Slots, text: &str, origins: Origins, visible: bool, watch: &mut Watch) {
+        if slots.is_empty() {
+            return;
+        }
+        self.history.chars += slots.len() as usize;
         let mut after = origins.left.map(|left| (self.tree.find(left), left.n));
         let contested = match after {
             Some((at, n)) if n + 1 == self.tree.get(at).slots.end => {

@@ -5,10 +5,15 @@
 
 use smallvec::SmallVec;
 
-use super::{Cursor, Fragment, MarkKind, OpSet, Standing, Watch};
+use super::tree::insert_fragment;
+use super::{Fragment, MarkKind, OpSet, Standing, Watch};
 use crate::history::{Cuts, cut_of};
 use crate::local::{Effect, Op, Ops, Slots, Target, count_step};
+use crate::snug::Snug;
 use crate::{Document, Size};
+
+/// Operations whose standing has changed, and whose slots have not been looked at since.
+pub(crate) type Unsettled = SmallVec<[Ops; 16]>;
 
 /// What has been written about one target.
 #[derive(Clone, Debug, Default)]
@@ -23,7 +28,8 @@ impl Document {
         self.levels.get(target as usize).map_or(0, |levels| levels.level)
     }
 
-    pub(super) fn write_level(&mut self, target: u32, op: Op, level: u32, unsettled: &mut Vec<Ops>) {
+    pub(super) fn write_level(&mut self, target: u32, op: Op, level: u32, unsettled: &mut Unsettled) {
+        self.levels.make_room(self.history.targets.len() - self.levels.len());
         self.levels.resize_with(self.history.targets.len(), Levels::default);
         let levels = &mut self.levels[target as usize];
         let named = &self.history.targets[target as usize];
@@ -36,7 +42,7 @@ impl Document {
         }
     }
 
-    fn set_level(&mut self, target: u32, level: u32, unsettled: &mut Vec<Ops>) {
+    fn set_level(&mut self, target: u32, level: u32, unsettled: &mut Unsettled) {
         let old = std::mem::replace(&mut self.levels[target as usize].level, level);
         if old % 2 != level % 2 {
             self.hold(&self.history.targets[target as usize].clone(), level % 2 == 1, unsettled);
@@ -45,14 +51,14 @@ impl Document {
 
     /// Shows the text as if some targets were odd and some odd ones even. The same call with the two swapped ends that.
     pub(crate) fn suppose(&mut self, held: &[Target], lifted: &[Target], watch: &mut Watch) {
-        let mut unsettled = Vec::new();
+        let mut unsettled = Unsettled::new();
         held.iter().for_each(|target| self.hold(target, true, &mut unsettled));
         lifted.iter().for_each(|target| self.hold(target, false, &mut unsettled));
         self.settle(&unsettled, watch);
     }
 
     /// Counts a target as odd, or stops doing so.
-    fn hold(&mut self, target: &Target, held: bool, unsettled: &mut Vec<Ops>) {
+    fn hold(&mut self, target: &Target, held: bool, unsettled: &mut Unsettled) {
         for ops in self.history.target_ops(target) {
             let written = self.history.written(ops);
             let standings = &mut self.history.chains[ops.chain as usize].standings;
@@ -67,14 +73,14 @@ impl Document {
 
     /// Shows the version that `cuts` describes. No cuts is the present, which every public call returns to.
     /// Returns how many leaves that revised.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn look_at(&mut self, cuts: Cuts, watch: &mut Watch) -> usize {
         if cuts.is_empty() && self.cuts.is_empty() { 0 } else { self.move_cuts(cuts, watch) }
     }
 
     fn move_cuts(&mut self, cuts: Cuts, watch: &mut Watch) -> usize {
         let old = std::mem::replace(&mut self.cuts, cuts);
-        let (mut unsettled, mut targets) = (Vec::new(), Vec::new());
+        let (mut unsettled, mut targets) = (Unsettled::new(), Vec::new());
         for chain in old.iter().chain(&self.cuts).map(|op| op.chain) {
             let held = &mut self.history.chains[chain as usize];
             let cut = cut_of(&self.cuts, chain);
@@ -104,17 +110,19 @@ impl Document {
     pub(crate) fn settle(&mut self, unsettled: &[Ops], watch: &mut Watch) -> usize {
         let affected = self.affected(unsettled);
         watch.expect(affected.len());
-        let (leaves, mut revised) = (self.tree.leaves_holding(&affected), Vec::with_capacity(40));
-        for &(first, chosen) in &leaves {
-            self.revise(first, chosen, &mut revised, watch);
-            self.tree.replace_leaf(first, &revised);
+        let leaves = self.tree.choose(&affected, watch.is_on());
+        for &leaf in &leaves {
+            let at = if watch.is_on() { self.tree.before_leaf(leaf) } else { Size::default() };
+            let (mut fragments, chosen) = self.tree.take_leaf(leaf);
+            let growth = self.revise(&mut fragments, chosen, at, watch);
+            self.tree.put_leaf(leaf, fragments, growth);
         }
         leaves.len()
     }
 
     /// The slots that depend on some operations, also through covers that they inherit. Brings the heirs up to date.
-    pub(crate) fn affected(&mut self, unsettled: &[Ops]) -> Vec<Slots> {
-        let (mut affected, mut heirs) = (Vec::new(), Vec::new());
+    pub(crate) fn affected(&mut self, unsettled: &[Ops]) -> SmallVec<[Slots; 16]> {
+        let (mut affected, mut heirs) = (SmallVec::new(), Vec::new());
         for &ops in unsettled {
             affected.push(self.history.written(ops));
             self.history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| match effect {
@@ -143,33 +151,41 @@ impl Document {
         affected
     }
 
-    /// Applies the rule to the fragments of a leaf whose bits are set in `chosen`, and gives all its fragments anew.
-    fn revise(&self, first: Cursor, chosen: u64, revised: &mut Vec<Fragment>, watch: &mut Watch) {
-        let mut at = if watch.is_on() { self.tree.position(first) } else { Size::default() };
-        // Only a fragment that was looked at can newly merge, with the one before it or the one after.
-        let may_merge = chosen | chosen << 1;
-        revised.clear();
-        for (index, &whole) in self.tree.leaf(first).iter().enumerate() {
-            let mut rest = whole;
-            while !rest.slots.is_empty() {
-                let mut part = rest;
-                if chosen >> index & 1 == 1 {
-                    count_step();
-                    let (writer, end) = self.even_start(&rest, &OpSet::EMPTY);
-                    part.slots.end = end;
-                    part.set(Fragment::HAS_RIGHT, end < whole.slots.end || whole.has(Fragment::HAS_RIGHT));
-                    let acts = |kind, op| self.acts(kind, op);
-                    let shows = self.marks.shows(part.marks(), part.slots.start, writer == Standing::InEffect, acts);
-                    if shows != part.visible() {
-                        watch.note(&self.history, part.slots, part.measure(part.slots.len()), shows, at);
-                        part.set(Fragment::VISIBLE, shows);
-                    }
-                }
-                (at, rest.slots.start) = (at + part.size(), part.slots.end);
-                if may_merge >> index & 1 == 0 || !revised.last_mut().is_some_and(|last| last.join(part)) {
-                    revised.push(part);
-                }
+    /// Applies the rule to those fragments of a leaf at offset `at` whose bits are set. Returns how much the text grew.
+    #[inline]
+    fn revise(&self, fragments: &mut Vec<Fragment>, mut chosen: u32, mut at: Size, watch: &mut Watch) -> Size {
+        // `at` is the offset of fragment `measured`, and splits have moved the chosen ones on by `added`.
+        let (mut growth, mut measured, mut added, mut merges) = (Size::default(), 0, 0, false);
+        while chosen != 0 {
+            count_step();
+            let index = chosen.trailing_zeros() as usize + added;
+            let (writer, end) = self.even_start(&fragments[index], &OpSet::EMPTY);
+            if end < fragments[index].slots.end {
+                let rest = fragments[index].split_off(end);
+                insert_fragment(fragments, index + 1, rest);
+                added += 1;
+            } else {
+                chosen &= chosen - 1;
             }
+            let (mut part, acts) = (fragments[index], |kind, op| self.acts(kind, op));
+            let shows = self.marks.shows(part.marks(), part.slots.start, writer == Standing::InEffect, acts);
+            if shows != part.visible() {
+                let size = part.measure(part.slots.len());
+                if watch.is_on() {
+                    (at, measured) =
+                        (fragments[measured..index].iter().fold(at, |at, passed| at + passed.size()), index);
+                    watch.note(&self.history, part.slots, size, shows, at);
+                }
+                growth = if shows { growth + size } else { growth - size };
+                part.set(Fragment::VISIBLE, shows);
+                fragments[index] = part;
+            }
+            let joins_next = fragments.get(index + 1).is_some_and(|next| part.joins(next));
+            merges |= joins_next || fragments[..index].last().is_some_and(|last| last.joins(&part));
         }
+        if merges {
+            fragments.dedup_by(|next, last| last.join(*next));
+        }
+        growth
     }
 }

@@ -53,10 +53,13 @@ impl Standings {
         self.find(n, self.cut_char, |part| part.n)
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&self, number: u32, cut: u32, start: impl Fn(&Holds) -> u32) -> (Standing, Range<u32>) {
         if number >= cut {
             return (Standing::Absent, cut..u32::MAX);
+        }
+        if self.parts.is_empty() {
+            return (if self.whole == 0 { Standing::InEffect } else { Standing::Reverted }, 0..cut);
         }
         let after = self.parts.partition_point(|part| start(part) <= number);
         let holds = after.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);

@@ -17,8 +17,19 @@ pub(crate) struct OpSet {
 }
 
 /// Whether `spans` hold a number, and the numbers around it for which that is the same.
-#[inline]
+#[inline(always)]
 fn locate<const OF_OPS: bool>(spans: &[Span<OF_OPS>], chain: u32, number: u32) -> (bool, Range<u32>) {
+    match *spans {
+        [] => (false, 0..u32::MAX),
+        [only] if only.chain != chain => (false, 0..u32::MAX),
+        [only] if number < only.start => (false, 0..only.start),
+        [only] if number < only.end => (true, only.start..only.end),
+        [only] => (false, only.end..u32::MAX),
+        _ => locate_among_many(spans, chain, number),
+    }
+}
+
+fn locate_among_many<const OF_OPS: bool>(spans: &[Span<OF_OPS>], chain: u32, number: u32) -> (bool, Range<u32>) {
     let index = spans.partition_point(|span| (span.chain, span.end) <= (chain, number));
     let next = spans.get(index).filter(|span| span.chain == chain);
     if let Some(span) = next.filter(|span| span.start <= number) {

@@ -1,8 +1,14 @@
 //! Every slot ever inserted, in document order: a B-tree that maps offsets to slots and slots to offsets.
 
+use std::borrow::Cow;
+
+use smallvec::SmallVec;
+
 use super::Fragment;
 use super::homes::Homes;
-use crate::local::{ChainIx, Slot, Slots, count_step};
+use super::packed::PackedLeaves;
+use crate::local::{Slot, Slots, count_step};
+use crate::snug::Snug;
 use crate::{Size, Unit};
 
 // Tests use tiny nodes, so that short histories split them.
@@ -26,8 +32,10 @@ struct Up {
 
 #[derive(Clone, Debug)]
 struct Leaf {
-    /// Empty only in an empty tree.
+    /// Empty until a loaded leaf first changes, and in an empty tree.
     fragments: Vec<Fragment>,
+    /// A bit for each fragment that is waiting to be revised.
+    chosen: u32,
     up: Up,
     prev: u32,
     next: u32,
@@ -57,6 +65,7 @@ fn sum(sizes: impl Iterator<Item = Size>) -> Size {
 #[derive(Clone, Debug)]
 pub(crate) struct Tree {
     leaves: Vec<Leaf>,
+    packed: PackedLeaves,
     inners: Vec<Inner>,
     root: u32,
     last_leaf: u32,
@@ -72,9 +81,9 @@ impl Default for Tree {
     fn default() -> Self {
         let mut root = Inner::new(true);
         (root.children[0], root.count) = (0, 1);
-        let leaf = Leaf { fragments: Vec::new(), up: Up { parent: 0, rank: 0 }, prev: NONE, next: NONE };
-        let (size, homes, hint, known) = Default::default();
-        Self { leaves: vec![leaf], inners: vec![root], root: 0, last_leaf: 0, size, homes, hint, known }
+        let leaf = Leaf { fragments: Vec::new(), chosen: 0, up: Up { parent: 0, rank: 0 }, prev: NONE, next: NONE };
+        let (packed, size, homes, hint, known) = Default::default();
+        Self { leaves: vec![leaf], packed, inners: vec![root], root: 0, last_leaf: 0, size, homes, hint, known }
     }
 }
 
@@ -86,10 +95,10 @@ impl Tree {
         let homes =
             parts.clone().enumerate().flat_map(|(leaf, part)| part.iter().map(move |one| (one.slots, leaf as u32)));
         tree.homes = Homes::from_slots(homes, chains)?;
-        tree.leaves.reserve(parts.len());
+        tree.packed = PackedLeaves::new(parts.clone());
+        tree.leaves.reserve_loaded(parts.len());
         for (index, part) in parts.enumerate() {
             let leaf = if index == 0 { 0 } else { tree.add_leaf_after(tree.last_leaf, Vec::new()) };
-            tree.leaves[leaf as usize].fragments = part.to_vec();
             tree.grow(leaf, sum(part.iter().map(Fragment::size)));
         }
         Some(tree)
@@ -99,17 +108,34 @@ impl Tree {
         self.size
     }
 
+    /// As if every leaf were unpacked.
     pub fn memory_bytes(&self) -> usize {
-        self.leaves.len() * (size_of::<Leaf>() + (LEAF + 8) * size_of::<Fragment>())
+        self.leaves.len() * (size_of::<Leaf>() + LEAF * size_of::<Fragment>()) + self.packed.memory_bytes()
     }
 
-    #[inline]
+    #[inline(always)]
+    fn leaf(&self, leaf: u32) -> &[Fragment] {
+        let fragments = &self.leaves[leaf as usize].fragments;
+        if fragments.is_empty() { self.packed.get(leaf) } else { fragments }
+    }
+
+    #[inline(always)]
+    fn leaf_mut(&mut self, leaf: u32) -> &mut Vec<Fragment> {
+        let fragments = &mut self.leaves[leaf as usize].fragments;
+        if fragments.is_empty() {
+            *fragments = self.packed.take(leaf);
+        }
+        fragments
+    }
+
+    #[inline(always)]
     pub fn get(&self, at: Cursor) -> Fragment {
-        self.leaves[at.leaf as usize].fragments[at.index as usize]
+        let unpacked = self.leaves[at.leaf as usize].fragments.get(at.index as usize);
+        *unpacked.unwrap_or_else(|| &self.packed.get(at.leaf)[at.index as usize])
     }
 
     pub fn first(&self) -> Option<Cursor> {
-        (!self.leaves[0].fragments.is_empty()).then_some(Cursor::default())
+        (!self.leaf(0).is_empty()).then_some(Cursor::default())
     }
 
     pub fn last(&self) -> Option<Cursor> {
@@ -117,17 +143,18 @@ impl Tree {
     }
 
     fn last_of(&self, leaf: u32) -> Option<Cursor> {
-        Some(Cursor { leaf, index: self.leaves.get(leaf as usize)?.fragments.len().checked_sub(1)? as u32 })
+        let len = (leaf != NONE).then(|| self.leaf(leaf).len())?;
+        Some(Cursor { leaf, index: len.checked_sub(1)? as u32 })
     }
 
     #[inline]
     pub fn next(&self, at: Cursor) -> Option<Cursor> {
         count_step();
-        let leaf = &self.leaves[at.leaf as usize];
-        if at.index as usize + 1 < leaf.fragments.len() {
+        if at.index as usize + 1 < self.leaf(at.leaf).len() {
             return Some(Cursor { index: at.index + 1, ..at });
         }
-        (leaf.next != NONE).then_some(Cursor { leaf: leaf.next, index: 0 })
+        let leaf = self.leaves[at.leaf as usize].next;
+        (leaf != NONE).then_some(Cursor { leaf, index: 0 })
     }
 
     #[inline]
@@ -139,9 +166,14 @@ impl Tree {
         }
     }
 
-    pub fn fragments(&self) -> impl Iterator<Item = &Fragment> {
-        let leaves = std::iter::successors(self.leaves.first(), |leaf| self.leaves.get(leaf.next as usize));
-        leaves.flat_map(|leaf| &leaf.fragments)
+    /// Leaves packed what it finds packed.
+    pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
+        let next = |&leaf: &u32| Some(self.leaves[leaf as usize].next).filter(|&next| next != NONE);
+        std::iter::successors(Some(0), next).flat_map(|leaf| {
+            let held = &self.leaves[leaf as usize].fragments;
+            let all = if held.is_empty() { Cow::Owned(self.packed.unpack(leaf)) } else { Cow::Borrowed(&held[..]) };
+            (0..all.len()).map(move |index| all[index])
+        })
     }
 
     /// The visible fragment that holds `offset`, which must be inside the text, and the size of the text before it.
@@ -150,9 +182,10 @@ impl Tree {
         count_step();
         let holds =
             |&(at, before): &(Cursor, Size)| offset.wrapping_sub(before.get(unit)) < self.get(at).size().get(unit);
-        if let Some(known) = self.known.filter(holds) {
-            return known;
-        }
+        self.known.filter(holds).unwrap_or_else(|| self.descend(offset, unit))
+    }
+
+    fn descend(&self, offset: u32, unit: Unit) -> (Cursor, Size) {
         let mut before = Size::default();
         let mut pass = |size: Size| {
             let passes = (before + size).get(unit) <= offset;
@@ -169,7 +202,7 @@ impl Tree {
             }
             inner = &self.inners[child as usize];
         };
-        let index = self.leaves[leaf as usize].fragments.iter().take_while(|fragment| pass(fragment.size())).count();
+        let index = self.leaf(leaf).iter().take_while(|fragment| pass(fragment.size())).count();
         (Cursor { leaf, index: index as u32 }, before)
     }
 
@@ -181,7 +214,7 @@ impl Tree {
         (at, Slot { chain: slots.chain, n: slots.start + (offset - before.chars) })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, slot: Slot) -> Cursor {
         count_step();
         let near = &self.leaves[self.hint.leaf as usize].fragments;
@@ -190,20 +223,34 @@ impl Tree {
                 return Cursor { index, ..self.hint };
             }
         }
+        self.find_at_home(slot)
+    }
+
+    fn find_at_home(&self, slot: Slot) -> Cursor {
         let leaf = self.homes.get(slot);
-        let index = self.leaves[leaf as usize].fragments.iter().position(|fragment| fragment.holds(slot));
+        let index = self.leaf(leaf).iter().position(|fragment| fragment.holds(slot));
         Cursor { leaf, index: index.expect("a slot is in its home leaf") as u32 }
     }
 
     /// The size of the text before a fragment.
-    #[inline]
+    #[inline(always)]
     pub fn position(&self, at: Cursor) -> Size {
-        if let Some((_, before)) = self.known.filter(|(known, _)| *known == at) {
-            return before;
+        self.known.filter(|(known, _)| *known == at).map_or_else(|| self.measure_to(at), |(_, before)| before)
+    }
+
+    fn measure_to(&self, at: Cursor) -> Size {
+        let between =
+            |from: u32, to: u32| sum(self.leaf(at.leaf)[from as usize..to as usize].iter().map(Fragment::size));
+        match self.known.filter(|(known, _)| known.leaf == at.leaf) {
+            Some((known, before)) if known.index < at.index => before + between(known.index, at.index),
+            Some((known, before)) => before - between(at.index, known.index),
+            None => self.before_leaf(at.leaf) + between(0, at.index),
         }
-        let leaf = &self.leaves[at.leaf as usize];
-        let mut before = sum(leaf.fragments[..at.index as usize].iter().map(Fragment::size));
-        let mut up = leaf.up;
+    }
+
+    /// The size of the text before a leaf.
+    pub(super) fn before_leaf(&self, leaf: u32) -> Size {
+        let (mut before, mut up) = (Size::default(), self.leaves[leaf as usize].up);
         while let Some(inner) = self.inners.get(up.parent as usize) {
             before = before + sum(inner.sizes[..up.rank as usize].iter().copied());
             up = inner.up;
@@ -219,7 +266,7 @@ impl Tree {
     }
 
     /// The same, for a place that is about to change, and will probably be asked for again.
-    #[inline]
+    #[inline(always)]
     pub fn remember_position(&mut self, at: Cursor, n: u32) -> Size {
         self.known = Some((at, self.position(at)));
         self.position_in(at, n)
@@ -247,7 +294,7 @@ impl Tree {
         self.known = self.known.filter(|(known, _)| known.index <= at.index);
         self.cut(at, slots.end);
         at.index += u32::from(self.cut(at, slots.start));
-        let fragment = &mut self.leaves[at.leaf as usize].fragments[at.index as usize];
+        let fragment = &mut self.leaf_mut(at.leaf)[at.index as usize];
         let before = fragment.size();
         change(fragment);
         let growth = fragment.size() - before;
@@ -266,7 +313,7 @@ impl Tree {
         self.known = self.known.filter(|(known, _)| known.index < at.index);
         self.homes.append(fragment.slots, at.leaf);
         self.grow(at.leaf, fragment.size());
-        let fragments = &mut self.leaves[at.leaf as usize].fragments;
+        let fragments = self.leaf_mut(at.leaf);
         if let Some((before, _)) = after.filter(|(before, _)| fragments[before.index as usize].join(fragment)) {
             at = before;
         } else {
@@ -275,70 +322,68 @@ impl Tree {
         self.settle(at);
     }
 
-    /// The leaves that hold some slots, in document order: each one's first fragment, and a bit for each that holds any.
-    pub fn leaves_holding(&self, spans: &[Slots]) -> Vec<(Cursor, u64)> {
-        let (mut leaves, mut last) = (Vec::<(Cursor, u64)>::new(), self.hint);
+    /// Chooses the fragments that hold some slots, and returns their leaves. Each must then be taken and put back.
+    pub(super) fn choose(&mut self, spans: &[Slots], in_order: bool) -> SmallVec<[u32; 16]> {
+        let (mut leaves, mut last) = (SmallVec::new(), self.hint);
         for &(mut slots) in spans {
             while !slots.is_empty() {
+                count_step();
                 // Edits mostly move forwards, so the next slots tend to be a little further on in the same leaf.
-                let further =
-                    self.leaf(last).iter().skip(last.index as usize).position(|next| next.holds(slots.first()));
-                last = further.map_or_else(
-                    || self.find(slots.first()),
-                    |step| Cursor { index: last.index + step as u32, ..last },
-                );
-                match leaves.last_mut() {
-                    Some((first, chosen)) if first.leaf == last.leaf => *chosen |= 1 << last.index,
-                    _ => leaves.push((Cursor { index: 0, ..last }, 1 << last.index)),
+                let (holds, from) = (|next: &Fragment| next.holds(slots.first()), last.index as usize);
+                let (leaf, index) = match self.leaf_mut(last.leaf).iter().skip(from).position(holds) {
+                    Some(step) => (last.leaf, from + step),
+                    None => {
+                        let leaf = self.homes.get(slots.first());
+                        (leaf, self.leaf_mut(leaf).iter().position(holds).expect("a slot is in its home leaf"))
+                    }
+                };
+                let Leaf { fragments, chosen, .. } = &mut self.leaves[leaf as usize];
+                if *chosen == 0 {
+                    leaves.push(leaf);
                 }
-                slots.start = self.get(last).slots.end;
+                *chosen |= 1 << index;
+                (last, slots.start) = (Cursor { leaf, index: index as u32 }, fragments[index].slots.end);
             }
         }
-        leaves.sort_by_cached_key(|(first, _)| self.order(*first));
-        leaves.dedup_by(|(next, more), (first, chosen)| {
-            *chosen |= if next == first { *more } else { 0 };
-            next == first
-        });
+        if in_order {
+            leaves.sort_by_cached_key(|&leaf| self.order(Cursor { leaf, index: 0 }));
+        }
         leaves
     }
 
-    /// All fragments of the leaf that a cursor is in.
+    /// A chosen leaf's fragments, and a bit for each that was chosen.
     #[inline]
-    pub fn leaf(&self, at: Cursor) -> &[Fragment] {
-        &self.leaves[at.leaf as usize].fragments
+    pub(super) fn take_leaf(&mut self, leaf: u32) -> (Vec<Fragment>, u32) {
+        let Leaf { fragments, chosen, .. } = &mut self.leaves[leaf as usize];
+        (std::mem::take(fragments), std::mem::take(chosen))
     }
 
-    /// Gives a leaf the same slots in other fragments. Cursors into other leaves stay valid.
-    pub fn replace_leaf(&mut self, at: Cursor, revised: &[Fragment]) {
-        self.known = None;
-        let leaf = &mut self.leaves[at.leaf as usize];
-        leaf.fragments.clear();
-        leaf.fragments.reserve_exact(revised.len());
-        leaf.fragments.extend_from_slice(revised);
-        let before = self.inners[leaf.up.parent as usize].sizes[leaf.up.rank as usize];
-        self.grow(at.leaf, sum(revised.iter().map(Fragment::size)) - before);
-        self.settle(at);
+    /// Gives a leaf its slots back, perhaps in other fragments. Other leaves stay as they are.
+    #[inline]
+    pub(super) fn put_leaf(&mut self, leaf: u32, fragments: Vec<Fragment>, growth: Size) {
+        (self.leaves[leaf as usize].fragments, self.known) = (fragments, None);
+        self.grow(leaf, growth);
+        self.settle(Cursor { leaf, index: 0 });
     }
 
     /// Notes that the last slot of a fragment has a right child.
+    #[inline]
     pub fn note_right_child(&mut self, at: Cursor) {
-        self.leaves[at.leaf as usize].fragments[at.index as usize].set(Fragment::HAS_RIGHT, true);
+        self.leaf_mut(at.leaf)[at.index as usize].set(Fragment::HAS_RIGHT, true);
     }
 
-    pub fn add_chain(&mut self, chain: ChainIx) {
-        self.homes.add_chain(chain);
+    pub fn add_chain(&mut self) {
+        self.homes.add_chain();
     }
 
     /// Splits a fragment before slot `n`, unless that is at either end. The leaf may overflow until it is settled.
     #[inline]
     fn cut(&mut self, at: Cursor, n: u32) -> bool {
-        let fragments = &mut self.leaves[at.leaf as usize].fragments;
+        let fragments = self.leaf_mut(at.leaf);
         let left = &mut fragments[at.index as usize];
         let inside = left.slots.start < n && n < left.slots.end;
         if inside {
-            let right = Fragment { slots: Slots { start: n, ..left.slots }, meta: left.meta };
-            left.slots.end = n;
-            left.set(Fragment::HAS_RIGHT, true);
+            let right = left.split_off(n);
             insert_fragment(fragments, at.index as usize + 1, right);
         }
         inside
@@ -360,10 +405,16 @@ impl Tree {
     }
 
     /// Splits the leaf if it overflows.
-    #[inline]
+    #[inline(always)]
     fn settle(&mut self, at: Cursor) {
         self.hint = at;
         self.known = self.known.filter(|(known, _)| known.leaf == at.leaf && known.index <= at.index);
+        if self.leaves[at.leaf as usize].fragments.len() > LEAF {
+            self.split_leaf(at);
+        }
+    }
+
+    fn split_leaf(&mut self, at: Cursor) {
         while self.leaves[at.leaf as usize].fragments.len() > LEAF {
             self.known = None;
             let fragments = &mut self.leaves[at.leaf as usize].fragments;
@@ -395,7 +446,7 @@ impl Tree {
     fn add_leaf_after(&mut self, prev: u32, fragments: Vec<Fragment>) -> u32 {
         let (leaf, size) = (self.leaves.len() as u32, sum(fragments.iter().map(Fragment::size)));
         let Leaf { up, next, .. } = self.leaves[prev as usize];
-        self.leaves.push(Leaf { fragments, up, prev, next });
+        self.leaves.push_snug(Leaf { fragments, chosen: 0, up, prev, next });
         self.leaves[prev as usize].next = leaf;
         match self.leaves.get_mut(next as usize) {
             Some(after) => after.prev = leaf,
@@ -435,7 +486,7 @@ impl Tree {
         new.sizes[..new.count].swap_with_slice(&mut old.sizes[half..]);
         new.children[..new.count].swap_with_slice(&mut old.children[half..]);
         let (up, size, added) = (old.up, sum(new.sizes.iter().copied()), self.inners.len() as u32);
-        self.inners.push(new);
+        self.inners.push_snug(new);
         self.adopt(added, 0);
         self.add_sibling(up, added, size);
     }
@@ -467,9 +518,9 @@ impl Tree {
 
 /// Grows a leaf in small steps, since doubling would leave most leaves half empty.
 #[inline]
-fn insert_fragment(fragments: &mut Vec<Fragment>, index: usize, fragment: Fragment) {
+pub(super) fn insert_fragment(fragments: &mut Vec<Fragment>, index: usize, fragment: Fragment) {
     if fragments.len() == fragments.capacity() {
-        fragments.reserve_exact(6);
+        fragments.reserve_exact(6.max(fragments.len() / 8));
     }
     fragments.insert(index, fragment);
 }

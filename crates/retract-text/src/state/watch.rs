@@ -1,22 +1,26 @@
 //! Records which slots appear and disappear, as patches for editors or as hunks for people.
 
+use compact_str::CompactString;
+
 use crate::history::History;
 use crate::local::Slots;
 use crate::{Document, Hunk, Patch, Patches, Size};
 
 /// Each list comes with the offset at which its last entry ends in the text as it is by now.
-pub(crate) enum Watch {
+pub(crate) enum Watch<'a> {
     Nothing,
-    Patches(Patches, Size),
+    Patches(&'a mut Patches, Size),
     /// The way back from the text after the flips, which must come in document order.
-    Hunks(Vec<Hunk>, Size),
+    Hunks(&'a mut Vec<Hunk>, Size),
 }
 
-impl Watch {
-    pub fn patches() -> Self {
-        Self::Patches(Patches::new(), Size::default())
+impl<'a> Watch<'a> {
+    #[inline]
+    pub fn patches(patches: &'a mut Patches) -> Self {
+        Self::Patches(patches, Size::default())
     }
 
+    #[inline]
     pub fn is_on(&self) -> bool {
         !matches!(self, Self::Nothing)
     }
@@ -34,15 +38,16 @@ impl Watch {
         match self {
             Self::Nothing => {}
             Self::Patches(patches, end) => {
-                let writer = shown.then(|| history.run_of(slots.chain).id);
+                let chain = history.chain(slots.chain);
+                let writer = shown.then_some(chain.name);
                 let fits = |last: &Patch| *end == at && (!shown || last.writer.is_none() || last.writer == writer);
                 if !patches.last().is_some_and(fits) {
-                    patches.push(Patch { at, delete: Size::default(), insert: "".into(), writer: None });
+                    patches.push(Patch { at, delete: Size::default(), insert: CompactString::default(), writer: None });
                 }
                 let patch = patches.last_mut().expect("there is one now");
                 if shown {
                     (patch.writer, *end) = (writer, at + size);
-                    history.chain(slots.chain).spell_with(slots.start..slots.end, |text| patch.insert.push_str(text));
+                    chain.spell_with(slots.start..slots.end, |text| patch.insert.push_str(text));
                 } else {
                     (patch.delete, *end) = (patch.delete + size, at);
                 }
@@ -57,18 +62,13 @@ impl Watch {
             }
         }
     }
-
-    pub fn into_patches(self) -> Patches {
-        if let Self::Patches(patches, _) = self { patches } else { Patches::new() }
-    }
 }
 
 impl Document {
     /// Runs `step_back`, which must settle once, and describes the way from the text after it to that before.
     pub(crate) fn hunks_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
-        let mut watch = Watch::Hunks(Vec::new(), Size::default());
-        step_back(self, &mut watch);
-        let Watch::Hunks(mut hunks, _) = watch else { unreachable!("a watch keeps its kind") };
+        let mut hunks = Vec::new();
+        step_back(self, &mut Watch::Hunks(&mut hunks, Size::default()));
         hunks.retain(|hunk| hunk.removed != hunk.inserted);
         hunks
     }

@@ -71,8 +71,12 @@ impl Oracle {
         let mut reader = Reader::new(change.bytes());
         let header = Header::read(&mut reader).unwrap();
         let find = |id: &ChangeId| self.changes.iter().find(|held| held.id == *id).expect("parents come first");
-        let past =
-            header.parents.iter().flat_map(|parent| &find(parent).past).copied().chain([self.changes.len()]).collect();
+        let mut past = BTreeSet::from([self.changes.len()]);
+        let add_parent = |parent: &ChangeId| {
+            past.extend(&find(parent).past);
+            Ok(())
+        };
+        header.read_rest(&mut reader, add_parent).unwrap();
         let mut held = Held { id: change.id(), past, path: Vec::new(), last: [None; 2] };
         if let Place::Follows { prev, is_parent } = &header.place {
             let prev = find(prev);
@@ -83,7 +87,7 @@ impl Oracle {
         held.path.push(change.id().hash);
         self.changes.push(held);
         while !reader.is_empty() {
-            self.add_op(&WireOp::read(&mut reader, header.place().map(|(run, _)| run)).unwrap());
+            self.add_op(&WireOp::read(&mut reader, header.place.first().map(|(run, _)| run)).unwrap());
         }
     }
 
