@@ -27,8 +27,13 @@ fn pin(pid: &str, cores: &str) -> Result<()> {
     Ok(())
 }
 
+/// The typists' cores.
+pub fn cores_beside(taken: Range<usize>) -> Range<usize> {
+    taken.end..taken.end + TYPIST_THREADS
+}
+
 pub fn runtime_beside(taken: Range<usize>) -> Result<Runtime> {
-    let cores: Vec<_> = (taken.end..taken.end + TYPIST_THREADS).map(|core| core.to_string()).collect();
+    let cores: Vec<_> = cores_beside(taken).map(|core| core.to_string()).collect();
     pin(&std::process::id().to_string(), &cores.join(","))?;
     Ok(Builder::new_multi_thread().worker_threads(TYPIST_THREADS).enable_all().build()?)
 }

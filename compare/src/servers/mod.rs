@@ -6,6 +6,7 @@ pub mod pauses;
 mod retract;
 mod trial;
 mod trio;
+mod usage;
 mod yjs;
 
 use std::path::PathBuf;
@@ -62,12 +63,21 @@ impl Server {
         let load = Load { time: Duration::from_secs(options.seconds), ..load };
         let running = Running::start(self, options)?;
         let runtime = launch::runtime_beside(options.core..options.core + 3)?;
-        let wait = match self {
+        let outcome = match self {
             Self::Retract => runtime.block_on(trial(retract::Cluster::new(&running, options, load)?, load)),
             _ => runtime.block_on(trial(yjs::Host { port: running.port, named: self != Self::YSweet }, load)),
         }?;
-        eprintln!("{}: {} documents, {:.0} keys/s: p99 {} ms", name_of(&self), load.documents, load.rate, round(wait));
-        Ok(wait)
+        eprintln!(
+            "{}: {} documents, {:.0} keys/s: p50 {} ms, p99 {} ms; the server's cores {:.0}% busy, the typists' {:.0}%",
+            name_of(&self),
+            load.documents,
+            load.rate,
+            round(outcome.median),
+            round(outcome.p99),
+            outcome.usage.percent(options.core..options.core + self.cores()),
+            outcome.usage.percent(launch::cores_beside(options.core..options.core + 3)),
+        );
+        Ok(outcome.p99)
     }
 
     /// Doubles the rate until the wait is too long twice running, then halves the gap three times.

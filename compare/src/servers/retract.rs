@@ -39,7 +39,13 @@ impl Cluster {
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
             Ok(String::from_utf8(output.stdout)?)
         };
-        let tokens = (0..load.documents * load.typists).map(token).collect::<Result<Vec<_>>>()?;
+        let numbers: Vec<_> = (0..load.documents * load.typists).collect();
+        let tokens = std::thread::scope(|scope| {
+            let mint = |part: &[usize]| part.iter().copied().map(token).collect::<Result<Vec<_>>>();
+            let threads: Vec<_> = numbers.chunks(100).map(|part| scope.spawn(move || mint(part))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("minting does not panic")).collect::<Result<Vec<_>>>()
+        })?
+        .concat();
         let peer = |index| Ok(Client::new([format!("http://127.0.0.1:{}", running.port + index)], &tokens[0])?.fixed());
         Ok(Self { peers: (0..3).map(peer).collect::<Result<_>>()?, tokens, documents: Default::default() })
     }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep_until};
 
+use super::usage::Usage;
+
 /// Lets a JIT compiler and the allocators settle.
 const WARM_UP: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(2);
@@ -96,8 +98,14 @@ async fn type_keys<L: Link>(
     (times, link)
 }
 
-/// The 99th percentile of the waits, in milliseconds. Infinite if any keystroke never arrived.
-pub async fn trial(service: impl Service, load: Load) -> Result<f64> {
+/// The waits are in milliseconds, and infinite if any keystroke never arrived.
+pub struct Outcome {
+    pub median: f64,
+    pub p99: f64,
+    pub usage: Usage,
+}
+
+pub async fn trial(service: impl Service, load: Load) -> Result<Outcome> {
     let schedules = schedules(load);
     let mut documents = Vec::new();
     for number in 0..load.documents {
@@ -114,13 +122,15 @@ pub async fn trial(service: impl Service, load: Load) -> Result<f64> {
         let spawn = |(typist, link)| tokio::spawn(type_keys(link, typist, schedule.clone(), start, end));
         tasks.extend(links.drain(..).enumerate().map(spawn));
     }
+    sleep_until(start + WARM_UP).await;
+    let usage = Usage::until(start + WARM_UP + load.time).await?;
     let finished = futures_util::future::try_join_all(tasks).await?;
 
     let mut waits = Vec::new();
     for (schedule, seen) in schedules.iter().zip(finished.chunks(load.typists)) {
         for (typist, keys) in schedule.iter().enumerate() {
             if seen.iter().any(|(times, _)| times[typist].len() < keys.len()) {
-                return Ok(f64::INFINITY);
+                return Ok(Outcome { median: f64::INFINITY, p99: f64::INFINITY, usage });
             }
             let measured = keys.iter().enumerate().filter(|(_, due)| **due >= WARM_UP);
             waits.extend(measured.filter_map(|(index, due)| {
@@ -137,5 +147,6 @@ pub async fn trial(service: impl Service, load: Load) -> Result<f64> {
     }
     ensure!(!waits.is_empty(), "no keystroke was measured");
     waits.sort_unstable();
-    Ok(waits[waits.len() * 99 / 100].as_secs_f64() * 1e3)
+    let percentile = |percent: usize| waits[waits.len() * percent / 100].as_secs_f64() * 1e3;
+    Ok(Outcome { median: percentile(50), p99: percentile(99), usage })
 }
