@@ -4,7 +4,7 @@ use std::path::Path;
 
 use retract_fuzz::cluster::Pair;
 use retract_fuzz::{history, join, snapshot};
-use retract_store::{MemoryDisk, Options, Request, Store};
+use retract_store::{Appends, MemoryDisk, Options, Request, Store};
 use retract_text::Document;
 
 fn write(target: &str, inputs: impl IntoIterator<Item = Vec<u8>>) {
@@ -31,7 +31,7 @@ fn main() {
 
     let (disk, mut file) = (MemoryDisk::default(), Vec::new());
     let (mut store, _) = Store::open(disk.clone(), Options::default()).unwrap();
-    store.submit(Request::Append { doc: [7; 16], changes, ticket: 1 });
+    store.submit(Request::Append(Appends::of([7; 16], changes, 1)));
     store.settle();
     retract_store::backup(&disk, &mut file).unwrap();
     write("backup", [file]);

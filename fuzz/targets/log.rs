@@ -5,7 +5,7 @@
 #![no_main]
 
 use arbitrary::Arbitrary;
-use retract_store::{Completion, Disk, DiskFile, MemoryDisk, Options, Request, Store};
+use retract_store::{Appends, Completion, Disk, DiskFile, MemoryDisk, Options, Request, Store};
 
 #[derive(Arbitrary, Debug)]
 enum Piece<'a> {
@@ -97,7 +97,7 @@ libfuzzer_sys::fuzz_target!(|files: Vec<File>| {
         if ticket % 2 == 0 {
             store.submit(Request::Snapshot { doc, through: 0, bytes: vec![1], summary: vec![1] });
         }
-        store.submit(Request::Append { doc, changes: vec![b"new".into()], ticket });
+        store.submit(Request::Append(Appends::of(doc, [b"new"], ticket)));
         assert!(store.settle().contains(&Completion::Durable { through: ticket }));
     }
     let (mut store, _) = Store::open(disk.durable_copy(), options).unwrap();

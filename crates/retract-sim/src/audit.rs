@@ -67,8 +67,10 @@ impl World {
     /// A peer is about to pass a request to its store.
     pub fn audit_request(&mut self, peer: usize, request: &Request) {
         match request {
-            Request::Append { doc, changes, .. } => {
-                self.audit.written.entry((peer, DocId(*doc))).or_default().changes.extend_from_slice(changes);
+            Request::Append(appends) => {
+                for (doc, changes) in appends.changes() {
+                    self.audit.written.entry((peer, DocId(doc))).or_default().changes.extend(changes);
+                }
             }
             Request::Snapshot { doc, bytes, .. } => {
                 self.audit.written.entry((peer, DocId(*doc))).or_default().snapshot = Some(bytes.clone());

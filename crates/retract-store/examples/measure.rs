@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use retract_store::{DiskFile, Folder, Options, Request, Store};
+use retract_store::{Appends, DiskFile, Folder, Options, Request, Store};
 
 const COMMITS: usize = 4_000;
 const CHANGE_BYTES: usize = 80;
@@ -56,7 +56,7 @@ fn commits(folder: &Path, appends: usize, snapshot_bytes: usize) -> Result<Vec<D
         let began = Instant::now();
         finished.try_iter().for_each(|finished| store.finish(finished));
         for append in 0..appends {
-            store.submit(Request::Append { doc: doc(append), changes: vec![vec![1; CHANGE_BYTES]], ticket });
+            store.submit(Request::Append(Appends::of(doc(append), [[1; CHANGE_BYTES]], ticket)));
         }
         store.commit();
         times.push(began.elapsed());
@@ -77,7 +77,7 @@ fn start(folder: &Path) -> Result<(), Box<dyn std::error::Error>> {
     store.settle();
     let appends = (options.segment_bytes * (options.log_segments - 1)) as usize / (CHANGE_BYTES + 41);
     for number in 0..appends {
-        store.submit(Request::Append { doc: doc(number % 200), changes: vec![vec![1; CHANGE_BYTES]], ticket: 1 });
+        store.submit(Request::Append(Appends::of(doc(number % 200), [[1; CHANGE_BYTES]], 1)));
         if number % 1_000 == 0 {
             store.settle();
         }

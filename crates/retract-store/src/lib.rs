@@ -5,6 +5,7 @@
 //! It passes what [`Store::poll_job`] gives to the *bulk lane*, which calls [`Job::run`] **one at a time, in order**
 //! and sends each result back. Snapshots are read and written there, so that they never hold up a commit.
 
+mod appends;
 mod backup;
 mod cleaner;
 mod disk;
@@ -20,6 +21,7 @@ mod recovery;
 mod store;
 mod view;
 
+pub use appends::Appends;
 pub use backup::{Copied, backup, restore};
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{Verified, verify};

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::Appends;
+
 /// The 16 bytes that name a document.
 pub type DocKey = [u8; 16];
 
@@ -11,8 +13,8 @@ pub type Ticket = u64;
 /// Requests take effect in the order in which they were submitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// Adds changes to a document's tail, all or none. Answered by [`Completion::Durable`].
-    Append { doc: DocKey, changes: Vec<Vec<u8>>, ticket: Ticket },
+    /// Adds changes to their documents' tails. Answered by [`Completion::Durable`].
+    Append(Appends),
     /// Notes what the document holds after every earlier append, so that the next start need not load it.
     /// Costs one small record, and has no answer.
     Summarize { doc: DocKey, summary: Vec<u8> },

@@ -81,11 +81,9 @@ pub(crate) fn parse(bytes: &[u8], place: Place) -> Option<(Header, Option<&[u8]>
     (header.count < MAX_COUNT).then_some((header, body))
 }
 
-pub(crate) fn put_changes(out: &mut Vec<u8>, changes: &[Vec<u8>]) {
-    for change in changes {
-        out.extend_from_slice(&(change.len() as u32).to_le_bytes());
-        out.extend_from_slice(change);
-    }
+pub(crate) fn put_change(out: &mut Vec<u8>, change: &[u8]) {
+    out.extend_from_slice(&(change.len() as u32).to_le_bytes());
+    out.extend_from_slice(change);
 }
 
 pub(crate) fn parse_changes(body: &[u8]) -> Option<Vec<Vec<u8>>> {

@@ -10,7 +10,7 @@ use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Index, Note};
 use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
-use crate::record::{self, Kind};
+use crate::record::Kind;
 use crate::recovery::{Replay, Replayed};
 use crate::{Completion, Disk, DiskFile, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
 
@@ -118,7 +118,7 @@ impl<D: Disk> Store<D> {
             Request::Check { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::Check(Load::new(doc, entry))))
             }
-            Request::Append { doc, changes, ticket } => self.append(doc, &changes, ticket),
+            Request::Append(appends) => appends.rows().for_each(|(row, body)| self.append(row.doc, body, row.ticket)),
             Request::Summarize { doc, summary } => {
                 // While a snapshot is on its way, the summary might describe changes that only the snapshot holds.
                 if let Some(entry) = self.index.get_mut(&doc).filter(|entry| entry.writing.is_empty()) {
@@ -221,12 +221,12 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    fn append(&mut self, doc: DocKey, changes: &[Vec<u8>], ticket: Ticket) {
+    fn append(&mut self, doc: DocKey, body: &[u8], ticket: Ticket) {
         self.ticket = Some(ticket);
-        if !changes.is_empty() {
+        if !body.is_empty() {
             let entry = self.index.entry(doc).or_default();
             entry.count += 1;
-            let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| record::put_changes(out, changes));
+            let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| out.extend_from_slice(body));
             entry.tail.push(Appended { place, size, count: entry.count, ticket });
         }
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use retract_store::{
-    Completion, Disk, DocKey, Folder, MemoryDisk, Options, Request, Store, backup, for_each_document, restore, verify,
+    Appends, Completion, Disk, DocKey, Folder, MemoryDisk, Options, Request, Store, backup, for_each_document, restore,
+    verify,
 };
 use retract_text::{AuthorKind, Document, Edit, RunId, Selection, Signature, Splice, Unit, Written};
 
@@ -34,7 +35,7 @@ impl<D: Disk> Replica<D> {
         let written = make(&mut self.document);
         self.ticket += 1;
         let changes = vec![written.change.unwrap().bytes().to_vec()];
-        self.store.submit(Request::Append { doc: DOC, changes, ticket: self.ticket });
+        self.store.submit(Request::Append(Appends::of(DOC, changes, self.ticket)));
         if self.store.settle().contains(&Completion::SnapshotWanted { doc: DOC }) {
             self.snapshot();
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
-use retract_store::{Completion, Disk, DocKey, Job, MemoryDisk, Options, Request, Store, Stored, Ticket};
+use retract_store::{Appends, Completion, Disk, DocKey, Job, MemoryDisk, Options, Request, Store, Stored, Ticket};
 
 /// A change is 8 bytes of its own, and a snapshot is the changes that it replaces, so any mix-up shows.
 type History = Vec<u8>;
@@ -59,7 +59,7 @@ impl Model {
                 self.changes += count;
                 self.ticket += 1;
                 self.record(doc, self.ticket, [self.latest(doc), changes.concat()].concat());
-                Request::Append { doc, changes, ticket: self.ticket }
+                Request::Append(Appends::of(doc, changes, self.ticket))
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The recovery table, row by row, and then over every byte of a small log.
 
 use retract_store::{
-    Completion, Disk, DiskFile, DocKey, Error, Folder, MemoryDisk, Options, Recovered, Request, Store, Stored,
+    Appends, Completion, Disk, DiskFile, DocKey, Error, Folder, MemoryDisk, Options, Recovered, Request, Store, Stored,
 };
 
 const A: DocKey = [0xa; 16];
@@ -41,7 +41,7 @@ impl Peer {
     fn commit(&mut self, appends: &[(DocKey, &str)]) -> Vec<Completion> {
         for &(doc, text) in appends {
             self.ticket += 1;
-            self.store.submit(Request::Append { doc, changes: vec![text.into()], ticket: self.ticket });
+            self.store.submit(Request::Append(Appends::of(doc, [text], self.ticket)));
         }
         self.store.settle()
     }
@@ -210,7 +210,7 @@ fn a_commit_does_not_wait_for_a_snapshot_and_a_late_snapshot_loses_nothing() {
     peer.commit(&[(A, "one"), (A, "two")]);
     peer.store.submit(Request::Snapshot { doc: A, through: 2, bytes: "one+two".into(), summary: vec![] });
     peer.store.submit(Request::Snapshot { doc: A, through: 1, bytes: "one".into(), summary: vec![] });
-    peer.store.submit(Request::Append { doc: A, changes: vec!["three".into()], ticket: 3 });
+    peer.store.submit(Request::Append(Appends::of(A, ["three"], 3)));
     assert_eq!(peer.store.commit(), [Completion::Durable { through: 3 }]);
     peer.store.settle();
     assert_eq!(peer.restart().read(A), "one+two three");
@@ -222,7 +222,7 @@ fn a_real_folder_is_locked_and_keeps_what_was_confirmed() {
     let path = parent.path().join("peer/store");
     let (mut store, _) = Store::open(Folder::lock(&path).unwrap(), options()).unwrap();
     store.put_blob_now("identity", b"me").unwrap();
-    store.submit(Request::Append { doc: A, changes: vec!["one".into()], ticket: 1 });
+    store.submit(Request::Append(Appends::of(A, ["one"], 1)));
     assert_eq!(store.settle(), [Completion::Durable { through: 1 }]);
     assert!(matches!(Folder::lock(&path), Err(Error::Locked(_))));
     drop(store);

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use retract_store::Request;
 use retract_text::{Change, ChangeId, Document, Head, Patches, Received, Written};
 use serde_bytes::Bytes;
 
-use crate::wire::{DocMessage, Mark, Urgency};
+use crate::wire::{self, DocMessage, Mark, Urgency};
 use crate::{Action, Changed, DocId, Error, Node, PeerId, Time};
 
 /// By then a pull has fetched an orphan's parents, or will fetch the orphan with them.
@@ -14,7 +13,7 @@ const ORPHAN_MS: u64 = 10_000;
 /// What a waiting change costs besides its own bytes.
 const ORPHAN_OVERHEAD_BYTES: usize = 200;
 
-/// A change came live from its origin, which awaits an answer.
+/// Changes came live from their origin, which awaits an answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Pushed {
     pub origin: PeerId,
@@ -22,22 +21,32 @@ pub(crate) struct Pushed {
     pub urgency: Urgency,
 }
 
-/// A change from elsewhere.
-pub(crate) struct Arrival {
-    pub change: Change,
-    pub push: Option<Pushed>,
+/// A change that lacks a parent, and those that followed it in its push, encoded as there.
+struct Orphan {
+    changes: Vec<u8>,
+    push: Option<Pushed>,
 }
 
-impl Arrival {
+impl Orphan {
     fn bytes(&self) -> usize {
-        self.change.bytes().len() + ORPHAN_OVERHEAD_BYTES
+        self.changes.len() + ORPHAN_OVERHEAD_BYTES
     }
 }
+
+/// What taking some changes has led to so far.
+#[derive(Default)]
+struct Intake {
+    freed: Vec<Orphan>,
+    grew: bool,
+}
+
+/// A change was not taken. Unless it only lacks this parent, it is left to be fetched later.
+struct NotTaken(Option<Head>);
 
 /// Changes that wait for a parent, by the one that they were last found to lack.
 #[derive(Default)]
 pub(crate) struct Orphans {
-    waiting: BTreeMap<Head, Vec<Arrival>>,
+    waiting: BTreeMap<Head, Vec<Orphan>>,
     bytes: usize,
     since_ms: u64,
 }
@@ -45,6 +54,12 @@ pub(crate) struct Orphans {
 impl Orphans {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    fn take_children(&mut self, parent: Head) -> Vec<Orphan> {
+        let children = self.waiting.remove(&parent).unwrap_or_default();
+        self.bytes -= children.iter().map(Orphan::bytes).sum::<usize>();
+        children
     }
 
     /// Drops them all once some have been waiting for too long. Returns the bytes freed.
@@ -116,116 +131,117 @@ impl Node {
     pub(crate) fn publish(&mut self, doc: DocId, written: Written) -> ChangeId {
         let Some(change) = written.change else { return written.id };
         self.counters.changes_written += 1;
-        self.record(doc, &change, written.patches, Some(self.me));
-        self.push(doc, &change);
+        let clock = self.clock;
         // A retry elsewhere can have built this very change first, and others can have built on it.
-        let children = self.take_orphans(doc, written.id.head());
-        self.receive(doc, children);
+        let freed = self.record(doc, &change, written.patches, Some(self.me));
+        self.push(doc, &change, clock);
+        self.finish_intake(doc, Intake { freed, grew: false });
         written.id
     }
 
-    fn push(&mut self, doc: DocId, change: &Change) {
-        let usual = if self.saving.is_busy() { Urgency::Usual } else { Urgency::Sole };
-        let mark = self.note_unsaved(doc, change.id().head());
-        let entry = &self.docs[&doc];
-        let confirmers = self.confirmers(entry.homes());
-        for peer in &entry.others {
-            let urgency = if confirmers.as_ref().is_none_or(|two| two.contains(peer)) { usual } else { Urgency::Spare };
-            self.links.tell(*peer, doc, DocMessage::Push { mark, urgency, change: Bytes::new(change.bytes()) });
-        }
-        if entry.fingerprint == 0 {
-            // The document is not in any digest, so nothing else keeps these links up.
-            entry.others.clone().into_iter().for_each(|peer| self.want(peer));
-        }
-    }
-
-    pub(crate) fn on_push(&mut self, doc: DocId, push: Pushed, bytes: &[u8]) {
-        let from = push.origin;
-        let Ok(change) = Change::decode(bytes) else {
-            self.counters.bad_frames += 1;
-            return;
-        };
-        let Some(live) = self.live.get_mut(&doc) else { return };
-        live.use_now(self.now);
-        let (id, was_empty) = (change.id(), live.document.operations() == 0 && live.salvage.is_none());
-        self.receive(doc, [Arrival { change, push: Some(push) }]);
-        if !self.holds(doc, &id.into()) {
-            self.note_lag(doc, from, id.into(), false);
-        } else if was_empty {
-            // It is the document's first change, straight from where it was made.
-            self.note_new_document(doc, from);
-        }
-    }
-
     /// Applies changes from elsewhere, and any orphans that they free. What cannot be taken now is fetched later.
-    pub(crate) fn receive(&mut self, doc: DocId, arrivals: impl IntoIterator<Item = Arrival>) {
-        let mut arrivals = arrivals.into_iter();
-        let mut freed = Vec::new();
-        let mut grew = false;
-        while let Some(arrival) = freed.pop().or_else(|| arrivals.next()) {
-            let (Ok(()), Some(live)) = (self.check_writable(), self.live.get_mut(&doc)) else { break };
-            match live.document.receive(&arrival.change) {
-                Ok(Received::Applied(patches)) => {
-                    grew = true;
-                    self.counters.changes_received += 1;
-                    self.record(doc, &arrival.change, patches, arrival.push.map(|push| push.origin));
-                    freed.extend(self.take_orphans(doc, arrival.change.id().head()));
-                }
-                Ok(Received::Duplicate) => {}
-                Err(retract_text::Error::Missing(parent)) => {
-                    self.keep_orphan(doc, parent, arrival);
-                    continue;
-                }
-                Err(_) => {
-                    self.counters.bad_frames += 1;
-                    continue;
-                }
+    pub(crate) fn receive(&mut self, doc: DocId, changes: impl IntoIterator<Item = Change>) {
+        let mut intake = Intake::default();
+        for change in changes {
+            if let Err(NotTaken(Some(parent))) = self.take(doc, &change, None, &mut intake) {
+                let mut changes = Vec::new();
+                wire::put_change(&mut changes, change.bytes());
+                self.keep_orphan(doc, parent, Orphan { changes, push: None });
             }
-            if let Some(Pushed { origin, mark, urgency }) = arrival.push {
-                self.confirm_when_durable(origin, doc, DocMessage::Stored { mark, urgency });
-            }
+            self.take_freed(doc, &mut intake);
         }
-        if grew {
+        self.finish_intake(doc, intake);
+    }
+
+    /// As [`Node::receive`]. Returns the change at which the push got stuck, if it did.
+    pub(crate) fn receive_push(&mut self, doc: DocId, push: Pushed, changes: &[u8]) -> Option<ChangeId> {
+        let mut intake = Intake::default();
+        let stuck = self.take_row(doc, changes, Some(push), &mut intake);
+        self.finish_intake(doc, intake);
+        stuck
+    }
+
+    fn take_freed(&mut self, doc: DocId, intake: &mut Intake) {
+        while let Some(Orphan { changes, push }) = intake.freed.pop() {
+            self.take_row(doc, &changes, push, intake);
+        }
+    }
+
+    fn finish_intake(&mut self, doc: DocId, mut intake: Intake) {
+        self.take_freed(doc, &mut intake);
+        if intake.grew {
             self.answer_confirms(doc);
             self.wake_waiters(doc);
         }
     }
 
-    fn keep_orphan(&mut self, doc: DocId, parent: Head, arrival: Arrival) {
-        let Some(live) = self.live.get_mut(&doc) else { return };
-        if self.queued_bytes + arrival.bytes() <= self.tuning.orphan_bytes {
-            if live.orphans.bytes == 0 {
-                live.orphans.since_ms = self.now.steady_ms;
+    /// A push is answered only when all of it is held, so the rest waits with the first change that has to.
+    fn take_row(&mut self, doc: DocId, mut row: &[u8], push: Option<Pushed>, intake: &mut Intake) -> Option<ChangeId> {
+        while !row.is_empty() {
+            let Ok((change, rest)) = wire::take_change(row) else {
+                self.counters.bad_frames += 1;
+                return None;
+            };
+            if let Err(NotTaken(missing)) = self.take(doc, &change, push.map(|push| push.origin), intake) {
+                if let Some(parent) = missing {
+                    self.keep_orphan(doc, parent, Orphan { changes: row.to_vec(), push });
+                }
+                return Some(change.id());
             }
-            self.queued_bytes += arrival.bytes();
-            live.orphans.bytes += arrival.bytes();
-            live.orphans.waiting.entry(parent).or_default().push(arrival);
+            row = rest;
+        }
+        if let Some(Pushed { origin, mark, urgency }) = push {
+            self.confirm_when_durable(origin, doc, DocMessage::Stored { mark, urgency });
+        }
+        None
+    }
+
+    fn take(&mut self, doc: DocId, change: &Change, from: Option<PeerId>, intake: &mut Intake) -> Result<(), NotTaken> {
+        let (Ok(()), Some(live)) = (self.check_writable(), self.live.get_mut(&doc)) else { return Err(NotTaken(None)) };
+        match live.document.receive(change) {
+            Ok(Received::Applied(patches)) => {
+                intake.grew = true;
+                self.counters.changes_received += 1;
+                intake.freed.extend(self.record(doc, change, patches, from));
+                Ok(())
+            }
+            Ok(Received::Duplicate) => Ok(()),
+            Err(retract_text::Error::Missing(parent)) => Err(NotTaken(Some(parent))),
+            Err(_) => {
+                self.counters.bad_frames += 1;
+                Err(NotTaken(None))
+            }
         }
     }
 
-    fn take_orphans(&mut self, doc: DocId, parent: Head) -> Vec<Arrival> {
-        let Some(live) = self.live.get_mut(&doc) else { return Vec::new() };
-        let children = live.orphans.waiting.remove(&parent).unwrap_or_default();
-        let bytes: usize = children.iter().map(Arrival::bytes).sum();
-        live.orphans.bytes -= bytes;
-        self.queued_bytes -= bytes;
-        children
+    fn keep_orphan(&mut self, doc: DocId, parent: Head, orphan: Orphan) {
+        let Some(live) = self.live.get_mut(&doc) else { return };
+        if self.queued_bytes + orphan.bytes() <= self.tuning.orphan_bytes {
+            if live.orphans.bytes == 0 {
+                live.orphans.since_ms = self.now.steady_ms;
+            }
+            self.queued_bytes += orphan.bytes();
+            live.orphans.bytes += orphan.bytes();
+            live.orphans.waiting.entry(parent).or_default().push(orphan);
+        }
     }
 
     /// Logs a change that the document has just applied. The log thus has parents before children, so a durable
-    /// change has durable ancestors. `origin` is the peer where the change was made, if that is known.
-    fn record(&mut self, doc: DocId, change: &Change, patches: Patches, origin: Option<PeerId>) {
+    /// change has durable ancestors. `origin` is the peer where the change was made, if that is known. Returns
+    /// the orphans that waited for it.
+    fn record(&mut self, doc: DocId, change: &Change, patches: Patches, origin: Option<PeerId>) -> Vec<Orphan> {
         let (id, altered) = (change.id(), self.mark());
-        let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get_mut(&doc)) else { return };
+        let (Some(entry), Some(live)) = (self.docs.get_mut(&doc), self.live.get_mut(&doc)) else { return Vec::new() };
         // A ticket counts the bytes appended so far, which makes the disk's backlog a subtraction.
         self.disk.appended += change.bytes().len() as u64;
         let first = std::mem::replace(&mut entry.appended, self.disk.appended) == 0;
-        let append = Request::Append { doc: doc.0, changes: vec![change.bytes().to_vec()], ticket: entry.appended };
-        self.actions.push_back(Action::Disk(append));
+        self.actions.append(doc, change.bytes(), entry.appended);
         entry.altered = altered;
         live.tail_bytes += change.bytes().len();
         (live.summary_is_stored, live.touched_ms) = (false, self.now.steady_ms);
         self.changes.unsummed.insert(doc);
+        let children = live.orphans.take_children(id.head());
+        self.queued_bytes -= children.iter().map(Orphan::bytes).sum::<usize>();
 
         // Attributes change only in a run's first change, and must take effect before anyone is told of it.
         let (mut moved, partial) = (false, entry.partial);
@@ -240,10 +256,13 @@ impl Node {
             self.place(doc);
             self.tell_watchers_to_check(doc);
         }
-        self.actions.extend(changed.map(Action::Changed));
+        if let Some(changed) = changed {
+            self.actions.push_back(Action::Changed(changed));
+        }
         if partial && first {
             self.mending.insert(doc);
             self.store_summary(doc);
         }
+        children
     }
 }

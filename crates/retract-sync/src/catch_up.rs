@@ -8,7 +8,6 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use retract_store::Request;
 
-use crate::apply::Arrival;
 use crate::catalog::Role;
 use crate::pull::Consulted;
 use crate::wire::Mark;
@@ -182,7 +181,7 @@ impl Node {
             self.links.open.entry(*peer).and_modify(|link| link.comparison.start_over());
         }
         if let Some(salvage) = live.salvage.take() {
-            self.receive(doc, salvage.into_iter().map(|change| Arrival { change, push: None }));
+            self.receive(doc, salvage);
             self.want_snapshot(doc);
         }
         self.changes.unsummed.insert(doc);

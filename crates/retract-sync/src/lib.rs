@@ -15,6 +15,7 @@
 //! | Documents in and out of memory | `catalog`, `residency`, `jobs` |
 //! | Clients' requests that wait | `requests`, `reverts`, `survey`, `status` |
 
+mod actions;
 mod apply;
 mod catalog;
 mod catch_up;
@@ -32,6 +33,7 @@ mod member;
 mod node;
 mod placement;
 mod pull;
+mod push;
 mod requests;
 mod residency;
 mod reverts;

@@ -1,9 +1,10 @@
 //! The node's state, and the driver's way in and out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use retract_store::{Completion, Recovered};
+use retract_store::{Completion, Recovered, Request};
 
+use crate::actions::Actions;
 use crate::apply::Pushed;
 use crate::catalog::{Changes, Entry};
 use crate::catch_up::Turns;
@@ -13,6 +14,7 @@ use crate::gossip::Gossip;
 use crate::handoff::Handoffs;
 use crate::links::Links;
 use crate::pull::Pulls;
+use crate::push::Outgoing;
 use crate::requests::Requests;
 use crate::residency::{Live, Residency};
 use crate::roster::{self, Roster};
@@ -54,7 +56,7 @@ pub struct Node {
     ticked_ms: u64,
     announced_ms: u64,
     chores_ms: u64,
-    pub(crate) actions: VecDeque<Action>,
+    pub(crate) actions: Actions,
     pub(crate) counters: Counters,
     pub(crate) disk: DiskState,
 
@@ -72,6 +74,7 @@ pub struct Node {
     pub(crate) queued_bytes: usize,
     pub(crate) changes: Changes,
     pub(crate) digests: Digests,
+    pub(crate) outgoing: Outgoing,
     pub(crate) saving: Saving,
     pub(crate) pulls: Pulls,
     pub(crate) transfers: Transfers,
@@ -100,7 +103,7 @@ impl Node {
             ticked_ms: now.steady_ms,
             announced_ms: now.steady_ms,
             chores_ms: now.steady_ms,
-            actions: VecDeque::new(),
+            actions: Actions::default(),
             counters: Counters::default(),
             disk: DiskState::default(),
             roster: recovered.blobs.get(roster::BLOB).and_then(|bytes| Roster::decode(bytes)).unwrap_or_default(),
@@ -113,6 +116,7 @@ impl Node {
             queued_bytes: 0,
             changes: Changes::default(),
             digests: Digests::default(),
+            outgoing: Outgoing::default(),
             saving: Saving::default(),
             pulls: Pulls::default(),
             transfers: Transfers::default(),
@@ -161,9 +165,19 @@ impl Node {
         self.links.now_ms = self.now.steady_ms;
     }
 
-    pub fn poll_action(&mut self) -> Option<Action> {
+    /// Only the disk's actions, for a caller who wants their results before it sends anything.
+    pub fn poll_disk(&mut self) -> Option<Request> {
         self.advance_woken();
-        let action = self.actions.pop_front().or_else(|| self.links.poll_frame())?;
+        self.actions.pop_disk()
+    }
+
+    /// What a save waits for comes first: the disk's work, and then frames.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        if let Some(request) = self.poll_disk() {
+            return Some(Action::Disk(request));
+        }
+        self.send_row();
+        let action = self.links.poll_frame().or_else(|| self.actions.pop_other())?;
         if let Action::Send { bytes, .. } = &action {
             self.counters.frames_sent += 1;
             self.counters.bytes_sent += bytes.len() as u64;
@@ -291,8 +305,8 @@ impl Node {
         match message {
             DocMessage::Pull { mark, .. } if !self.link_may_touch(from, doc) => self.say_absent(from, doc, mark),
             _ if !self.link_may_say(from, doc, &message) => {}
-            DocMessage::Push { mark, urgency, change } => {
-                self.on_push(doc, Pushed { origin: from, mark, urgency }, change)
+            DocMessage::Push { mark, urgency, changes } => {
+                self.on_push(doc, Pushed { origin: from, mark, urgency }, changes)
             }
             DocMessage::Stored { mark, .. } => self.on_stored(from, doc, mark),
             DocMessage::Confirm { mark, version } => self.on_confirm(from, doc, mark, version),

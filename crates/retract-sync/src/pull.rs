@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use retract_text::{Backlog, Change, Head, Version};
 use serde_bytes::ByteBuf;
 
-use crate::apply::Arrival;
 use crate::contacts::Reach;
 use crate::ids::{all_peers_of, mix};
 use crate::wire::{DocMessage, Mark, Quality, Slice};
@@ -281,7 +280,7 @@ impl Node {
         self.note_round_trip(doc, from);
         let room = slice.end.is_none() && self.pulls.slices_in_flight(from).max(1) < self.links.stretch(from);
         let changes = slice.changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
-        self.receive(doc, changes.map(|change| Arrival { change, push: None }));
+        self.receive(doc, changes);
         let second = self.pulls.is_streaming_from_other(doc, from);
         let writable = self.check_writable().is_ok();
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, from)), self.live.get(&doc)) else { return };

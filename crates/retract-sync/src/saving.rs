@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use retract_text::{Head, Version};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::catalog::Role;
 use crate::wire::{DocMessage, Mark};
@@ -15,7 +15,7 @@ const CONFIRM_AFTER_MS: u64 = 250;
 /// How long past its deadline a request waits for this peer's own disk, and how often it looks.
 const DISK_PATIENCE_MS: u64 = 30_000;
 const DISK_POLL_MS: u64 = 2;
-/// A change that is asked about later than this many others is confirmed afresh, like a retry.
+/// A change that is asked about later than this many pushes is confirmed afresh, like a retry.
 const LOOK_BACK: usize = 64;
 
 /// Confirmations that wait for a stalled disk. Those past this many are asked for again.
@@ -24,10 +24,10 @@ const MAX_OWED: usize = 200_000;
 /// A deadline, and the request that has it.
 type Wait = (u64, Ticket);
 
-/// A change that is not known to be saved.
+/// The changes of one push, which are not known to be saved.
 struct Unsaved {
     mark: Mark,
-    head: Head,
+    heads: SmallVec<[Head; 2]>,
     appended: u64,
     since_ms: u64,
     /// It was written here just now, and is not an older change that a client asked about.
@@ -57,7 +57,7 @@ impl Pending {
     }
 
     fn count(&self) -> u64 {
-        let recent = self.recent.iter().filter(|change| change.written).count();
+        let recent = self.recent.iter().filter(|row| row.written).map(|row| row.heads.len()).sum::<usize>();
         recent as u64 + self.older.as_ref().map_or(0, |older| older.count)
     }
 
@@ -72,7 +72,7 @@ impl Pending {
         while let Some(change) = self.recent.pop_front_if(abandoned) {
             if change.written {
                 let older = self.older.get_or_insert(Backlog { count: 0, newest: 0, since_ms: change.since_ms });
-                (older.count, older.newest) = (older.count + 1, change.mark);
+                (older.count, older.newest) = (older.count + change.heads.len() as u64, change.mark);
             }
         }
     }
@@ -134,6 +134,15 @@ impl Node {
         self.track(doc, head, true)
     }
 
+    /// Adds a change to those of a push that has not left. Says whether it could.
+    pub(crate) fn extend_unsaved(&mut self, doc: DocId, mark: Mark, head: Head) -> bool {
+        let last = self.saving.pending.get_mut(&doc).and_then(|pending| pending.recent.back_mut());
+        let Some(row) = last.filter(|row| row.mark == mark) else { return false };
+        row.heads.push(head);
+        row.appended = self.disk.appended;
+        true
+    }
+
     /// The count is from the last stored summary, so a crash can leave out the last few seconds' changes. They
     /// spread all the same.
     pub(crate) fn recover_unsaved(&mut self, doc: DocId, count: u64) {
@@ -145,7 +154,8 @@ impl Node {
 
     fn track(&mut self, doc: DocId, head: Head, written: bool) -> Mark {
         let (mark, appended, since_ms) = (self.mark(), self.docs[&doc].appended, self.now.steady_ms);
-        let change = Unsaved { mark, head, appended, since_ms, written, confirmed: false, waits: SmallVec::new() };
+        let heads = smallvec![head];
+        let change = Unsaved { mark, heads, appended, since_ms, written, confirmed: false, waits: SmallVec::new() };
         self.saving.pending.entry(doc).or_default().recent.push_back(change);
         mark
     }
@@ -154,7 +164,8 @@ impl Node {
     /// it: it may be a retry of a change that only this peer has.
     pub(crate) fn await_saved(&mut self, ticket: Ticket, doc: DocId, head: Head, deadline: u64) {
         let recent = self.saving.pending.get(&doc).into_iter().flat_map(|pending| pending.recent.iter().rev());
-        let tracked = recent.take(LOOK_BACK).find(|change| change.head == head).map(|change| change.mark);
+        let tracked =
+            recent.take(LOOK_BACK).find(|row| row.heads.iter().rev().any(|other| *other == head)).map(|row| row.mark);
         let mark = tracked.unwrap_or_else(|| self.track(doc, head, false));
         let pending = self.saving.pending.get_mut(&doc).expect("the change is tracked");
         let at = pending.position(mark).expect("the change is tracked");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use retract_text::{Head, Version};
+use retract_text::{Change, Head, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -51,14 +51,14 @@ pub(crate) enum Message<'a> {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum DocMessage<'a> {
-    /// A change just written at the sender. Answered by `Stored`.
+    /// Changes just written at the sender, in order, each added by [`put_change`]. Answered by `Stored`.
     Push {
         mark: Mark,
         urgency: Urgency,
         #[serde(borrow)]
-        change: &'a Bytes,
+        changes: &'a Bytes,
     },
-    /// A home has the pushed change and its ancestors on disk.
+    /// A home has all of a push's changes and their ancestors on disk.
     Stored {
         mark: Mark,
         urgency: Urgency,
@@ -183,4 +183,14 @@ pub(crate) fn open_frame(frame: &[u8]) -> Result<(u32, &[u8]), BadFrame> {
 /// The first message, and the bytes after it.
 pub(crate) fn take(bytes: &[u8]) -> Result<(Message<'_>, &[u8]), BadFrame> {
     postcard::take_from_bytes(bytes).map_err(|_| BadFrame)
+}
+
+pub(crate) fn put_change(out: &mut Vec<u8>, change: &[u8]) {
+    postcard::to_io(Bytes::new(change), out).expect("a vector takes any length");
+}
+
+/// The first change of a push, and the bytes after it.
+pub(crate) fn take_change(bytes: &[u8]) -> Result<(Change, &[u8]), BadFrame> {
+    let (change, rest) = postcard::take_from_bytes::<&Bytes>(bytes).map_err(|_| BadFrame)?;
+    Ok((Change::decode(change).map_err(|_| BadFrame)?, rest))
 }

@@ -1,0 +1,80 @@
+//! Sends new changes to the other replicas. Those written to one document in a row travel as one push, which gets
+//! one answer, so a busy document costs less for each edit than a quiet one.
+
+use retract_text::Change;
+use serde_bytes::Bytes;
+
+use crate::apply::Pushed;
+use crate::wire::{self, DocMessage, Mark, Urgency};
+use crate::{DocId, Node};
+
+/// A longer row would only keep its first change from being confirmed.
+const FULL_ROW_BYTES: usize = 16 << 10;
+
+/// The push that is being filled. It leaves before the node's next action does.
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    row: Option<Row>,
+    changes: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Row {
+    doc: DocId,
+    mark: Mark,
+    urgency: Urgency,
+    /// The logical time after its last change.
+    clock: Mark,
+}
+
+impl Node {
+    /// `clock` is the logical time just before the change was logged.
+    ///
+    /// A change joins the row only if that time has stood still. Otherwise a `Confirm` may have left meanwhile, and
+    /// its answer, which covers the row, says nothing of this change.
+    pub(crate) fn push(&mut self, doc: DocId, change: &Change, clock: Mark) {
+        let head = change.id().head();
+        let has_room = self.outgoing.changes.len() < FULL_ROW_BYTES;
+        let open = self.outgoing.row.filter(|row| (row.doc, row.clock) == (doc, clock) && has_room);
+        let (mark, urgency) = match open.filter(|row| self.extend_unsaved(doc, row.mark, head)) {
+            Some(row) => (row.mark, row.urgency),
+            None => {
+                self.send_row();
+                let urgency = if self.saving.is_busy() { Urgency::Usual } else { Urgency::Sole };
+                (self.note_unsaved(doc, head), urgency)
+            }
+        };
+        self.outgoing.row = Some(Row { doc, mark, urgency, clock: self.clock });
+        wire::put_change(&mut self.outgoing.changes, change.bytes());
+    }
+
+    pub(crate) fn send_row(&mut self) {
+        let Some(Row { doc, mark, urgency, .. }) = self.outgoing.row.take() else { return };
+        if let Some(entry) = self.docs.get(&doc) {
+            let (confirmers, changes) = (self.confirmers(entry.homes()), Bytes::new(&self.outgoing.changes));
+            for peer in &entry.others {
+                let spare = confirmers.as_ref().is_some_and(|two| !two.contains(peer));
+                let urgency = if spare { Urgency::Spare } else { urgency };
+                self.links.tell(*peer, doc, DocMessage::Push { mark, urgency, changes });
+            }
+            if entry.fingerprint == 0 {
+                // The document is not in any digest, so nothing else keeps these links up.
+                entry.others.clone().into_iter().for_each(|peer| self.want(peer));
+            }
+        }
+        self.outgoing.changes.clear();
+        self.outgoing.changes.shrink_to(2 * FULL_ROW_BYTES);
+    }
+
+    pub(crate) fn on_push(&mut self, doc: DocId, push: Pushed, changes: &[u8]) {
+        let Some(live) = self.live.get_mut(&doc) else { return };
+        live.use_now(self.now);
+        let was_empty = live.document.operations() == 0 && live.salvage.is_none();
+        if let Some(stuck) = self.receive_push(doc, push, changes) {
+            self.note_lag(doc, push.origin, stuck.into(), false);
+        } else if was_empty && self.live.get(&doc).is_some_and(|live| live.document.is_created()) {
+            // It began with the document's first change, straight from where that was made.
+            self.note_new_document(doc, push.origin);
+        }
+    }
+}
