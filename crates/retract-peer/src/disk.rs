@@ -3,22 +3,26 @@
 //! The commit thread takes all that has arrived and syncs it once, so a slow disk makes batches larger rather than
 //! the queue longer. The bulk thread reads and writes snapshots. The node bounds what it has outstanding.
 
-use std::sync::{Mutex, mpsc};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
 use retract_store::{Completion, Finished, Folder, Job, Request, Store};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 enum Work {
-    Requests(Vec<Request>),
+    /// The sender is dropped when they have been committed.
+    Requests(Vec<Request>, Option<mpsc::SyncSender<()>>),
     Finished(Finished),
     Stop,
 }
 
 pub struct Disk {
     work: mpsc::Sender<Work>,
+    /// About the median time of the latest commits.
+    usual_us: Arc<AtomicU64>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -28,8 +32,16 @@ impl Disk {
         let (jobs, waiting_jobs) = mpsc::channel::<Job>();
         let (completions, completed) = unbounded_channel();
         let results = work.clone();
+        let usual_us = Arc::<AtomicU64>::default();
+        let usual = usual_us.clone();
+        let observe = move |time: Duration| {
+            times.observe(time.as_secs_f64());
+            // A step toward each sample, so that one stall does not pass for a slow disk.
+            let old = usual.load(Ordering::Relaxed);
+            usual.store((time.as_micros() as u64).clamp(old - old / 16, old + old / 16 + 1), Ordering::Relaxed);
+        };
         let threads = vec![
-            spawn("commit", move || commit_until_stopped(store, &arrivals, &jobs, &completions, &times)),
+            spawn("commit", move || commit_until_stopped(store, &arrivals, &jobs, &completions, observe)),
             spawn("bulk", move || {
                 crate::peer::yield_to_typing();
                 for job in waiting_jobs {
@@ -37,11 +49,22 @@ impl Disk {
                 }
             }),
         ];
-        (Self { work, threads: threads.into() }, completed)
+        (Self { work, usual_us, threads: threads.into() }, completed)
     }
 
     pub fn submit(&self, requests: Vec<Request>) {
-        self.work.send(Work::Requests(requests)).expect("the commit thread runs until it is told to stop");
+        self.work.send(Work::Requests(requests, None)).expect("the commit thread runs until it is told to stop");
+    }
+
+    /// Blocks until they are committed, or for `limit`. On a disk that has lately been slower, it does not wait.
+    pub fn submit_and_wait(&self, requests: Vec<Request>, limit: Duration) {
+        let (waiter, committed) = mpsc::sync_channel(1);
+        self.work
+            .send(Work::Requests(requests, Some(waiter)))
+            .expect("the commit thread runs until it is told to stop");
+        if self.usual_us.load(Ordering::Relaxed) < limit.as_micros() as u64 {
+            committed.recv_timeout(limit).ok();
+        }
     }
 
     /// Commits what was submitted, and unlocks the folder.
@@ -62,25 +85,29 @@ fn commit_until_stopped(
     arrivals: &mpsc::Receiver<Work>,
     jobs: &mpsc::Sender<Job>,
     completions: &UnboundedSender<Vec<Completion>>,
-    times: &Histogram,
+    observe: impl Fn(Duration),
 ) {
-    let mut stopping = false;
+    let (mut stopping, mut waiters) = (false, Vec::new());
     while !stopping && let Ok(first) = arrivals.recv() {
         let started = Instant::now();
         for work in std::iter::once(first).chain(arrivals.try_iter()) {
             match work {
-                Work::Requests(requests) => requests.into_iter().for_each(|request| store.submit(request)),
+                Work::Requests(requests, waiter) => {
+                    requests.into_iter().for_each(|request| store.submit(request));
+                    waiters.extend(waiter);
+                }
                 Work::Finished(finished) => store.finish(finished),
                 Work::Stop => stopping = true,
             }
         }
         let completed = store.commit();
         if completed.iter().any(|completion| matches!(completion, Completion::Durable { .. })) {
-            times.observe(started.elapsed().as_secs_f64());
+            observe(started.elapsed());
         }
         if !completed.is_empty() {
             completions.send(completed).ok();
         }
+        waiters.clear();
         while let Some(job) = store.poll_job() {
             jobs.send(job).ok();
         }

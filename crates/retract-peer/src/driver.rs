@@ -1,6 +1,7 @@
 //! The loop that gives the node its time and its disk's answers, and carries out its actions.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use retract_store::{Completion, Request};
 use retract_sync::{Action, Time};
@@ -10,6 +11,7 @@ use crate::Core;
 use crate::handle::State;
 use crate::memory::Trimmer;
 use crate::net::links;
+use crate::rhythm::{COMMIT_WAIT, Rhythm};
 
 /// How often idle connections are closed, laptops' expiry is checked and free memory is given back.
 const CHORES_MS: u64 = 5_000;
@@ -63,8 +65,8 @@ impl Core {
     }
 }
 
-pub async fn run(core: &Core, mut completions: UnboundedReceiver<Vec<Completion>>) {
-    let clock = core.0.clock;
+pub async fn run(core: Core, rhythm: Arc<Rhythm>, mut completions: UnboundedReceiver<Vec<Completion>>) {
+    let (core, clock) = (&core, core.0.clock);
     let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let (mut alarm_ms, mut chores_ms) = (0, CHORES_MS);
     let mut trimmer = Trimmer::default();
@@ -85,6 +87,10 @@ pub async fn run(core: &Core, mut completions: UnboundedReceiver<Vec<Completion>
             completed = completions.recv() => take_completions(core, completed.expect("the commit thread has died")),
             () = core.0.touched.notified() => {}
         }
+        let counters = core.peek(|node| node.counters());
+        if rhythm.review(Instant::now(), counters.changes_written + counters.changes_received) {
+            commit_first(core, &mut completions);
+        }
         core.flush();
         // An early tick is harmless, so the timer is touched only when the deadline comes closer.
         let deadline_ms = core.peek(|node| node.next_deadline()).min(chores_ms);
@@ -92,6 +98,18 @@ pub async fn run(core: &Core, mut completions: UnboundedReceiver<Vec<Completion>
             alarm_ms = deadline_ms;
             alarm.as_mut().reset(clock.instant(deadline_ms.max(clock.now().steady_ms + 1)).into());
         }
+    }
+}
+
+/// Gives a quick disk the time to commit this tick's changes, so that the answers to other peers leave in this tick
+/// too, and share their frames with this peer's own changes.
+fn commit_first(core: &Core, completions: &mut UnboundedReceiver<Vec<Completion>>) {
+    let requests: Vec<_> = std::iter::from_fn(|| core.state().node.poll_disk()).collect();
+    if !requests.is_empty() {
+        core.0.disk.submit_and_wait(requests, COMMIT_WAIT);
+    }
+    while let Ok(completed) = completions.try_recv() {
+        take_completions(core, completed);
     }
 }
 

@@ -14,6 +14,7 @@ mod memory;
 mod metrics;
 mod net;
 mod peer;
+mod rhythm;
 
 pub use api::openapi;
 pub use clock::now_ms;

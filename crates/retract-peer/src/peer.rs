@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use retract_store::{Completion, Folder, Recovered, Store};
@@ -22,6 +22,7 @@ use crate::net::forward::Forwarder;
 use crate::net::http::HttpServer;
 use crate::net::links::{Links, laptop_id};
 use crate::net::secure::Secure;
+use crate::rhythm::Rhythm;
 use crate::{Config, Core, StartError, driver, net};
 
 /// The blob that keeps a server's name when its address or its machine's label changes.
@@ -29,6 +30,10 @@ const ID_BLOB: &str = "peer-id";
 
 /// Two, so that a small document can open while a large one is being compacted.
 const WORKERS: usize = 2;
+
+/// Tasks that run before the loop looks at its sockets again, if that many are ready. Enough for all of a busy turn,
+/// which the runtime's 61 would cut into pieces with a commit each.
+const TURN_POLLS: u32 = 2_048;
 
 /// A running peer. Dropping it stops it cleanly.
 pub struct Peer {
@@ -48,8 +53,14 @@ impl Peer {
         let (stop, stopped) = oneshot::channel();
         let (report, started) = std::sync::mpsc::channel();
         let thread = std::thread::Builder::new().name("peer".to_owned()).spawn(move || {
+            let rhythm = Arc::new(Rhythm::new(Instant::now()));
+            let (resting, waking) = (rhythm.clone(), rhythm.clone());
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
+                .event_interval(TURN_POLLS)
+                .global_queue_interval(TURN_POLLS)
+                .on_thread_park(move || resting.rest())
+                .on_thread_unpark(move || waking.wake())
                 .thread_name("worker")
                 .on_thread_start(yield_to_typing)
                 .build();
@@ -59,9 +70,11 @@ impl Peer {
                     Err(error) => return drop(report.send(Err(error))),
                 };
                 report.send(Ok(core.profile().clone())).ok();
+                // As a task, the driver takes its turn after those that were ready before it.
+                let mut driver = tokio::spawn(driver::run(core.clone(), rhythm, completions));
                 tokio::select! {
-                    () = driver::run(&core, completions) => {}
-                    _ = stopped => {}
+                    ended = &mut driver => std::panic::resume_unwind(ended.expect_err("it never ends").into_panic()),
+                    _ = stopped => driver.abort(),
                 }
                 core.with(|node, now| node.prepare_to_stop(now));
                 core.flush();
