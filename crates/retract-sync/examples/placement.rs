@@ -80,21 +80,21 @@ fn product(peers: usize, per_machine: usize) -> Place {
 fn report(name: &str, machines: usize, per_machine: usize, make: &dyn Fn(usize, usize) -> Place) {
     let peers = machines * per_machine;
     let (place, grown) = (make(peers, per_machine), make(peers + per_machine, per_machine));
-    // One document in ten has five homes, and one in fifty has seven.
-    let count = |number: usize| if number.is_multiple_of(50) { 7 } else { 3 + 2 * usize::from(number % 10 == 1) };
+    // As in `retract-bench`, 15% of the documents have five homes, and 5% have seven.
+    let count = |number: usize| if number.is_multiple_of(20) { 7 } else { 3 + 2 * usize::from(number % 20 < 4) };
     let docs: Vec<_> = (0..DOCUMENTS).map(|number| (DocId::for_key("", &number.to_string()), count(number))).collect();
     let started = Instant::now();
     let homes: Vec<Vec<usize>> = docs.iter().map(|(doc, count)| place(*doc, *count)).collect();
     let lookup_us = started.elapsed().as_secs_f64() * 1e6 / DOCUMENTS as f64;
     let (mut load, mut neighbours) = (vec![0usize; machines], BTreeMap::<usize, BTreeSet<usize>>::new());
-    let (mut moved, mut all_new) = (0, 0);
+    let (mut moved, mut several_new) = (0, 0);
     for ((doc, count), homes) in docs.iter().zip(&homes) {
         for peer in homes {
             load[peer / per_machine] += 1;
             neighbours.entry(*peer).or_default().extend(homes.iter().filter(|other| *other != peer));
         }
         let new = grown(*doc, *count).iter().filter(|peer| !homes.contains(peer)).count();
-        (moved, all_new) = (moved + new, all_new + usize::from(new == *count));
+        (moved, several_new) = (moved + new, several_new + usize::from(new > 1));
     }
     let mean_load = load.iter().sum::<usize>() as f64 / machines as f64;
     let fullest = load.iter().max().map_or(0.0, |most| *most as f64 / mean_load);
@@ -102,20 +102,20 @@ fn report(name: &str, machines: usize, per_machine: usize, make: &dyn Fn(usize, 
     let most = neighbours.values().map(BTreeSet::len).max().unwrap_or(0);
     let moved = moved as f64 / mean_load;
     println!(
-        "| {machines} x {per_machine} | {name} | {mean:.0} ({most}) | {fullest:.2} | {moved:.1} | {all_new} | {lookup_us:.2} |"
+        "| {machines} x {per_machine} | {name} | {mean:.0} ({most}) | {fullest:.2} | {moved:.1} | {several_new} | {lookup_us:.2} |"
     );
 }
 
 fn main() {
     println!(
-        "| Machines x peers | Placement | Neighbours, mean (most) | Fullest machine / mean | Moved by a join, in machine loads | Documents with all homes new | Look-up, us |"
+        "| Machines x peers | Placement | Neighbours, mean (most) | Fullest machine / mean | Moved by a join, in machine loads | Documents with several new homes | Look-up, us |"
     );
-    for (machines, per_machine) in [(10, 2), (50, 2), (200, 5), (1_000, 5)] {
+    for (machines, per_machine) in [(10, 1), (50, 1), (200, 5), (1_000, 5)] {
         report("rendezvous", machines, per_machine, &rendezvous);
         report("copysets", machines, per_machine, &copysets);
-        for points in [1, 8, 16] {
+        for points in [1, 4, 16] {
             report(&format!("ring, {points} points"), machines, per_machine, &|peers, per| ring(peers, per, points));
         }
-        report("ring, 4 points (the product)", machines, per_machine, &product);
+        report("smoothed ring (the product)", machines, per_machine, &product);
     }
 }

@@ -14,6 +14,8 @@ use crate::wire::Mark;
 use crate::{Action, DocId, Node, PeerId};
 
 const DOCUMENTS_PER_TURN: usize = 16;
+/// Up to this many servers, every one must have answered before a document is denied.
+const SMALL_CLUSTER: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -95,9 +97,10 @@ impl Node {
         }
         // Nobody pushes to a guest, so what it once heard says nothing about now.
         let guest = entry.role == Role::Guest;
-        let mut peers = if entry.fetched || entry.partial { self.ring.possible_holders(doc) } else { Vec::new() };
+        let mut peers = if entry.fetched || entry.partial { self.ring.likely_holders(doc) } else { Vec::new() };
         let standing = |peer: &&PeerId| entry.homes().contains(peer) || self.links.open.contains_key(peer);
         peers.extend(entry.others.iter().filter(standing));
+        peers.extend(self.surveys.found(doc, asked).into_iter().flat_map(|found| &found.holders));
         peers.retain(|peer| guest || !entry.checked.contains(peer));
         let after = if guest || entry.partial { asked } else { 0 };
         let poll = self.poll_peers(doc, &peers, after);
@@ -122,32 +125,32 @@ impl Node {
 
     /// What it means that every peer asked has no copy.
     fn standing_without_copy(&mut self, doc: DocId, after: Mark) -> Standing {
-        // Peers that lost their disks or rosters can find only each other, and take that for the whole cluster. So
-        // each of them must have heard of all that it was told to join, and the rest get time to dial them.
         let is_lone_founder = self.roster.len() == 1 && self.summaries().next().is_some();
-        let mut servers = self.links.open.values().filter(|link| link.is_server());
-        let no_strangers = self.accounts_for_seeds() && servers.all(|link| link.last_beat.accounts_for_seeds);
-        let knows_cluster = self.remembers_cluster() || (no_strangers && (self.has_company() || is_lone_founder));
-        if !knows_cluster || self.ring.may_be_on_a_down_peer(doc) {
-            Standing::CutOff
-        } else if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {
-            Standing::Waiting
-        } else {
-            self.ask_the_rest(doc, after)
+        if !(self.has_company() || is_lone_founder) || self.ring.may_be_on_a_down_peer(doc) {
+            return Standing::CutOff;
         }
+        // Peers that lost their disks or rosters can find only each other, and take that for the whole cluster. So
+        // the rest get time to dial them, and each of them must have heard of all that it was told to join.
+        if self.now.steady_ms - self.started_ms < self.tuning.link_timeout_ms {
+            return Standing::Waiting;
+        }
+        // The ring does not lead to a copy that was saved in an outage, restored, or placed by an earlier release.
+        let Some(found) = self.surveys.found(doc, after) else {
+            self.search(doc);
+            return Standing::Waiting;
+        };
+        let doubtful = (found.strangers && !self.remembers_cluster()) || self.may_hide_a_document(&found.silent);
+        if doubtful { Standing::CutOff } else { Standing::Nowhere }
     }
 
-    /// In an outage, a document can be saved on the peer that took it and on a machine that only that peer has heard
-    /// of. The ring leads to neither. In a cluster too large to ask in full, that takes a far larger outage.
-    fn ask_the_rest(&mut self, doc: DocId, after: Mark) -> Standing {
-        const MOST_ASKED: usize = 64;
-        let servers = self.members().filter(|member| !member.is_laptop()).map(|member| member.id());
-        let servers: Vec<PeerId> = servers.take(MOST_ASKED + 1).collect();
-        match self.poll_peers(doc, if servers.len() > MOST_ASKED { &[] } else { &servers }, after) {
-            Poll { waiting: true, .. } => Standing::Waiting,
-            Poll { unreachable: true, .. } => Standing::CutOff,
-            _ => Standing::Nowhere,
+    /// What is saved is on two machines, so one silent machine hides a document only if another has lost its disk
+    /// and neither is among its likely holders. Only a cluster so large that some machine is often out runs that risk.
+    fn may_hide_a_document(&self, silent: &BTreeSet<PeerId>) -> bool {
+        if self.members().filter(|member| !member.is_laptop()).count() <= SMALL_CLUSTER {
+            return !silent.is_empty();
         }
+        let not_given_up = silent.iter().map(|peer| self.member(*peer)).filter(|it| it.is_none_or(|it| !it.down));
+        not_given_up.map(|member| member.map(|it| &it.profile.machine)).collect::<BTreeSet<_>>().len() > 1
     }
 
     /// This peer holds all of `peer`'s whole copy.

@@ -236,7 +236,6 @@ impl Node {
             docs: self.digests.total(peer),
             wanted: self.is_wanted(peer),
             disk_failed: self.disk.failure.is_some(),
-            accounts_for_seeds: self.accounts_for_seeds(),
         };
         if let Some(link) = self.links.open.get_mut(&peer).filter(|_| beat.wanted) {
             link.wanted_ms = self.now.steady_ms;

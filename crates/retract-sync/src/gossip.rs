@@ -12,7 +12,7 @@ use crate::wire::Message;
 use crate::{Action, Error, Member, MemberState, Node, PeerId, Profile, Ring, Time};
 
 /// How many servers each piece of news is passed to.
-const FANOUT: usize = 8;
+const FANOUT: usize = 6;
 /// An operator's order must outrank whatever the peer says about itself meanwhile.
 const ORDER_STEP: u64 = 1_000;
 /// After a partition, links come back one at a time. Those that are last must not be taken for dead.

@@ -42,7 +42,7 @@ impl Node {
         if !self.ensure_loaded(doc) || self.docs[&doc].role != Role::Home {
             return false;
         }
-        let peers = self.ring.possible_holders(doc);
+        let peers = self.ring.likely_holders(doc);
         let waiting = self.poll_peers(doc, &peers, 0).waiting;
         let (homes, answers) = (self.docs[&doc].homes(), &self.live[&doc].answers);
         !waiting && (homes.is_empty() || homes.iter().any(|home| answers.contains_key(home)))

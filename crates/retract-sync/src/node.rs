@@ -286,7 +286,7 @@ impl Node {
                 Message::Listing { mark, differing, docs } => self.on_listing(from, mark, differing, docs),
                 Message::AskRoster { buckets, revocations } => self.on_ask_roster(from, &buckets, revocations),
                 Message::Roster { members, revoked, whole } => self.on_roster(from, members, revoked, whole),
-                Message::Survey { id, query } => self.on_survey(from, id, query),
+                Message::Survey { id, question } => self.on_survey(from, id, question),
                 Message::Report { id, report } => self.on_report(from, id, *report),
             }
         }

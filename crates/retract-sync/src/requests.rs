@@ -219,7 +219,7 @@ impl Node {
             // The key may have been used with other content. If nobody who knows can be reached, go on regardless:
             // a true retry builds the same change.
             let homes = self.ring.homes(doc, MIN_REPLICAS);
-            let mut peers = self.ring.possible_holders(doc);
+            let mut peers = self.ring.likely_holders(doc);
             peers.retain(|peer| homes.contains(peer) || self.links.open.contains_key(peer));
             let patient = self.now.steady_ms - request.started_ms < self.tuning.patience_ms;
             if self.poll_peers(doc, &peers, request.asked).waiting && (patient || !self.is_overdue(request)) {

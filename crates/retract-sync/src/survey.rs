@@ -1,4 +1,4 @@
-//! Asking every peer: for its status, or for documents that match a filter.
+//! Asking every peer: for its status, for documents that match a filter, or whether it holds a document.
 //!
 //! The question floods over the ring's links, and each answer goes back the way the question came. So it needs no
 //! new connections. Each peer on the way passes on only the documents that can still make the page.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
-use crate::wire::{Message, Report};
+use crate::wire::{Mark, Message, Question, Report};
 use crate::{DocId, Filter, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
 
 const MAX_LIMIT: usize = 100_000;
@@ -17,6 +17,30 @@ const RELAY_MS: u64 = 5_000;
 const REPEAT_MS: u64 = 1_000;
 /// A peer that its neighbours cannot reach may still answer by another way, so it gets this long.
 const STRAGGLER_MS: u64 = 100;
+
+/// How long a search for a document waits for answers, and how long its result is of use.
+const SEARCH_MS: u64 = 5_000;
+const FOUND_MS: u64 = 1_000;
+
+/// Who is waiting for a survey.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    Client(Ticket),
+    Search(DocId),
+}
+
+/// Where the whole cluster says that a document is.
+#[derive(Default)]
+pub(crate) struct Found {
+    /// The answers came after this time.
+    asked: Mark,
+    ended_ms: u64,
+    pub holders: Vec<PeerId>,
+    /// The servers that did not answer, with any that only their neighbours have heard of.
+    pub silent: BTreeSet<PeerId>,
+    /// Some server was told to join an address that it knows nothing about.
+    pub strangers: bool,
+}
 
 /// A survey that passed through this peer.
 struct Relay {
@@ -28,7 +52,7 @@ struct Relay {
 
 /// A survey that this peer began.
 struct Inquiry {
-    query: Query,
+    question: Question,
     ids: Vec<u64>,
     started_ms: u64,
     asked_ms: u64,
@@ -38,24 +62,31 @@ struct Inquiry {
     awaited: BTreeSet<PeerId>,
     statuses: BTreeMap<PeerId, Status>,
     documents: BTreeMap<DocId, Summary>,
+    found: Found,
 }
 
 #[derive(Default)]
 pub(crate) struct Surveys {
     relays: BTreeMap<u64, Relay>,
-    inquiries: BTreeMap<Ticket, Inquiry>,
+    inquiries: BTreeMap<Asker, Inquiry>,
+    found: BTreeMap<DocId, Found>,
 }
 
 impl Surveys {
     pub fn is_busy(&self) -> bool {
         !self.inquiries.is_empty()
     }
+
+    /// The result of a search that began after `after`.
+    pub fn found(&self, doc: DocId, after: Mark) -> Option<&Found> {
+        self.found.get(&doc).filter(|found| found.asked > after)
+    }
 }
 
-fn limit_of(query: &Query) -> usize {
-    match query {
-        Query::Status => 0,
-        Query::Documents(filter) => (filter.limit as usize).min(MAX_LIMIT),
+fn limit_of(question: &Question) -> usize {
+    match question {
+        Question::Client(Query::Documents(filter)) => (filter.limit as usize).min(MAX_LIMIT),
+        _ => 0,
     }
 }
 
@@ -87,6 +118,18 @@ fn prints_with(doc: DocId, prefix: &str) -> bool {
 
 impl Node {
     pub(crate) fn start_survey(&mut self, ticket: Ticket, query: Query, deadline: u64) {
+        self.inquire(Asker::Client(ticket), Question::Client(query), deadline);
+    }
+
+    /// Asks every server whether it holds the document, unless that is being done. Its waiters are woken at the end.
+    pub(crate) fn search(&mut self, doc: DocId) {
+        if !self.surveys.inquiries.contains_key(&Asker::Search(doc)) {
+            self.inquire(Asker::Search(doc), Question::WhoHolds(doc), self.now.steady_ms + SEARCH_MS);
+        }
+    }
+
+    fn inquire(&mut self, asker: Asker, question: Question, deadline: u64) {
+        let found = Found { asked: self.mark(), ..Found::default() };
         let servers = || self.members().filter(|member| !member.is_laptop());
         let now_ms = self.now.steady_ms;
         let inquiry = Inquiry {
@@ -98,27 +141,28 @@ impl Node {
             awaited: servers().filter(|member| !member.down).map(|member| member.id()).collect(),
             statuses: BTreeMap::new(),
             documents: BTreeMap::new(),
-            query: query.clone(),
+            question: question.clone(),
+            found,
         };
-        self.surveys.inquiries.insert(ticket, inquiry);
-        self.flood_survey(ticket);
-        let report = self.report(&query);
-        self.take_report(ticket, report);
+        self.surveys.inquiries.insert(asker, inquiry);
+        self.flood_survey(asker);
+        let report = self.report(&question);
+        self.take_report(asker, report);
     }
 
-    fn flood_survey(&mut self, ticket: Ticket) {
+    fn flood_survey(&mut self, asker: Asker) {
         let (id, targets) = (self.random(), self.flood_targets());
-        let Some(inquiry) = self.surveys.inquiries.get_mut(&ticket) else { return };
+        let Some(inquiry) = self.surveys.inquiries.get_mut(&asker) else { return };
         inquiry.ids.push(id);
         inquiry.asked_ms = self.now.steady_ms;
-        let message = Message::Survey { id, query: inquiry.query.clone() };
+        let message = Message::Survey { id, question: inquiry.question.clone() };
         targets.into_iter().for_each(|peer| self.links.send(peer, &message));
     }
 
-    fn report(&mut self, query: &Query) -> Report {
+    fn report(&mut self, question: &Question) -> Report {
         self.refresh_summaries();
         let mut documents = Vec::new();
-        if let Query::Documents(filter) = query {
+        if let Question::Client(Query::Documents(filter)) = question {
             let title = filter.title.to_lowercase();
             let words: Vec<&str> = title.split_whitespace().collect();
             // A partial copy may lack the change that restricted the document, and a guest's is sent no changes.
@@ -128,34 +172,37 @@ impl Node {
             let whole = self.docs.iter().filter(|(_, entry)| current(entry));
             documents.extend(whole.map(|(doc, entry)| (*doc, &entry.summary)));
             documents.retain(|(doc, summary)| filter.matches(&words, *doc, summary));
-            newest_first(&mut documents, limit_of(query));
+            newest_first(&mut documents, limit_of(question));
         }
         Report {
             from: self.me,
             unreachable: self.neighbours().into_iter().filter(|peer| self.reach(*peer) == Reach::Unreachable).collect(),
-            status: (*query == Query::Status).then(|| self.status()),
+            status: matches!(question, Question::Client(Query::Status)).then(|| self.status()),
             documents: documents.into_iter().map(|(doc, summary)| (doc, summary.clone())).collect(),
+            holds: matches!(question, Question::WhoHolds(doc) if self.summary(*doc).is_some()),
+            accounts_for_seeds: self.accounts_for_seeds(),
         }
     }
 
-    fn inquiry_of(&self, id: u64) -> Option<Ticket> {
-        self.surveys.inquiries.iter().find(|(_, inquiry)| inquiry.ids.contains(&id)).map(|(ticket, _)| *ticket)
+    fn inquiry_of(&self, id: u64) -> Option<Asker> {
+        self.surveys.inquiries.iter().find(|(_, inquiry)| inquiry.ids.contains(&id)).map(|(asker, _)| *asker)
     }
 
-    pub(crate) fn on_survey(&mut self, from: PeerId, id: u64, mut query: Query) {
+    pub(crate) fn on_survey(&mut self, from: PeerId, id: u64, mut question: Question) {
         let seen = self.surveys.relays.contains_key(&id) || self.inquiry_of(id).is_some();
         if seen || self.surveys.relays.len() >= MAX_RELAYS {
             return;
         }
         let owner = self.links.open.get(&from).and_then(|link| link.owner());
-        if let (Some(owner), Query::Documents(filter)) = (owner, &mut query) {
+        if let (Some(owner), Question::Client(Query::Documents(filter))) = (owner, &mut question) {
             filter.reader = Some(owner.to_owned());
         }
-        let relay = Relay { back: from, since_ms: self.now.steady_ms, limit: limit_of(&query), best: BTreeSet::new() };
+        let relay =
+            Relay { back: from, since_ms: self.now.steady_ms, limit: limit_of(&question), best: BTreeSet::new() };
         self.surveys.relays.insert(id, relay);
-        let report = self.report(&query);
+        let report = self.report(&question);
         self.pass_back(id, report);
-        let message = Message::Survey { id, query };
+        let message = Message::Survey { id, question };
         for peer in self.flood_targets().into_iter().filter(|peer| *peer != from) {
             self.links.send(peer, &message);
         }
@@ -164,7 +211,7 @@ impl Node {
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, report: Report) {
         match self.inquiry_of(id) {
             _ if !self.links.is_server(from) => {}
-            Some(ticket) => self.take_report(ticket, report),
+            Some(asker) => self.take_report(asker, report),
             None => self.pass_back(id, report),
         }
     }
@@ -181,12 +228,15 @@ impl Node {
         self.links.send(relay.back, &Message::Report { id, report: Box::new(report) });
     }
 
-    fn take_report(&mut self, ticket: Ticket, report: Report) {
-        let Some(inquiry) = self.surveys.inquiries.get_mut(&ticket) else { return };
+    fn take_report(&mut self, asker: Asker, report: Report) {
+        let Some(inquiry) = self.surveys.inquiries.get_mut(&asker) else { return };
         inquiry.unheard.remove(&report.from);
         for peer in report.unreachable.iter().chain([&report.from]) {
             inquiry.awaited.remove(peer);
         }
+        inquiry.found.holders.extend(report.holds.then_some(report.from));
+        inquiry.found.silent.extend(report.unreachable.iter().filter(|peer| self.roster.get(**peer).is_none()));
+        inquiry.found.strangers |= !report.accounts_for_seeds;
         inquiry.statuses.extend(report.status.map(|status| (report.from, status)));
         for (doc, summary) in report.documents {
             if inquiry.documents.get(&doc).is_none_or(|known| known.changed_ms < summary.changed_ms) {
@@ -194,19 +244,28 @@ impl Node {
             }
         }
         if inquiry.unheard.is_empty() {
-            self.end_survey(ticket);
+            self.end_survey(asker);
         }
     }
 
-    fn end_survey(&mut self, ticket: Ticket) {
-        let Some(inquiry) = self.surveys.inquiries.remove(&ticket) else { return };
+    fn end_survey(&mut self, asker: Asker) {
+        let Some(inquiry) = self.surveys.inquiries.remove(&asker) else { return };
         // Echoes of the question are still to come, and must not start it again.
         for id in inquiry.ids {
             let relay = Relay { back: self.me, since_ms: self.now.steady_ms, limit: 0, best: BTreeSet::new() };
             self.surveys.relays.insert(id, relay);
         }
+        let ticket = match asker {
+            Asker::Client(ticket) => ticket,
+            Asker::Search(doc) => {
+                let mut found = Found { ended_ms: self.now.steady_ms, ..inquiry.found };
+                found.silent.extend(inquiry.unheard);
+                self.surveys.found.insert(doc, found);
+                return self.wake_waiters(doc);
+            }
+        };
         let mut documents: Vec<(DocId, Summary)> = inquiry.documents.into_iter().collect();
-        newest_first(&mut documents, limit_of(&inquiry.query));
+        newest_first(&mut documents, limit_of(&inquiry.question));
         let (statuses, silent) = (inquiry.statuses.into_values().collect(), inquiry.unheard.into_iter().collect());
         self.finish(ticket, Ok(Outcome::Surveyed(Box::new(Survey { statuses, documents, silent }))));
     }
@@ -214,13 +273,14 @@ impl Node {
     pub(crate) fn review_surveys(&mut self) {
         let now_ms = self.now.steady_ms;
         self.surveys.relays.retain(|_, relay| now_ms - relay.since_ms < RELAY_MS);
-        for ticket in self.surveys.inquiries.keys().copied().collect::<Vec<_>>() {
-            let inquiry = &self.surveys.inquiries[&ticket];
+        self.surveys.found.retain(|_, found| now_ms - found.ended_ms < FOUND_MS);
+        for asker in self.surveys.inquiries.keys().copied().collect::<Vec<_>>() {
+            let inquiry = &self.surveys.inquiries[&asker];
             let only_stragglers = inquiry.awaited.is_empty() && now_ms - inquiry.started_ms >= STRAGGLER_MS;
             if only_stragglers || now_ms >= inquiry.deadline {
-                self.end_survey(ticket);
+                self.end_survey(asker);
             } else if now_ms - inquiry.asked_ms >= REPEAT_MS {
-                self.flood_survey(ticket);
+                self.flood_survey(asker);
             }
         }
     }

@@ -41,7 +41,7 @@ pub(crate) enum Message<'a> {
     },
     Survey {
         id: u64,
-        query: Query,
+        question: Question,
     },
     Report {
         id: u64,
@@ -150,8 +150,6 @@ pub(crate) struct Beat {
     /// The sender has a use for this link.
     pub wanted: bool,
     pub disk_failed: bool,
-    /// See `Node::accounts_for_seeds`.
-    pub accounts_for_seeds: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,6 +158,17 @@ pub(crate) struct Report {
     pub unreachable: Vec<PeerId>,
     pub status: Option<Status>,
     pub documents: Vec<(DocId, Summary)>,
+    /// The sender has a copy of the document that is searched for.
+    pub holds: bool,
+    /// See `Node::accounts_for_seeds`.
+    pub accounts_for_seeds: bool,
+}
+
+/// What a survey asks of every server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Client(Query),
+    WhoHolds(DocId),
 }
 
 /// The frame is of another format, or does not parse.

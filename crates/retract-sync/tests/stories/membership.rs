@@ -1,11 +1,11 @@
 //! Placement, repair, joining and draining.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retract_store::MemoryDisk;
 use retract_sync::*;
 
-use crate::cluster::{Cluster, Name};
+use crate::cluster::{Cluster, Name, creation};
 
 const FIVE: [&str; 5] = ["ada", "ben", "cyd", "dot", "eve"];
 
@@ -30,8 +30,8 @@ fn short_of_copies(cluster: &mut Cluster) -> u64 {
     cluster.survey("ada", Query::Status).statuses.iter().map(|status| status.short_of_copies).sum()
 }
 
-#[test]
-fn homes_are_on_different_machines_and_spread_over_offices() {
+/// `per_machine` servers to a machine, and the machines in the offices by turns.
+fn ring(servers: u64, per_machine: u64, offices: u64) -> Ring {
     let member = |number: u64| Member {
         incarnation: 0,
         state: MemberState::Active,
@@ -40,15 +40,52 @@ fn homes_are_on_different_machines_and_spread_over_offices() {
         profile: Profile {
             id: PeerId(number),
             name: String::new(),
-            machine: (number / 5).to_string(),
-            office: (number / 5 % 3).to_string(),
+            machine: (number / per_machine).to_string(),
+            office: (number / per_machine % offices).to_string(),
             address: String::new(),
             url: String::new(),
             owner: None,
         },
     };
-    let ring = Ring::new(&(0..60).map(member).collect::<Vec<_>>());
-    for doc in (0..500).map(|number| DocId::for_key("", &number.to_string())) {
+    Ring::new(&(0..servers).map(member).collect::<Vec<_>>())
+}
+
+fn documents() -> impl Iterator<Item = DocId> {
+    (0..20_000).map(|number| DocId::for_key("", &number.to_string()))
+}
+
+#[test]
+fn servers_hold_even_shares_and_have_few_neighbours() {
+    for offices in [1, 3] {
+        let ring = ring(51, 1, offices);
+        let mut shares = BTreeMap::<PeerId, (usize, BTreeSet<PeerId>)>::new();
+        for homes in documents().map(|doc| ring.homes(doc, 3)) {
+            for home in &homes {
+                let (held, neighbours) = shares.entry(*home).or_default();
+                *held += 1;
+                neighbours.extend(homes.iter().filter(|other| *other != home));
+            }
+        }
+        let mean = 3 * documents().count() / 51;
+        assert!(shares.values().all(|(held, neighbours)| *held < mean * 5 / 4 && neighbours.len() <= 5), "{shares:?}");
+    }
+}
+
+#[test]
+fn a_join_replaces_at_most_one_home() {
+    for servers in [15, 50, 64, 65, 300] {
+        let (before, after) = (ring(servers, 1, 1), ring(servers + 1, 1, 1));
+        for doc in documents() {
+            let old = before.homes(doc, 3);
+            assert!(after.homes(doc, 3).iter().filter(|home| !old.contains(home)).count() <= 1, "{servers}, {doc}");
+        }
+    }
+}
+
+#[test]
+fn homes_are_on_different_machines_and_spread_over_offices() {
+    let ring = ring(60, 5, 3);
+    for doc in documents() {
         let (three, seven) = (ring.homes(doc, 3), ring.homes(doc, 7));
         assert_eq!(three[..], seven[..3]);
         assert_eq!(three.iter().map(|peer| peer.0 / 5 % 3).collect::<BTreeSet<_>>().len(), 3);
@@ -170,6 +207,36 @@ fn a_document_is_found_while_all_its_new_homes_are_empty() {
     }
     assert_three_copies(&mut cluster, &docs);
     assert!(docs.iter().any(|doc| cluster.holders(*doc).iter().all(|name| name.starts_with("new"))));
+}
+
+/// As after an upgrade that changed the placement, or a restore.
+#[test]
+fn a_large_cluster_finds_a_document_that_is_far_from_its_homes() {
+    let names: Vec<Name> = (0..80).map(|number| &*format!("p{number:02}").leak()).collect();
+    let mut cluster = Cluster::of(&names);
+    cluster.pass(3_000);
+    let (holder, reader) = ("p78", "p79");
+    let ring = Ring::new(cluster.node(holder).members());
+    let is_far =
+        |doc: &DocId| !ring.homes(*doc, 7).iter().any(|it| [holder, reader].map(|n| cluster.id(n)).contains(it));
+    let doc = documents().find(is_far).unwrap();
+    let homes = ring.homes(doc, 7);
+    let near: Vec<Name> = names.iter().copied().filter(|name| homes.contains(&cluster.id(name))).collect();
+    near.iter().for_each(|name| cluster.cut(holder, name));
+    cluster.written(holder, creation(doc, "Terms", None), 1_000).unwrap();
+    assert_eq!(cluster.read(near[0], doc), Err(Error::CatchingUp));
+    assert_eq!(cluster.holders(doc), [holder]);
+    assert_eq!(cluster.read(reader, doc).unwrap(), "Terms");
+
+    // The answer is "none" while one machine is out, and "cannot tell" while two are.
+    cluster.heal();
+    cluster.power_off("p40");
+    cluster.pass(1_000);
+    let answers: Vec<_> = (0..5).map(|number| cluster.read(reader, DocId([number; 16]))).collect();
+    assert!(answers.contains(&Err(Error::NoSuchDocument)), "{answers:?}");
+    cluster.power_off("p41");
+    cluster.pass(1_000);
+    (0..5).for_each(|number| assert_eq!(cluster.read(reader, DocId([number; 16])), Err(Error::CatchingUp)));
 }
 
 #[test]
