@@ -99,10 +99,10 @@ impl Ring {
         after.iter().chain(before).map(|(_, at)| &self.seats[*at as usize])
     }
 
-    /// Rendezvous hashing: each document ranks all servers.
+    /// Copysets: rendezvous hashing picks the first server, and its successors on the ring follow.
     fn order(&self, doc: DocId) -> impl Iterator<Item = &Seat> {
-        let ranked = sorted(self.seats.iter().map(|seat| hash(seat.peer, doc.scrambled())).zip(0..));
-        ranked.into_iter().map(|(_, at)| &self.seats[at as usize])
+        let first = self.points.iter().min_by_key(|(_, at)| hash(self.seats[*at as usize].peer, doc.scrambled()));
+        self.walk(&self.points, first.map_or(0, |(point, _)| point.wrapping_sub(1)))
     }
 
     /// Up to `count` servers, each on its own machine, spread evenly over offices. The answer for a smaller count is
