@@ -99,12 +99,6 @@ impl Ring {
         after.iter().chain(before).map(|(_, at)| &self.seats[*at as usize])
     }
 
-    /// Copysets: rendezvous hashing picks the first server, and its successors on the ring follow.
-    fn order(&self, doc: DocId) -> impl Iterator<Item = &Seat> {
-        let first = self.points.iter().min_by_key(|(_, at)| hash(self.seats[*at as usize].peer, doc.scrambled()));
-        self.walk(&self.points, first.map_or(0, |(point, _)| point.wrapping_sub(1)))
-    }
-
     /// Up to `count` servers, each on its own machine, spread evenly over offices. The answer for a smaller count is
     /// a prefix of that for a larger, so the first three can be found without knowing a document's count.
     pub fn homes(&self, doc: DocId, count: usize) -> Peers {
@@ -114,7 +108,7 @@ impl Ring {
     fn choose(&self, doc: DocId, count: usize, suits: impl Fn(&Seat) -> bool) -> SmallVec<[&Seat; MAX_REPLICAS]> {
         let window = if self.several_offices { OFFICE_WINDOW } else { count };
         let mut near = SmallVec::<[&Seat; OFFICE_WINDOW]>::new();
-        for seat in self.order(doc).filter(|seat| suits(seat)) {
+        for seat in self.walk(&self.points, doc.scrambled()).filter(|seat| suits(seat)) {
             if near.len() == window {
                 break;
             }
@@ -145,7 +139,7 @@ impl Ring {
     fn holders(&self, doc: DocId, with_down: bool) -> Vec<&Seat> {
         let mut found = self.choose(doc, MAX_REPLICAS, |seat| seat.can_be_home || (with_down && seat.down)).into_vec();
         let mut oldest = SmallVec::<[&Seat; MIN_REPLICAS + 1]>::new();
-        for seat in self.order(doc).filter(|seat| with_down || !seat.down) {
+        for seat in self.walk(&self.points, doc.scrambled()).filter(|seat| with_down || !seat.down) {
             if self.seats.len() > ASK_ALL
                 && oldest.get(MIN_REPLICAS - 1).is_some_and(|third| third.joined_ms <= seat.joined_ms)
             {
