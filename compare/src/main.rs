@@ -49,6 +49,9 @@ enum Command {
     /// A peer with many idle documents. Needs the same.
     #[cfg(feature = "servers")]
     Idle(servers::idle::Options),
+    /// The end of a long partition of the hottest document. Needs the same.
+    #[cfg(feature = "servers")]
+    Heal(servers::heal::Options),
     /// Serves y-sweet for the server table.
     #[cfg(feature = "servers")]
     #[command(hide = true)]
@@ -85,6 +88,8 @@ fn run(command: Command) -> Result<bool> {
         Command::Pauses(options) => servers::pauses::run(&options).map(|()| true),
         #[cfg(feature = "servers")]
         Command::Idle(options) => servers::idle::run(&options).map(|()| true),
+        #[cfg(feature = "servers")]
+        Command::Heal(options) => servers::heal::run(&options).map(|()| true),
         #[cfg(feature = "servers")]
         Command::YSweet { port } => servers::serve_y_sweet(port).map(|()| true),
         Command::Part { recordings, engine, part, repeats } => {

@@ -1,5 +1,6 @@
 //! The server table: the same typists against Retract, Hocuspocus and y-sweet, each process on a core of its own.
 
+pub mod heal;
 pub mod idle;
 mod launch;
 pub mod pauses;
@@ -128,4 +129,11 @@ pub fn run(options: &Options) -> Result<bool> {
         println!("\nPer core, Retract carries {} times what the best rival does. The target is 3.", round(own / rival));
     }
     Ok(true)
+}
+
+/// In milliseconds.
+fn percentile(times: &[std::time::Duration], percent: usize) -> Option<f64> {
+    let mut times = times.to_vec();
+    times.sort_unstable();
+    times.get(times.len().saturating_sub(1) * percent / 100).map(|time| time.as_secs_f64() * 1e3)
 }

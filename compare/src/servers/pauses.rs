@@ -8,10 +8,10 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use retract_client::live::{ClientMessage, Hello, LiveEdit, Open, PeerMessage};
 use retract_client::{Client, Doc, api};
-use retract_store::{Folder, Request, Store};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::launch::runtime_beside;
+use super::percentile;
 use super::trio::{self, PEERS, Trio};
 use crate::cells::{Samples, print_header, print_row};
 use crate::engines::Engine;
@@ -72,16 +72,7 @@ fn doc(client: &Client, copy: u8) -> Doc {
 async fn cold_trio<'a>(options: &'a Options, big: &Big) -> Result<Trio<'a>> {
     let mut trio = Trio::new(&options.trio)?;
     for peer in 0..PEERS {
-        let (mut store, _) = Store::open(Folder::lock(&trio.dir(peer))?, Default::default())?;
-        for copy in 0..=COLD {
-            store.submit(Request::Snapshot {
-                doc: [copy; 16],
-                through: 0,
-                bytes: big.saved.clone(),
-                summary: Vec::new(),
-            });
-        }
-        store.settle();
+        trio.store(peer, (0..=COLD).map(|copy| ([copy; 16], big.saved.clone())))?;
     }
     // The first start loads each copy to learn what it holds.
     trio.start_all().await?;
@@ -129,11 +120,6 @@ async fn measure(options: &Options, big: &Big, rows: &mut [Samples; 4]) -> Resul
 }
 
 fn tabulate(waits: [Vec<Duration>; 4], events: &[Spans; 4], rows: &mut [Samples; 4]) {
-    let percentile = |times: &[Duration], percent: usize| {
-        let mut times = times.to_vec();
-        times.sort_unstable();
-        times.get(times.len().saturating_sub(1) * percent / 100).map(|time| time.as_secs_f64() * 1e3)
-    };
     let usual = percentile(&waits[0], 99).unwrap_or(f64::NAN);
     for ((waits, spans), row) in waits.iter().zip(events).zip(rows) {
         let (p99, lengths) =

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use retract_client::Client;
+use retract_store::{Folder, Request, Store};
 use tempfile::TempDir;
 
 use super::launch::free_ports;
@@ -40,8 +41,15 @@ impl<'a> Trio<'a> {
         Ok(trio)
     }
 
-    pub fn dir(&self, peer: usize) -> PathBuf {
-        self.folder.path().join(peer.to_string())
+    /// Puts saved documents into the folder of a peer that is not running.
+    pub fn store(&self, peer: usize, documents: impl IntoIterator<Item = ([u8; 16], Vec<u8>)>) -> Result<()> {
+        let (mut store, _) =
+            Store::open(Folder::lock(&self.folder.path().join(peer.to_string()))?, Default::default())?;
+        for (doc, bytes) in documents {
+            store.submit(Request::Snapshot { doc, through: 0, bytes, summary: Vec::new() });
+        }
+        store.settle();
+        Ok(())
     }
 
     /// A client of this peer alone.
@@ -88,6 +96,12 @@ impl<'a> Trio<'a> {
             // Waiting closes its standard input, which asks it to stop.
             let _ = child.wait();
         }
+    }
+
+    pub fn signal(&self, peer: usize, signal: &str) -> Result<()> {
+        let id = self.children[peer].as_ref().context("the peer does not run")?.id();
+        ensure!(Command::new("sh").args(["-c", &format!("kill -{signal} {id}")]).status()?.success(), "no {signal}");
+        Ok(())
     }
 
     /// The process's folder in `/proc`.
