@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
 use retract_store::{Request, Stored};
-use retract_text::{Change, Document, Version};
+use retract_text::{Change, ChangeId, Document, Version};
 
 use crate::apply::Orphans;
 use crate::catalog::Entry;
@@ -41,6 +41,8 @@ pub(crate) struct Live {
     pub summary_is_stored: bool,
     pub wants_snapshot: bool,
     pub transfer_failed: bool,
+    /// The last revert or undo made here that changed the length of some passage.
+    pub resizing_revert: Option<ChangeId>,
     pub tail_bytes: usize,
     snapshot_bytes: usize,
     /// The next snapshot must come from memory, which holds more than the disk gave back.

@@ -1,11 +1,11 @@
 //! When a revert, or anything else that names changes, has to wait or be refused.
 
-use retract_text::{ChangeId, Document, Key, RunId, Selection, Version};
+use retract_text::{ChangeId, Document, Key, Patch, RunId, Selection, Version, Written};
 
 use crate::catch_up::Poll;
 use crate::pull::Consulted;
 use crate::requests::{Request, Step};
-use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, Target, Writer};
+use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, Target, Time, Writer};
 
 /// Leaves the calling step unless this one has ended well.
 macro_rules! require {
@@ -178,6 +178,35 @@ impl Node {
             let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
             return Some(self.write(self.now, doc, key_alone).map(Outcome::Written));
         };
-        Some(self.write(self.now, doc, |document| document.revert(&selection, &signature, key)).map(Outcome::Written))
+        let revert = |document: &mut Document| document.revert(&selection, &signature, key);
+        Some(self.write_revert(self.now, doc, revert).map(Outcome::Written))
     }
+
+    /// As [`Node::write`], for a revert or an undo.
+    pub fn write_revert(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+    ) -> Result<ChangeId, Error> {
+        let mut resized = false;
+        let change =
+            self.write(now, doc, |document| make(document).inspect(|made| resized = resizes(&made.patches)))?;
+        if resized {
+            self.live.entry(doc).and_modify(|live| live.resizing_revert = Some(change));
+        }
+        Ok(change)
+    }
+
+    /// Whether a revert or an undo is known to have changed the text, which saves working out its effect.
+    pub fn surely_changed_text(&self, doc: DocId, revert: ChangeId) -> bool {
+        self.live.get(&doc).is_some_and(|live| live.resizing_revert == Some(revert))
+    }
+}
+
+/// Whether patches, in document order, leave some place longer or shorter. If not, they may put back the same words.
+fn resizes(patches: &[Patch]) -> bool {
+    let written = |patch: &Patch| patch.insert.chars().count() as u32;
+    let mut places = patches.chunk_by(|patch, next| patch.at.chars + written(patch) == next.at.chars);
+    places.any(|place| place.iter().map(written).sum::<u32>() != place.iter().map(|patch| patch.delete.chars).sum())
 }

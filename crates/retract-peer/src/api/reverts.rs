@@ -147,14 +147,15 @@ async fn receipt(
     wait: u64,
 ) -> Result<Reply<RevertReply>> {
     let saved = handle.saved(change, wait).await?;
+    let surely_changed = handle.api.core.peek(|node| node.surely_changed_text(handle.doc, change));
     let receipt = |document: &mut Document| {
         if document.revert_info(change.run).is_none() {
             // Nothing was selected, and the change holds only the key.
             return Ok(RevertReply { saved, ..no_revert(document) });
         }
         let retract_api::Revert { revert, state, runs, undone_by, .. } = views::revert(document, change.run)?;
-        let effect = document.effect(change.run)?;
-        let (kept, changed) = (views::report(document, change.run, unit)?, !effect.is_empty());
+        let effect = if surely_changed && previewed.is_none() { Vec::new() } else { document.effect(change.run)? };
+        let (kept, changed) = (views::report(document, change.run, unit)?, surely_changed || !effect.is_empty());
         let moved = match previewed {
             Some(previewed) => {
                 !document.holds(&previewed) || moved(&effect, &kept, document.hunks_since(&previewed)?, unit)
@@ -204,7 +205,7 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
 pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
     let undo = |node: &mut retract_sync::Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
-        Ok(node.write(now, handle.doc, |document| document.undo(revert, &signature, key))?)
+        Ok(node.write_revert(now, handle.doc, |document| document.undo(revert, &signature, key))?)
     };
     handle.write((Some(revert), None), wait, undo).await
 }

@@ -51,13 +51,26 @@ impl Document {
                 }
             });
         }
-        let describe = |stretch| Touched {
-            stretch,
-            deleted: self.marked_by(&stretch, MarkKind::Delete, scope),
-            at: self.offset_of(&stretch),
-        };
-        let mut touched: Vec<_> = self.stretches_of(named, scope).map(describe).collect();
-        touched.sort_by_cached_key(|one| (self.tree.order(one.stretch.at), one.stretch.slots.start));
+        let mut touched = Vec::with_capacity(2 * named.len());
+        // Leaf by leaf, so that the tree is climbed once for each leaf and not for each stretch.
+        for (first, chosen) in self.tree.leaves_holding(&named) {
+            let mut at = self.tree.position(first);
+            let cursors = std::iter::successors(Some(first), |&cursor| self.tree.next(cursor));
+            for (index, cursor) in (0..=chosen.ilog2()).zip(cursors) {
+                let fragment = self.tree.get(cursor);
+                let mut rest = fragment.slots;
+                while chosen >> index & 1 == 1 && !rest.is_empty() {
+                    let stretch = self.stretch(cursor, rest, scope);
+                    let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
+                    let skipped = if stretch.visible { rest.start - fragment.slots.start } else { 0 };
+                    if stretch.written || deleted {
+                        touched.push(Touched { stretch, deleted, at: at + fragment.measure(skipped) });
+                    }
+                    rest.start = stretch.slots.end;
+                }
+                at = at + fragment.size();
+            }
+        }
         touched
     }
 

@@ -1,5 +1,8 @@
 //! Finds text of others that a revert left without its surroundings, and words that it made up.
 
+use std::cell::OnceCell;
+use std::ops::Range;
+
 use super::Touched;
 use crate::Document;
 use crate::local::{ChainIx, Op, Ops, Slot, Slots};
@@ -18,7 +21,19 @@ struct Finder<'a> {
     reverted: bool,
     /// The Lamport time of the first of the edits.
     began: u32,
+    /// What is known of each chain so far.
+    ages: Vec<OnceCell<Age>>,
     found: Vec<Slots>,
+}
+
+/// How a chain stands to the edits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Age {
+    /// All of it is older. Most chains are.
+    Old,
+    /// All of it is among them.
+    Own,
+    Other,
 }
 
 /// The visible text of others that lies inside what the edits, or their revert, removed.
@@ -67,12 +82,55 @@ impl<'a> Finder<'a> {
         let starts = firsts
             .filter(|ops| !ops.is_empty())
             .map(|ops| document.history.clock(Op { chain: ops.chain, seq: ops.start }));
-        Self { document, scope, reverted, began: starts.min().unwrap_or(0), found: Vec::new() }
+        let ages = vec![OnceCell::new(); if scope.ops.is_empty() { 0 } else { document.history.chains.len() }];
+        Self { document, scope, reverted, began: starts.min().unwrap_or(0), ages, found: Vec::new() }
     }
 
-    /// Whether all of a chain is older than the edits. Most are, and asking needs no search.
+    #[inline]
+    fn age(&self, chain: ChainIx) -> Age {
+        *self.ages[chain as usize].get_or_init(|| {
+            let Range { start, end } = self.document.history.chain(chain).numbers::<true>();
+            if self.clock(Op { chain, seq: end - 1 }) < self.began {
+                Age::Old
+            } else if self.scope.ops.binary_search(&Ops { chain, start, end }).is_ok() {
+                Age::Own
+            } else {
+                Age::Other
+            }
+        })
+    }
+
     fn is_old(&self, chain: ChainIx) -> bool {
-        self.clock(Op { chain, seq: self.document.history.chain(chain).next_seq - 1 }) < self.began
+        self.age(chain) == Age::Old
+    }
+
+    /// A quick way to tell that a place's surroundings are quiet on one side, which nearly all are. It goes by whole
+    /// fragments and chains, so false proves nothing.
+    #[inline]
+    fn is_plainly_quiet(&self, Point { mut at, n }: Point, forward: bool) -> bool {
+        let (document, mut room) = (self.document, WORD_REACH);
+        let mut fragment = document.tree.get(at);
+        *(if forward { &mut fragment.slots.start } else { &mut fragment.slots.end }) = n;
+        loop {
+            let Slots { chain, start, end } = fragment.slots;
+            let mut markers = document.marks.iter(fragment.marks()).map(|mark| mark.chain);
+            if self.age(chain) == Age::Other || markers.any(|chain| self.age(chain) == Age::Other) {
+                return false;
+            }
+            if fragment.visible() {
+                let held = document.history.chain(chain);
+                for count in 0..end - start {
+                    room -= 1;
+                    if room == 0 || is_separator(held.char(if forward { start + count } else { end - 1 - count })) {
+                        return true;
+                    }
+                }
+            }
+            let Some(next) = (if forward { document.tree.next(at) } else { document.tree.prev(at) }) else {
+                return true;
+            };
+            (at, fragment) = (next, document.tree.get(next));
+        }
     }
 
     /// Only the edits themselves and old chains wrote or marked it.
@@ -156,6 +214,9 @@ impl<'a> Finder<'a> {
     /// Reports each word at a place that is neither as it was before others came, nor as it is without the revert.
     fn words_at(&mut self, point: Point) {
         let (document, scope) = (self.document, self.scope);
+        if self.is_plainly_quiet(point, false) && self.is_plainly_quiet(point, true) {
+            return;
+        }
         let around = self.surroundings(point);
         if around.iter().all(|stretch| self.is_quiet(stretch)) {
             return;
