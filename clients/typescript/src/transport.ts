@@ -99,7 +99,8 @@ export class Transport {
       }
       if (!asked) this.#urls = [...this.#urls.filter((each) => each !== url), url];
       if (asked || tried >= peers) {
-        const wait = asked || pause;
+        // At random, so that clients that failed together do not try again together.
+        const wait = asked || pause * (0.5 + Math.random());
         if (performance.now() + wait >= deadline) throw unsaved ?? new Unreachable(`${url}: ${cause}`, uncertain);
         await new Promise((resolve) => setTimeout(resolve, wait));
         pause = Math.min(2 * pause, LONGEST_PAUSE_MS);

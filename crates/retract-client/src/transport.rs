@@ -78,6 +78,11 @@ pub(crate) fn ensure_key(key: &mut Option<String>) {
     key.get_or_insert_with(|| format!("{:016x}{:016x}", random(), random()));
 }
 
+/// Half to one and a half times `pause`, so that clients that failed together do not try again together.
+pub(crate) fn jitter(pause: Duration) -> Duration {
+    pause.mul_f64(0.5 + f64::from(getrandom::u32().expect("the system has random numbers")) / f64::from(u32::MAX))
+}
+
 /// Answers requests within this process.
 pub(crate) type Handler = Arc<dyn Fn(http::Request<Bytes>) -> BoxFuture<'static, http::Response<Bytes>> + Send + Sync>;
 
@@ -198,7 +203,7 @@ impl Transport {
                 bound = Some((url, error.clone()));
             }
             if asked.is_some() || tried >= peers {
-                let wait = asked.unwrap_or(pause);
+                let wait = asked.unwrap_or_else(|| jitter(pause));
                 if Instant::now() + wait >= deadline {
                     return Err(bound.map_or(error, |(_, uncertain)| uncertain));
                 }

@@ -28,6 +28,7 @@
 //! # Ok::<(), retract_text::Error>(())
 //! ```
 
+mod branch;
 mod change;
 mod codec;
 mod document;
@@ -52,6 +53,7 @@ mod trail;
 mod views;
 mod words;
 
+pub use branch::Branch;
 pub use change::Change;
 pub use document::Document;
 pub use error::Error;

@@ -3,6 +3,7 @@
 import type { Client } from "../api/client";
 import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Replica } from "../api/types";
+import { Patience } from "./patience";
 
 const TICK_MS = 500;
 /** Silence is counted in ticks, not by the clock, so that a busy or sleeping tab blames no peer. */
@@ -11,6 +12,8 @@ const DEAD_TICKS = 5;
 /** A peer may have to load or fetch a document before it can answer. */
 const SLOW_TICKS = 20;
 const MOST_BACKOFF_MS = 2000;
+/** A large request gets time for a slow line, and for the peer's work on it. */
+const CHARS_PER_MS = 100;
 
 export interface LinkEvents {
   opened(): void;
@@ -36,7 +39,11 @@ export class Link implements Wire {
   private failures = 0;
   private quiet = 0;
   private retry?: ReturnType<typeof setTimeout>;
-  private patience = DEAD_TICKS;
+  private mostQuiet = DEAD_TICKS;
+  private readonly patience = new Patience();
+  /** The last request, until it is answered, and the time that its size may add. */
+  private owed?: { n: number; extra: number };
+  private awaiting?: { since: number; timer: ReturnType<typeof setTimeout> };
   private readonly watch = setInterval(() => this.tick(), TICK_MS);
 
   constructor(
@@ -56,9 +63,9 @@ export class Link implements Wire {
     const socket = new WebSocket(`${this.peers[0]!.replace(/^http/, "ws")}/v1${this.route}`);
     this.socket = socket;
     this.quiet = 0;
-    this.patience = DEAD_TICKS;
+    this.mostQuiet = DEAD_TICKS;
     socket.onopen = () => {
-      this.patience = SLOW_TICKS;
+      this.mostQuiet = SLOW_TICKS;
       this.events.opened();
     };
     socket.onclose = () => this.drop();
@@ -68,6 +75,10 @@ export class Link implements Wire {
   private read(frame: string): void {
     this.quiet = 0;
     const messages = frame.split("\n").flatMap((line) => (line ? [JSON.parse(line) as PeerMessage] : []));
+    if (this.awaiting) this.patience.heard(performance.now(), performance.now() - this.awaiting.since);
+    if (messages.some(({ change, opened, error }) => (change ?? opened ?? error)?.n === this.owed?.n))
+      this.owed = undefined;
+    this.awaitFrame();
     const { welcome, elsewhere } = messages[0] ?? {};
     if (elsewhere) {
       this.learn(elsewhere.replicas);
@@ -91,26 +102,44 @@ export class Link implements Wire {
 
   private tick(): void {
     if (!this.socket) return;
-    if (++this.quiet > this.patience) this.drop();
+    if (++this.quiet > this.mostQuiet) this.drop();
     else if (this.quiet === PING_TICKS) this.send({ ping: {} });
   }
 
   send(message: ClientMessage): void {
-    if (this.socket?.readyState === WebSocket.OPEN) this.socket.send(JSON.stringify(message));
+    if (this.socket?.readyState !== WebSocket.OPEN) return;
+    const frame = JSON.stringify(message);
+    this.socket.send(frame);
+    const { n } = (Object.values(message)[0] ?? {}) as { n?: number };
+    if (n === undefined || this.mostQuiet !== DEAD_TICKS) return;
+    this.owed = { n, extra: frame.length / CHARS_PER_MS };
+    if (!this.awaiting) this.awaitFrame();
+  }
+
+  /** A peer sends signs of life while it holds a request up, so its silence can be judged much sooner than by ticks. */
+  private awaitFrame(): void {
+    clearTimeout(this.awaiting?.timer);
+    this.awaiting = undefined;
+    if (!this.owed) return;
+    const since = performance.now();
+    const half = (this.patience.limit(since) + this.owed.extra) / 2;
+    const giveUp = () => this.drop(this.patience.gaveUp(performance.now()));
+    // In two halves, so that a tab that was itself held up reads what came meanwhile.
+    this.awaiting = { since, timer: setTimeout(() => (this.awaiting!.timer = setTimeout(giveUp, half)), half) };
   }
 
   settle(): void {
     this.failures = 0;
-    this.patience = DEAD_TICKS;
+    this.mostQuiet = DEAD_TICKS;
   }
 
-  drop(): void {
+  drop(pause = 0): void {
     if (!this.socket) return;
     this.hangUp();
     this.peers.push(this.peers.shift()!);
     const rounds = Math.floor(++this.failures / this.peers.length);
     // The jitter keeps a dead peer's clients from all arriving at the next one in the same instant.
-    const wait = Math.min(rounds * 200, MOST_BACKOFF_MS) + Math.random() * 30;
+    const wait = pause + Math.min(rounds * 200, MOST_BACKOFF_MS) + Math.random() * 30;
     this.retry = setTimeout(() => this.dial(), wait);
     this.events.lost();
   }
@@ -119,7 +148,8 @@ export class Link implements Wire {
     if (!this.socket) return;
     this.socket.onopen = this.socket.onclose = this.socket.onmessage = null;
     this.socket.close();
-    this.socket = undefined;
+    this.socket = this.owed = undefined;
+    this.awaitFrame();
   }
 
   close(): void {

@@ -1,6 +1,7 @@
 """Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer."""
 
 import json
+import random
 import re
 import secrets
 import threading
@@ -85,9 +86,11 @@ class Transport:
             if not asked:
                 self._demote(url)
             if asked or tried >= peers:
-                if time.monotonic() + (asked or pause) >= deadline:
+                # At random, so that clients that failed together do not try again together.
+                wait = asked or pause * random.uniform(0.5, 1.5)
+                if time.monotonic() + wait >= deadline:
                     raise unsaved or _marked(Unreachable(cause), uncertain)
-                time.sleep(asked or pause)
+                time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE)
 
     def _attempt(self, url: str, method: str, route: str, body: bytes | None, limit: float) -> tuple[int, Json]:

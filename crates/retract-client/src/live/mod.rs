@@ -1,8 +1,10 @@
 //! The live WebSocket: [`Doc::live`](crate::Doc::live) gives one connection, and a [`Session`] outlives its peer.
 
+mod patience;
 mod session;
 mod socket;
 
+pub use patience::Patience;
 pub use retract_api::live::*;
 pub use session::Session;
 pub use socket::{Receiver, Sender};

@@ -1,19 +1,18 @@
 //! Pipelined typing that carries on at another replica when its peer dies.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::Instant;
 
+use futures_util::FutureExt;
 use retract_api::Splice;
 use retract_api::live::{ClientMessage, Hello, LiveEdit, PeerMessage};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{Receiver, Sender};
+use super::{Patience, Receiver, Sender};
 use crate::{Doc, Error, Result};
 
 /// How many edits may wait to be saved before the next one waits too.
 const WINDOW: usize = 1024;
-/// A peer that leaves a ping unanswered for this long is given up.
-const PULSE: Duration = Duration::from_secs(1);
 
 /// Writes one run without waiting for answers. Each edit sees the text at the session's base with the session's own
 /// earlier edits, and no others. An edit is kept until it is saved, and shows once however often it is sent.
@@ -29,6 +28,9 @@ pub struct Session {
     unsaved: VecDeque<Unsaved>,
     /// How many edits are saved, which is also the number of the last of them.
     saved: u64,
+    patience: Patience,
+    /// Since when the peer has owed something and said nothing.
+    quiet_since: Instant,
 }
 
 struct Unsaved {
@@ -40,7 +42,7 @@ struct Unsaved {
 impl Session {
     /// `run` is an open run of this client's author, and `base` a version that is saved.
     pub async fn start(doc: &Doc, run: &str, base: &str) -> Result<Self> {
-        let (_, sender, receiver) = doc.live(hello(base)).await?;
+        let (_, sender, receiver) = doc.live(hello(None)).await?;
         Ok(Self {
             doc: doc.clone(),
             sender,
@@ -49,6 +51,8 @@ impl Session {
             base: base.into(),
             unsaved: [].into(),
             saved: 0,
+            patience: Patience::new(Instant::now()),
+            quiet_since: Instant::now(),
         })
     }
 
@@ -59,7 +63,13 @@ impl Session {
 
     /// Sends the splices as one change.
     pub async fn edit(&mut self, splices: Vec<Splice>) -> Result<()> {
-        while self.unsaved.len() >= WINDOW {
+        while let Some(heard) = self.receiver.next().now_or_never() {
+            self.take(heard).await?;
+        }
+        if self.unsaved.is_empty() {
+            self.quiet_since = Instant::now();
+        }
+        while self.unsaved.len() >= WINDOW || self.quiet_since.elapsed() >= self.patience.limit(Instant::now()) / 2 {
             self.listen().await?;
         }
         self.unsaved.push_back(Unsaved { splices, version: None });
@@ -89,7 +99,13 @@ impl Session {
 
     /// Handles one message from the peer, or the lack of one.
     async fn listen(&mut self) -> Result<()> {
-        match self.hear().await {
+        let heard = self.hear().await;
+        self.take(heard).await
+    }
+
+    async fn take(&mut self, heard: Result<PeerMessage>) -> Result<()> {
+        self.quiet_since = Instant::now();
+        match heard {
             Ok(PeerMessage::Change(change)) => {
                 let index = change.n.and_then(|n| n.checked_sub(self.saved + 1));
                 if let Some(edit) = index.and_then(|index| self.unsaved.get_mut(index as usize)) {
@@ -111,22 +127,29 @@ impl Session {
         Ok(())
     }
 
+    /// Asks for a sign of life halfway through its patience.
     async fn hear(&mut self) -> Result<PeerMessage> {
-        if let Ok(heard) = timeout(PULSE, self.receiver.next()).await {
+        let half = self.patience.limit(Instant::now()) / 2;
+        if let Ok(heard) = timeout(half.saturating_sub(self.quiet_since.elapsed()), self.receiver.next()).await {
             return heard;
         }
         self.sender.send([&ClientMessage::Ping {}]).await?;
-        timeout(PULSE, self.receiver.next()).await.unwrap_or_else(|_| Err(Error::silent(self.receiver.url())))
+        let asked = Instant::now();
+        let heard = timeout(half, self.receiver.next()).await.map_err(|_| Error::silent(self.receiver.url()))?;
+        // A ping gets only half of the limit.
+        self.patience.heard(Instant::now(), 2 * asked.elapsed());
+        heard
     }
 
     /// Connects again, to another replica if there is one, and sends the unsaved edits as they were.
     async fn recover(&mut self, mut error: Error) -> Result<()> {
         while error.is_transient() {
-            match error.retry_after() {
-                Some(pause) => tokio::time::sleep(pause).await,
-                None => self.doc.avoid(self.receiver.url()),
+            if error.retry_after().is_none() {
+                self.doc.avoid(self.receiver.url());
             }
-            (_, self.sender, self.receiver) = self.doc.live(hello(&self.base)).await?;
+            sleep(error.retry_after().unwrap_or_else(|| self.patience.lost(Instant::now()))).await;
+            (_, self.sender, self.receiver) = self.doc.live(hello(Some(&self.base))).await?;
+            self.quiet_since = Instant::now();
             let messages: Vec<_> = (0..self.unsaved.len()).map(|index| self.message(index)).collect();
             match self.sender.send(&messages).await {
                 Ok(()) => return Ok(()),
@@ -137,7 +160,6 @@ impl Session {
     }
 }
 
-/// Naming a version spares the peer sending the whole text.
-fn hello(since: &str) -> Hello {
-    Hello { since: Some(since.into()), ..Default::default() }
+fn hello(since: Option<&str>) -> Hello {
+    Hello { since: since.map(Into::into), write_only: true, ..Default::default() }
 }

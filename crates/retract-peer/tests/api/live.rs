@@ -185,3 +185,45 @@ fn a_sparse_client_gets_a_version_at_the_end_of_each_row_of_changes() {
     assert!(changes.iter().all(|change| change["digest"].is_u64()) && changes[0]["version"].is_null());
     assert_eq!((watcher.text().as_str(), watcher.version), ("one two", ben.version(&doc)));
 }
+
+#[test]
+fn a_writer_that_never_takes_in_others_changes_lands_where_it_means_to_and_hears_only_its_answers() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document("a|b|");
+    let (mut lawyer, agent) = (cluster.person(0, "ada").live(&doc), cluster.agent(0));
+    let (typed, run, base) = (lawyer.open_run(0), agent.open_run(&doc), agent.version(&doc));
+    let (keys, tokens) = (typing(1, &typed, &base, 1, &"x".repeat(600)), typing(1, &run, &base, 3, &"yz".repeat(30)));
+    let mut writer = agent.socket(&doc);
+    writer.mirror = vec![0; 1_000];
+    writer.send(&[json!({"hello": {"token": agent.token, "write_only": true}})]);
+    assert_eq!(writer.expect("welcome")["text"], json!(null));
+    for (round, (keys, tokens)) in (1..).zip(keys.chunks(200).zip(tokens.chunks(20))) {
+        lawyer.send(keys);
+        lawyer.await_saved(200 * round);
+        writer.send(tokens);
+        tokens.iter().for_each(|token| assert_eq!(writer.expect("change")["n"], token["edit"]["n"]));
+    }
+    writer.await_saved(60);
+    let expected = format!("a{}|b{}|", "x".repeat(600), "yz".repeat(30));
+    assert_eq!(cluster.settled_text(&doc), expected);
+
+    // All of it again on another peer, and then an edit after the run was taken back.
+    let mut again = cluster.agent(1).live(&doc);
+    again.send(&tokens);
+    assert!(tokens.iter().all(|_| again.expect("change")["repeated"] == true));
+    assert_eq!(cluster.settled_text(&doc), expected);
+    cluster.person(0, "ada").revert(&doc, json!({"run": run})).ok();
+    writer.send(&[json!({"edit": {"n": 61, "splices": [{"at": 63, "insert": "!"}]}})]);
+    assert_eq!(writer.expect("error")["code"], "run_reverted");
+}
+
+#[test]
+fn a_client_whose_request_is_held_up_hears_signs_of_life() {
+    let cluster = Cluster::start(3);
+    let (doc, other) = (cluster.document("text"), cluster.document("other"));
+    let mut live = cluster.person(0, "ada").live(&doc);
+    let run = live.open_run(0);
+    live.await_saved(0);
+    live.send(&typing(1, &run, &cluster.admin(0).version(&other), 0, "s"));
+    assert_eq!(live.next().unwrap().0, "pong");
+}

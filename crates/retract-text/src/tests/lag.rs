@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use super::replica::created;
 use super::{STEPS, steps};
-use crate::{ChangeId, Document, RunId, Splice, Version};
+use crate::{Branch, ChangeId, Document, Edit, RunId, Splice, Unit, Version};
 
 struct Writer {
     run: RunId,
@@ -86,4 +86,26 @@ fn writers_that_all_lag_pay_for_the_distance_between_their_bases() {
     };
     let (near, far) = (cost(100), cost(10_000));
     assert!(far < 2 * near, "{near} steps at a lag of 100, {far} at 10,000");
+}
+
+#[test]
+fn a_branch_drafts_the_documents_own_changes_at_a_cost_that_does_not_grow() {
+    let (mut rng, mut document) = (Rng::with_seed(1), created(&"The fee is due now. ".repeat(200)));
+    let (others, run) = (document.start("lawyer"), document.start("agent"));
+    let mut base = document.version();
+    let mut branch = Branch::new(document.clone(), &base).unwrap();
+    let mut costs = Vec::new();
+    for _ in 0..200 {
+        (0..20).for_each(|_| _ = document.splice(others, rng.usize(..4_000), 1, "x"));
+        let splices = [(); 2].map(|()| Splice { at: rng.usize(..3_900), delete: rng.usize(..3), insert: "ab" });
+        let splices = &splices[..rng.usize(1..=2)];
+        let expected = document.clone().splices(run, Some(&base), splices).change;
+        let edit = Edit { run, base: Some(&base), splices, unit: Unit::Scalar, key: None };
+        costs.push(steps(|| assert_eq!(branch.draft(&document, &edit).unwrap().change, expected)));
+        let change = expected.unwrap();
+        document.receive(&change).unwrap();
+        base = change.id().into();
+    }
+    let (early, late) = (costs[..20].iter().sum::<u64>(), costs[180..].iter().sum::<u64>());
+    assert!(late < 2 * early, "{early} steps for the first edits, and {late} for those 4,000 changes behind");
 }

@@ -8,9 +8,10 @@ use retract_api::live::{
 };
 use retract_api::{Code, limits};
 use retract_sync::{EditRequest, Need, Node, Time, Writer};
-use retract_text::{ChangeId, OwnUndo, RunId, Version};
+use retract_text::{Change, ChangeId, Edit, OwnUndo, RunId, Version, Written};
 use tungstenite::Utf8Bytes;
 
+use super::chain::Chain;
 use super::client::{Answer, Client, Unsaved};
 use super::outbox::Outbox;
 use super::socket::Frames;
@@ -47,6 +48,7 @@ pub struct Session {
     previous: Option<ChangeId>,
     /// Whether its base was far in the past. Then so is that of an edit which carries on from it.
     previous_was_far: bool,
+    chain: Chain,
     /// The newest requests of this turn, whose saving nobody has asked for yet.
     written: Vec<(u64, ChangeId)>,
     /// When it came back with `since`, if just now. Its first requests may be ones that another peer has had.
@@ -103,6 +105,7 @@ impl Session {
             run: None,
             previous: None,
             previous_was_far: false,
+            chain: Chain::default(),
             written: Vec::new(),
             returned,
         })
@@ -228,20 +231,43 @@ impl Session {
         let (doc, unit) = (self.handle.doc, self.handle.unit);
         let request = EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
-        let carries_on = builds_on.is_some() || previous.is_some_and(|previous| base.heads() == [previous.head()]);
-        self.previous_was_far = (self.previous_was_far || !carries_on) && self.handle.is_far(&base).await?;
-        let drafted = if self.previous_was_far {
-            Box::pin(edits::draft(&self.handle, &request, wait_ms(None))).await?
+        let is_chained = previous.is_some_and(|previous| previous.run == run && base.heads() == [previous.head()]);
+        let drafted = if is_chained {
+            let edit = Edit { run, base: Some(&base), splices: &splices, unit, key: None };
+            self.chain.draft(&self.handle, &edit, self.previous_was_far).await?
         } else {
+            self.chain = Chain::default();
             None
         };
-        let make =
-            |node: &mut Node, now, writer: &Writer| edits::apply(node, now, doc, writer, &request, drafted.as_ref());
+        let (drafted, repeats) = match drafted {
+            Some(Written { id, change, .. }) => {
+                // Should the branch be lost, the next edit has to be looked at.
+                self.previous_was_far = true;
+                (change, Some(id))
+            }
+            None => (self.draft_if_far(&request, is_chained || builds_on.is_some()).await?, None),
+        };
+        let make = |node: &mut Node, now, writer: &Writer| match repeats.filter(|_| drafted.is_none()) {
+            Some(id) => Ok(id),
+            None => edits::apply(node, now, doc, writer, &request, drafted.as_ref()),
+        };
         self.write(edit.n, run, &base, builds_on, make).await
+    }
+
+    /// Makes the change off the event loop if its base is far in the past.
+    async fn draft_if_far(&mut self, request: &EditRequest<'_>, carries_on: bool) -> Result<Option<Change>> {
+        let base = request.base.expect("a live edit has a base");
+        self.previous_was_far = (self.previous_was_far || !carries_on) && self.handle.is_far(base).await?;
+        if self.previous_was_far {
+            Box::pin(edits::draft(&self.handle, request, wait_ms(None))).await
+        } else {
+            Ok(None)
+        }
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
         let previous = self.previous.take();
+        self.chain = Chain::default();
         let (run, base) = self.place(undo.run.as_deref(), undo.base.as_deref(), false, previous)?;
         let (first, last) = (parse_change("first", &undo.first)?, parse_change("last", &undo.last)?);
         let (doc, request) =

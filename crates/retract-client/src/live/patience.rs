@@ -1,0 +1,69 @@
+//! How long a peer may be silent before its client moves on.
+
+use std::time::{Duration, Instant};
+
+const LEAST: Duration = Duration::from_millis(200);
+const MOST: Duration = Duration::from_secs(5);
+/// The limit is this many times the longest silence that a living peer has lately kept.
+const MARGIN: u32 = 3;
+const HALF_LIFE: Duration = Duration::from_secs(10);
+
+/// Tells a dead peer from a busy one. Only silence counts, while the peer owes an answer or a `pong`: any frame shows
+/// that it lives, and moving would only add to its load and to the next one's.
+///
+/// The limit is short on a punctual cluster, grows with the silences that turned out to end, and doubles with each move.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    limit: Duration,
+    set_at: Instant,
+}
+
+impl Patience {
+    pub fn new(now: Instant) -> Self {
+        Self { limit: LEAST, set_at: now }
+    }
+
+    pub fn limit(&self, now: Instant) -> Duration {
+        let halvings = now.saturating_duration_since(self.set_at).div_duration_f32(HALF_LIFE);
+        self.limit.mul_f32(0.5_f32.powf(halvings)).max(LEAST)
+    }
+
+    /// A frame came after the peer had owed one for `silence`.
+    pub fn heard(&mut self, now: Instant, silence: Duration) {
+        if silence * MARGIN > LEAST {
+            self.raise(now, silence * MARGIN);
+        }
+    }
+
+    /// A connection was lost or given up. Returns how long to wait before the next: nothing at first, and then a random
+    /// time, so that an overloaded peer's clients do not come back together.
+    pub fn lost(&mut self, now: Instant) -> Duration {
+        let limit = self.limit(now);
+        self.raise(now, limit * 2);
+        crate::transport::jitter((limit - LEAST) / 4)
+    }
+
+    fn raise(&mut self, now: Instant, limit: Duration) {
+        *self = Self { limit: limit.clamp(self.limit(now), MOST), set_at: now };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_grows_with_slowness_and_with_each_move_and_then_comes_back() {
+        let now = Instant::now();
+        let mut patience = Patience::new(now);
+        let limit_ms = |patience: &Patience, now| (patience.limit(now).as_secs_f32() * 1000.0).round();
+        patience.heard(now, Duration::from_millis(20));
+        assert_eq!((limit_ms(&patience, now), patience.lost(now)), (200.0, Duration::ZERO));
+        assert_eq!(limit_ms(&patience, now), 400.0);
+        patience.heard(now, Duration::from_millis(300));
+        assert_eq!(limit_ms(&patience, now), 900.0);
+        assert!((0..9).map(|_| patience.lost(now)).all(|pause| !pause.is_zero()));
+        assert_eq!(limit_ms(&patience, now), 5_000.0);
+        assert_eq!(limit_ms(&patience, now + Duration::from_secs(60)), 200.0);
+    }
+}

@@ -1,0 +1,34 @@
+// How long a peer that owes an answer may be silent. Any frame shows that it lives, and leaving a peer that is only busy
+// adds to its load and to the next one's. The Rust client's `Patience` follows the same rule.
+
+const LEAST_MS = 200;
+const MOST_MS = 5000;
+/** The limit is this many times the longest silence that a living peer has lately kept. */
+const MARGIN = 3;
+const HALF_LIFE_MS = 10_000;
+
+/** Short on a punctual cluster. It grows with the silences that turned out to end, and doubles with each move. */
+export class Patience {
+  private last = LEAST_MS;
+  private setAt = 0;
+
+  limit(now: number): number {
+    return Math.max(LEAST_MS, this.last * 0.5 ** ((now - this.setAt) / HALF_LIFE_MS));
+  }
+
+  heard(now: number, silence: number): void {
+    this.raise(now, silence * MARGIN);
+  }
+
+  /** Returns how long to wait before moving: nothing at first, and then a random time, so that a crowd spreads out. */
+  gaveUp(now: number): number {
+    const limit = this.limit(now);
+    this.raise(now, 2 * limit);
+    return ((limit - LEAST_MS) / 4) * (0.5 + Math.random());
+  }
+
+  private raise(now: number, limit: number): void {
+    this.last = Math.min(MOST_MS, Math.max(limit, this.limit(now)));
+    this.setAt = now;
+  }
+}
