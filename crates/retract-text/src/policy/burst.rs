@@ -10,7 +10,7 @@ use crate::words::{is_letter, is_separator};
 pub(crate) struct Burst {
     /// Its edits, without those that it has taken back, and the very last.
     pub set: OpSet,
-    last: Option<Op>,
+    pub last: Option<Op>,
     /// Where its last edit ended.
     pub caret: Option<Slot>,
     /// How many characters it typed, how many of those it erased again, and how many others it deleted.

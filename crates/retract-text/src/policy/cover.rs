@@ -4,6 +4,7 @@
 //! text comes back.
 
 use std::cell::LazyCell;
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,8 +12,10 @@ use smallvec::SmallVec;
 
 use super::window::{Piece, State, Window};
 use super::{LONGEST_WORD, keep, sort_ops};
+use crate::Document;
+use crate::history::History;
 use crate::history::strokes::Body;
-use crate::local::{Effect, Op, RunIx, Slots};
+use crate::local::{Effect, Op, RunIx, Slot, Slots};
 use crate::state::{MarkKind, Standing};
 
 /// A small edit never stands for a long passage: it covers at most this many characters, or this many times its size.
@@ -37,6 +40,23 @@ struct Coverer<'w, 'a> {
     overwritten: Range<isize>,
     most_covered: u32,
     inherits: SmallVec<[Op; 2]>,
+}
+
+/// Whether a character was written before `op` or after it. `Equal` says that neither writer had seen the other's edit.
+fn order(document: &Document, slot: Slot, op: Op) -> Ordering {
+    /// Edits this far apart in Lamport time are taken to be in order, which bounds the walk through history.
+    const FAR_APART: u32 = 256;
+    let history = &document.history;
+    let ops = [history.writer(slot), op];
+    let ([written, acted], [a, b]) = (ops.map(|op| history.clock(op)), ops.map(|op| history.lv(op)));
+    let in_order = written.abs_diff(acted) > FAR_APART || history.graph.reaches(&[a.max(b)], a.min(b));
+    if in_order { written.cmp(&acted) } else { Ordering::Equal }
+}
+
+/// Orders one run's operations by Lamport time, alike on every replica.
+fn by_time(history: &History) -> impl Fn(&Op, &Op) -> Ordering {
+    let key = |op: &Op| (history.clock(*op), op.seq);
+    move |a, b| key(a).cmp(&key(b)).then_with(|| history.fork_order(a.chain, b.chain))
 }
 
 /// Adds what this edit covers to `effects`. May keep the spaces of a replacement whose every word is overwritten.
@@ -92,7 +112,7 @@ impl Coverer<'_, '_> {
         let lifted = window.lifted_hiders(piece.stretch.marks, piece.slots().start);
         let since = LazyCell::new(|| {
             let sponsors = lifted.chain([history.writer(piece.slots().first())]);
-            sponsors.filter(|op| history.chain(op.chain).run == run).map(|op| history.clock(op)).max()
+            sponsors.filter(|op| history.chain(op.chain).run == run).max_by(by_time(history))
         });
         let mut site = Site { pieces: seed..seed + 1, standing: false, spaces: SmallVec::new() };
         for leftwards in [true, false] {
@@ -104,7 +124,7 @@ impl Coverer<'_, '_> {
                 }
                 let Some(piece) = window.get(index).copied() else { break };
                 if piece.found() && !window.stands_for(&piece, run) {
-                    if Some(history.clock(history.writer(piece.slots().first()))) < *since {
+                    if since.is_some_and(|since| order(window.document, piece.slots().first(), since).is_lt()) {
                         break;
                     }
                 } else if piece.found() && !piece.overwritten() {
@@ -180,11 +200,12 @@ impl Coverer<'_, '_> {
                     .map(|(_, op)| op)
                     .chain(withdrawn)
             });
-            ends.filter(|op| window.run_of(op.chain) == run).map(|op| history.clock(op)).min()
+            ends.filter(|op| window.run_of(op.chain) == run).min_by(by_time(history))
         });
         let mut taken = window.pieces(self.overwritten.clone()).filter(|piece| piece.state == State::Taken);
         taken.any(|piece| {
-            !window.stands_for(piece, run) && Some(history.clock(history.writer(piece.slots().first()))) < *hidden_since
+            !window.stands_for(piece, run)
+                && hidden_since.is_some_and(|since| order(window.document, piece.slots().first(), since).is_lt())
         })
     }
 
@@ -248,24 +269,40 @@ impl Coverer<'_, '_> {
 
     /// Words that a run cut from the middle of a passage which the burst has now deleted.
     fn cover_enclosed(&mut self, gap: &[isize], sides: [Option<Piece>; 2]) {
-        let [Some(left @ Piece { state: State::Taken, .. }), Some(right @ Piece { state: State::Taken, .. })] = sides
-        else {
+        if !sides.iter().all(|side| side.is_some_and(|side| side.state == State::Taken)) {
             return;
-        };
+        }
         let mut runs: SmallVec<[RunIx; 4]> =
             gap.iter().flat_map(|&index| self.window.hiding_runs(&self.window[index])).collect();
         runs.sort_unstable();
         runs.dedup();
-        runs.retain(|&mut run| !self.window.stands_for(&left, run) && !self.window.stands_for(&right, run));
         for run in runs {
             let window = &*self.window;
             let hid = |index: &isize| window.hiding_runs(&window[*index]).any(|hider| hider == run);
             let cut: SmallVec<[isize; 4]> = gap.iter().copied().filter(hid).collect();
             let small = cut.iter().map(|&index| window[index].slots().len()).sum::<u32>() <= self.most_covered;
-            if small && !cut.iter().any(|&index| window.chars(&window[index]).any(|c| c == '\n')) {
+            let in_line = !cut.iter().any(|&index| window.chars(&window[index]).any(|c| c == '\n'));
+            if small && in_line && [-1, 1].into_iter().all(|step| self.deletes_passage_beside(cut[0], step, run)) {
                 cut.into_iter().for_each(|index| self.cover(index, run, 0));
             }
         }
+    }
+
+    /// Whether the burst deleted the text on one side of a run's cut. What others typed there while the run was cutting
+    /// is debris, and no part of the passage.
+    fn deletes_passage_beside(&self, cut: isize, step: isize, run: RunIx) -> bool {
+        let window = &*self.window;
+        let cutter = window.hiders(&window[cut]).map(|(_, op)| op).filter(|op| window.run_of(op.chain) == run);
+        let cutter = cutter.min_by(by_time(&window.document.history));
+        let is_debris = |piece: &&Piece| {
+            let ends = [piece.slots().first(), piece.slots().last()];
+            !window.stands_for(piece, run)
+                && cutter.is_some_and(|op| ends.into_iter().all(|slot| order(window.document, slot, op).is_eq()))
+        };
+        let beside = std::iter::successors(Some(cut), |index| Some(index + step));
+        let pieces = beside.take_while(|index| self.overwritten.contains(index)).map(|index| &window[index]);
+        let nearest = pieces.filter(|piece| piece.found()).find(|piece| !is_debris(piece));
+        nearest.is_some_and(|piece| piece.state == State::Taken && !window.stands_for(piece, run))
     }
 
     /// Letters that another run cut from a word which the burst has overwritten.

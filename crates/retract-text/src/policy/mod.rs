@@ -60,7 +60,7 @@ pub(crate) fn plan<'a>(document: &Document, burst: &Burst, run: RunIx, range: Ra
     let left =
         range.start.checked_sub(1).filter(|_| !operation.text.is_empty()).map(|offset| document.tree.slot_at(offset));
     let at_caret = left.filter(|&(_, slot)| Some(slot) == burst.caret && burst.set.wrote(slot));
-    operation.continues = at_caret.is_some() || goes_on(document, burst, &range);
+    operation.continues = at_caret.is_some() || goes_on(document, burst, &range, &operation.effects);
 
     // Most keystrokes go on typing or erase a slip, and settle nothing about anyone else's text.
     let own = |effect: &Effect| matches!(effect, Effect::Delete(slots) if burst.typed_among(*slots) == slots.len());
@@ -135,15 +135,22 @@ fn narrow<'a>(
     }
 }
 
-/// Whether an edit touches the place where the burst ended, and nobody has removed what it typed there.
+/// Whether an edit touches the place where the burst ended, nobody has removed what it typed there, and the edit does not
+/// delete what others wrote there since.
 #[inline]
-fn goes_on(document: &Document, burst: &Burst, range: &Range<u32>) -> bool {
+fn goes_on(document: &Document, burst: &Burst, range: &Range<u32>, deletes: &[Effect]) -> bool {
     let Some(caret) = burst.caret else { return false };
     let point = document.point_after(caret);
     let fragment = document.tree.get(point.at);
     let erased = || document.marks.of_kind(fragment.marks(), caret.n, MarkKind::Delete).any(|op| burst.set.holds(op));
+    let history = &document.history;
+    let deletes_news = |effect: &Effect| {
+        matches!(*effect, Effect::Delete(slots) if !burst.set.wrote(slots.last())
+            && Some(history.clock(history.writer(slots.last()))) > burst.last.map(|last| history.clock(last)))
+    };
     (range.start..=range.end).contains(&document.tree.position_in(point.at, point.n).chars)
         && (fragment.visible() || erased())
+        && !deletes.iter().any(deletes_news)
 }
 
 /// The point after all hidden text that precedes an offset. `None` if there are no slots at all.
