@@ -7,8 +7,11 @@ mod report;
 mod stranded;
 
 use crate::local::{Effect, Op, Ops, Slot, Slots, Target};
-use crate::state::{Mark, MarkKind, OpSet, Point, Standing, Stretch};
+use crate::state::{Cursor, Mark, MarkKind, OpSet, Point, Standing, Stretch};
 use crate::{Document, Size};
+
+/// Passing this many fragments costs about as much as finding one from scratch.
+const LOOK_AHEAD: usize = 16;
 
 /// A stretch that some edits wrote or deleted.
 #[derive(Clone, Copy, Debug)]
@@ -51,27 +54,38 @@ impl Document {
                 }
             });
         }
-        let mut touched = Vec::with_capacity(2 * named.len());
-        // Leaf by leaf, so that the tree is climbed once for each leaf and not for each stretch.
-        for (first, chosen) in self.tree.leaves_holding(&named) {
-            let mut at = self.tree.position(first);
-            let cursors = std::iter::successors(Some(first), |&cursor| self.tree.next(cursor));
-            for (index, cursor) in (0..=chosen.ilog2()).zip(cursors) {
-                let fragment = self.tree.get(cursor);
-                let mut rest = fragment.slots;
-                while chosen >> index & 1 == 1 && !rest.is_empty() {
-                    let stretch = self.stretch(cursor, rest, scope);
-                    let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
-                    let skipped = if stretch.visible { rest.start - fragment.slots.start } else { 0 };
-                    if stretch.written || deleted {
-                        touched.push(Touched { stretch, deleted, at: at + fragment.measure(skipped) });
-                    }
-                    rest.start = stretch.slots.end;
-                }
-                at = at + fragment.size();
+        let (mut touched, mut last) = (Vec::with_capacity(2 * named.len()), None);
+        for mut slots in Slots::normalize(named) {
+            while !slots.is_empty() {
+                let (cursor, before) = self.locate(slots.first(), last);
+                last = Some((cursor, before));
+                let (fragment, stretch) = (self.tree.get(cursor), self.stretch(cursor, slots, scope));
+                let skipped = if stretch.visible { slots.start - fragment.slots.start } else { 0 };
+                let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
+                touched.push(Touched { stretch, deleted, at: before + fragment.measure(skipped) });
+                slots.start = stretch.slots.end;
             }
         }
+        // They come in a few long rows that are in order already.
+        let place = |one: &Touched| (self.tree.order(one.stretch.at), one.stretch.slots.start);
+        touched.sort_by(|a, b| a.at.chars.cmp(&b.at.chars).then_with(|| place(a).cmp(&place(b))));
         touched
+    }
+
+    /// The fragment that holds a slot, and the size of the text before it. Edits mostly move forwards, so it tends to
+    /// be just after the `last` one, where it is found without climbing the tree.
+    #[inline]
+    fn locate(&self, slot: Slot, mut last: Option<(Cursor, Size)>) -> (Cursor, Size) {
+        for _ in 0..LOOK_AHEAD {
+            let Some((cursor, before)) = last else { break };
+            let fragment = self.tree.get(cursor);
+            if fragment.holds(slot) {
+                return (cursor, before);
+            }
+            last = self.tree.next(cursor).map(|next| (next, before + fragment.size()));
+        }
+        let cursor = self.tree.find(slot);
+        (cursor, self.tree.position(cursor))
     }
 
     fn offset_of(&self, stretch: &Stretch) -> Size {
