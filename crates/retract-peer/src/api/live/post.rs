@@ -13,7 +13,9 @@ use super::outbox::Outbox;
 use super::pacer::Pacer;
 
 /// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
-const ECHO_WAIT_MS: u64 = 8;
+const ECHO_WAIT_MS: u64 = 10;
+/// A beat lasts this long after its time, since a loop that works in ticks gets to it that much later.
+const BEAT_MS: u64 = 2;
 
 /// How soon a line has to leave. A frame leaves with its most urgent line.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,9 +82,14 @@ impl Post {
 
     /// Never ends.
     pub async fn deliver(self: Arc<Self>) {
-        let (mut alarm, mut alarm_ms) = (pin!(tokio::time::sleep(Duration::ZERO)), 0);
+        let (mut alarm, mut alarm_ms) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
         let mut due = Vec::new();
         let deliver = poll_fn(|context| {
+            // The alarm rings at the start of a turn of the loop, and that turn's news should still catch the beat.
+            if alarm_ms.take_if(|_| alarm.is_elapsed()).is_some() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             let now_ms = self.now_ms();
             let late_ms = self.take_due(now_ms, &mut due);
             let frames = due.drain(..).filter(|outbox| outbox.upgrade().is_some_and(|it| it.write_due(now_ms))).count();
@@ -90,7 +97,7 @@ impl Post {
             state.pacer.count(now_ms, frames as u64, late_ms);
             state.task = Some(context.waker().clone());
             if let Some((&next_ms, _)) = state.held.first_key_value() {
-                if std::mem::replace(&mut alarm_ms, next_ms) != next_ms {
+                if alarm_ms.replace(next_ms) != Some(next_ms) {
                     alarm.as_mut().reset((self.epoch + Duration::from_millis(next_ms)).into());
                 }
                 if alarm.as_mut().poll(context).is_ready() {
@@ -121,14 +128,15 @@ impl Post {
 
 /// Held frames leave on a beat that all sockets share, since a burst of packets costs less than as many apart.
 fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 {
-    let beat_after = |wait_ms: u64| (now_ms + wait_ms + 1).next_multiple_of(hold_ms.max(1));
+    let beat_after = |wait_ms: u64| (now_ms + wait_ms).next_multiple_of(hold_ms.max(1));
+    let beat_since = |last_ms: u64| now_ms.saturating_sub(BEAT_MS).max(last_ms + 1).next_multiple_of(hold_ms);
     match urgency {
         // Most of these bookings are overtaken, so they share few alarms.
         Urgency::Echo if hold_ms == 0 => (now_ms + ECHO_WAIT_MS).next_multiple_of(ECHO_WAIT_MS),
         Urgency::Echo => beat_after(ECHO_WAIT_MS),
         Urgency::Cursor if hold_ms > 0 => beat_after(2 * hold_ms),
-        Urgency::News if now_ms < written.any_ms + 2 * hold_ms => beat_after(0),
-        Urgency::Answer if now_ms < written.answer_ms + hold_ms => beat_after(0),
+        Urgency::News if now_ms < written.any_ms + 2 * hold_ms => beat_since(written.any_ms).max(now_ms),
+        Urgency::Answer if now_ms < written.answer_ms + hold_ms => beat_since(written.answer_ms).max(now_ms),
         _ => now_ms,
     }
 }
@@ -143,6 +151,7 @@ mod tests {
             |urgency, any_ms, answer_ms, hold_ms| due_ms(urgency, Written { any_ms, answer_ms }, 100, hold_ms) - 100;
         assert_eq!(wait(Urgency::News, 100, 100, 0), 0);
         assert_eq!(wait(Urgency::News, 99, 0, 9), 8);
+        assert_eq!(wait(Urgency::News, 91, 0, 9), 0, "the beat of 99 ms is still going on");
         assert_eq!(wait(Urgency::News, 50, 0, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 50, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 99, 9), 8);
