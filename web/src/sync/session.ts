@@ -146,9 +146,11 @@ export class Session implements LinkEvents {
     clearTimeout(this.timer);
   }
 
-  opened(): void {
+  opened(relay = false): void {
     const stale = this.wire.exhausted;
-    this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true } });
+    this.wire.send({
+      hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true, relay },
+    });
   }
 
   lost(): void {
