@@ -6,11 +6,8 @@
 /// The hold is worked out anew after each window.
 const WINDOW_MS: u64 = 100;
 /// Frames in a window that cost no delay, so 1,000 a second. One client that waits for each answer stays about there.
+/// Each doubling beyond adds a millisecond of hold. More would cost latency and, as frames leave in bursts, save little.
 const FREE_FRAMES: u64 = 100;
-/// Frames in a window, beyond those, for each millisecond of hold.
-const FRAMES_PER_MS: u64 = 25;
-/// Leaves a keystroke half of its 20 ms.
-const MOST_HOLD_MS: u64 = 9;
 /// A timer that fires this late shows a peer that is short of processor time.
 const LATE_MS: u64 = 10;
 /// Such a peer makes everyone wait anyway, so it holds for longer, until it is punctual in four windows out of five.
@@ -31,8 +28,8 @@ pub struct Pacer {
 impl Pacer {
     pub fn hold_ms(&mut self, now_ms: u64) -> u64 {
         self.advance(now_ms);
-        let hold_ms = (self.usual_frames.saturating_sub(FREE_FRAMES) / FRAMES_PER_MS).min(MOST_HOLD_MS);
-        if hold_ms == 0 { 0 } else { hold_ms + self.stretch_us / 1_000 }
+        let doublings = (self.usual_frames / FREE_FRAMES).checked_ilog2();
+        doublings.map_or(0, |doublings| u64::from(doublings) + self.stretch_us / 1_000)
     }
 
     /// Counts frames, the oldest of which were written `late_ms` after they were due.
@@ -72,10 +69,10 @@ mod tests {
             pacer.hold_ms(now_ms)
         };
         assert_eq!(after_ten_seconds_of(1_000, 0), 0);
-        assert_eq!(after_ten_seconds_of(2_100, 0), 4);
-        assert_eq!(after_ten_seconds_of(9_000, 1), MOST_HOLD_MS);
-        assert_eq!(after_ten_seconds_of(9_000, 30), MOST_HOLD_MS + 40);
-        assert_eq!(after_ten_seconds_of(9_000, 1), MOST_HOLD_MS);
+        assert_eq!(after_ten_seconds_of(2_100, 0), 1);
+        assert_eq!(after_ten_seconds_of(9_000, 1), 3);
+        assert_eq!(after_ten_seconds_of(9_000, 30), 43);
+        assert_eq!(after_ten_seconds_of(9_000, 1), 3);
         assert_eq!(after_ten_seconds_of(10, 30), 0);
     }
 }
