@@ -86,15 +86,18 @@ impl Document {
     }
 
     /// An offset within the text or at its end, in characters. `None` if it is inside a surrogate pair.
+    #[inline]
     pub(crate) fn scalar_offset(&self, offset: u32, unit: Unit) -> Option<u32> {
         let size = self.size();
-        if unit == Unit::Scalar || size.chars == size.utf16 {
-            return Some(offset);
-        }
+        if unit == Unit::Scalar || size.chars == size.utf16 { Some(offset) } else { self.offset_among_pairs(offset) }
+    }
+
+    fn offset_among_pairs(&self, offset: u32) -> Option<u32> {
+        let size = self.size();
         if offset == size.utf16 {
             return Some(size.chars);
         }
-        let (at, before) = self.tree.seek(offset, unit);
+        let (at, before) = self.tree.seek(offset, Unit::Utf16);
         let (inside, width) = (offset - before.utf16, self.tree.get(at).measure(1).utf16);
         inside.is_multiple_of(width).then_some(before.chars + inside / width)
     }
@@ -117,8 +120,7 @@ impl Document {
 
     /// How many operations this replica holds beyond `version`: the measure of what looking at it costs.
     pub fn operations_since(&self, version: &Version) -> Result<u64, Error> {
-        let cuts = self.cuts_at(version)?;
-        Ok(cuts.iter().map(|cut| u64::from(self.history.chain(cut.chain).next_seq - cut.seq)).sum())
+        Ok(self.history.operations_beyond(&self.cuts_at(version)?).into())
     }
 
     pub(crate) fn cuts_at(&self, version: &Version) -> Result<Cuts, Error> {
@@ -127,7 +129,7 @@ impl Document {
 
     #[inline]
     pub(crate) fn look_at_present(&mut self) {
-        if !self.trails {
+        if !self.cuts.is_empty() && !self.trails {
             self.look_at(Cuts::new(), &mut Watch::Nothing);
         }
     }

@@ -233,21 +233,30 @@ impl Document {
     }
 
     /// Makes the document look at `base`, and finds the place there for a run's next change.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn footing(&mut self, run: RunIx, base: Option<&Version>) -> Result<Footing, Error> {
-        let history = &self.history;
-        let mut parents = base.map_or_else(|| Ok(history.graph.heads.clone()), |base| history.find_version(base))?;
-        let outlook = &mut self.runs[run as usize].outlook;
-        let (mut cuts, opening) = (history.cuts_after(&parents, outlook.take()), history.opening(run));
+        let heads = &self.history.graph.heads;
+        let mut parents = base.map_or_else(|| Ok(Lvs::from_slice(heads)), |base| self.history.find_version(base))?;
+        if self.trails || (base.is_some() && !parents.iter().eq(heads)) {
+            self.step_to_base(run, &mut parents);
+        } else {
+            self.trail.charge(0);
+        }
+        Ok(Footing { path: Path::after(&self.history, self.tip(run)), parents })
+    }
+
+    /// Adds the run's opening to `parents` if they lack it, and looks at them.
+    fn step_to_base(&mut self, run: RunIx, parents: &mut Lvs) {
+        let (history, outlook) = (&self.history, &mut self.runs[run as usize].outlook);
+        let (mut cuts, opening) = (history.cuts_after(parents, outlook.take()), history.opening(run));
         if let Some(cut) = cuts.iter_mut().find(|cut| **cut == opening) {
             cut.seq = 1;
             parents.push(history.lv(opening));
             cuts.retain(|cut| cut.seq < history.chain(cut.chain).next_seq);
         }
-        *outlook = history.outlook(&parents, &cuts);
+        *outlook = history.outlook(parents, &cuts);
         let leaves = self.look_at(cuts, &mut Watch::Nothing);
         self.trail.charge(leaves);
-        Ok(Footing { path: Path::after(&self.history, self.tip(run)), parents })
     }
 
     /// The furthest operation of a run that is not absent.
@@ -259,8 +268,11 @@ impl Document {
             let end = held.next_seq.min(held.standings.cut);
             (end > held.first_seq).then(|| Op { chain, seq: end - 1 })
         };
-        let tips = history.run(run).chains.iter().filter_map(last);
-        let tip = tips.max_by(|a, b| a.seq.cmp(&b.seq).then_with(|| history.fork_order(a.chain, b.chain)));
+        let order = |a: &Op, b: &Op| a.seq.cmp(&b.seq).then_with(|| history.fork_order(a.chain, b.chain));
+        let tip = match &history.run(run).chains[..] {
+            [only] => last(only),
+            chains => chains.iter().filter_map(last).max_by(order),
+        };
         tip.expect("a run's opening is never absent from its own changes")
     }
 

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use compact_str::CompactString;
 use smallvec::SmallVec;
 
 use super::Run;
@@ -131,14 +132,14 @@ impl Chain {
         self.text.get((n - self.first_char) as usize)
     }
 
+    #[inline]
     pub fn spell(&self, chars: Range<u32>, out: &mut String) {
-        self.spell_with(chars, |text| out.push_str(text));
+        self.text.spell((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize, out);
     }
 
-    /// Hands over some of its text, in one piece or several.
     #[inline]
-    pub fn spell_with(&self, chars: Range<u32>, take: impl FnMut(&str)) {
-        self.text.spell((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize, take);
+    pub fn compact(&self, chars: Range<u32>) -> CompactString {
+        self.text.compact((chars.start - self.first_char) as usize..(chars.end - self.first_char) as usize)
     }
 
     /// Appends an operation. `own` is this chain's index.

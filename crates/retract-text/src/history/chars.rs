@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use compact_str::CompactString;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Chars {
     Ascii(String),
@@ -74,24 +76,20 @@ impl Chars {
     }
 
     #[inline]
-    pub fn spell(&self, range: Range<usize>, mut take: impl FnMut(&str)) {
+    pub fn spell(&self, range: Range<usize>, out: &mut String) {
         match self {
-            Self::Ascii(text) => take(&text[range]),
-            _ => self.spell_wide(range, &mut take),
+            Self::Ascii(text) => out.push_str(&text[range]),
+            Self::Latin1(units) => out.extend(units[range].iter().map(|&unit| char::from(unit))),
+            Self::Basic(units) => out.extend(units[range].iter().map(|&unit| from_unit(unit))),
+            Self::Full(units) => out.extend(&units[range]),
         }
     }
 
-    fn spell_wide(&self, range: Range<usize>, take: &mut dyn FnMut(&str)) {
-        const CHARS: usize = 64;
-        let mut buffer = [0; 4 * CHARS];
-        for start in range.clone().step_by(CHARS) {
-            let part = start..range.end.min(start + CHARS);
-            let put = |len: usize, c: char| len + c.encode_utf8(&mut buffer[len..]).len();
-            let len = match self {
-                Self::Basic(units) => units[part].iter().map(|&unit| from_unit(unit)).fold(0, put),
-                _ => part.map(|index| self.get(index)).fold(0, put),
-            };
-            take(std::str::from_utf8(&buffer[..len]).expect("whole characters were encoded"));
+    #[inline]
+    pub fn compact(&self, range: Range<usize>) -> CompactString {
+        match self {
+            Self::Ascii(text) => CompactString::new(&text[range]),
+            _ => range.map(|index| self.get(index)).collect(),
         }
     }
 

@@ -288,6 +288,10 @@ impl History {
         Ok(heads)
     }
 
+    pub fn operations_beyond(&self, cuts: &[Op]) -> u32 {
+        cuts.iter().map(|cut| self.chain(cut.chain).next_seq - cut.seq).sum()
+    }
+
     /// What this replica holds beyond `heads`. Costs in proportion to that.
     pub fn cuts(&self, heads: &[Lv]) -> Cuts {
         if heads == &self.graph.heads[..] {

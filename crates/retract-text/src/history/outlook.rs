@@ -9,6 +9,8 @@ use super::graph::Lvs;
 use super::{Cuts, History, add_cut, cut_of};
 use crate::local::{Lv, Op, count_step};
 
+const NEAR: u32 = if cfg!(test) { 2 } else { 32 };
+
 /// A version, with what the replica held beyond it when its history had `len` operations.
 #[derive(Clone, Debug)]
 pub(crate) struct Outlook {
@@ -18,9 +20,10 @@ pub(crate) struct Outlook {
 }
 
 impl History {
-    /// `None` for the present, which costs nothing to work out again.
+    /// `None` for a version so recent that it costs less to work out again.
     pub fn outlook(&self, heads: &Lvs, cuts: &Cuts) -> Option<Box<Outlook>> {
-        (!cuts.is_empty()).then(|| Box::new(Outlook { heads: heads.clone(), len: self.graph.len, cuts: cuts.clone() }))
+        let far = self.operations_beyond(cuts) > NEAR;
+        far.then(|| Box::new(Outlook { heads: heads.clone(), len: self.graph.len, cuts: cuts.clone() }))
     }
 
     /// As [`History::cuts`]. If one of `heads` was written at `earlier`, this costs only what has happened since.

@@ -190,7 +190,11 @@ fn unpack_effect(from: &mut Reader, near: &mut Near) -> Result<Effect, Error> {
         kind @ 0..=2 => {
             let (len, Slot { chain, n }) = (from.u32()?, near.read(from)?);
             let slots = Slots { chain, start: n, end: n.checked_add(len).ok_or(DAMAGED)? };
-            [Effect::Delete, Effect::Cover, Effect::Keep][kind as usize](slots)
+            match kind {
+                0 => Effect::Delete(slots),
+                1 => Effect::Cover(slots),
+                _ => Effect::Keep(slots),
+            }
         }
         3 => Effect::Right(near.read(from)?),
         4 => Effect::Inherit(Op { chain: from.u32()?, seq: from.u32()? }),

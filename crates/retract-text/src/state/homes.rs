@@ -79,6 +79,22 @@ impl Homes {
         }
     }
 
+    /// Cuts slots wherever their leaf changes.
+    #[inline]
+    pub fn each_part(&self, slots: Slots, mut visit: impl FnMut(u32, Slots)) {
+        let (mut end, chain) = (slots.end, slots.chain);
+        let mut part = |key: u32, leaf| {
+            visit(leaf, Slots { chain, start: key.max(slots.start), end: std::mem::replace(&mut end, key) });
+            key > slots.start
+        };
+        match &self.chains[chain as usize].leaves {
+            Leaves::Few(list) => {
+                Leaves::listed_before(list, slots.end).iter().rev().all(|&(key, leaf)| part(key, leaf))
+            }
+            Leaves::Many(map) => map.range(..slots.end).rev().all(|(&key, &leaf)| part(key, leaf)),
+        };
+    }
+
     /// Places a chain's newest slots.
     #[inline]
     pub fn append(&mut self, slots: Slots, leaf: u32) {
@@ -107,8 +123,17 @@ impl Leaves {
     #[inline]
     fn before(&self, n: u32) -> Option<u32> {
         match self {
-            Self::Few(list) => list[..list.partition_point(|&(key, _)| key < n)].last().map(|&(_, leaf)| leaf),
+            Self::Few(list) => Self::listed_before(list, n).last().map(|&(_, leaf)| leaf),
             Self::Many(map) => map.range(..n).next_back().map(|(_, &leaf)| leaf),
+        }
+    }
+
+    #[inline]
+    fn listed_before(list: &[(u32, u32)], n: u32) -> &[(u32, u32)] {
+        if list.last().is_some_and(|&(key, _)| key < n) {
+            list
+        } else {
+            &list[..list.partition_point(|&(key, _)| key < n)]
         }
     }
 

@@ -19,3 +19,10 @@ pub(crate) use standings::{Standing, Standings};
 pub(crate) use stretch::{OpSet, Point, Stretch};
 pub(crate) use tree::{Cursor, Tree};
 pub(crate) use watch::Watch;
+
+/// Brings scattered values into the cache. Reads that wait for nothing else overlap, where the work that needs them
+/// would stall at each in turn.
+#[inline]
+fn fetch(values: impl Iterator<Item = u32>) {
+    std::hint::black_box(values.fold(0, |all, value| all ^ value));
+}

@@ -109,7 +109,7 @@ impl Document {
     /// Brings the text up to date after the standing of some operations changed. Returns how many leaves it revised.
     pub(crate) fn settle(&mut self, unsettled: &[Ops], watch: &mut Watch) -> usize {
         let affected = self.affected(unsettled);
-        watch.expect(affected.len());
+        watch.expect(&self.history, &affected);
         let leaves = self.tree.choose(&affected, watch.is_on());
         for &leaf in &leaves {
             let at = if watch.is_on() { self.tree.before_leaf(leaf) } else { Size::default() };

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::history::graph::last_where;
 use crate::local::{Ops, Slots};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +62,8 @@ impl Standings {
         if self.parts.is_empty() {
             return (if self.whole == 0 { Standing::InEffect } else { Standing::Reverted }, 0..cut);
         }
-        let after = self.parts.partition_point(|part| start(part) <= number);
+        let passed = |part: &Holds| start(part) <= number;
+        let after = if passed(&self.parts[0]) { last_where(&self.parts, passed) + 1 } else { 0 };
         let holds = after.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
         let standing = match holds {
             Holds { own: 1.., .. } => Standing::Withdrawn,

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 
-use super::Fragment;
 use super::homes::Homes;
 use super::packed::PackedLeaves;
+use super::{Fragment, fetch};
 use crate::local::{Slot, Slots, count_step};
 use crate::snug::Snug;
 use crate::{Size, Unit};
@@ -324,26 +324,37 @@ impl Tree {
 
     /// Chooses the fragments that hold some slots, and returns their leaves. Each must then be taken and put back.
     pub(super) fn choose(&mut self, spans: &[Slots], in_order: bool) -> SmallVec<[u32; 16]> {
-        let (mut leaves, mut last) = (SmallVec::new(), self.hint);
-        for &(mut slots) in spans {
-            while !slots.is_empty() {
-                count_step();
-                // Edits mostly move forwards, so the next slots tend to be a little further on in the same leaf.
-                let (holds, from) = (|next: &Fragment| next.holds(slots.first()), last.index as usize);
-                let (leaf, index) = match self.leaf_mut(last.leaf).iter().skip(from).position(holds) {
-                    Some(step) => (last.leaf, from + step),
-                    None => {
-                        let leaf = self.homes.get(slots.first());
-                        (leaf, self.leaf_mut(leaf).iter().position(holds).expect("a slot is in its home leaf"))
-                    }
-                };
-                let Leaf { fragments, chosen, .. } = &mut self.leaves[leaf as usize];
-                if *chosen == 0 {
-                    leaves.push(leaf);
-                }
-                *chosen |= 1 << index;
-                (last, slots.start) = (Cursor { leaf, index: index as u32 }, fragments[index].slots.end);
+        let mut parts = SmallVec::<[(u32, Slots); 16]>::with_capacity(spans.len() + spans.len() / 2);
+        for &slots in spans.iter().filter(|slots| !slots.is_empty()) {
+            self.homes.each_part(slots, |leaf, part| parts.push((leaf, part)));
+        }
+        let mut leaves = SmallVec::<[u32; 16]>::new();
+        for &(leaf, _) in &parts {
+            // Any bit will do to list a leaf once.
+            if std::mem::replace(&mut self.leaves[leaf as usize].chosen, 1) == 0 {
+                leaves.push(leaf);
             }
+        }
+        fetch(
+            leaves.iter().flat_map(|&leaf| self.leaves[leaf as usize].fragments.iter().step_by(4)).map(|one| one.meta),
+        );
+        leaves.iter().for_each(|&leaf| self.leaves[leaf as usize].chosen = 0);
+        let mut last = (NONE, 0);
+        for &(leaf, slots) in &parts {
+            count_step();
+            let (fragments, mut chosen, mut left) = (self.leaf_mut(leaf), 0, slots.len());
+            // Edits mostly move forwards, so the next slots tend to be a little further on than the last.
+            let mut index = if last.0 == leaf { last.1 } else { 0 };
+            while left > 0 {
+                index = if index < fragments.len() { index } else { 0 };
+                if fragments[index].slots.chain == slots.chain {
+                    let shared = fragments[index].slots.overlap(slots);
+                    (chosen, left) = (chosen | u32::from(shared > 0) << index, left - shared);
+                }
+                index += 1;
+            }
+            self.leaves[leaf as usize].chosen |= chosen;
+            last = (leaf, index);
         }
         if in_order {
             leaves.sort_by_cached_key(|&leaf| self.order(Cursor { leaf, index: 0 }));

@@ -2,6 +2,7 @@
 
 use compact_str::CompactString;
 
+use super::fetch;
 use crate::history::History;
 use crate::local::Slots;
 use crate::{Document, Hunk, Patch, Patches, Size};
@@ -25,10 +26,14 @@ impl<'a> Watch<'a> {
         !matches!(self, Self::Nothing)
     }
 
-    /// Makes room for about so many flips.
-    pub fn expect(&mut self, flips: usize) {
-        if let Self::Patches(patches, _) = self {
-            patches.reserve(flips);
+    /// Gets ready for flips of some of these slots.
+    #[inline]
+    pub fn expect(&mut self, history: &History, affected: &[Slots]) {
+        if let Self::Patches(patches, _) = self
+            && affected.len() > 2
+        {
+            patches.reserve(affected.len());
+            fetch(affected.iter().filter(|slots| !slots.is_empty()).map(|slots| history.char(slots.first()).into()));
         }
     }
 
@@ -38,18 +43,24 @@ impl<'a> Watch<'a> {
         match self {
             Self::Nothing => {}
             Self::Patches(patches, end) => {
-                let chain = history.chain(slots.chain);
-                let writer = shown.then_some(chain.name);
-                let fits = |last: &Patch| *end == at && (!shown || last.writer.is_none() || last.writer == writer);
-                if !patches.last().is_some_and(fits) {
-                    patches.push(Patch { at, delete: Size::default(), insert: CompactString::default(), writer: None });
-                }
-                let patch = patches.last_mut().expect("there is one now");
+                let (mut patch, chain) = (
+                    Patch { at, delete: size, insert: CompactString::default(), writer: None },
+                    history.chain(slots.chain),
+                );
                 if shown {
-                    (patch.writer, *end) = (writer, at + size);
-                    chain.spell_with(slots.start..slots.end, |text| patch.insert.push_str(text));
-                } else {
-                    (patch.delete, *end) = (patch.delete + size, at);
+                    patch = Patch {
+                        at,
+                        delete: Size::default(),
+                        insert: chain.compact(slots.start..slots.end),
+                        writer: Some(chain.name),
+                    };
+                }
+                let adjoins = std::mem::replace(end, if shown { at + size } else { at }) == at;
+                match patches.last_mut().filter(|_| adjoins) {
+                    Some(last) if !shown => last.delete = last.delete + size,
+                    Some(last) if last.writer.is_none() => (last.insert, last.writer) = (patch.insert, patch.writer),
+                    Some(last) if last.writer == patch.writer => last.insert.push_str(&patch.insert),
+                    _ => patches.push(patch),
                 }
             }
             Self::Hunks(hunks, end) => {
