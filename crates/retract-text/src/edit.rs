@@ -17,8 +17,8 @@ use crate::{
 
 /// Where a change goes. While one is held, the document looks at `parents`.
 pub(crate) struct Footing {
-    path: Path,
-    parents: Lvs,
+    pub path: Path,
+    pub parents: Lvs,
 }
 
 const NO_SPLICE: Splice = Splice { at: 0, delete: 0, insert: "" };
@@ -71,7 +71,7 @@ impl Document {
     }
 
     /// Each splice must be applied before the next can be planned, and that cannot be rolled back. So a change that
-    /// may turn out to be a retry or to be invalid is first written on a copy.
+    /// forks its run or may turn out to be invalid is first written on a copy.
     fn edit_many(
         &mut self,
         footing: &Footing,
@@ -82,6 +82,9 @@ impl Document {
         if !footing.path.forks() && !may_fail {
             let (change, patches) = self.write_many(footing, edit)?;
             return Ok(Written { id: change.id(), change: Some(change), patches });
+        }
+        if let Some(id) = self.repeated(footing, edit) {
+            return Ok(Written::retry(id));
         }
         let (change, _) = self.clone().write_many(footing, edit)?;
         self.look_at_present();
@@ -126,7 +129,7 @@ impl Document {
 
     /// Checks that every splice is in range. Returns whether one might split a surrogate pair.
     #[inline]
-    fn check_splices(&self, splices: &[Splice], unit: Unit) -> Result<bool, Error> {
+    pub(crate) fn check_splices(&self, splices: &[Splice], unit: Unit) -> Result<bool, Error> {
         let mut wide = self.size().chars != self.size().utf16;
         let (mut len, mut bytes) = (self.size().get(unit) as usize, 0);
         for (index, splice) in splices.iter().enumerate() {
@@ -163,7 +166,13 @@ impl Document {
 
     /// `None` if the splice would split a surrogate pair.
     #[inline]
-    fn plan<'a>(&mut self, burst: &Burst, path: &Path, splice: &Splice<'a>, unit: Unit) -> Option<Operation<'a>> {
+    pub(crate) fn plan<'a>(
+        &mut self,
+        burst: &Burst,
+        path: &Path,
+        splice: &Splice<'a>,
+        unit: Unit,
+    ) -> Option<Operation<'a>> {
         let start = self.scalar_offset(splice.at as u32, unit)?;
         let end =
             if splice.delete == 0 { start } else { self.scalar_offset((splice.at + splice.delete) as u32, unit)? };
@@ -196,7 +205,7 @@ impl Document {
 
     /// The burst that ends just before `path`, from the cache if it is there.
     #[inline]
-    fn burst(&mut self, path: &Path) -> Box<Burst> {
+    pub(crate) fn burst(&mut self, path: &Path) -> Box<Burst> {
         let prev = path.prev.expect("an edit follows its run's opening");
         let cached = self.runs[path.run as usize].burst.take();
         cached

@@ -39,6 +39,7 @@ mod ids;
 mod local;
 mod policy;
 mod receive;
+mod repeat;
 mod requests;
 mod revert;
 mod review;
