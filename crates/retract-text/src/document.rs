@@ -167,7 +167,8 @@ impl Document {
             + self.trail.memory_bytes()
             + 2 * history.chars
             + self.marks.memory_bytes()
-            + 40 * (history.graph.segments.len() + history.keys.len())
+            + history.graph.memory_bytes()
+            + 40 * history.keys.len()
             + 800 * history.chains.len()
             + 32 * history.graph.len.min(1024) as usize
     }

@@ -5,9 +5,12 @@
 //! *trails*: it stays at the last base and steps only to the next, which is near it however far both are from the present.
 //! A change is a function of its request and base, so the copy builds the same one.
 
-use crate::history::{Path, add_cut};
-use crate::local::{Op, RunIx};
-use crate::{Document, Edit, Error, Received, Written};
+use smallvec::SmallVec;
+
+use crate::history::{History, Path, add_cut};
+use crate::local::{Effect, Op, RunIx};
+use crate::receive::Resolved;
+use crate::{Document, Edit, Error, Patches, Written};
 
 /// Steps that revise no more leaves than this cost less than keeping a copy up to date.
 const CHEAP_LEAVES: usize = if cfg!(test) { 1 } else { 8 };
@@ -68,22 +71,47 @@ impl Document {
             Box::new(Self { trails: true, ..self.clone() })
         });
         while copy.history.graph.len < self.history.graph.len {
-            let next = self.history.graph.change_of(copy.history.graph.len).end - 1;
-            copy.receive(&self.history.encode(next, |lv| self.history.hash(lv)))
-                .expect("a copy takes what its original took");
+            copy.adopt_next(&self.history);
         }
-        let written = copy.edit_here(run, edit, self.takes_edits(run));
-        let behind = copy.cuts.iter().map(|cut| copy.history.chain(cut.chain).next_seq - cut.seq);
-        if behind.sum::<u32>() >= FAR_BEHIND {
+        let mut written = copy.edit_here(run, edit, self.takes_edits(run));
+        if copy.history.operations_beyond(&copy.cuts) >= FAR_BEHIND {
             self.trail.needed_at = self.history.graph.len;
         }
+        if let Ok(Written { change: Some(_), patches, .. }) = &mut written {
+            *patches = self.adopt_next(&copy.history);
+        }
         self.trail.copy = Some(copy);
-        Some(written.and_then(
-            |written| match written.change.as_ref().map(|change| self.receive(change)).transpose()? {
-                Some(Received::Applied(patches)) => Ok(Written { patches, ..written }),
-                _ => Ok(written),
-            },
-        ))
+        Some(written)
+    }
+
+    /// Takes the next change from a history that is this one's with more added. The two number runs, chains and
+    /// operations alike, so nothing has to be encoded, hashed or looked up.
+    fn adopt_next(&mut self, ahead: &History) -> Patches {
+        let lvs = ahead.graph.change_of(self.history.graph.len);
+        let (first, change) = (ahead.graph.op(lvs.start), lvs.end - 1);
+        let (id, chain) = (&ahead.id(change), ahead.chain(first.chain));
+        let path =
+            ahead.prev(first).map_or_else(|| Path::opening(&self.history), |prev| Path::after(&self.history, prev));
+        if path.prev.is_none() {
+            self.add_run(id.run, ahead.run(chain.run).opening.clone());
+        }
+        let seqs = first.seq..first.seq + (lvs.end - lvs.start);
+        let mut operations: SmallVec<[_; 1]> = seqs.map(|seq| chain.operation(first.chain, seq)).collect();
+        // Only these two tables can differ, since a refused write may have added to them.
+        for effect in operations.iter_mut().flat_map(|operation| &mut operation.effects) {
+            match effect {
+                Effect::Level { target, .. } => *target = self.history.intern(ahead.targets[*target as usize].clone()),
+                Effect::Attribute(index) => {
+                    self.history.attributes.push(ahead.attributes[*index as usize].clone());
+                    *index = self.history.attributes.len() as u32 - 1;
+                }
+                _ => {}
+            }
+        }
+        let (parents, key) = (&ahead.graph.parents(change), ahead.key_of(change));
+        let (verbatim, mut patches) = (ahead.verbatim.get(&change).map(|bytes| &bytes[..]), Patches::new());
+        self.commit(&Resolved { id, path, parents, key, operations: &operations, verbatim }, self.trails, &mut patches);
+        patches
     }
 
     /// Keeps a change that a trailing copy is about to take out of the version that it looks at.

@@ -18,8 +18,9 @@ pub(crate) struct Segment {
     pub seq: u32,
     /// The Lamport time of its first operation.
     pub clock: u32,
-    /// Where the parents of its first change start in the graph's list.
+    /// The parent of its first change if that has `one_parent`. Otherwise, where they are in the graph's lists.
     parents: u32,
+    one_parent: bool,
     /// It is one change. Otherwise each operation is a change, whose only parent is the one before.
     pub batch: bool,
     /// How many heads the graph had once this was added, and the first change that names its last as a parent.
@@ -38,7 +39,9 @@ impl Segment {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Graph {
     pub segments: Vec<Segment>,
-    parents: Vec<Lv>,
+    /// Lists of parents, each sorted and after its length. Writers who had seen the same share one.
+    lists: Vec<Lv>,
+    last_list: u32,
     pub len: Lv,
     /// The changes without children, in order.
     pub heads: Lvs,
@@ -74,7 +77,7 @@ impl Graph {
     }
 
     pub fn push_segment(&mut self, first: Op, count: u32, batch: bool, parents: &[Lv]) -> u32 {
-        let (lv, start, mut clock) = (self.len, self.parents.len() as u32, 0);
+        let (lv, mut clock) = (self.len, 0);
         for &parent in parents {
             let index = self.segment_of(parent);
             let is_last = parent + 1 == self.segment_end(index);
@@ -85,13 +88,41 @@ impl Graph {
                 self.heads.remove(self.heads.binary_search(&parent).expect("a change without children is a head"));
             }
         }
-        self.parents.make_room(parents.len());
-        self.parents.extend_from_slice(parents);
+        let (one_parent, parents) = if let [only] = *parents { (true, only) } else { (false, self.store(parents)) };
         self.len += count;
         self.heads.push(self.len - 1);
         let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
-        self.segments.push_snug(Segment { lv, chain, seq, clock, parents: start, batch, width, first_child: Lv::MAX });
+        self.segments.push_snug(Segment {
+            lv,
+            chain,
+            seq,
+            clock,
+            parents,
+            one_parent,
+            batch,
+            width,
+            first_child: Lv::MAX,
+        });
         self.segments.len() as u32 - 1
+    }
+
+    fn store(&mut self, parents: &[Lv]) -> u32 {
+        let (start, last) = (self.lists.len(), self.last_list as usize);
+        self.lists.make_room(1 + parents.len());
+        self.lists.push(parents.len() as u32);
+        self.lists.extend_from_slice(parents);
+        self.lists[start + 1..].sort_unstable();
+        if self.lists[last..start] == self.lists[start..] {
+            self.lists.truncate(start);
+        } else {
+            self.last_list = start as u32;
+        }
+        self.last_list
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        // Its chain lists each segment too.
+        self.segments.len() * (size_of::<Segment>() + 4) + size_of_val(&self.lists[..])
     }
 
     #[inline]
@@ -99,10 +130,14 @@ impl Graph {
         // A segment holds at least one operation, and just one where writers take turns, so counting back finds it
         // at once or bounds the search.
         let lowest = self.segments.len().saturating_sub((self.len - lv) as usize);
-        if self.segments[lowest].lv == lv {
+        let between = (lv - self.segments[lowest].lv) as usize;
+        if between == 0 {
             return lowest;
         }
-        lowest + last_where(&self.segments[lowest..], |segment| segment.lv <= lv)
+        lowest
+            + last_where(&self.segments[lowest..self.segments.len().min(lowest + between + 1)], |segment| {
+                segment.lv <= lv
+            })
     }
 
     #[inline]
@@ -111,8 +146,12 @@ impl Graph {
     }
 
     pub fn segment_parents(&self, index: usize) -> &[Lv] {
-        let end = self.segments.get(index + 1).map_or(self.parents.len(), |next| next.parents as usize);
-        &self.parents[self.segments[index].parents as usize..end]
+        let Segment { parents, one_parent, .. } = &self.segments[index];
+        if *one_parent {
+            std::slice::from_ref(parents)
+        } else {
+            &self.lists[*parents as usize + 1..][..self.lists[*parents as usize] as usize]
+        }
     }
 
     #[inline]
@@ -130,7 +169,11 @@ impl Graph {
     pub fn parents(&self, change: Lv) -> Lvs {
         let index = self.segment_of(change);
         let segment = &self.segments[index];
-        if segment.batch || segment.lv == change { self.segment_parents(index).into() } else { [change - 1][..].into() }
+        if segment.batch || segment.lv == change {
+            Lvs::from_slice(self.segment_parents(index))
+        } else {
+            Lvs::from_slice(&[change - 1])
+        }
     }
 
     /// Visits the operations that are not among `heads`, which has no repeats, and their ancestors. The newest come

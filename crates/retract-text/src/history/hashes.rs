@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::chain::Tip;
@@ -14,6 +13,7 @@ use super::{History, Namer, Path};
 use crate::change::{Change, Place};
 use crate::codec::Bytes;
 use crate::local::{Lv, Op};
+use crate::snug::Snug;
 use crate::{ChangeId, Hash, Key};
 
 const BLOCK: u32 = if cfg!(test) { 8 } else { 1024 };
@@ -21,7 +21,8 @@ const REHASHED_BLOCKS: usize = 12;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Hashes {
-    pub pinned: FxHashMap<Lv, Hash>,
+    /// By block, and in order.
+    pinned: Vec<Vec<(Lv, Hash)>>,
     /// A ring of the last block's worth of hashes since `recent_from`.
     recent: Vec<Hash>,
     recent_from: Lv,
@@ -43,8 +44,26 @@ impl Clone for Rehashed {
 }
 
 impl Hashes {
-    pub fn loaded(pinned: FxHashMap<Lv, Hash>, operations: Lv) -> Self {
-        Self { pinned, recent_from: operations, sealed: operations, ..Self::default() }
+    pub fn loaded(operations: Lv) -> Self {
+        Self { recent_from: operations, sealed: operations, ..Self::default() }
+    }
+
+    /// The changes whose hashes are kept for good.
+    pub fn all_pinned(&self) -> impl Iterator<Item = Lv> {
+        self.pinned.iter().flatten().map(|&(change, _)| change)
+    }
+
+    fn pinned(&self, change: Lv) -> Option<Hash> {
+        let block = self.pinned.get((change / BLOCK) as usize)?;
+        block.binary_search_by_key(&change, |&(lv, _)| lv).ok().map(|index| block[index].1)
+    }
+
+    pub fn keep(&mut self, change: Lv, hash: Hash) {
+        let index = (change / BLOCK) as usize;
+        self.pinned.resize_with(self.pinned.len().max(index + 1), Vec::new);
+        let block = &mut self.pinned[index];
+        block.make_room(1);
+        block.insert(block.partition_point(|&(lv, _)| lv < change), (change, hash));
     }
 
     #[inline]
@@ -69,7 +88,7 @@ impl History {
             return hashes.recent[((change - hashes.recent_from) % BLOCK) as usize];
         }
         let tip = self.chain(self.graph.op(change).chain).tip.filter(|tip| tip.lv == change).map(|tip| tip.hash);
-        tip.or_else(|| hashes.pinned.get(&change).copied()).unwrap_or_else(|| self.rehash(change))
+        tip.or_else(|| hashes.pinned(change)).unwrap_or_else(|| self.rehash(change))
     }
 
     fn rehash(&self, change: Lv) -> Hash {
@@ -103,11 +122,11 @@ impl History {
     /// Keeps a change's hash for good. Does nothing for an operation that does not end a sealed change.
     pub fn pin(&mut self, change: Lv) {
         if change < self.hashes.sealed
-            && !self.hashes.pinned.contains_key(&change)
+            && self.hashes.pinned(change).is_none()
             && self.graph.change_of(change).end == change + 1
         {
             let hash = self.hash(change);
-            self.hashes.pinned.insert(change, hash);
+            self.hashes.keep(change, hash);
         }
     }
 

@@ -134,10 +134,10 @@ impl Loader<'_> {
             (0..count).map(next).collect::<Result<Vec<Lv>, Error>>()
         };
         let (pinned, keyed, verbatim) = (places()?, places()?, places()?);
-        history.hashes = Hashes::loaded(
-            pinned.into_iter().map(|lv| Ok((lv, hashes.array()?))).collect::<Result<_, Error>>()?,
-            operations,
-        );
+        history.hashes = Hashes::loaded(operations);
+        for lv in pinned {
+            history.hashes.keep(lv, hashes.array()?);
+        }
         for lv in keyed {
             history.add_key(lv, Key { name: hashes.array()?, content: hashes.array()? });
         }

@@ -71,7 +71,7 @@ impl Columns<Vec<u8>> {
         // New changes will name the heads and the ends of open runs, and should not have to hash a block for that.
         let open_ends = history.chains.iter().filter(|chain| document.runs[chain.run as usize].closed_ms.is_none());
         let mut changes: Vec<u32> = open_ends.filter_map(|chain| Some(chain.tip?.lv)).collect();
-        changes.extend(history.hashes.pinned.keys().chain(&history.graph.heads));
+        changes.extend(history.hashes.all_pinned().chain(history.graph.heads.iter().copied()));
         changes.sort_unstable();
         changes.dedup();
         let mut verbatim: Vec<_> = history.verbatim.iter().map(|(&lv, bytes)| (lv, bytes)).collect();
