@@ -28,11 +28,25 @@ pub(super) enum Wait {
     EditSent,
     EditAnswered,
     EditSaved,
+    /// Keystrokes again, by how busy their document is.
+    InBusiest,
+    InNextNine,
+    InNextNinety,
+    InOthers,
 }
 
 impl Wait {
     pub fn of_edit(kind: AuthorKind) -> Self {
         if kind == AuthorKind::Agent { Self::AgentEdit } else { Self::Keystroke }
+    }
+
+    pub fn of_rank(rank: usize) -> Self {
+        match rank {
+            0 => Self::InBusiest,
+            1..10 => Self::InNextNine,
+            10..100 => Self::InNextNinety,
+            _ => Self::InOthers,
+        }
     }
 
     fn label(self) -> &'static str {
@@ -48,6 +62,10 @@ impl Wait {
             Self::EditSent => "  part: edit sent",
             Self::EditAnswered => "  part: edit answered",
             Self::EditSaved => "  part: edit saved",
+            Self::InBusiest => "  keys in the busiest document",
+            Self::InNextNine => "  keys in the next 9",
+            Self::InNextNinety => "  keys in the next 90",
+            Self::InOthers => "  keys in the others",
         }
     }
 }

@@ -155,8 +155,11 @@ impl Waits {
             for &due_us in &request.dues_us {
                 let wait = if near_loss(due_us) { Wait::EditAfterLoss } else { run.wait };
                 results.record(wait, due_us, done_us(&request));
-                if wait == Wait::Keystroke && during_revert.contains(&due_us) {
-                    results.record(Wait::KeystrokeDuringRevert, due_us, done_us(&request));
+                if wait == Wait::Keystroke {
+                    results.record(Wait::of_rank(self.rank), due_us, done_us(&request));
+                    if during_revert.contains(&due_us) {
+                        results.record(Wait::KeystrokeDuringRevert, due_us, done_us(&request));
+                    }
                 }
                 if request.latest.0 > due_us + KEYSTROKE_TARGET_US {
                     results.blame(due_us, &self.replicas[request.latest.1], self.rank);
