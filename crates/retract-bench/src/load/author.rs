@@ -4,11 +4,14 @@
 //! edit is still timed from when it was due. With `--pipeline`, agents send every token at once, on top of the last.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use retract_api::AuthorKind;
 use retract_api::live::{ClientMessage, LiveEdit, Open, PeerMessage};
+use retract_client::live::Patience;
 
 use super::corpus::clauses;
 use super::results::Wait;
@@ -38,6 +41,11 @@ pub(super) struct Author {
     /// The clause as the present run found it.
     original: String,
     socket: Option<Socket>,
+    /// The last connection's version, and where the clause is in it. The next one asks only for what came since.
+    mirror: Option<(String, Range<usize>)>,
+    patience: Patience,
+    /// When a silent peer was asked for a sign of life.
+    pinged_us: Option<u64>,
     replica: usize,
     witness: bool,
     /// The number of the last request.
@@ -72,6 +80,9 @@ impl Author {
             pen: Pen::new(text.to_owned()),
             original: text.to_owned(),
             socket: None,
+            mirror: None,
+            patience: Patience::new(Instant::now()),
+            pinged_us: None,
             replica: 0,
             witness: false,
             n: 0,
@@ -101,7 +112,8 @@ impl Author {
 
     fn lose(&mut self, why: &anyhow::Error) {
         self.visit.lose(self.replica, self.witness, why);
-        (self.socket, self.witness, self.opening) = (None, false, None);
+        self.mirror = self.socket.take().map(|socket| (socket.version, socket.clause)).or(self.mirror.take());
+        (self.witness, self.opening, self.pinged_us) = (false, None, None);
     }
 
     pub async fn work(mut self) -> Done {
@@ -190,17 +202,33 @@ impl Author {
         self.socket().send(&ClientMessage::Edit(edit)).await
     }
 
-    /// Takes in one frame, or nothing by `deadline_us`. Fails if the peer has owed an answer for too long.
+    /// Takes in one frame, or nothing by `deadline_us`. Fails if the peer is to be given up.
     async fn listen(&mut self, deadline_us: u64) -> Result<()> {
+        let doubt_us = self.doubt_us().unwrap_or(u64::MAX);
+        let Some((frame, at_us)) = self.socket().receive(deadline_us.min(doubt_us)).await? else {
+            if deadline_us < doubt_us {
+                return Ok(());
+            }
+            ensure!(self.pinged_us.is_none() && self.visit.bench.rash_after_us().is_none(), "no answer in time");
+            self.pinged_us = Some(now_us());
+            return self.socket().send(&ClientMessage::Ping {}).await;
+        };
+        if let Some(pinged_us) = self.pinged_us.take() {
+            self.patience.heard(Instant::now(), 2 * Duration::from_micros(at_us - pinged_us));
+        }
+        frame.lines().try_for_each(|line| self.take(Notice::parse(line)?, at_us))
+    }
+
+    /// When a peer that owes an answer is pinged, or given up if it has been. Each gets half of the patience.
+    fn doubt_us(&mut self) -> Option<u64> {
         let answered = self.unsaved.partition_point(|edit| edit.answered_us.is_some());
         let opening = self.opening.as_ref().filter(|(_, run)| run.is_none()).map(|(sent_us, _)| *sent_us);
-        let asked_us = self.unsaved.get(answered).map(|edit| edit.sent_us).or(opening);
-        let patience_us = asked_us.map_or(u64::MAX, |asked_us| asked_us + self.visit.bench.patience_us());
-        let Some((frame, at_us)) = self.socket().receive(deadline_us.min(patience_us)).await? else {
-            ensure!(deadline_us < patience_us, "no answer in time");
-            return Ok(());
-        };
-        frame.lines().try_for_each(|line| self.take(Notice::parse(line)?, at_us))
+        let asked_us = self.unsaved.get(answered).map(|edit| edit.sent_us).or(opening)?;
+        if let Some(rash_us) = self.visit.bench.rash_after_us() {
+            return Some(asked_us + rash_us);
+        }
+        let quiet_us = self.pinged_us.unwrap_or(asked_us.max(self.socket().heard_us));
+        Some(quiet_us + self.patience.limit(Instant::now()).as_micros() as u64 / 2)
     }
 
     fn take(&mut self, notice: Notice, at_us: u64) -> Result<()> {
@@ -240,12 +268,27 @@ impl Author {
         }
     }
 
+    async fn resume(&mut self) -> Result<()> {
+        let (since, clause) = self.mirror.clone().unzip();
+        let (mut socket, welcome) =
+            Socket::open(&self.visit.replicas[self.replica], &self.visit.id, &self.token, since).await?;
+        if let Some(text) = welcome.text {
+            return self.adopt((socket, text));
+        }
+        socket.clause = clause.context("a welcome without the text")?;
+        welcome.patches.iter().for_each(|it| socket.follow(it.at as usize, it.delete as usize, it.insert.len()));
+        self.socket = Some(socket);
+        Ok(())
+    }
+
     /// Moves to the next replica, and sends the unsaved edits again as they were.
     async fn reconnect(&mut self) {
+        if self.visit.bench.rash_after_us().is_none() {
+            tokio::time::sleep(self.patience.lost(Instant::now())).await;
+        }
         self.replica = (self.replica + 1) % self.visit.replicas.len();
         let attempt = async {
-            let connection = self.visit.connect(self.replica, &self.token).await?;
-            self.adopt(connection)?;
+            self.resume().await?;
             if let Some(first) = self.unsaved.front_mut() {
                 first.edit.run.clone_from(&self.run);
                 first.edit.base = first.edit.base.take().or_else(|| self.last_saved.clone());

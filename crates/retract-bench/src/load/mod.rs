@@ -65,9 +65,10 @@ pub struct Options {
     /// When to begin, in seconds since 1970, so that several generators keep step.
     #[arg(long)]
     pub start_at: Option<f64>,
-    /// How long a client waits for an answer before it moves to another replica.
-    #[arg(long, default_value_t = 5_000)]
-    pub patience_ms: u64,
+    /// Makes clients rash: they move to another replica when an answer takes this long, and never back off. By default
+    /// they move only from a silent peer, by the rule of the editor and of `retract-client`.
+    #[arg(long)]
+    pub patience_ms: Option<u64>,
     /// Agents send each token without waiting for the last one's answer, so their base grows old under load.
     #[arg(long)]
     pub pipeline: bool,
@@ -91,8 +92,8 @@ impl Bench {
         self.results.lock().expect("no task panics")
     }
 
-    fn patience_us(&self) -> u64 {
-        self.options.patience_ms * 1000
+    fn rash_after_us(&self) -> Option<u64> {
+        self.options.patience_ms.map(|milliseconds| milliseconds * 1000)
     }
 }
 

@@ -9,9 +9,12 @@ use super::results::{Count, Wait};
 use super::visit::Visit;
 use crate::clock::{now_us, sleep_ms, sleep_until};
 
+/// How long `retract-client` takes to give up a silent peer.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+
 pub(super) async fn take_back(visit: Arc<Visit>, agent: Arc<str>, mut replica: usize, run: String, due_us: u64) {
     let Visit { bench, id, replicas, .. } = &*visit;
-    let reviewer = bench.http.with_timeout(Duration::from_micros(bench.patience_us()));
+    let reviewer = bench.http.with_timeout(bench.rash_after_us().map_or(PATIENCE, Duration::from_micros));
     let agent = reviewer.with_token(agent.to_string());
     let path = format!("docs/{id}/runs/{run}/close");
     while now_us() < visit.deadline_us {
@@ -25,7 +28,7 @@ pub(super) async fn take_back(visit: Arc<Visit>, agent: Arc<str>, mut replica: u
 
     sleep_until(due_us).await;
     let request = RevertRequest { run: Some(run.clone()), key: Some(run.clone()), ..RevertRequest::default() };
-    replica = fastrand::usize(..replicas.len());
+    replica = visit.waits().any_connected();
     while now_us() < visit.deadline_us {
         match reviewer.post::<RevertReply>(&replicas[replica], &format!("docs/{id}/reverts"), &request).await {
             Ok(reply) if reply.saved => {

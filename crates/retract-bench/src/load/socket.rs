@@ -18,6 +18,8 @@ use crate::clock::{SECOND_US, instant, now_us};
 
 /// A peer speaks at least every 5 s.
 const SILENCE_US: u64 = 8 * SECOND_US;
+/// For reaching the peer. Loading the document may take longer.
+const CONNECT: Duration = Duration::from_secs(1);
 const WELCOME: Duration = Duration::from_secs(10);
 
 /// [`retract_api::live::Change`] without its allocations: a generator reads hundreds of thousands a second.
@@ -58,15 +60,14 @@ pub(super) struct Socket {
     stream: WebSocketStream<TcpStream>,
     /// What came in the welcome's frame after it.
     early: Option<Utf8Bytes>,
-    heard_us: u64,
+    pub heard_us: u64,
     /// The peer's version, and where the clause is in its text.
     pub version: String,
     pub clause: Range<usize>,
 }
 
 impl Socket {
-    /// `patience` is for reaching the peer. Loading the document may take longer.
-    pub async fn open(url: &str, doc: &str, token: &str, patience: Duration) -> Result<(Self, Welcome)> {
+    pub async fn open(url: &str, doc: &str, token: &str, since: Option<String>) -> Result<(Self, Welcome)> {
         let address = url.strip_prefix("http://").context("the generator speaks only plain HTTP")?;
         let connect = async {
             let stream = TcpStream::connect(address).await?;
@@ -76,9 +77,9 @@ impl Socket {
             let request = format!("ws://{address}/v1/docs/{doc}/live");
             anyhow::Ok(tokio_tungstenite::client_async_with_config(request, stream, config).await?.0)
         };
-        let stream = timeout(patience, connect).await.context("no connection")??;
+        let stream = timeout(CONNECT, connect).await.context("no connection")??;
         let mut this = Self { stream, early: None, heard_us: now_us(), version: String::new(), clause: 0..0 };
-        this.send(&ClientMessage::Hello(Hello { token: token.into(), sparse: true, ..Hello::default() })).await?;
+        this.send(&ClientMessage::Hello(Hello { token: token.into(), since, sparse: true, ..Hello::default() })).await?;
         let welcome = timeout(WELCOME, this.welcome()).await.context("no welcome")??;
         this.version.clone_from(&welcome.version);
         Ok((this, welcome))
@@ -123,18 +124,20 @@ impl Socket {
         }
     }
 
-    /// Headings part the clauses, so a patch is wholly before this one, in it, or after it.
     pub fn mirror(&mut self, change: &Change) {
         if let Some(version) = change.version {
             version.clone_into(&mut self.version);
         }
-        for patch in &change.patches {
-            let shift = |offset: usize| (offset + patch.insert.len()).saturating_sub(patch.delete);
-            if patch.at < self.clause.start {
-                self.clause = shift(self.clause.start)..shift(self.clause.end);
-            } else if patch.at <= self.clause.end {
-                self.clause.end = shift(self.clause.end);
-            }
+        change.patches.iter().for_each(|patch| self.follow(patch.at, patch.delete, patch.insert.len()));
+    }
+
+    /// Headings part the clauses, so a patch is wholly before this one, in it, or after it.
+    pub fn follow(&mut self, at: usize, deleted: usize, inserted: usize) {
+        let shift = |offset: usize| (offset + inserted).saturating_sub(deleted);
+        if at < self.clause.start {
+            self.clause = shift(self.clause.start)..shift(self.clause.end);
+        } else if at <= self.clause.end {
+            self.clause.end = shift(self.clause.end);
         }
     }
 }

@@ -1,7 +1,6 @@
 //! One stretch of work in one document: its authors, and a watcher on each replica that has no author.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
 
 use anyhow::Result;
 use retract_api::AuthorKind;
@@ -37,9 +36,8 @@ impl Visit {
         self.waits.lock().expect("no task panics")
     }
 
-    pub async fn connect(&self, replica: usize, token: &str) -> Result<(Socket, String)> {
-        let patience = Duration::from_micros(self.bench.patience_us().max(SECOND_US / 2));
-        let (socket, Welcome { text, .. }) = Socket::open(&self.replicas[replica], &self.id, token, patience).await?;
+    async fn connect(&self, replica: usize, token: &str) -> Result<(Socket, String)> {
+        let (socket, Welcome { text, .. }) = Socket::open(&self.replicas[replica], &self.id, token, None).await?;
         let text = text.unwrap_or_default();
         self.before.get_or_init(|| text.clone());
         Ok((socket, text))

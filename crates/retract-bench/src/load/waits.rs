@@ -128,6 +128,12 @@ impl Waits {
         }
     }
 
+    /// A reviewer has the document open, so they are not on a replica whose connections have been given up.
+    pub fn any_connected(&self) -> usize {
+        let connected = (0..self.replicas.len()).filter(|replica| self.witnesses & 1 << replica != 0);
+        fastrand::choice(connected.collect::<Vec<_>>()).unwrap_or(0)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.runs.values().all(|run| run.pending.is_empty() && run.revert.is_none())
     }
