@@ -265,6 +265,9 @@ impl Author {
             results.record(Wait::EditSent, edit.due_us, Some(edit.sent_us));
             results.record(Wait::EditAnswered, edit.due_us, edit.answered_us);
             results.record(Wait::EditSaved, edit.due_us, Some(at_us));
+            if self.visit.shares_office(self.replica) {
+                results.record(Wait::EditSavedNearby, edit.due_us, Some(at_us));
+            }
         }
     }
 

@@ -15,6 +15,7 @@ mod sweep;
 mod visit;
 mod waits;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use retract_api::{AuthorKind, Doc};
+use retract_api::{AuthorKind, ClusterStatus, Doc};
 
 pub use agree::{AgreeOptions, agree};
 pub use corpus::{CreateOptions, create};
@@ -72,6 +73,9 @@ pub struct Options {
     /// Agents send each token without waiting for the last one's answer, so their base grows old under load.
     #[arg(long)]
     pub pipeline: bool,
+    /// Asks the cluster for its offices, and reports apart the saves at a replica whose office has another.
+    #[arg(long)]
+    pub offices: bool,
     /// Where to write the histograms, for `merge`.
     #[arg(long)]
     pub out: Option<PathBuf>,
@@ -82,6 +86,8 @@ struct Bench {
     options: Options,
     /// The reviewer's client.
     http: Http,
+    /// By peer's URL. Empty without `--offices`.
+    offices: HashMap<String, String>,
     typing_from_us: u64,
     until_us: u64,
     results: Mutex<Results>,
@@ -102,15 +108,20 @@ pub async fn run(options: Options) -> Result<Results> {
     ensure!(0.0 < options.agent_share && options.agent_share < 1.0, "--agent-share must be between 0 and 1");
     let corpus = Corpus::read(&options.docs)?;
     let reviewer = options.target.token_for(&format!("reviewer-{}", corpus.shard), AuthorKind::Person)?;
+    let http = Http::new(reviewer, Duration::from_secs(10))?;
+    let mut offices = HashMap::new();
+    if options.offices {
+        let status: ClusterStatus = http.get(options.target.any_url(), "cluster").await?;
+        offices.extend(status.peers.into_iter().map(|peer| (peer.url, peer.office)));
+    }
     let firm = firm::Firm::new(&options, corpus)?;
     let begin_us = options.start_at.map_or_else(now_us, micros);
     ensure!(begin_us + SECOND_US > now_us(), "--start-at passed while the tokens were being made");
     let typing_from_us = begin_us + micros(options.ramp) + visit::LEAD_US;
     let from_us = typing_from_us + micros(options.ramp);
     let until_us = from_us + micros(options.seconds);
-    let http = Http::new(reviewer, Duration::from_secs(10))?;
     let results = Mutex::new(Results::measuring(from_us, until_us));
-    let bench = Arc::new(Bench { options, http, typing_from_us, until_us, results });
+    let bench = Arc::new(Bench { options, http, offices, typing_from_us, until_us, results });
 
     let documents = firm.work(&bench).await;
     stream::iter(documents).for_each_concurrent(16, |document| check_text(&bench, document)).await;

@@ -28,6 +28,8 @@ pub(super) enum Wait {
     EditSent,
     EditAnswered,
     EditSaved,
+    /// At a replica whose office has another.
+    EditSavedNearby,
     /// Keystrokes again, by how busy their document is.
     InBusiest,
     InNextNine,
@@ -62,6 +64,7 @@ impl Wait {
             Self::EditSent => "  part: edit sent",
             Self::EditAnswered => "  part: edit answered",
             Self::EditSaved => "  part: edit saved",
+            Self::EditSavedNearby => "  part: saved in one office",
             Self::InBusiest => "  keys in the busiest document",
             Self::InNextNine => "  keys in the next 9",
             Self::InNextNinety => "  keys in the next 90",

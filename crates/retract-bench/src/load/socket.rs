@@ -79,7 +79,8 @@ impl Socket {
         };
         let stream = timeout(CONNECT, connect).await.context("no connection")??;
         let mut this = Self { stream, early: None, heard_us: now_us(), version: String::new(), clause: 0..0 };
-        this.send(&ClientMessage::Hello(Hello { token: token.into(), since, sparse: true, ..Hello::default() })).await?;
+        this.send(&ClientMessage::Hello(Hello { token: token.into(), since, sparse: true, ..Hello::default() }))
+            .await?;
         let welcome = timeout(WELCOME, this.welcome()).await.context("no welcome")??;
         this.version.clone_from(&welcome.version);
         Ok((this, welcome))

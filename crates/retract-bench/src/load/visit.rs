@@ -36,6 +36,12 @@ impl Visit {
         self.waits.lock().expect("no task panics")
     }
 
+    pub fn shares_office(&self, replica: usize) -> bool {
+        let office = |url: &String| self.bench.offices.get(url);
+        let own = office(&self.replicas[replica]);
+        own.is_some() && self.replicas.iter().filter(|url| office(url) == own).count() > 1
+    }
+
     async fn connect(&self, replica: usize, token: &str) -> Result<(Socket, String)> {
         let (socket, Welcome { text, .. }) = Socket::open(&self.replicas[replica], &self.id, token, None).await?;
         let text = text.unwrap_or_default();
