@@ -2,7 +2,9 @@
 
 The specified cases were written one by one, and the engine passed them all at once. They could not say how often a
 revert goes wrong when people type as they really do. Two counts should be zero: words that nobody wrote and that no
-report entry marks, and original words that stay away though nobody overwrote their place. **Neither is zero yet.**
+report entry marks, and original words that stay away though nobody overwrote their place. **The second is not zero.** The
+first is zero on the seeds below, and was one word in 80,000 other stories, which looks like the judge taking one of two equal
+phrases for the other.
 
 ## Figures
 
@@ -10,19 +12,19 @@ report entry marks, and original words that stay away though nobody overwrote th
 
 The contracts are the Bonterms Cloud Terms, the Common Paper Mutual NDA (both CC BY 4.0) and the Series Seed investment
 agreement (CC0). The seeds were not among those that failures were taken from. They hold 10 million lawyers' keys, and
-92% of the reverts have something to report, so these stories are far more tangled than a working day. All three columns
+92% of the reverts have something to report, so these stories are far more tangled than a working day. All columns
 use the final judge.
 
-| Per 10,000 reverts | First engine, `22d9831` | With restatement, `37c9ae4` | `4a3f315` |
-| --- | --- | --- | --- |
-| Words that nobody wrote, unmarked | 1.7 | 8.4 | 0.2 |
-| The same after the undo | 0.5 | 0.4 | 0.2 |
-| Original words left unrestored | 1,024 | 353 | 129 |
-| Reverts that have such a word | 92.1 | 11.5 | 8.3 |
-| Words of the agent's left behind, unmarked | 0 | 3.7 | 0 |
-| Replicas that differ, or an undo that does not give the text before | 0 | 0 | 0 |
+| Per 10,000 reverts | First engine, `22d9831` | With restatement, `37c9ae4` | `4a3f315` | Knowing debris, `a0ee8d3` |
+| --- | --- | --- | --- | --- |
+| Words that nobody wrote, unmarked | 1.7 | 8.4 | 0.2 | 0 |
+| The same after the undo | 0.5 | 0.4 | 0.2 | 0 |
+| Original words left unrestored | 1,024 | 353 | 129 | 126 |
+| Reverts that have such a word | 92.1 | 11.5 | 8.3 | 4.9 |
+| Words of the agent's left behind, unmarked | 0 | 3.7 | 0 | 0 |
+| Replicas that differ, or an undo that does not give the text before | 0 | 0 | 0 | 0 |
 
-The middle column is the lesson: the fix for the commonest failure made two others worse, and only counting showed it.
+The second column is the lesson: the fix for the commonest failure made two others worse, and only counting showed it.
 
 ## Method
 
@@ -64,17 +66,33 @@ the agent had streamed again, when a word was retyped and then continued (an ove
 when a lawyer typed a copy and erased the first. The shrinker also slid from real failures into these false ones, until
 it was forbidden to turn a stream into one splice.
 
+## Debris
+
+At `046ac77`, 24 of 34 failures with an unrestored word needed a concurrent round. A lawyer types into a sentence while the
+agent replaces it, the stray letters survive the merge, and someone deletes them together with the agent's words. The engine
+took that for deleting the passage around the agent's cut, and the original stayed away.
+
+Our guess had been that this needs a measure of how much of the deleted text was the agent's. It needs only causality: text
+that neither saw the cut nor was seen by it is no part of the passage. Lamport times cannot tell that, so the policy now walks
+the history between the two edits, if they are within 256 ticks. A limit of 4,096 made overwriting one spot quadratic.
+
+| Step, on seeds 0 to 19,999 | Unrestored words per 10,000 | Reverts |
+| --- | --- | --- |
+| Before | 145 | 6.0 |
+| Debris does not bound the place that a run wrote in | 145 | 6.0 |
+| A burst ends where it would delete what others wrote since | 84 | 5.5 |
+| Debris does not count as the text on both sides of a cut | 50 | 2.5 |
+
+On seeds 20,000 to 79,999 the three together took 85 words in 7.0 reverts to 41 in 4.3. The first version asked only about a
+stretch's first character. Replicas split stretches differently, so a retry built another change, at random seed 891.
+
 ## What is left
 
-At `046ac77`, with 8.5 such reverts in 10,000: of the 34 failures with an unrestored word in the first 50,000 of these seeds, 30 report text as `not_restored`, and 24
-need a concurrent round. Reading the shrunk failures of other seeds gave these kinds; they were not counted.
+Three of the 49 stories in the table's last column lose 742 of its 1,258 words. In each, shrunk, a lawyer wrote over all that
+the agent had put on a line, so the engine covered the paragraph and reported it as `not_restored`; the judge saw some scrap of
+the agent's as still standing. Reading other shrunk failures gave these kinds, which were not counted.
 
-- A lawyer deletes the debris of a concurrent edit, such as a stray letter, together with the agent's words. The engine
-  takes that for deleting the passage, and the original stays away, sometimes a whole sentence. A reader would more likely
-  call it tidying up. Telling the two apart needs a measure of how much of the deleted text was not the agent's.
 - A burst retypes the end of what it deleted, or begins with other typing. Only a retyped start is restated.
+- A lawyer shortens the agent's word and then retypes its last letter. The engine calls that overwriting, and the judge does not.
 - Inheriting an edit's covers takes all of them, also those outside the passage that was overwritten (seen once).
 - The judge picks the wrong one of two equal words, and so reports a loss where the text is right.
-
-Of the four unmarked words, one is such a mistake of the judge's. The other three are scraps of a lawyer's word that a
-concurrent deletion had already cut loose, and that a later edit set apart.

@@ -1,3 +1,4 @@
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
@@ -29,7 +30,7 @@ struct Count {
     /// The first story's seed. The others count up from it.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Prints this many failures of each kind, shrunk to cases.
+    /// Prints this many failures of each kind, the worst first, shrunk to cases.
     #[arg(long, default_value_t = 0)]
     cases: usize,
     /// Prints cases of this kind only.
@@ -62,8 +63,10 @@ fn count(options: &Count) -> Result<ExitCode> {
         workers.into_iter().map(|worker| worker.join().expect("no story panics")).fold(Tally::default(), Tally::merge)
     });
     for (&kind, seeds) in tally.faults.iter().filter(|(kind, _)| options.kind.is_none_or(|only| only == **kind)) {
-        for &seed in seeds.keys().take(options.cases) {
-            println!("{}", shrink(generate(corpus, seed).0, kind, &format!("seed {seed}")));
+        let mut worst: Vec<_> = seeds.iter().collect();
+        worst.sort_by_key(|&(_, &words)| Reverse(words));
+        for (&seed, words) in worst.into_iter().take(options.cases) {
+            println!("{}", shrink(generate(corpus, seed).0, kind, &format!("seed {seed}, {words} words")));
         }
     }
     print!("{tally}");
