@@ -57,6 +57,7 @@ impl Scenario {
             orphan_bytes: one_of(rng, &[300, usual.orphan_bytes]),
             pace_ms: one_of(rng, &[0, usual.pace_ms, 20]),
             resting_bytes: one_of(rng, &[0, usual.resting_bytes]),
+            snapshot_gap_ms: 0,
             copy_bytes: one_of(rng, &[0, usual.copy_bytes]),
             unsynced_bytes: one_of(rng, &[2_000, usual.unsynced_bytes, usual.unsynced_bytes]),
             run_pause_ms: one_of(rng, &[1_000, usual.run_pause_ms]),

@@ -34,10 +34,12 @@ pub struct Tuning {
     /// time, since they come back in a millisecond.
     pub resting_bytes: usize,
     /// A document that takes more memory than this is compacted from its stored bytes, which costs more work than
-    /// copying it but none on the event loop.
+    /// copying it but none on the event loop. Up to eight times this, one that is smaller than its tail is copied too.
     pub copy_bytes: usize,
     /// A document whose log tail outgrows this gets a snapshot. Less opens faster and writes more.
     pub snapshot_after_bytes: usize,
+    /// While it is being written, it waits this long after the last one, unless its tail is 16 times that long.
+    pub snapshot_gap_ms: u64,
     /// Catch-up moves this much per round trip of a short link. More is faster, and delays live edits on the same link.
     pub slice_bytes: usize,
     /// A history this long goes to a new replica as a snapshot. A shorter one is not worth the extra round trips.
@@ -69,6 +71,7 @@ impl Default for Tuning {
             resting_bytes: 8 << 20,
             copy_bytes: 1 << 20,
             snapshot_after_bytes: 1 << 20,
+            snapshot_gap_ms: 10_000,
             slice_bytes: 64 << 10,
             transfer_operations: 5_000,
             background_pulls: 16,

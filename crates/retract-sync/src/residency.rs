@@ -10,7 +10,7 @@ use crate::catalog::Entry;
 use crate::jobs::{Built, Product, SnapshotPlan, Work};
 use crate::pull::Answer;
 use crate::runs::Activity;
-use crate::{Action, DocId, Job, JobResult, Node, PeerId, Ticket, Time};
+use crate::{Action, DocId, Job, JobResult, Node, PeerId, Ticket, Time, Tuning};
 
 /// A document stays this long after any use, so that a caller whose request ended finds it open.
 pub(crate) const HOLD_MS: u64 = 2_000;
@@ -45,6 +45,8 @@ pub(crate) struct Live {
     pub resizing_revert: Option<ChangeId>,
     pub tail_bytes: usize,
     snapshot_bytes: usize,
+    /// When it was loaded, or its last snapshot was begun.
+    snapshot_ms: u64,
     /// The next snapshot must come from memory, which holds more than the disk gave back.
     disk_differs: bool,
 }
@@ -52,6 +54,18 @@ pub(crate) struct Live {
 impl Live {
     pub fn use_now(&mut self, now: Time) {
         (self.used_ms, self.touched_ms) = (Some(now.steady_ms), now.steady_ms);
+    }
+
+    /// A snapshot costs as much as the whole document, so its limit grows with that, and a hot one is given time.
+    fn has_long_tail(&self, now_ms: u64, tuning: &Tuning) -> bool {
+        let limit = tuning.snapshot_after_bytes.max(self.snapshot_bytes);
+        let can_wait = now_ms - self.touched_ms < HOLD_MS && now_ms - self.snapshot_ms < tuning.snapshot_gap_ms;
+        self.tail_bytes > if can_wait { 16 * limit } else { limit }
+    }
+
+    /// Copying holds up the event loop. Replaying the tail does not, but costs as much as applying it did.
+    fn is_worth_copying(&self, tuning: &Tuning) -> bool {
+        self.document.memory_bytes() <= self.tail_bytes.clamp(tuning.copy_bytes, 8 * tuning.copy_bytes)
     }
 }
 
@@ -91,7 +105,8 @@ impl Node {
         }
         if let btree_map::Entry::Vacant(place) = self.docs.entry(doc) {
             place.insert(Entry::empty());
-            let live = Live { touched_ms: self.now.steady_ms, summary_is_stored: true, ..Live::default() };
+            let (touched_ms, snapshot_ms) = (self.now.steady_ms, self.now.steady_ms);
+            let live = Live { touched_ms, snapshot_ms, summary_is_stored: true, ..Live::default() };
             self.live.insert(doc, Box::new(live));
             self.place(doc);
             return true;
@@ -155,6 +170,7 @@ impl Node {
             summary_is_stored: !summary_was_old,
             tail_bytes: built.tail_bytes,
             snapshot_bytes: built.snapshot_bytes,
+            snapshot_ms: self.now.steady_ms,
             ..Live::default()
         };
         self.residency.memory_bytes += live.document.memory_bytes();
@@ -208,12 +224,12 @@ impl Node {
             if live.salvage.is_some() || !entry.is_created() || self.disk.failure.is_some() {
                 continue;
             }
-            (entry.snapshot_job, live.tail_bytes) = (Some(mark), 0);
             self.residency.snapshots_running += 1;
             let plan = SnapshotPlan { doc, mark, through: entry.appended, summary };
             let from_disk = !std::mem::take(&mut live.disk_differs)
-                && live.document.memory_bytes() > self.tuning.copy_bytes
+                && !live.is_worth_copying(&self.tuning)
                 && !self.residency.compacting.contains_key(&doc);
+            (entry.snapshot_job, live.tail_bytes, live.snapshot_ms) = (Some(mark), 0, self.now.steady_ms);
             if from_disk {
                 self.residency.compacting.insert(doc, (plan, live.document.version()));
                 self.actions.push_back(Action::Disk(Request::Load { doc: doc.0 }));
@@ -262,8 +278,7 @@ impl Node {
             if live.activity.needs_review(now_ms) {
                 with_runs.push(*doc);
             }
-            // Scaling with the last snapshot keeps the bytes written in proportion to the edits.
-            if live.tail_bytes > self.tuning.snapshot_after_bytes.max(live.snapshot_bytes) {
+            if live.has_long_tail(now_ms, &self.tuning) {
                 long_tails.push(*doc);
             } else if quiet && !live.summary_is_stored {
                 unstored.push(*doc);
