@@ -65,7 +65,7 @@ impl Live {
 
     /// Copying holds up the event loop. Replaying the tail does not, but costs as much as applying it did.
     fn is_worth_copying(&self, tuning: &Tuning) -> bool {
-        self.document.memory_bytes() <= self.tail_bytes.clamp(tuning.copy_bytes, 8 * tuning.copy_bytes)
+        self.document.memory_bytes() <= self.tail_bytes.clamp(tuning.copy_bytes, tuning.copy_bytes.saturating_mul(8))
     }
 }
 

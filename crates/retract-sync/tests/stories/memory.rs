@@ -62,8 +62,22 @@ fn so_do_snapshots_made_from_the_stored_bytes() {
     snapshot_and_restart(0);
 }
 
+#[test]
+fn a_document_gets_its_snapshot_when_the_typing_pauses() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { snapshot_after_bytes: 1_000, ..Tuning::default() });
+    let doc = cluster.create("ada", "");
+    for _ in 0..100 {
+        cluster.append_saved("ada", doc, "x");
+        cluster.pass(20);
+    }
+    assert_eq!(cluster.node("ada").counters().snapshots, 0);
+    cluster.pass(4_000);
+    assert_eq!(cluster.node("ada").counters().snapshots, 1);
+}
+
 fn snapshot_and_restart(copy_bytes: usize) {
-    let mut cluster = Cluster::tuned(&TRIO, Tuning { snapshot_after_bytes: 1_000, copy_bytes, ..Tuning::default() });
+    let tuning = Tuning { snapshot_after_bytes: 1_000, snapshot_gap_ms: 1_000, copy_bytes, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
     let doc = cluster.create("ada", "");
     for _ in 0..300 {
         cluster.append_saved("ada", doc, "x");

@@ -1,9 +1,9 @@
 //! What "saved" means.
 
 use retract_sync::*;
-use retract_text::Key;
+use retract_text::{ChangeId, Key, RunId, Splice, Unit, Version};
 
-use crate::cluster::{Cluster, creation};
+use crate::cluster::{Cluster, creation, writer};
 
 const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
 
@@ -162,4 +162,56 @@ fn unsaved_changes_are_still_counted_after_a_restart_and_saved_ones_are_not() {
         assert_eq!(cluster.node("ada").status().unsaved_changes, expected);
         cluster.heal();
     }
+}
+
+/// Types at the start of the text, in the same turn as whatever came before.
+fn type_now(cluster: &mut Cluster, doc: DocId, run: RunId, base: Option<&Version>, insert: &str) -> ChangeId {
+    let (now, splices) = (cluster.now(), [Splice { at: 0, delete: 0, insert }]);
+    let edit = EditRequest { run: Some(run), base, splices: &splices, unit: Unit::Scalar, key: None };
+    cluster.node("ada").edit(now, doc, &writer("lawyer"), &edit).unwrap()
+}
+
+#[test]
+fn the_changes_of_one_turn_share_an_answer_and_are_each_counted_and_saved() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "");
+    let run = cluster.open_run("ada", doc, "lawyer");
+    cluster.pass(10);
+    let answered = cluster.node("ben").counters().bytes_sent;
+    let changes: Vec<_> = (0..100).map(|_| type_now(&mut cluster, doc, run, None, "x")).collect();
+    assert_eq!(cluster.node("ada").status().unsaved_changes, 100);
+    let tickets = [0, 50, 99].map(|index| cluster.begin("ada", Need::Saved { doc, change: changes[index] }, 1_000));
+    cluster.pass(10);
+    assert!(tickets.iter().all(|ticket| cluster.result("ada", *ticket) == Some(Ok(Outcome::Saved(true)))));
+    assert!(cluster.node("ben").counters().bytes_sent - answered < 200, "one answer takes about 30 bytes");
+    assert_eq!(cluster.node("ada").status().unsaved_changes, 0);
+    cluster.isolate("ben");
+    cluster.power_off("ben");
+    cluster.start("ben");
+    assert_eq!(cluster.own_text("ben", doc), "x".repeat(100));
+}
+
+#[test]
+fn a_push_is_not_answered_while_part_of_it_lacks_a_parent() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    let [early, late] = [(); 2].map(|()| cluster.open_run("ada", doc, "lawyer"));
+    cluster.pass(10);
+    let now = cluster.now();
+    let known_to_all = cluster.node("ada").read(now, doc, |document| document.version()).unwrap();
+    cluster.cut("ben", "cyd");
+    cluster.append_saved("ben", doc, " Now.");
+    cluster.power_off("ben");
+
+    type_now(&mut cluster, doc, early, Some(&known_to_all), "1");
+    let change = type_now(&mut cluster, doc, late, None, "2");
+    let ticket = cluster.begin("ada", Need::Saved { doc, change }, 1_000);
+    while cluster.result("ada", ticket).is_none() {
+        cluster.pass(1);
+    }
+    assert_eq!(cluster.result("ada", ticket), Some(Ok(Outcome::Saved(true))));
+    cluster.isolate("cyd");
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    assert_eq!(cluster.own_text("cyd", doc), "21Pay. Now.");
 }
