@@ -25,8 +25,8 @@ const NOT_CANONICAL: Error = Error::Malformed("a change is not in its canonical 
 /// One change in its canonical encoding. The same bytes go to the log and to other peers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
-    id: ChangeId,
-    bytes: Bytes,
+    pub(crate) id: ChangeId,
+    pub(crate) bytes: Bytes,
 }
 
 impl Change {
@@ -46,15 +46,19 @@ impl Change {
             Some((_, seq)) if count > 0 && seq.checked_add(count).is_some_and(|end| end < u32::MAX) => {}
             _ => return Err(Error::Malformed("a change holds the wrong number of operations")),
         }
-        Ok(Self::seal(Bytes::from_slice(bytes), place, count))
+        Ok(Self { id: Self::name(bytes, place, count), bytes: Bytes::from_slice(bytes) })
     }
 
     /// Names well-formed bytes that hold `count` operations from `place` on, or that open a run.
     #[inline(always)]
-    pub(crate) fn seal(bytes: Bytes, place: Option<(RunId, u32)>, count: u32) -> Self {
-        let hash: Hash = blake3::hash(&bytes).into();
+    pub(crate) fn name(bytes: &[u8], place: Option<(RunId, u32)>, count: u32) -> ChangeId {
+        let hash: Hash = blake3::hash(bytes).into();
         let (run, seq) = place.unwrap_or((RunId(tag_of(&hash)), 0));
-        Self { id: ChangeId { run, seq: seq + count - 1, hash }, bytes }
+        ChangeId { run, seq: seq + count - 1, hash }
+    }
+
+    pub(crate) fn seal(bytes: Bytes, place: Option<(RunId, u32)>, count: u32) -> Self {
+        Self { id: Self::name(&bytes, place, count), bytes }
     }
 
     #[inline]

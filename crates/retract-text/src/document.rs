@@ -86,7 +86,7 @@ impl Document {
     }
 
     /// An offset within the text or at its end, in characters. `None` if it is inside a surrogate pair.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn scalar_offset(&self, offset: u32, unit: Unit) -> Option<u32> {
         let size = self.size();
         if unit == Unit::Scalar || size.chars == size.utf16 { Some(offset) } else { self.offset_among_pairs(offset) }

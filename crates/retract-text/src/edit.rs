@@ -29,45 +29,49 @@ impl Document {
     pub fn edit(&mut self, edit: &Edit) -> Result<Written, Error> {
         self.once(edit.key, |document| {
             let run = document.find_edit_run(edit.run)?;
-            document
-                .edit_on_trail(run, edit)
-                .unwrap_or_else(|| document.edit_here(run, edit, document.takes_edits(run)))
+            if document.trailing_pays()
+                && let Some(written) = document.edit_on_trail(run, edit)
+            {
+                return written;
+            }
+            document.edit_here(run, edit, document.takes_edits(run))
         })
     }
 
-    #[inline]
+    /// A result is some hundred bytes, so each way out of here makes its own and none is passed along.
     pub(crate) fn edit_here(&mut self, run: RunIx, edit: &Edit, allowed: Result<(), Error>) -> Result<Written, Error> {
-        let footing = self.footing(run, edit.base)?;
-        // The run may stand taken back at the base though it does not now. The edit would then be hidden in the
-        // version that it names, and the writer's next offsets would land in other people's text.
-        let written = if self.is_reverted(run) {
-            Err(Error::RunReverted(edit.run))
-        } else {
-            self.edit_at(&footing, edit, allowed)
-        };
-        self.look_at_present();
-        written
-    }
-
-    #[inline]
-    fn edit_at(&mut self, footing: &Footing, edit: &Edit, allowed: Result<(), Error>) -> Result<Written, Error> {
-        // Only a change that forks its run can be here already.
-        if !footing.path.forks() {
-            allowed.clone()?;
-        }
-        let may_split_pairs = self.check_splices(edit.splices, edit.unit)?;
+        let footing = &self.footing(run, edit.base)?;
+        let may_split_pairs = self.check_at(footing, edit, &allowed).inspect_err(|_| self.look_at_present())?;
         if let [_, _, ..] = edit.splices {
-            return self.edit_many(footing, edit, may_split_pairs, allowed);
+            let written = self.edit_many(footing, edit, may_split_pairs, allowed);
+            self.look_at_present();
+            return written;
         }
         let mut burst = self.burst(&footing.path);
-        let operation = self.plan(&burst, &footing.path, edit.splices.first().unwrap_or(&NO_SPLICE), edit.unit);
-        let operation = operation.ok_or(Error::SplitsCharacter { edit: 0 })?;
-        let written = self.write_one(footing, &operation, edit.key, allowed)?;
-        if written.change.is_some() {
-            burst.absorb(&self.history, Op { chain: footing.path.chain, seq: footing.path.seq }, &operation);
+        let Some(operation) = &self.plan(&burst, &footing.path, edit.splices.first().unwrap_or(&NO_SPLICE), edit.unit)
+        else {
+            self.look_at_present();
+            return Err(Error::SplitsCharacter { edit: 0 });
+        };
+        self.write_then(footing, operation, edit.key, allowed, |document| {
+            burst.absorb(&document.history, Op { chain: footing.path.chain, seq: footing.path.seq }, operation);
+            document.runs[run as usize].burst = Some(burst);
+        })
+    }
+
+    /// Whether an edit can go ahead at its base, and if so whether it might split a surrogate pair.
+    #[inline]
+    fn check_at(&self, footing: &Footing, edit: &Edit, allowed: &Result<(), Error>) -> Result<bool, Error> {
+        // The run may stand taken back at the base though it does not now. The edit would then be hidden in the
+        // version that it names, and the writer's next offsets would land in other people's text.
+        if self.is_reverted(footing.path.run) {
+            return Err(Error::RunReverted(edit.run));
         }
-        self.runs[footing.path.run as usize].burst = Some(burst);
-        Ok(written)
+        match allowed {
+            // Only a change that forks its run can be here already.
+            Err(refusal) if !footing.path.forks() => Err(refusal.clone()),
+            _ => self.check_splices(edit.splices, edit.unit),
+        }
     }
 
     /// Each splice must be applied before the next can be planned, and that cannot be rolled back. So a change that
@@ -165,7 +169,7 @@ impl Document {
     }
 
     /// `None` if the splice would split a surrogate pair.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn plan<'a>(
         &mut self,
         burst: &Burst,
@@ -204,7 +208,7 @@ impl Document {
     }
 
     /// The burst that ends just before `path`, from the cache if it is there.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn burst(&mut self, path: &Path) -> Box<Burst> {
         let prev = path.prev.expect("an edit follows its run's opening");
         let cached = self.runs[path.run as usize].burst.take();
@@ -269,7 +273,7 @@ impl Document {
     }
 
     /// The furthest operation of a run that is not absent.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn tip(&self, run: RunIx) -> Op {
         let history = &self.history;
         let last = |&chain: &ChainIx| {
@@ -292,7 +296,6 @@ impl Document {
     }
 
     /// Writes a change of one operation, and returns to the present. `allowed` is ignored for a retry.
-    #[inline]
     pub(crate) fn write_one(
         &mut self,
         footing: &Footing,
@@ -300,20 +303,33 @@ impl Document {
         key: Option<Key>,
         allowed: Result<(), Error>,
     ) -> Result<Written, Error> {
+        self.write_then(footing, operation, key, allowed, |_| {})
+    }
+
+    /// The same, and calls `then` once the change has turned out to be new and is applied.
+    #[inline(always)]
+    fn write_then(
+        &mut self,
+        footing: &Footing,
+        operation: &Operation,
+        key: Option<Key>,
+        allowed: Result<(), Error>,
+        then: impl FnOnce(&mut Self),
+    ) -> Result<Written, Error> {
         let Footing { path, parents } = footing;
         let (mut bytes, mut namer) = (Bytes::new(), Namer::writing(&self.history, path));
         self.header(footing, key, &mut bytes);
         namer.operation(operation).write(&mut bytes);
-        let irregular = namer.irregular;
-        let change = Change::seal(bytes, Some((self.history.run(path.run).id, path.seq)), 1);
+        let verbatim = namer.irregular.then(|| &bytes[..]);
+        let id = Change::name(&bytes, Some((self.history.run(path.run).id, path.seq)), 1);
         self.look_at_present();
-        if path.forks() && self.history.find_change(&change.id()).is_ok() {
-            return Ok(Written::retry(change.id()));
+        if path.forks() && self.history.find_change(&id).is_ok() {
+            return Ok(Written::retry(id));
         }
         allowed?;
-        let (id, operations, mut patches) = (change.id(), std::slice::from_ref(operation), Patches::new());
-        let verbatim = irregular.then(|| change.bytes());
+        let (operations, mut patches) = (std::slice::from_ref(operation), Patches::new());
         self.commit(&Resolved { id: &id, path: *path, parents, key, operations, verbatim }, false, &mut patches);
-        Ok(Written { id, change: Some(change), patches })
+        then(self);
+        Ok(Written { id, change: Some(Change { id, bytes }), patches })
     }
 }

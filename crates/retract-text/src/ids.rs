@@ -67,8 +67,11 @@ impl Version {
 }
 
 impl FromIterator<Head> for Version {
-    fn from_iter<T: IntoIterator<Item = Head>>(heads: T) -> Self {
-        let mut heads: Heads = heads.into_iter().collect();
+    #[inline]
+    fn from_iter<T: IntoIterator<Item = Head>>(given: T) -> Self {
+        let given = given.into_iter();
+        let mut heads = Heads::with_capacity(given.size_hint().0);
+        given.for_each(|head| heads.push(head));
         if heads.len() > 1 {
             heads.sort_unstable();
             heads.dedup();

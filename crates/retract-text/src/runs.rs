@@ -24,7 +24,7 @@ impl Document {
     }
 
     /// Runs `write` unless the key has been used.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn once(
         &mut self,
         key: Option<Key>,

@@ -57,12 +57,14 @@ impl Trail {
 }
 
 impl Document {
-    /// Writes an edit on the trailing copy, if it has an old base and a copy pays.
     #[inline]
+    pub(crate) fn trailing_pays(&self) -> bool {
+        self.trail.copy.is_some() || (self.trail.debt > 0 && self.trail.debt > self.memory_bytes() / BYTES_PER_LEAF)
+    }
+
+    /// Writes an edit on the trailing copy, if it has an old base.
     pub(crate) fn edit_on_trail(&mut self, run: RunIx, edit: &Edit) -> Option<Result<Written, Error>> {
-        let pays = self.trail.copy.is_some()
-            || (self.trail.debt > 0 && self.trail.debt > self.memory_bytes() / BYTES_PER_LEAF);
-        let base = self.history.find_version(edit.base.filter(|_| pays)?).ok()?;
+        let base = self.history.find_version(edit.base?).ok()?;
         if base == self.history.graph.heads {
             return None;
         }

@@ -50,8 +50,8 @@ pub(crate) struct Chain {
     /// Old strokes are seldom looked at, so a chain that was loaded or closed holds them packed until they are.
     strokes: OnceLock<Strokes>,
     packed: Box<[u8]>,
-    /// Its segments in the graph, in order.
-    pub segments: SmallVec<[u32; 4]>,
+    /// Its segments in order: the first operation of each, and its index in the graph.
+    pub segments: SmallVec<[(u32, u32); 2]>,
     /// The chain that holds the operation before `first_seq`.
     pub parent: Option<ChainIx>,
 }

@@ -79,6 +79,7 @@ impl Hashes {
 
 impl History {
     /// The hash of a change. An old one costs up to a block's worth of hashing.
+    #[inline]
     pub fn hash(&self, change: Lv) -> Hash {
         let hashes = &self.hashes;
         if change >= hashes.sealed {
@@ -87,8 +88,12 @@ impl History {
         if change >= hashes.recent_from && change + BLOCK >= hashes.sealed {
             return hashes.recent[((change - hashes.recent_from) % BLOCK) as usize];
         }
+        self.old_hash(change)
+    }
+
+    fn old_hash(&self, change: Lv) -> Hash {
         let tip = self.chain(self.graph.op(change).chain).tip.filter(|tip| tip.lv == change).map(|tip| tip.hash);
-        tip.or_else(|| hashes.pinned(change)).unwrap_or_else(|| self.rehash(change))
+        tip.or_else(|| self.hashes.pinned(change)).unwrap_or_else(|| self.rehash(change))
     }
 
     fn rehash(&self, change: Lv) -> Hash {
@@ -139,7 +144,7 @@ impl History {
         }
         parents.iter().filter(|&&parent| parent < block_start).for_each(|&parent| self.pin(parent));
         if let Some(segment) = self.graph.push(Op { chain: path.chain, seq: path.seq }, count, parents) {
-            self.chains[path.chain as usize].segments.push(segment);
+            self.chains[path.chain as usize].segments.push((path.seq, segment));
         }
     }
 

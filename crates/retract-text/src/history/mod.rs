@@ -159,17 +159,22 @@ impl History {
         }
     }
 
+    #[inline]
     fn segment(&self, op: Op) -> &Segment {
         let segments = &self.chain(op.chain).segments;
-        let at = |index: u32| &self.graph.segments[index as usize];
-        at(segments[last_where(segments, |&index| at(index).seq <= op.seq)])
+        &self.graph.segments[segments[last_where(segments, |&(seq, _)| seq <= op.seq)].1 as usize]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn lv(&self, op: Op) -> Lv {
-        if let Some(tip) = self.chain(op.chain).tip.as_ref().filter(|tip| tip.seq == op.seq) {
-            return tip.lv;
-        }
+        self.chain(op.chain)
+            .tip
+            .as_ref()
+            .filter(|tip| tip.seq == op.seq)
+            .map_or_else(|| self.older_lv(op), |tip| tip.lv)
+    }
+
+    fn older_lv(&self, op: Op) -> Lv {
         let segment = self.segment(op);
         segment.lv + (op.seq - segment.seq)
     }

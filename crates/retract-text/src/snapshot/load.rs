@@ -110,12 +110,8 @@ impl Loader<'_> {
                     && len <= chains[chain as usize].next_seq - *seq
                     && graph.len.checked_add(len).is_some_and(|end| end < 1 << 31),
             )?;
-            chains[chain as usize].segments.push(graph.push_segment(
-                Op { chain, seq: *seq },
-                len,
-                packed & 1 != 0,
-                &parents,
-            ));
+            let segment = graph.push_segment(Op { chain, seq: *seq }, len, packed & 1 != 0, &parents);
+            chains[chain as usize].segments.push((*seq, segment));
             *seq += len;
         }
         require(chains.iter().map(|chain| chain.next_seq).eq(next_seqs))

@@ -1,8 +1,8 @@
 //! Which of a chain's operations are in effect.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::history::graph::last_where;
 use crate::local::{Ops, Slots};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,11 +33,22 @@ pub(crate) struct Standings {
     /// How many times the whole run is held. A preview holds it once more.
     pub whole: u32,
     parts: Vec<Holds>,
+    /// Where the last look-ups by operation and by character ended. The next is usually about a neighbour.
+    fingers: [Finger; 2],
+}
+
+#[derive(Debug, Default)]
+struct Finger(AtomicU32);
+
+impl Clone for Finger {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 impl Default for Standings {
     fn default() -> Self {
-        Self { cut: u32::MAX, cut_char: u32::MAX, whole: 0, parts: Vec::new() }
+        Self { cut: u32::MAX, cut_char: u32::MAX, whole: 0, parts: Vec::new(), fingers: Default::default() }
     }
 }
 
@@ -45,25 +56,28 @@ impl Standings {
     /// An operation's standing, and operations around it that share it.
     #[inline]
     pub fn at(&self, seq: u32) -> (Standing, Range<u32>) {
-        self.find(seq, self.cut, |part| part.seq)
+        self.find(seq, self.cut, &self.fingers[0], |part| part.seq)
     }
 
     /// The standing of a character's writer, and characters around it that share it.
     #[inline]
     pub fn at_char(&self, n: u32) -> (Standing, Range<u32>) {
-        self.find(n, self.cut_char, |part| part.n)
+        self.find(n, self.cut_char, &self.fingers[1], |part| part.n)
     }
 
     #[inline(always)]
-    fn find(&self, number: u32, cut: u32, start: impl Fn(&Holds) -> u32) -> (Standing, Range<u32>) {
+    fn find(&self, number: u32, cut: u32, finger: &Finger, start: impl Fn(&Holds) -> u32) -> (Standing, Range<u32>) {
         if number >= cut {
             return (Standing::Absent, cut..u32::MAX);
         }
         if self.parts.is_empty() {
             return (if self.whole == 0 { Standing::InEffect } else { Standing::Reverted }, 0..cut);
         }
-        let passed = |part: &Holds| start(part) <= number;
-        let after = if passed(&self.parts[0]) { last_where(&self.parts, passed) + 1 } else { 0 };
+        let (passed, mut after) = (|part: &Holds| start(part) <= number, finger.0.load(Ordering::Relaxed) as usize);
+        if self.parts.get(after).is_some_and(passed) || (after > 0 && !self.parts.get(after - 1).is_some_and(passed)) {
+            after = self.parts.partition_point(passed);
+            finger.0.store(after as u32, Ordering::Relaxed);
+        }
         let holds = after.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
         let standing = match holds {
             Holds { own: 1.., .. } => Standing::Withdrawn,

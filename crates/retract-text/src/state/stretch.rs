@@ -127,7 +127,7 @@ impl Document {
     }
 
     /// The longest stretch at the start of `slots`, whose first is in the fragment at `at`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn stretch(&self, at: Cursor, mut slots: Slots, set: &OpSet) -> Stretch {
         let fragment = self.tree.get(at);
         slots.end = slots.end.min(fragment.slots.end);
@@ -146,7 +146,7 @@ impl Document {
     }
 
     /// The next stretch that is not absent.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn stretch_after(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
         loop {
             let slots = self.tree.get(at).slots;
@@ -159,7 +159,7 @@ impl Document {
     }
 
     /// The previous stretch that is not absent.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn stretch_before(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
         loop {
             let slots = self.tree.get(at).slots;

@@ -177,12 +177,15 @@ impl Tree {
     }
 
     /// The visible fragment that holds `offset`, which must be inside the text, and the size of the text before it.
-    #[inline]
+    #[inline(always)]
     pub fn seek(&self, offset: u32, unit: Unit) -> (Cursor, Size) {
         count_step();
         let holds =
             |&(at, before): &(Cursor, Size)| offset.wrapping_sub(before.get(unit)) < self.get(at).size().get(unit);
-        self.known.filter(holds).unwrap_or_else(|| self.descend(offset, unit))
+        match &self.known {
+            Some(known) if holds(known) => *known,
+            _ => self.descend(offset, unit),
+        }
     }
 
     fn descend(&self, offset: u32, unit: Unit) -> (Cursor, Size) {
@@ -207,7 +210,7 @@ impl Tree {
     }
 
     /// The slot of the character at `offset`.
-    #[inline]
+    #[inline(always)]
     pub fn slot_at(&self, offset: u32) -> (Cursor, Slot) {
         let (at, before) = self.seek(offset, Unit::Scalar);
         let slots = self.get(at).slots;
@@ -388,7 +391,7 @@ impl Tree {
     }
 
     /// Splits a fragment before slot `n`, unless that is at either end. The leaf may overflow until it is settled.
-    #[inline]
+    #[inline(always)]
     fn cut(&mut self, at: Cursor, n: u32) -> bool {
         let fragments = self.leaf_mut(at.leaf);
         let left = &mut fragments[at.index as usize];
