@@ -55,7 +55,6 @@ impl Scenario {
             transfer_operations: one_of(rng, &[20, usual.transfer_operations]),
             background_pulls: one_of(rng, &[2, usual.background_pulls]),
             orphan_bytes: one_of(rng, &[300, usual.orphan_bytes]),
-            pace_ms: one_of(rng, &[0, usual.pace_ms, 20]),
             resting_bytes: one_of(rng, &[0, usual.resting_bytes]),
             snapshot_gap_ms: 0,
             copy_bytes: one_of(rng, &[0, usual.copy_bytes]),

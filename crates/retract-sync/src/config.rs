@@ -17,9 +17,6 @@ pub struct Config {
 pub struct Tuning {
     /// How often a link carries a digest. Less finds a dead peer sooner and costs idle CPU. 250 to 1,500.
     pub heartbeat_ms: u64,
-    /// A busy link carries one frame of edits in this time. More saves packets, and adds up to twice this to a
-    /// save. 0 to 5.
-    pub pace_ms: u64,
     /// A link this silent is closed and dialled again. Three heartbeats; with a redial it must fit in 5 s.
     pub link_timeout_ms: u64,
     /// A request stops waiting for a replica that has been silent this long. Above a heartbeat and a round trip.
@@ -62,7 +59,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             heartbeat_ms: 800,
-            pace_ms: 1,
             link_timeout_ms: 2_500,
             patience_ms: 1_500,
             grace_ms: 300_000,

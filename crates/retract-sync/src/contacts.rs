@@ -40,6 +40,7 @@ struct Absence {
 
 #[derive(Default)]
 struct Dial {
+    began_ms: u64,
     next_ms: u64,
     backoff_ms: u64,
     /// Who answered last time. It may not be who the roster says.
@@ -157,7 +158,9 @@ impl Node {
         let slowest_ms = if self.gossip.joined { SLOWEST_REDIAL_MS } else { SLOWEST_JOIN_MS };
         let dial = self.contacts.dials.entry(address.to_owned()).or_default();
         dial.backoff_ms = (dial.backoff_ms * 2).clamp(FIRST_REDIAL_MS, slowest_ms);
-        dial.next_ms = self.now.steady_ms + dial.backoff_ms / 2 + jitter % (dial.backoff_ms / 2);
+        // A dial that met silence has waited already, and a partition's end must be noticed at once.
+        let from_ms = if self.gossip.joined { dial.began_ms } else { self.now.steady_ms };
+        dial.next_ms = self.now.steady_ms.max(from_ms + dial.backoff_ms / 2 + jitter % (dial.backoff_ms / 2));
         dial
     }
 
@@ -294,7 +297,7 @@ impl Node {
             // Another peer has taken over the address. Dialling again would only replace the link to that one.
             dial.next_ms = now_ms;
         } else if now_ms >= dial.next_ms {
-            dial.next_ms = now_ms + DIAL_LOST_MS;
+            (dial.began_ms, dial.next_ms) = (now_ms, now_ms + DIAL_LOST_MS);
             self.actions.push_back(Action::Dial { address });
         }
     }

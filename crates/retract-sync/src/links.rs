@@ -23,7 +23,6 @@ pub(crate) struct Link {
     /// The frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
     sent: u32,
-    sent_ms: u64,
     frame: Vec<u8>,
     due_ms: Option<u64>,
 }
@@ -39,7 +38,6 @@ impl Link {
             comparison: Comparison::default(),
             expected: 0,
             sent: 0,
-            sent_ms: 0,
             frame: Vec::new(),
             due_ms: None,
         }
@@ -58,44 +56,27 @@ impl Link {
     }
 }
 
-/// How soon a message has to leave. Packets are scarcer than CPU time, so what can wait shares a frame.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Haste {
-    Now,
-    /// Now if the link has been quiet, and otherwise one pace after its last frame.
-    Paced,
-    /// With the next frame, or after this many milliseconds.
-    Within(u64),
-}
-
-fn haste(message: &Message) -> Haste {
+/// How long a message may wait for another to share its frame. Packets are scarcer than CPU time.
+fn patience_ms(message: &Message) -> u64 {
     match message {
-        Message::Doc(_, message) => match message {
-            DocMessage::Push { urgency: Urgency::Sole, .. } | DocMessage::Stored { urgency: Urgency::Sole, .. } => {
-                Haste::Now
-            }
-            DocMessage::Stored { urgency: Urgency::Spare, .. } | DocMessage::Have { .. } => Haste::Within(150),
-            DocMessage::Push { .. } | DocMessage::Stored { .. } => Haste::Paced,
-            DocMessage::Presence(_) => Haste::Within(30),
-            _ => Haste::Now,
-        },
-        Message::Beat(_) => Haste::Within(150),
-        _ => Haste::Now,
+        Message::Beat(_) | Message::Doc(_, DocMessage::Have { .. }) => 150,
+        Message::Doc(_, DocMessage::Stored { urgency: Urgency::Spare, .. }) => 150,
+        Message::Doc(_, DocMessage::Presence(_)) => 30,
+        _ => 0,
     }
 }
 
 pub(crate) struct Links {
     pub open: BTreeMap<PeerId, Link>,
     pub now_ms: u64,
-    pace_ms: u64,
     /// The links with a frame begun, by when it has to leave.
     due: BTreeSet<(u64, PeerId)>,
     full: VecDeque<(PeerId, Vec<u8>)>,
 }
 
 impl Links {
-    pub fn new(now_ms: u64, pace_ms: u64) -> Self {
-        Self { open: BTreeMap::new(), now_ms, pace_ms, due: BTreeSet::new(), full: VecDeque::new() }
+    pub fn new(now_ms: u64) -> Self {
+        Self { open: BTreeMap::new(), now_ms, due: BTreeSet::new(), full: VecDeque::new() }
     }
 
     pub fn is_server(&self, peer: PeerId) -> bool {
@@ -117,11 +98,7 @@ impl Links {
             link.sent = link.sent.wrapping_add(1);
         }
         wire::put(&mut link.frame, message);
-        let due_ms = match haste(message) {
-            Haste::Now => 0,
-            Haste::Paced => link.sent_ms + self.pace_ms,
-            Haste::Within(ms) => self.now_ms + ms,
-        };
+        let due_ms = self.now_ms + patience_ms(message);
         if link.frame.len() >= FULL_FRAME_BYTES {
             self.full.push_back((peer, std::mem::take(&mut link.frame)));
         } else if link.due_ms.is_none_or(|sooner_ms| due_ms < sooner_ms) {
@@ -159,7 +136,7 @@ impl Links {
         while self.next_deadline()? <= self.now_ms {
             let (_, peer) = self.due.pop_first()?;
             let link = self.open.get_mut(&peer).expect("a closed link has nothing due");
-            (link.due_ms, link.sent_ms) = (None, self.now_ms);
+            link.due_ms = None;
             if !link.frame.is_empty() {
                 return Some(Action::Send { peer, bytes: std::mem::take(&mut link.frame) });
             }

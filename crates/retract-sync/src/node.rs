@@ -91,7 +91,7 @@ impl Node {
         let Config { me, join, seed, tuning } = config;
         let mut node = Self {
             me: me.id,
-            links: Links::new(now.steady_ms, tuning.pace_ms),
+            links: Links::new(now.steady_ms),
             tuning,
             now,
             started_ms: now.steady_ms,

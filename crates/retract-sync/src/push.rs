@@ -22,7 +22,6 @@ pub(crate) struct Outgoing {
 struct Row {
     doc: DocId,
     mark: Mark,
-    urgency: Urgency,
     /// The logical time after its last change.
     clock: Mark,
 }
@@ -36,25 +35,24 @@ impl Node {
         let head = change.id().head();
         let has_room = self.outgoing.changes.len() < FULL_ROW_BYTES;
         let open = self.outgoing.row.filter(|row| (row.doc, row.clock) == (doc, clock) && has_room);
-        let (mark, urgency) = match open.filter(|row| self.extend_unsaved(doc, row.mark, head)) {
-            Some(row) => (row.mark, row.urgency),
+        let mark = match open.filter(|row| self.extend_unsaved(doc, row.mark, head)) {
+            Some(row) => row.mark,
             None => {
                 self.send_row();
-                let urgency = if self.saving.is_busy() { Urgency::Usual } else { Urgency::Sole };
-                (self.note_unsaved(doc, head), urgency)
+                self.note_unsaved(doc, head)
             }
         };
-        self.outgoing.row = Some(Row { doc, mark, urgency, clock: self.clock });
+        self.outgoing.row = Some(Row { doc, mark, clock: self.clock });
         wire::put_change(&mut self.outgoing.changes, change.bytes());
     }
 
     pub(crate) fn send_row(&mut self) {
-        let Some(Row { doc, mark, urgency, .. }) = self.outgoing.row.take() else { return };
+        let Some(Row { doc, mark, .. }) = self.outgoing.row.take() else { return };
         if let Some(entry) = self.docs.get(&doc) {
             let (confirmers, changes) = (self.confirmers(entry.homes()), Bytes::new(&self.outgoing.changes));
             for peer in &entry.others {
                 let spare = confirmers.as_ref().is_some_and(|two| !two.contains(peer));
-                let urgency = if spare { Urgency::Spare } else { urgency };
+                let urgency = if spare { Urgency::Spare } else { Urgency::Needed };
                 self.links.tell(*peer, doc, DocMessage::Push { mark, urgency, changes });
             }
             if entry.fingerprint == 0 {

@@ -121,12 +121,10 @@ pub(crate) struct Slice {
     pub quality: Quality,
 }
 
-/// How much a save depends on one push and its answer.
+/// Whether a save waits for the answer to a push.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Urgency {
-    /// The origin has nothing else in flight, so holding it back would batch nothing and only slow a lone writer.
-    Sole,
-    Usual,
+    Needed,
     /// Two other homes will answer at once.
     Spare,
 }

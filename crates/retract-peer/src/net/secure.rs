@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -15,6 +16,9 @@ use crate::clock::now_ms;
 
 /// TCP would wait 1, 2, 4 and then 8 s between its own attempts, which outlasts a healed partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_000);
+/// An attempt that was lost in a partition is not answered after the heal, so fresh ones are made beside it. The gap
+/// is longer than most round trips between offices.
+const ATTEMPT_GAP: Duration = Duration::from_millis(200);
 
 /// Long, because a machine that starts with its whole office has many handshakes waiting for its one core.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,7 +72,7 @@ impl Secure {
     pub async fn dial(&self, address: &str, purpose: Purpose) -> io::Result<Stream> {
         // A slow name server should not count against the short limit on connecting.
         let resolved: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&resolved[..])).await??;
+        let socket = timeout(CONNECT_TIMEOUT, first_to_end(|| TcpStream::connect(&resolved[..]))).await??;
         socket.set_nodelay(true)?;
         let handshake = self.connector.with_alpn(vec![purpose.protocol().to_vec()]).connect(server_name(), socket);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??.into();
@@ -89,6 +93,17 @@ impl Secure {
         }
         let purpose = Purpose::ALL.into_iter().find(|purpose| Some(purpose.protocol()) == session.alpn_protocol());
         Ok(Admitted { purpose: purpose.ok_or_else(|| refusal("it named no protocol"))?, stream: stream.into(), laptop })
+    }
+}
+
+/// Starts another attempt after each [`ATTEMPT_GAP`], and gives the result of whichever ends first.
+async fn first_to_end<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(attempt());
+        if let Ok(Some(result)) = timeout(ATTEMPT_GAP, attempts.next()).await {
+            return result;
+        }
     }
 }
 
@@ -120,6 +135,21 @@ mod tests {
         let (dialled, accepted) = tokio::join!(dialler.dial(&address, Purpose::Replication), accept);
         let owner = |admitted: Admitted| admitted.laptop.map(|claims| claims.author.clone());
         (dialled.is_ok(), accepted.map(owner).map_err(|error| error.kind()))
+    }
+
+    #[tokio::test]
+    async fn a_lost_attempt_to_connect_does_not_hold_up_the_next_and_a_slow_one_still_counts() {
+        for answered in [0, 2] {
+            let made = std::cell::Cell::new(0);
+            let attempt = || {
+                let number = made.replace(made.get() + 1);
+                async move {
+                    tokio::time::sleep(if number == answered { ATTEMPT_GAP * 2 } else { Duration::MAX }).await;
+                    number
+                }
+            };
+            assert_eq!(first_to_end(attempt).await, answered);
+        }
     }
 
     const REFUSED: Result<Option<String>, io::ErrorKind> = Err(io::ErrorKind::InvalidData);
