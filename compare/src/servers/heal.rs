@@ -22,7 +22,7 @@ const AUTHORS: usize = 100;
 /// The first so many authors are with the peer that is cut off.
 const CUT_OFF: usize = AUTHORS / 3;
 const KEY_EVERY: Duration = Duration::from_millis(5);
-const FIGURES: [&str; 4] = ["All replicas agree, s", "Echo p50, ms", "Echo p99, ms", "Typists who had to reconnect"];
+const FIGURES: [&str; 5] = ["All replicas agree, s", "Echo p50, ms", "Echo p99, ms", "Worst, ms", "Typists who had to reconnect"];
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -115,10 +115,10 @@ async fn measure(options: &Options, [many, few]: &[Side; 2], text: &str, samples
 
     let typists = try_join_all(typists).await?.into_iter().collect::<Result<Vec<_>>>()?;
     let echoes: Vec<Duration> = typists.iter().flat_map(|typist| typist.echoes.clone()).collect();
-    for (figure, percent) in [(FIGURES[1], 50), (FIGURES[2], 99)] {
+    for (figure, percent) in [(FIGURES[1], 50), (FIGURES[2], 99), (FIGURES[3], 100)] {
         samples.add(figure, percentile(&echoes, percent).unwrap_or(f64::NAN));
     }
-    samples.add(FIGURES[3], typists.iter().filter(|typist| typist.reconnected).count() as f64);
+    samples.add(FIGURES[4], typists.iter().filter(|typist| typist.reconnected).count() as f64);
     for reader in &readers {
         try_join_all(typists.iter().map(async |typist| doc(reader, Some(&typist.version)).brief().await)).await?;
         ensure!(doc(reader, None).read().await?.text == " ".repeat(echoes.len()) + text, "the text is wrong");
