@@ -5,19 +5,27 @@ use crate::Core;
 /// Trimming walks the whole heap and holds up allocations meanwhile, so it waits until it is worth this much.
 const WORTH_BYTES: usize = 16 << 20;
 
+/// So many small documents can leave their traces without the total ever having been large.
+const WORTH_EVICTIONS: u64 = 500;
+
 #[derive(Default)]
 pub struct Trimmer {
     /// The most that the loaded documents have taken since the last trim.
     peak_bytes: usize,
+    /// The count of evictions at the last trim, and at the last review.
+    trimmed_at: u64,
+    reviewed_at: u64,
 }
 
 impl Trimmer {
-    /// A peer whose documents merely come and go reuses their memory, so only a fall by half counts.
+    /// A peer whose documents merely come and go reuses their memory, so only a fall by half counts, or a lull.
     pub fn review(&mut self, core: &Core) {
-        let bytes = core.peek(|node| node.memory_bytes());
+        let (bytes, evictions) = core.peek(|node| (node.memory_bytes(), node.counters().evictions));
+        let lull = std::mem::replace(&mut self.reviewed_at, evictions) == evictions;
         self.peak_bytes = self.peak_bytes.max(bytes);
-        if self.peak_bytes - bytes >= WORTH_BYTES.max(bytes) {
-            self.peak_bytes = bytes;
+        if self.peak_bytes - bytes >= WORTH_BYTES.max(bytes) || (lull && evictions - self.trimmed_at >= WORTH_EVICTIONS)
+        {
+            (self.peak_bytes, self.trimmed_at) = (bytes, evictions);
             tokio::task::spawn_blocking(trim);
         }
     }
