@@ -46,7 +46,7 @@ impl Scenario {
     /// Tiny thresholds make compaction, eviction and sliced catch-up happen within seconds.
     pub fn draw(rng: &mut Rng) -> Self {
         let usual = Tuning::default();
-        let tuning = Tuning {
+        let mut tuning = Tuning {
             grace_ms: one_of(rng, &[3_000, 6_000, 20_000]),
             memory_budget_bytes: one_of(rng, &[0, usual.memory_budget_bytes]),
             idle_ms: one_of(rng, &[1_000, usual.idle_ms]),
@@ -63,6 +63,7 @@ impl Scenario {
             scrub_ms: 2_000,
             ..usual
         };
+        tuning.merge_operations = tuning.transfer_operations / 2;
         let copy_bytes = if tuning.snapshot_after_bytes == 300 { 0 } else { tuning.copy_bytes };
         let tuning = Tuning { copy_bytes, ..tuning };
         let store = Options { segment_bytes: one_of(rng, &[500, 3_000]), log_segments: rng.u64(1..5) };

@@ -161,6 +161,14 @@ impl Node {
         stuck
     }
 
+    /// For a document that has gained changes by another way than this module's.
+    pub(crate) fn note_growth(&mut self, doc: DocId) {
+        let Some(live) = self.live.get_mut(&doc) else { return };
+        let orphans = std::mem::take(&mut live.orphans);
+        self.queued_bytes -= orphans.bytes;
+        self.finish_intake(doc, Intake { freed: orphans.waiting.into_values().flatten().collect(), grew: true });
+    }
+
     fn take_freed(&mut self, doc: DocId, intake: &mut Intake) {
         while let Some(Orphan { changes, push }) = intake.freed.pop() {
             self.take_row(doc, &changes, push, intake);

@@ -143,7 +143,8 @@ impl Node {
             let far = self.member(*peer).is_none_or(|member| member.profile.office != *office);
             (failing, far, mix(peer.0 ^ self.me.0.rotate_left(1) ^ doc.scrambled()))
         });
-        let filling = self.transfers.is_receiving(doc) || (self.pulls.is_streaming(doc) && self.docs[&doc].partial);
+        let fetching = self.transfers.is_receiving(doc) || self.pulls.is_streaming(doc);
+        let filling = fetching && self.docs.get(&doc).is_none_or(|entry| entry.partial);
         Route { local: replica && !filling && self.disk.failure.is_none(), peers: peers.into_vec() }
     }
 
@@ -276,9 +277,13 @@ impl Node {
 
     pub(crate) fn stored_summary(&self, doc: DocId) -> Vec<u8> {
         let Some(entry) = self.docs.get(&doc).filter(|entry| !entry.partial) else { return PARTIAL_SUMMARY.into() };
+        self.note_of(doc, &entry.summary)
+    }
+
+    pub(crate) fn note_of(&self, doc: DocId, summary: &Summary) -> Vec<u8> {
         let open_runs =
             self.resuming.contains(doc) || self.live.get(&doc).is_some_and(|live| live.activity.has_automatic_run());
-        let note = Note { summary: Cow::Borrowed(&entry.summary), unsaved_changes: self.saving.count(doc), open_runs };
+        let note = Note { summary: Cow::Borrowed(summary), unsaved_changes: self.saving.count(doc), open_runs };
         postcard::to_extend(&note, vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 

@@ -41,6 +41,9 @@ pub struct Tuning {
     pub slice_bytes: usize,
     /// A history this long goes to a new replica as a snapshot. A shorter one is not worth the extra round trips.
     pub transfer_operations: u64,
+    /// A replica that lacks this much gets a snapshot too, and merges it. That is quicker, but its watchers then get
+    /// the backlog as one change.
+    pub merge_operations: u64,
     /// How many documents catch up in the background at once.
     pub background_pulls: usize,
     /// Changes that wait for their parents, over all documents. Past this they are dropped and fetched again.
@@ -70,6 +73,7 @@ impl Default for Tuning {
             snapshot_gap_ms: 10_000,
             slice_bytes: 64 << 10,
             transfer_operations: 5_000,
+            merge_operations: 50_000,
             background_pulls: 16,
             orphan_bytes: 16 << 20,
             unsynced_bytes: 64 << 20,

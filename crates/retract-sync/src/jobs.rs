@@ -5,20 +5,46 @@ use std::collections::BTreeMap;
 use retract_store::Stored;
 use retract_text::{Change, Document, Error, Head, Version};
 
+use crate::merge::{MergePlan, Merged, merge};
 use crate::wire::Mark;
 use crate::{DocId, PeerId, Summary};
 
-/// Builds a document from its stored bytes, makes a snapshot of one, or checks another peer's.
+/// Builds a document from its stored bytes, makes a snapshot of one, or checks or merges another peer's.
 pub struct Job(pub(crate) Work);
 
 pub struct JobResult(pub(crate) Product);
 
 pub(crate) enum Work {
-    Build { doc: DocId, stored: Stored },
-    Snapshot { plan: SnapshotPlan, document: Box<Document> },
-    Compact { plan: SnapshotPlan, version: Version, stored: Stored },
-    Export { doc: DocId, to: PeerId, mark: Mark, document: Box<Document> },
-    Check { doc: DocId, bytes: Vec<u8> },
+    Build {
+        doc: DocId,
+        stored: Stored,
+    },
+    Snapshot {
+        plan: SnapshotPlan,
+        document: Box<Document>,
+    },
+    Compact {
+        plan: SnapshotPlan,
+        version: Version,
+        stored: Stored,
+    },
+    Export {
+        doc: DocId,
+        to: PeerId,
+        mark: Mark,
+        document: Box<Document>,
+    },
+    Check {
+        doc: DocId,
+        bytes: Vec<u8>,
+    },
+    Merge {
+        plan: MergePlan,
+        document: Box<Document>,
+        theirs: Vec<u8>,
+    },
+    /// Freeing a large document takes milliseconds.
+    Discard(Box<Document>),
 }
 
 pub(crate) enum Product {
@@ -43,6 +69,11 @@ pub(crate) enum Product {
         bytes: Vec<u8>,
         built: Option<Box<Built>>,
     },
+    Merged {
+        plan: MergePlan,
+        merged: Option<(Box<Merged>, Vec<u8>)>,
+    },
+    Nothing,
 }
 
 pub(crate) struct SnapshotPlan {
@@ -76,6 +107,11 @@ impl Job {
             },
             Work::Export { doc, to, mark, document } => Product::Exported { doc, to, mark, bytes: document.save() },
             Work::Check { doc, bytes } => Product::Checked { doc, built: check(&bytes), bytes },
+            Work::Merge { plan, document, theirs } => Product::Merged { plan, merged: merge(*document, &theirs) },
+            Work::Discard(document) => {
+                drop(document);
+                Product::Nothing
+            }
         })
     }
 }

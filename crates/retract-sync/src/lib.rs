@@ -30,6 +30,7 @@ mod jobs;
 mod laptops;
 mod links;
 mod member;
+mod merge;
 mod node;
 mod placement;
 mod pull;

@@ -241,7 +241,7 @@ impl Node {
             Completion::SnapshotWanted { doc } => self.want_snapshot(DocId(doc)),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { .. } => {}
-            Completion::SnapshotStored { doc, .. } => self.on_snapshot_stored(DocId(doc)),
+            Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
             Completion::Failed { reason } => {
                 self.disk.failure.get_or_insert(reason);
                 self.stop_confirming();

@@ -16,6 +16,8 @@ const LAG_GRACE_MS: u64 = 40;
 const FAR_PULLS_FACTOR: usize = 10;
 /// Lags past this many are found again by a later comparison.
 const MAX_LAGS: usize = 500_000;
+/// About how many operations are saved, sent and loaded as a snapshot in the time that one takes as a change.
+const MERGE_SPEEDUP: u64 = 32;
 const STALL_MS: u64 = 150;
 const REPEAT_MS: u64 = 500;
 /// A pull or a cursor that makes no progress for this long is dropped.
@@ -112,6 +114,11 @@ impl Pulls {
 
     pub fn forget_doc(&mut self, doc: DocId) {
         self.active.extract_if(all_peers_of(doc), |_, _| true).for_each(drop);
+        self.forget_cursors(doc);
+    }
+
+    /// A cursor holds only for the value of the document that it was made from.
+    pub fn forget_cursors(&mut self, doc: DocId) {
         self.cursors.extract_if(all_peers_of(doc), |_, _| true).for_each(drop);
     }
 
@@ -251,7 +258,7 @@ impl Node {
     }
 
     fn send_pull(&mut self, doc: DocId, peer: PeerId) {
-        let (mark, takes_snapshot) = (self.mark(), self.would_take_snapshot(doc));
+        let (mark, takes_snapshot) = (self.mark(), self.wants_bulk(doc, peer));
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, peer)), self.live.get(&doc)) else { return };
         // Backing off keeps repeats from adding to whatever makes the answer slow.
         pull.repeat_ms = (pull.repeat_ms + pull.repeat_ms / 4).clamp(REPEAT_MS, 4 * REPEAT_MS);
@@ -359,10 +366,18 @@ impl Node {
                 Slice { mark, changes: Vec::new(), end: Some(entry.summary.version.clone()), quality: entry.quality() };
             return self.links.tell(from, doc, DocMessage::Slice(slice));
         };
-        if takes_snapshot && live.document.operations() >= self.tuning.transfer_operations {
+        let bulky = if known.is_empty() {
+            self.tuning.transfer_operations
+        } else {
+            self.tuning.merge_operations.max(live.document.operations() / MERGE_SPEEDUP)
+        };
+        // Listing a long backlog takes a while, so the quick bound is tried first.
+        let is_short = |operations: u64| !takes_snapshot || operations < bulky;
+        let backlog = is_short(live.document.operations_after(known)).then(|| live.document.backlog(known));
+        let Some(backlog) = backlog.filter(|backlog| is_short(backlog.operations())) else {
             return self.links.tell(from, doc, DocMessage::Bulky);
-        }
-        let (backlog, end) = (live.document.backlog(known), live.document.version());
+        };
+        let end = live.document.version();
         self.pulls.cursors.insert((doc, from), Cursor { mark, backlog, end, used_ms: 0 });
         self.on_more(from, doc);
     }

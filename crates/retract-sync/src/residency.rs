@@ -14,6 +14,8 @@ use crate::{Action, DocId, Job, JobResult, Node, PeerId, Ticket, Time, Tuning};
 
 /// A document stays this long after any use, so that a caller whose request ended finds it open.
 pub(crate) const HOLD_MS: u64 = 2_000;
+/// The same under pressure, for one that is only passing through: just imported, or just compacted.
+const PASSING_MS: u64 = 400;
 /// How many documents load at once for no client: to learn what they hold, or to be compacted.
 const BACKGROUND_LOADS: usize = 8;
 /// Each snapshot in progress holds a second copy of its document.
@@ -44,9 +46,11 @@ pub(crate) struct Live {
     /// The last revert or undo made here that changed the length of some passage.
     pub resizing_revert: Option<ChangeId>,
     pub tail_bytes: usize,
-    snapshot_bytes: usize,
+    pub snapshot_bytes: usize,
     /// When it was loaded, or its last snapshot was begun.
     snapshot_ms: u64,
+    /// It is new here, or was loaded to be compacted. One loaded for another peer must stay until that asks again.
+    unasked_for: bool,
     /// The next snapshot must come from memory, which holds more than the disk gave back.
     disk_differs: bool,
 }
@@ -66,6 +70,11 @@ impl Live {
     /// Copying holds up the event loop. Replaying the tail does not, but costs as much as applying it did.
     fn is_worth_copying(&self, tuning: &Tuning) -> bool {
         self.document.memory_bytes() <= self.tail_bytes.clamp(tuning.copy_bytes, tuning.copy_bytes.saturating_mul(8))
+    }
+
+    /// An import is two operations: the text, and the end of its run.
+    fn is_passing(&self) -> bool {
+        self.unasked_for && self.document.operations() <= if self.used_ms.is_some() { 2 } else { SHORT_HISTORY }
     }
 }
 
@@ -106,7 +115,7 @@ impl Node {
         if let btree_map::Entry::Vacant(place) = self.docs.entry(doc) {
             place.insert(Entry::empty());
             let (touched_ms, snapshot_ms) = (self.now.steady_ms, self.now.steady_ms);
-            let live = Live { touched_ms, snapshot_ms, summary_is_stored: true, ..Live::default() };
+            let live = Live { touched_ms, snapshot_ms, summary_is_stored: true, unasked_for: true, ..Live::default() };
             self.live.insert(doc, Box::new(live));
             self.place(doc);
             return true;
@@ -143,6 +152,8 @@ impl Node {
             Product::Built { doc, built } => self.on_built(doc, *built),
             Product::Exported { doc, to, mark, bytes } => self.on_exported(doc, to, mark, bytes),
             Product::Checked { doc, bytes, built } => self.on_transfer_checked(doc, bytes, built),
+            Product::Merged { plan, merged } => self.on_merged(plan, merged),
+            Product::Nothing => {}
             Product::Snapshot { plan, bytes } => self.on_snapshot_made(plan, bytes),
             Product::NotCompacted(plan) => self.on_not_compacted(plan),
         }
@@ -155,7 +166,11 @@ impl Node {
         let summary_was_old = std::mem::take(&mut entry.summary_is_old);
         let lost_some = entry.is_created() && !built.document.holds(&entry.summary.version);
         let damaged = built.damaged || lost_some;
-        let access = std::mem::replace(&mut entry.summary, built.summary).access;
+        let access = entry.summary.access.clone();
+        // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
+        if entry.summary != built.summary {
+            entry.summary = built.summary;
+        }
         if damaged || !entry.is_created() {
             (entry.partial, entry.damaged, entry.caught_up) = (true, damaged, false);
             entry.checked.clear();
@@ -166,6 +181,7 @@ impl Node {
         let live = Live {
             document: built.document,
             touched_ms: self.now.steady_ms,
+            unasked_for: loading.wants_snapshot,
             salvage: damaged.then_some(built.salvage),
             summary_is_stored: !summary_was_old,
             tail_bytes: built.tail_bytes,
@@ -205,7 +221,7 @@ impl Node {
         }
     }
 
-    fn start_snapshots(&mut self) {
+    pub(crate) fn start_snapshots(&mut self) {
         for _ in 0..self.residency.to_snapshot.len() {
             if self.residency.snapshots_running == SNAPSHOTS_AT_ONCE {
                 return;
@@ -270,7 +286,9 @@ impl Node {
     pub(crate) fn review_memory(&mut self) {
         let now_ms = self.now.steady_ms;
         let (mut evictable, mut unstored, mut long_tails, mut with_runs) = (vec![], vec![], vec![], vec![]);
-        self.residency.memory_bytes = 0;
+        let pressed = std::mem::take(&mut self.residency.memory_bytes) > self.tuning.resting_bytes;
+        // A copy that is being mended would forget its replicas' answers.
+        let is_settled = |doc: &DocId| self.docs.get(doc).is_some_and(Entry::is_sound);
         for (doc, live) in &mut self.live {
             self.residency.memory_bytes += live.document.memory_bytes();
             self.queued_bytes -= live.orphans.expire(now_ms);
@@ -283,10 +301,11 @@ impl Node {
             } else if quiet && !live.summary_is_stored {
                 unstored.push(*doc);
             }
-            if quiet && live.watchers == 0 && live.waiters.is_empty() && !live.wants_snapshot {
+            let passing = pressed && now_ms - live.touched_ms >= PASSING_MS && live.is_passing() && is_settled(doc);
+            if (quiet || passing) && live.watchers == 0 && live.waiters.is_empty() && !live.wants_snapshot {
                 let cheap = live.document.operations() < SHORT_HISTORY && !live.activity.has_automatic_run();
                 // No client can use a copy that lacks its first change.
-                evictable.push((live.used_ms.filter(|_| live.document.is_created()), *doc, cheap));
+                evictable.push((live.used_ms.filter(|_| live.document.is_created() && !passing), *doc, cheap));
             }
         }
         with_runs.into_iter().for_each(|doc| self.end_due_runs(doc));

@@ -1,4 +1,4 @@
-//! Moving a long history to a peer that has none of it, as one snapshot and not as its changes.
+//! Moving a long history to a peer that has none of it or lacks much, as one snapshot and not as its changes.
 //!
 //! The snapshot is a fraction of their size, and is made and checked off the event loop. The pull that led to
 //! it waits meanwhile, and then fetches the rest. If anything goes wrong, that pull fetches everything.
@@ -9,6 +9,7 @@ use retract_store::Request;
 use serde_bytes::Bytes;
 
 use crate::jobs::{Built, Work};
+use crate::merge::{MergePlan, Merged};
 use crate::residency::Loading;
 use crate::wire::{DocMessage, Mark};
 use crate::{Action, DocId, Job, Node, PeerId};
@@ -16,6 +17,8 @@ use crate::{Action, DocId, Job, Node, PeerId};
 const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 /// In each direction. Each takes a snapshot's memory, and a second copy of the document for a while.
 const AT_ONCE: usize = 4;
+/// So many parts are on their way at once, for the sake of long links.
+const WINDOW_PARTS: usize = 8;
 const REPEAT_MS: u64 = 500;
 const ABANDON_MS: u64 = 10_000;
 
@@ -28,6 +31,10 @@ enum Stage {
     Checking,
     /// The document counts as loading until its snapshot is durable, so nothing is confirmed before then.
     Storing(Box<Built>),
+    /// For a copy that has something of its own. It waits for the document's other snapshot job.
+    Fetched(Vec<u8>),
+    Merging(MergePlan),
+    StoringMerged(MergePlan, Box<Merged>),
 }
 
 struct Incoming {
@@ -40,6 +47,9 @@ struct Outgoing {
     mark: Mark,
     /// `None` while the snapshot is being made.
     bytes: Option<Vec<u8>>,
+    /// How far the receiver has got, and how far parts have gone out.
+    asked: Option<u64>,
+    sent: usize,
     used_ms: u64,
 }
 
@@ -64,16 +74,21 @@ impl Node {
     // ---- The receiver's side ----
 
     /// Storing a snapshot erases what the disk had, so the copy must have nothing of value.
-    pub(crate) fn would_take_snapshot(&self, doc: DocId) -> bool {
+    fn would_take_snapshot(&self, doc: DocId) -> bool {
         let snapshotting = self.docs.get(&doc).is_none_or(|entry| entry.snapshot_job.is_some());
         let live = self.live.get(&doc).filter(|_| !snapshotting);
         live.is_some_and(|live| !live.document.is_created() && live.salvage.is_none() && !live.transfer_failed)
     }
 
+    /// What a laptop sends is checked against its owner's rights as it arrives, which a merge could not do.
+    pub(crate) fn wants_bulk(&self, doc: DocId, from: PeerId) -> bool {
+        self.would_take_snapshot(doc) || (self.would_merge(doc) && self.links.is_server(from))
+    }
+
     /// The answer to a pull was "that is a lot; take a snapshot". If there is no room now, the pull is repeated.
     pub(crate) fn on_bulky(&mut self, from: PeerId, doc: DocId) {
         let room = self.transfers.incoming.len() < AT_ONCE && !self.transfers.is_receiving(doc);
-        if room && self.pulls.is_fetching(doc) && self.would_take_snapshot(doc) {
+        if room && self.pulls.is_fetching(doc) && self.wants_bulk(doc, from) {
             let (mark, now_ms) = (self.mark(), self.now.steady_ms);
             let stage = Stage::Fetching { bytes: Vec::new(), asked_ms: now_ms, progress_ms: now_ms };
             self.transfers.incoming.insert(doc, Incoming { from, mark, stage });
@@ -82,9 +97,14 @@ impl Node {
     }
 
     pub(crate) fn on_part(&mut self, from: PeerId, doc: DocId, mark: Mark, (offset, total): (u64, u64), part: &[u8]) {
+        let merges = self.would_merge(doc) && self.links.is_server(from);
         let awaited = self.transfers.incoming.get_mut(&doc).filter(|it| (it.from, it.mark) == (from, mark));
         let Some(Incoming { stage, .. }) = awaited else { return };
         let Stage::Fetching { bytes, asked_ms, progress_ms } = stage else { return };
+        if total == 0 {
+            self.transfers.incoming.remove(&doc);
+            return;
+        }
         if offset != bytes.len() as u64 || bytes.len() + part.len() > MAX_SNAPSHOT_BYTES {
             return;
         }
@@ -92,7 +112,10 @@ impl Node {
         (*asked_ms, *progress_ms) = (self.now.steady_ms, self.now.steady_ms);
         // Asking for the part after the last lets the sender forget the snapshot.
         self.links.tell(from, doc, DocMessage::AskPart { mark, offset: bytes.len() as u64 });
-        if bytes.len() as u64 >= total {
+        if bytes.len() as u64 >= total && merges {
+            *stage = Stage::Fetched(std::mem::take(bytes));
+            self.advance_merge(doc);
+        } else if bytes.len() as u64 >= total {
             self.actions.push_back(Action::Work(Job(Work::Check { doc, bytes: std::mem::take(bytes) })));
             *stage = Stage::Checking;
         }
@@ -112,15 +135,58 @@ impl Node {
         self.residency.loading.insert(doc, Loading::default());
     }
 
-    pub(crate) fn on_snapshot_stored(&mut self, doc: DocId) {
-        let storing = |_: &DocId, incoming: &mut Incoming| matches!(incoming.stage, Stage::Storing(_));
-        let stored = self.transfers.incoming.extract_if(doc..=doc, storing).next();
-        if let Some((_, Incoming { from, stage: Stage::Storing(built), .. })) = stored {
-            self.counters.transfers += 1;
-            self.mending.insert(doc);
-            self.on_built(doc, *built);
-            self.consult(doc, from, 0);
+    /// Begins a merge that can begin, and gives up one that has lost its document.
+    fn advance_merge(&mut self, doc: DocId) {
+        let Some(mut incoming) = self.transfers.incoming.remove(&doc) else { return };
+        match &mut incoming.stage {
+            Stage::Fetched(_) if !self.would_merge(doc) => return,
+            Stage::Fetched(bytes) => {
+                if let Some(plan) = self.begin_merge(doc, bytes) {
+                    incoming.stage = Stage::Merging(plan);
+                }
+            }
+            Stage::Merging(plan) | Stage::StoringMerged(plan, _) if !self.is_merging(plan) => return,
+            _ => {}
         }
+        self.transfers.incoming.insert(doc, incoming);
+    }
+
+    pub(crate) fn on_merged(&mut self, plan: MergePlan, merged: Option<(Box<Merged>, Vec<u8>)>) {
+        if !self.is_merging(&plan) {
+            return;
+        }
+        let Some((merged, bytes)) = merged.filter(|_| self.would_merge(plan.doc)) else {
+            self.fail_transfer(plan.doc);
+            return self.end_merge(plan);
+        };
+        self.store_merged(plan, &merged, bytes);
+        self.transfers.incoming.entry(plan.doc).and_modify(|it| it.stage = Stage::StoringMerged(plan, merged));
+    }
+
+    pub(crate) fn on_snapshot_stored(&mut self, doc: DocId, through: u64) {
+        let storing = |_: &DocId, incoming: &mut Incoming| match &incoming.stage {
+            Stage::StoringMerged(plan, _) => plan.through == through,
+            stage => matches!(stage, Stage::Storing(_)),
+        };
+        let Some((_, Incoming { from, stage, .. })) = self.transfers.incoming.extract_if(doc..=doc, storing).next()
+        else {
+            return;
+        };
+        match stage {
+            Stage::Storing(built) => {
+                self.counters.transfers += 1;
+                self.mending.insert(doc);
+                self.on_built(doc, *built);
+            }
+            Stage::StoringMerged(plan, merged) => {
+                if !(self.is_merging(&plan) && self.would_merge(doc) && self.adopt_merged(doc, *merged).is_some()) {
+                    self.fail_transfer(doc);
+                }
+                self.end_merge(plan);
+            }
+            _ => unreachable!("only these are stored"),
+        }
+        self.consult(doc, from, 0);
     }
 
     fn fail_transfer(&mut self, doc: DocId) {
@@ -131,6 +197,7 @@ impl Node {
     pub(crate) fn review_transfers(&mut self) {
         let now_ms = self.now.steady_ms;
         self.transfers.outgoing.retain(|_, outgoing| now_ms - outgoing.used_ms < ABANDON_MS);
+        self.transfers.incoming.keys().copied().collect::<Vec<_>>().into_iter().for_each(|doc| self.advance_merge(doc));
         let mut failed = Vec::new();
         for (doc, Incoming { from, mark, stage }) in &mut self.transfers.incoming {
             let Stage::Fetching { bytes, asked_ms, progress_ms } = stage else { continue };
@@ -152,16 +219,27 @@ impl Node {
         if let Some(outgoing) = self.transfers.outgoing.get_mut(&(doc, from)).filter(|outgoing| outgoing.mark == mark) {
             outgoing.used_ms = used_ms;
             let Some(bytes) = &outgoing.bytes else { return };
-            match bytes.get(offset as usize..).filter(|rest| !rest.is_empty()) {
-                Some(rest) => {
-                    let part = Bytes::new(&rest[..rest.len().min(4 * self.tuning.slice_bytes)]);
-                    self.links.tell(from, doc, DocMessage::Part { mark, offset, total: bytes.len() as u64, part });
-                }
-                None => _ = self.transfers.outgoing.remove(&(doc, from)),
+            let (total, part_bytes) = (bytes.len() as u64, 4 * self.tuning.slice_bytes);
+            if offset >= total {
+                self.transfers.outgoing.remove(&(doc, from));
+                return;
             }
-        } else if let Some(live) = self.live.get_mut(&doc).filter(|_| offset == 0 && others < AT_ONCE) {
+            // The same question again means that a part was lost.
+            if outgoing.asked.replace(offset) == Some(offset) {
+                outgoing.sent = offset as usize;
+            }
+            let until = bytes.len().min(offset as usize + WINDOW_PARTS * part_bytes);
+            for part in bytes[outgoing.sent.min(until)..until].chunks(part_bytes) {
+                let (offset, part) = (outgoing.sent as u64, Bytes::new(part));
+                outgoing.sent += part.len();
+                self.links.tell(from, doc, DocMessage::Part { mark, offset, total, part });
+            }
+        } else if offset > 0 || !self.live.contains_key(&doc) {
+            // An empty snapshot says that there is none, so that the asker turns to another peer at once.
+            self.links.tell(from, doc, DocMessage::Part { mark, offset, total: 0, part: Bytes::new(&[]) });
+        } else if let Some(live) = self.live.get_mut(&doc).filter(|_| others < AT_ONCE) {
             live.touched_ms = used_ms;
-            self.transfers.outgoing.insert((doc, from), Outgoing { mark, bytes: None, used_ms });
+            self.transfers.outgoing.insert((doc, from), Outgoing { mark, bytes: None, asked: None, sent: 0, used_ms });
             let document = Box::new(live.document.clone());
             self.actions.push_back(Action::Work(Job(Work::Export { doc, to: from, mark, document })));
         }

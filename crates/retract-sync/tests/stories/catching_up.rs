@@ -162,3 +162,38 @@ fn a_long_history_reaches_an_empty_disk_as_a_snapshot_while_typing_goes_on() {
     cluster.start("cyd");
     assert_eq!(cluster.own_text("cyd", doc), "x".repeat(200) + &"y".repeat(20));
 }
+
+#[test]
+fn a_long_backlog_is_merged_from_a_snapshot_while_both_sides_type_and_outlives_a_power_loss() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { merge_operations: 100, slice_bytes: 20, ..Tuning::default() });
+    let doc = cluster.create("ada", "|");
+    cluster.read("cyd", doc).unwrap();
+    cluster.node("cyd").watch(doc).unwrap();
+    cluster.isolate("cyd");
+    for _ in 0..200 {
+        cluster.append_saved("ada", doc, "x");
+        cluster.append("cyd", doc, "clerk", None, "z");
+    }
+    cluster.heal();
+    for _ in 0..200 {
+        cluster.pass(10);
+        cluster.append("ada", doc, "lawyer", None, "y");
+        cluster.append("cyd", doc, "clerk", None, "w");
+    }
+    cluster.pass(1_000);
+    let text = cluster.own_text("ada", doc);
+    assert_eq!(["|", "x", "z", "y", "w"].map(|key| text.matches(key).count()), [1, 200, 200, 200, 200]);
+
+    let mut shown = "|".to_owned();
+    for patch in cluster.peer("cyd").changed.iter().flat_map(|changed| &changed.patches) {
+        shown.replace_range(patch.at.chars as usize..(patch.at + patch.delete).chars as usize, &patch.insert);
+    }
+    assert_eq!(shown, text);
+    for name in ["ada", "cyd"] {
+        assert_eq!(cluster.node(name).counters().transfers, 1);
+        cluster.isolate(name);
+        cluster.power_off(name);
+        cluster.start(name);
+        assert_eq!(cluster.own_text(name, doc), text);
+    }
+}

@@ -3,17 +3,26 @@
 use std::ops::Range;
 
 use crate::local::Lv;
-use crate::{Change, Document, Error, Head, Version};
+use crate::{Change, Document, Error, Hash, Head, Version};
 
 /// The changes that another replica lacks, parents first. Stays valid while the same `Document` value grows.
 #[derive(Clone, Debug)]
 pub struct Backlog {
     newest_first: Vec<Range<Lv>>,
+    /// A ring of the changes taken last. The next ones name those, whose hashes would otherwise be worked out twice.
+    taken: Vec<Option<(Lv, Hash)>>,
 }
+
+/// A parent that is further back than this is in an earlier block, so its hash is kept.
+const TAKEN: usize = 1024;
 
 impl Backlog {
     pub fn is_empty(&self) -> bool {
         self.newest_first.is_empty()
+    }
+
+    pub fn operations(&self) -> u64 {
+        self.newest_first.iter().map(|range| range.len() as u64).sum()
     }
 }
 
@@ -51,6 +60,28 @@ impl Document {
         changes.into_iter().rev().map(|change| self.history.id(change).head()).collect()
     }
 
+    /// Landmarks that also mark about where this history parted from `other`'s, however much it has grown since.
+    pub fn landmarks_shared_with(&self, other: &Self) -> Vec<Head> {
+        let (mut known, mut low, mut high) = (self.landmarks(), 0, self.history.graph.len);
+        while high - low > 1 {
+            let middle = low + (high - low) / 2;
+            let head = self.history.id(self.history.cheap_hash_near(middle, middle - low)).head();
+            if other.history.find_head(&head).is_ok() {
+                known.push(head);
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        known
+    }
+
+    /// A quick lower bound on a backlog's operations: those that arrived after all of `known`.
+    pub fn operations_after(&self, known: &[Head]) -> u64 {
+        let newest = known.iter().filter_map(|head| Some(self.history.find_head(head).ok()?.1)).max();
+        (self.history.graph.len - newest.map_or(0, |lv| lv + 1)).into()
+    }
+
     /// Every change here that is not among `known` or their ancestors. Unknown heads are ignored.
     pub fn backlog(&self, known: &[Head]) -> Backlog {
         let mut known: Vec<Lv> = known.iter().filter_map(|head| Some(self.history.find_head(head).ok()?.1)).collect();
@@ -58,15 +89,24 @@ impl Document {
         known.dedup();
         let mut newest_first = Vec::new();
         self.history.graph.beyond(&known, |_, range| newest_first.push(range));
-        Backlog { newest_first }
+        Backlog { newest_first, taken: Vec::new() }
     }
 
     /// Takes the next changes off a backlog: about `max_bytes`, and at least one.
     pub fn next_changes(&self, backlog: &mut Backlog, max_bytes: usize) -> Vec<Change> {
         let (mut changes, mut bytes) = (Vec::new(), 0);
+        if backlog.taken.is_empty() {
+            backlog.taken = vec![None; TAKEN.min(backlog.operations() as usize)];
+        }
+        let slots = backlog.taken.len();
         while let Some(range) = backlog.newest_first.last_mut().filter(|_| bytes < max_bytes.max(1)) {
             range.start = self.history.graph.change_of(range.start).end;
-            let change = self.history.encode(range.start - 1, |parent| self.history.hash(parent));
+            let hash_of = |parent: Lv| match backlog.taken[parent as usize % slots] {
+                Some((lv, hash)) if lv == parent => hash,
+                _ => self.history.hash(parent),
+            };
+            let (lv, change) = (range.start - 1, self.history.encode(range.start - 1, hash_of));
+            backlog.taken[lv as usize % slots] = Some((lv, change.id().hash));
             bytes += change.bytes().len();
             changes.push(change);
             if range.start >= range.end {
