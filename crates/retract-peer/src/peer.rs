@@ -101,9 +101,27 @@ impl Drop for Peer {
 }
 
 /// Lowers the calling thread's priority, so that on one core the event loop runs first. Only Linux sets it per thread.
+/// A thread that has the core keeps it for a slice of some milliseconds, so this also asks for the shortest slice,
+/// which kernels before 6.12 ignore.
 pub(crate) fn yield_to_typing() {
     #[cfg(target_os = "linux")]
-    rustix::process::nice(5).ok();
+    if let Ok(sched_nice) = rustix::process::nice(10) {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: 0,
+            sched_nice,
+            sched_priority: 0,
+            sched_runtime: 100_000,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        #[allow(unsafe_code)]
+        // SAFETY: The call only reads the attributes, which state their own size and outlive it.
+        unsafe {
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
 }
 
 async fn assemble(
