@@ -8,6 +8,7 @@ mod stranded;
 
 use crate::local::{Effect, Op, Ops, Slot, Slots, Target};
 use crate::state::{Cursor, Mark, MarkKind, OpSet, Point, Standing, Stretch};
+use crate::words::is_separator;
 use crate::{Document, Size};
 
 /// Passing this many fragments costs about as much as finding one from scratch.
@@ -96,7 +97,8 @@ impl Document {
         self.tree.get(stretch.at).measure(if stretch.visible { stretch.slots.len() } else { 0 })
     }
 
-    /// Up to `count` slots that show from a point on, when just the operations that `acts` accepts count.
+    /// Up to `count` slots that show from a point on, when just the operations that `acts` accepts count. They end
+    /// with the first that no word can hold.
     fn slots_from(
         &self,
         point: Point,
@@ -116,8 +118,14 @@ impl Document {
             let nth = move |step| Slot { chain, n: if forward { start + step } else { end - 1 - step } };
             (0..end - start).map(move |step| (nth(step), stretch.marks))
         });
-        let shown = cells.filter(|&(slot, marks)| self.shows_if(slot, marks, acts));
-        shown.take(count).map(|(slot, _)| slot).collect()
+        let mut shown = Vec::with_capacity(16);
+        for (slot, _) in cells.filter(|&(slot, marks)| self.shows_if(slot, marks, acts)).take(count) {
+            shown.push(slot);
+            if is_separator(self.history.char(slot)) {
+                break;
+            }
+        }
+        shown
     }
 
     /// The operations that wrote or marked a stretch's first and last slots: the oldest and the newest of each row.

@@ -9,7 +9,7 @@ use super::Touched;
 use crate::codec::{Reader, Sink};
 use crate::local::{Op, Ops, RunIx, Slot, Slots, Target};
 use crate::state::{MarkKind, OpSet, Standing};
-use crate::words::{is_letter, joined_at};
+use crate::words::{is_letter, is_separator, joined_at};
 use crate::{Document, Error, Head, Passage, RunId, Size};
 
 /// Changes on one line with no more than this many untouched characters between them read as one.
@@ -113,8 +113,8 @@ impl Document {
         let spell = |side: &Vec<Slot>| side.iter().map(|&slot| self.history.char(slot)).collect::<Vec<_>>();
         let [before, after] = sides.each_ref().map(spell);
         let (start, end) = (first.at.chars as usize, last.end(self).chars as usize);
-        let before_now: Vec<char> = self.slice(start.saturating_sub(WORD_REACH)..start).chars().rev().collect();
-        let after_now: Vec<char> = self.slice(end..end + WORD_REACH).chars().collect();
+        let before_now = to_word_end(|reach| self.slice(start.saturating_sub(reach)..start).chars().rev().collect());
+        let after_now = to_word_end(|reach| self.slice(end..end + reach).chars().collect());
         let (then, now) = (rest_of_words(&before, &after, &texts), rest_of_words(&before_now, &after_now, &texts));
         let [original, written, present] = [(0, &then), (1, &then), (2, &now)]
             .map(|(index, (head, tail))| [head.as_str(), &texts[index], tail].concat());
@@ -173,6 +173,12 @@ impl Document {
             Ok(Target { run, edits, own: false })
         }
     }
+}
+
+/// Enough characters from `nearest` to hold the rest of a word. Most passages end where a word does.
+fn to_word_end(nearest: impl Fn(usize) -> Vec<char>) -> Vec<char> {
+    let one = nearest(1);
+    if one.iter().copied().all(is_separator) { one } else { nearest(WORD_REACH) }
 }
 
 /// The untouched parts of the words in which a passage starts and ends, in any of its readings. The characters on both
