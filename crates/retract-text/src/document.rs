@@ -47,6 +47,12 @@ impl Document {
         Self::default()
     }
 
+    /// A copy for work in the past. It stays at the last version that it looked at, which saves the way back, and its
+    /// writes have no patches.
+    pub fn trailing_copy(&self) -> Self {
+        Self { trails: true, ..self.clone() }
+    }
+
     /// Whether the first change has arrived. A run's opening has no parents, so it can arrive earlier.
     pub fn is_created(&self) -> bool {
         self.history.created
@@ -112,8 +118,15 @@ impl Document {
 
     /// How the present text differs from that at `version`.
     pub fn hunks_since(&mut self, version: &Version) -> Result<Vec<Hunk>, Error> {
+        let mut hunks = self.rewrites_since(version)?;
+        hunks.retain(|hunk| hunk.removed != hunk.inserted);
+        Ok(hunks)
+    }
+
+    /// The same, with the words that were replaced by equal ones. An edit at `version` would not remove those.
+    pub fn rewrites_since(&mut self, version: &Version) -> Result<Vec<Hunk>, Error> {
         let cuts = self.cuts_at(version)?;
-        let hunks = self.hunks_undone_by(|document, watch| _ = document.look_at(cuts, watch));
+        let hunks = self.rewrites_undone_by(|document, watch| _ = document.look_at(cuts, watch));
         self.look_at_present();
         Ok(hunks)
     }

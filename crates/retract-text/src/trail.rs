@@ -70,7 +70,7 @@ impl Document {
         }
         let mut copy = self.trail.copy.take().unwrap_or_else(|| {
             self.trail.needed_at = self.history.graph.len;
-            Box::new(Self { trails: true, ..self.clone() })
+            Box::new(self.trailing_copy())
         });
         while copy.history.graph.len < self.history.graph.len {
             copy.adopt_next(&self.history);

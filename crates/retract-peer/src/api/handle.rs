@@ -122,7 +122,8 @@ impl Handle {
         self.read(|document| Ok(self.api.texts.at(self.doc, document, version)?)).await
     }
 
-    /// Runs `look`, which steps the document back to `version`, wherever that does not hold up typing.
+    /// Runs `look`, which steps the document back to `version`, wherever that does not hold up typing. It must not
+    /// count on being back at the present afterwards.
     pub async fn look_back<T: Send + 'static>(
         &self,
         version: &Version,
@@ -135,13 +136,13 @@ impl Handle {
         self.read(|document| Ok(is_far(document, version))).await
     }
 
-    /// Runs `work` off the event loop, on a copy that is made only when its turn has come.
+    /// Runs `work` off the event loop, on a [trailing copy](Document::trailing_copy) that is made only when its turn has come.
     pub async fn on_copy<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let turn = self.api.pace.turn(&self.caller).await;
-        let mut copy = self.read(|document| Ok(document.clone())).await?;
+        let mut copy = self.read(|document| Ok(document.trailing_copy())).await?;
         turn.off_loop(move || work(&mut copy)).await
     }
 }

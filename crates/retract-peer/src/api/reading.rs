@@ -1,18 +1,17 @@
 //! Reads that give a part of a document, so that a caller need not fetch it all.
 
-use std::collections::HashMap;
-
 use axum::response::{IntoResponse, Response};
 use retract_api::{
     Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, Search, Stretch, Writer,
 };
 use retract_prose::{Clause, ClauseError};
 use retract_text::{Document, Unit};
+use rustc_hash::FxHashMap;
 
 use super::extract::{Name, Params, Reply, check_name, page_size, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::views::{self, Side, Text};
+use super::views::{self, Side, Slice, Text};
 
 /// The present text with its outline.
 pub struct Outlined {
@@ -99,18 +98,29 @@ pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Rep
 pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Response> {
     let since = parse_version("since", &query.since)?;
     handle.await_version(&since, wait_ms(None)).await?;
-    let (version, unit) = (since.clone(), handle.unit);
-    let compare = move |document: &mut Document| {
-        let hunks = document.hunks_since(&version)?;
-        let hunks = views::hunks(hunks, unit, Side::Newer, &|range| document.slice(range));
+    let unit = handle.unit;
+    let reply = move |document: &Document, hunks, present: Slice| {
+        let hunks = views::hunks(hunks, unit, Side::Newer, present);
         Ok(Reply::ok(Changes { version: document.version().to_string(), hunks }).into_response())
     };
-    handle.look_back(&since, compare).await
+    if handle.is_far(&since).await? {
+        let compare = move |copy: &mut Document| {
+            let (present, hunks) = (Text::new(copy.text()), copy.hunks_since(&since)?);
+            reply(copy, hunks, &|range| present.slice(range))
+        };
+        return handle.on_copy(compare).await;
+    }
+    let compare = |document: &mut Document| {
+        let hunks = document.hunks_since(&since)?;
+        reply(document, hunks, &|range| document.slice(range))
+    };
+    handle.read(compare).await
 }
 
 pub async fn authorship(handle: Handle) -> Result<Response> {
-    let authorship = handle.read(|document| {
-        let (mut writers, mut indexes) = (Vec::new(), HashMap::new());
+    let unit = handle.unit;
+    let describe = move |document: &mut Document| {
+        let (mut writers, mut indexes) = (Vec::new(), FxHashMap::default());
         let stretch = |(size, run): (retract_text::Size, _)| {
             let writer = *indexes.entry(run).or_insert_with(|| {
                 let signature = document.signature(run).expect("a run that wrote text has begun");
@@ -118,11 +128,11 @@ pub async fn authorship(handle: Handle) -> Result<Response> {
                 writers.push(Writer { run: run.to_string(), author, kind });
                 writers.len() as u32 - 1
             });
-            Stretch { len: size.get(handle.unit), writer }
+            Stretch { len: size.get(unit), writer }
         };
         let stretches = document.authorship().into_iter().map(stretch).collect();
         Ok(Authorship { version: document.version().to_string(), stretches, writers })
-    });
-    let authorship = authorship.await?;
+    };
+    let authorship = handle.read(describe).await?;
     Ok(handle.compute(authorship.stretches.len() * 4, || Reply::ok(authorship).into_response()).await)
 }

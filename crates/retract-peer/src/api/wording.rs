@@ -108,7 +108,7 @@ impl Wording<'_> {
             return Ok((base, resolved));
         }
         let since = base.clone();
-        let since_base = self.handle.look_back(&base, move |document| Ok(document.hunks_since(&since)?)).await?;
+        let since_base = self.handle.look_back(&base, move |document| Ok(document.rewrites_since(&since)?)).await?;
         match resolved.first_stale(&since_base) {
             None => Ok((base, resolved)),
             Some(_) if only_quotes => self.place_in_present().await,

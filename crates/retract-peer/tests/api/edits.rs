@@ -70,6 +70,19 @@ fn staleness_is_judged_on_the_passage() {
 }
 
 #[test]
+fn a_quote_of_words_that_were_changed_and_changed_back_replaces_them() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    let (run, base) = (agent.open_run(&doc), agent.version(&doc));
+    ada.replace(&doc, None, "30 days", "45 days").ok();
+    cluster.person(0, "ben").replace(&doc, None, "45 days", "30 days").ok();
+    let edits = json!([{"find": "30 days", "replace": "60 days"}]);
+    agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": edits})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("30", "60"));
+}
+
+#[test]
 fn a_whole_text_changes_only_its_own_words() {
     let cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);

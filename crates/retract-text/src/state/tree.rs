@@ -327,6 +327,10 @@ impl Tree {
 
     /// Chooses the fragments that hold some slots, and returns their leaves. Each must then be taken and put back.
     pub(super) fn choose(&mut self, spans: &[Slots], in_order: bool) -> SmallVec<[u32; 16]> {
+        // Looking a span up costs about as much as revising four fragments.
+        if spans.len() > 16 && spans.len() > self.leaves.len() * LEAF / 4 {
+            return self.choose_all();
+        }
         let mut parts = SmallVec::<[(u32, Slots); 16]>::with_capacity(spans.len() + spans.len() / 2);
         for &slots in spans.iter().filter(|slots| !slots.is_empty()) {
             self.homes.each_part(slots, |leaf, part| parts.push((leaf, part)));
@@ -361,6 +365,16 @@ impl Tree {
         }
         if in_order {
             leaves.sort_by_cached_key(|&leaf| self.order(Cursor { leaf, index: 0 }));
+        }
+        leaves
+    }
+
+    fn choose_all(&mut self) -> SmallVec<[u32; 16]> {
+        let (mut leaves, mut leaf) = (SmallVec::with_capacity(self.leaves.len()), 0);
+        while leaf != NONE {
+            self.leaves[leaf as usize].chosen = ((1_u64 << self.leaf_mut(leaf).len()) - 1) as u32;
+            leaves.push(leaf);
+            leaf = self.leaves[leaf as usize].next;
         }
         leaves
     }

@@ -78,9 +78,15 @@ impl<'a> Watch<'a> {
 impl Document {
     /// Runs `step_back`, which must settle once, and describes the way from the text after it to that before.
     pub(crate) fn hunks_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
+        let mut hunks = self.rewrites_undone_by(step_back);
+        hunks.retain(|hunk| hunk.removed != hunk.inserted);
+        hunks
+    }
+
+    /// The same, with the hunks that put new characters in the place of equal ones.
+    pub(crate) fn rewrites_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
         let mut hunks = Vec::new();
         step_back(self, &mut Watch::Hunks(&mut hunks, Size::default()));
-        hunks.retain(|hunk| hunk.removed != hunk.inserted);
         hunks
     }
 }
