@@ -7,8 +7,8 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-/// A save crosses two peers and comes back, so it waits for three ticks at most.
-const TICK: Duration = Duration::from_millis(3);
+/// A save crosses two peers and comes back, so it takes three or four ticks. Shorter ones cost more packets.
+const TICK: Duration = Duration::from_micros(2_300);
 /// How long a tick waits for its commit. The answers that a slower one holds up leave with a later tick.
 pub const COMMIT_WAIT: Duration = Duration::from_millis(1);
 /// Changes a second. With fewer, most ticks would have nothing to gather.
