@@ -22,7 +22,8 @@ const AUTHORS: usize = 100;
 /// The first so many authors are with the peer that is cut off.
 const CUT_OFF: usize = AUTHORS / 3;
 const KEY_EVERY: Duration = Duration::from_millis(5);
-const FIGURES: [&str; 5] = ["All replicas agree, s", "Echo p50, ms", "Echo p99, ms", "Worst, ms", "Typists who had to reconnect"];
+const FIGURES: [&str; 5] =
+    ["All replicas agree, s", "Echo p50, ms", "Echo p99, ms", "Worst, ms", "Typists who had to reconnect"];
 
 #[derive(clap::Args)]
 pub struct Options {

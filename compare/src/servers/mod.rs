@@ -21,7 +21,7 @@ pub use launch::serve_y_sweet;
 use trial::{Load, trial};
 
 const MOST_WAIT_MS: f64 = 20.0;
-const HOT: Load = Load { documents: 1, typists: 100, rate: 2_000.0, time: Duration::ZERO };
+const HOT: Load = Load { documents: 1, typists: 100, rate: 2_000.0, warm_up: Duration::ZERO, time: Duration::ZERO };
 const FIRM: Load = Load { documents: 200, typists: 3, ..HOT };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -43,11 +43,14 @@ pub struct Options {
     #[arg(long, default_value_t = 3)]
     repeats: usize,
     /// How long each trial is measured, after its warm-up.
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 4)]
     seconds: u64,
     /// Makes one trial of the 200 documents at this rate, and does not search for the highest.
     #[arg(long)]
     rate: Option<f64>,
+    /// Makes that trial on the one hot document instead.
+    #[arg(long, requires = "rate")]
+    hot: bool,
     /// The first of the three cores for servers. The typists get the others.
     #[arg(long, default_value_t = 0)]
     core: usize,
@@ -58,10 +61,24 @@ impl Server {
         if self == Self::Retract { 3 } else { 1 }
     }
 
+    /// Node's compiler shares the server's one core, and holds it up for tens of milliseconds until it is done.
+    fn warm_up(self) -> Duration {
+        Duration::from_secs(if matches!(self, Self::Hocuspocus | Self::HocuspocusBatching) { 8 } else { 2 })
+    }
+
+    /// Where the search begins. If this fails, it goes down.
+    fn first_rate(self) -> f64 {
+        match self {
+            Self::Retract => 48_000.0,
+            Self::YSweet => 16_000.0,
+            Self::Hocuspocus | Self::HocuspocusBatching => 4_000.0,
+        }
+    }
+
     /// The 99th percentile of the waits in a trial on a fresh server, in milliseconds. A keystroke that never shows
     /// counts as infinitely slow, and a wrong text is an error.
     fn wait(self, options: &Options, load: Load) -> Result<f64> {
-        let load = Load { time: Duration::from_secs(options.seconds), ..load };
+        let load = Load { warm_up: self.warm_up(), time: Duration::from_secs(options.seconds), ..load };
         let running = Running::start(self, options)?;
         let runtime = launch::runtime_beside(options.core..options.core + 3)?;
         let outcome = match self {
@@ -81,11 +98,15 @@ impl Server {
         Ok(outcome.p99)
     }
 
-    /// Doubles the rate until the wait is too long twice running, then halves the gap three times.
+    /// Doubles the rate until it fails, then halves the gap three times. A rate fails if the wait is too long twice
+    /// running, since one stall of the machine is enough to spoil a trial.
     fn highest_rate(self, options: &Options) -> Result<f64> {
-        let holds = |rate| Ok::<_, anyhow::Error>(self.wait(options, Load { rate, ..FIRM })? <= MOST_WAIT_MS);
-        let (mut good, mut bad) = (0.0, 2_000.0 * self.cores() as f64);
-        while holds(bad)? || holds(bad)? {
+        let holds = |rate| -> Result<bool> {
+            let wait = || self.wait(options, Load { rate, ..FIRM });
+            Ok(wait()? <= MOST_WAIT_MS || wait()? <= MOST_WAIT_MS)
+        };
+        let (mut good, mut bad) = (0.0, self.first_rate());
+        while holds(bad)? {
             (good, bad) = (bad, 2.0 * bad);
         }
         for _ in 0..3 {
@@ -100,10 +121,8 @@ impl Server {
 pub fn run(options: &Options) -> Result<bool> {
     let mut rows: Vec<_> = crate::or_all(&options.only).iter().map(|server| (*server, Samples::default())).collect();
     if let Some(rate) = options.rate {
-        return rows
-            .iter()
-            .try_for_each(|(server, _)| server.wait(options, Load { rate, ..FIRM }).map(drop))
-            .map(|()| true);
+        let load = Load { rate, ..if options.hot { HOT } else { FIRM } };
+        return rows.iter().try_for_each(|(server, _)| server.wait(options, load).map(drop)).map(|()| true);
     }
     for _ in 0..options.repeats {
         for (server, samples) in &mut rows {

@@ -9,8 +9,6 @@ use tokio::time::{Instant, sleep_until};
 
 use super::usage::Usage;
 
-/// Lets a JIT compiler and the allocators settle.
-const WARM_UP: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -20,6 +18,8 @@ pub struct Load {
     pub typists: usize,
     /// Keystrokes a second in all, shared among documents by Zipf's law.
     pub rate: f64,
+    /// Typed but not measured, so that a JIT compiler and the allocators can settle.
+    pub warm_up: Duration,
     pub time: Duration,
 }
 
@@ -54,7 +54,7 @@ fn schedules(load: Load) -> Vec<Arc<Schedule>> {
     let weights: f64 = (1..=load.documents).map(|rank| 1.0 / rank as f64).sum();
     let mut poisson = |rate: f64| {
         let times = std::iter::successors(Some(0.0), |time| Some(time - (1.0 - rng.f64()).ln() / rate));
-        times.skip(1).map(Duration::from_secs_f64).take_while(|time| *time < WARM_UP + load.time).collect()
+        times.skip(1).map(Duration::from_secs_f64).take_while(|time| *time < load.warm_up + load.time).collect()
     };
     let each = |rank: usize| load.rate / weights / (rank * load.typists) as f64;
     (1..=load.documents).map(|rank| Arc::new((0..load.typists).map(|_| poisson(each(rank))).collect())).collect()
@@ -116,14 +116,14 @@ pub async fn trial(service: impl Service, load: Load) -> Result<Outcome> {
         documents.push((name, links));
     }
     let start = Instant::now() + Duration::from_millis(200);
-    let end = start + WARM_UP + load.time + GRACE;
+    let end = start + load.warm_up + load.time + GRACE;
     let mut tasks = Vec::new();
     for ((_, links), schedule) in documents.iter_mut().zip(&schedules) {
         let spawn = |(typist, link)| tokio::spawn(type_keys(link, typist, schedule.clone(), start, end));
         tasks.extend(links.drain(..).enumerate().map(spawn));
     }
-    sleep_until(start + WARM_UP).await;
-    let usage = Usage::until(start + WARM_UP + load.time).await?;
+    sleep_until(start + load.warm_up).await;
+    let usage = Usage::until(start + load.warm_up + load.time).await?;
     let finished = futures_util::future::try_join_all(tasks).await?;
 
     let mut waits = Vec::new();
@@ -132,7 +132,7 @@ pub async fn trial(service: impl Service, load: Load) -> Result<Outcome> {
             if seen.iter().any(|(times, _)| times[typist].len() < keys.len()) {
                 return Ok(Outcome { median: f64::INFINITY, p99: f64::INFINITY, usage });
             }
-            let measured = keys.iter().enumerate().filter(|(_, due)| **due >= WARM_UP);
+            let measured = keys.iter().enumerate().filter(|(_, due)| **due >= load.warm_up);
             waits.extend(measured.filter_map(|(index, due)| {
                 seen.iter().map(|(times, _)| times[typist][index].saturating_sub(*due)).max()
             }));
