@@ -72,8 +72,6 @@ pub struct Hello {
     pub sparse: bool,
     /// For a writer that keeps no mirror. It gets no text and no news of others, only its answers, without `version`.
     pub write_only: bool,
-    /// Accepts an [`Elsewhere`] with a `relay` in place of the welcome, if the document is crowded.
-    pub relay: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -91,19 +89,10 @@ pub struct Welcome {
     pub read_only: bool,
 }
 
-/// This peer has stopped holding the document: connect again, to any peer. Or it asks the client to use a relay.
+/// This peer has stopped holding the document. Connect again, to any peer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Elsewhere {
     pub replicas: Vec<Replica>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub relay: Option<Relay>,
-}
-
-/// Connect to `{url}/v1/docs/{doc}/live?replica={replica}`. If that fails, go back to a replica without `relay`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Relay {
-    pub url: String,
-    pub replica: String,
 }
 
 /// Opens a run. When an edit fails with `run_closed`, open another and send the edit again in it.

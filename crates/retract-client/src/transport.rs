@@ -265,6 +265,6 @@ pub(crate) async fn refusal(url: &str, response: Response) -> Error {
     }
 }
 
-pub(crate) fn is_secure(url: &str) -> bool {
+fn is_secure(url: &str) -> bool {
     url.starts_with("https:")
 }

@@ -14,7 +14,7 @@ export interface Span {
 }
 
 export type ClientMessage =
-  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean; sparse: true; relay: boolean } }
+  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean; sparse: true } }
   | { open: { n: number; automatic: true } }
   | { edit: { n: number; run: string; base: string; splices: Splice[] } }
   | { undo: Span & { n: number; run: string; base: string; redo: boolean } }
@@ -53,16 +53,10 @@ export interface Presence {
   cursor: Cursor | null;
 }
 
-/** A peer that passes the connection on to a crowded `replica`. */
-export interface Relay {
-  url: string;
-  replica: string;
-}
-
 /** Exactly one field is set. */
 export interface PeerMessage {
   welcome?: Welcome;
-  elsewhere?: { replicas: Replica[]; relay?: Relay };
+  elsewhere?: { replicas: Replica[] };
   opened?: { n: number; run: string };
   change?: Change;
   saved?: { n: number };

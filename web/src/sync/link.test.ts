@@ -18,8 +18,6 @@ class FakeSocket {
 }
 
 let link: Link;
-/** For each connection, whether its hello accepted a relay. */
-let offers: boolean[];
 const socket = () => FakeSocket.all.at(-1)!;
 
 /** Lets the newest connection come up, and sends an edit on it. */
@@ -32,11 +30,9 @@ function edit(): void {
 beforeEach(() => {
   vi.useFakeTimers();
   vi.stubGlobal("WebSocket", FakeSocket);
-  vi.stubGlobal("location", { protocol: "http:" });
   FakeSocket.all = [];
-  offers = [];
   const client = { peers: ["http://a", "http://b", "http://c"] } as unknown as Client;
-  link = new Link(client, "/live", { opened: (relay) => offers.push(relay), received() {}, lost() {} });
+  link = new Link(client, "/live", { opened() {}, received() {}, lost() {} });
 });
 
 afterEach(() => {
@@ -65,13 +61,4 @@ test("a busy peer is kept for as long as it says anything", () => {
   socket().onmessage!({ data: '{"change":{"n":1,"run":"r","author":"ada","patches":[]}}' });
   vi.advanceTimersByTime(2000);
   expect(FakeSocket.all).toHaveLength(1);
-});
-
-test("a relay that a crowded replica names is tried once, and if it fails the next replica serves directly", () => {
-  socket().onopen!();
-  socket().onmessage!({ data: '{"elsewhere":{"replicas":[],"relay":{"url":"http://r","replica":"a1"}}}' });
-  expect(socket().url).toBe("ws://r/v1/live?replica=a1");
-  vi.advanceTimersByTime(3100);
-  socket().onopen!();
-  expect([socket().url, offers]).toEqual(["ws://b/v1/live", [true, false]]);
 });

@@ -1,7 +1,7 @@
 // A WebSocket to one replica at a time, which notices silence and moves on to the next.
 
 import type { Client } from "../api/client";
-import type { ClientMessage, PeerMessage, Relay } from "../api/live";
+import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Replica } from "../api/types";
 import { Patience } from "./patience";
 
@@ -16,8 +16,7 @@ const MOST_BACKOFF_MS = 2000;
 const CHARS_PER_MS = 100;
 
 export interface LinkEvents {
-  /** `relay`: the peer may name a relay in place of its welcome. */
-  opened(relay: boolean): void;
+  opened(): void;
   received(messages: PeerMessage[]): void;
   lost(): void;
 }
@@ -34,18 +33,11 @@ export interface Wire {
   readonly exhausted: boolean;
 }
 
-/** A browser refuses plain connections from a secure page, by throwing. */
-function isUsable(url: string): boolean {
-  return (location.protocol === "https:" ? /^https:/ : /^https?:/).test(url);
-}
-
 export class Link implements Wire {
   private socket?: WebSocket;
   private peers: string[];
   private failures = 0;
   private quiet = 0;
-  /** Not from when a relay is tried until a connection has worked, since the relay may be out of this browser's reach. */
-  private takesRelay = true;
   private retry?: ReturnType<typeof setTimeout>;
   private mostQuiet = DEAD_TICKS;
   private readonly patience = new Patience();
@@ -67,15 +59,14 @@ export class Link implements Wire {
     return this.failures >= this.peers.length;
   }
 
-  private dial(relay?: Relay): void {
-    const [url, query] = relay ? [relay.url, `?replica=${encodeURIComponent(relay.replica)}`] : [this.peers[0]!, ""];
-    const socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1${this.route}${query}`);
+  private dial(): void {
+    const socket = new WebSocket(`${this.peers[0]!.replace(/^http/, "ws")}/v1${this.route}`);
     this.socket = socket;
     this.quiet = 0;
     this.mostQuiet = DEAD_TICKS;
     socket.onopen = () => {
       this.mostQuiet = SLOW_TICKS;
-      this.events.opened(this.takesRelay);
+      this.events.opened();
     };
     socket.onclose = () => this.drop();
     socket.onmessage = ({ data }: MessageEvent<string>) => this.read(data);
@@ -91,10 +82,7 @@ export class Link implements Wire {
     const { welcome, elsewhere } = messages[0] ?? {};
     if (elsewhere) {
       this.learn(elsewhere.replicas);
-      if (elsewhere.relay) this.takesRelay = false;
-      if (!elsewhere.relay || !isUsable(elsewhere.relay.url)) return this.drop();
-      this.hangUp();
-      return this.dial(elsewhere.relay);
+      return this.drop();
     }
     if (welcome) {
       this.learn(welcome.replicas);
@@ -106,7 +94,9 @@ export class Link implements Wire {
   }
 
   private learn(replicas: Replica[]): void {
-    const urls = replicas.map((replica) => replica.url).filter(isUsable);
+    // A browser refuses plain connections from a secure page, by throwing.
+    const usable = location.protocol === "https:" ? /^https:/ : /^https?:/;
+    const urls = replicas.map((replica) => replica.url).filter((url) => usable.test(url));
     this.peers = [...new Set([this.peers[0]!, ...urls, ...this.peers])];
   }
 
@@ -140,7 +130,6 @@ export class Link implements Wire {
 
   settle(): void {
     this.failures = 0;
-    this.takesRelay = true;
     this.mostQuiet = DEAD_TICKS;
   }
 

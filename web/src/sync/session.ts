@@ -146,11 +146,9 @@ export class Session implements LinkEvents {
     clearTimeout(this.timer);
   }
 
-  opened(relay = false): void {
+  opened(): void {
     const stale = this.wire.exhausted;
-    this.wire.send({
-      hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true, relay },
-    });
+    this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true } });
   }
 
   lost(): void {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use reqwest::{StatusCode, Upgraded, header};
-use retract_api::live::{ClientMessage, Elsewhere, Hello, PeerMessage, Relay, Welcome};
+use retract_api::live::{ClientMessage, Hello, PeerMessage, Welcome};
 use retract_api::{self as api, Code};
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
@@ -13,20 +13,13 @@ use tokio_tungstenite::tungstenite::handshake::client::generate_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
-use crate::transport::{Request, Retry, is_secure, refusal};
+use crate::transport::{Request, Retry, refusal};
 use crate::{Doc, Error, Result};
 
 /// A peer speaks at least every 5 s.
 const SILENCE: Duration = Duration::from_secs(12);
 /// The default of 128 KiB is cleared before every read, which costs more than parsing a keystroke.
 const READ_BUFFER_BYTES: usize = 8 << 10;
-/// After this a client goes back to the replica that named the relay.
-const RELAY_WAIT: Duration = Duration::from_secs(1);
-
-enum Greeting {
-    Welcome(Box<(Welcome, Sender, Receiver)>),
-    Relay(Relay),
-}
 
 pub struct Sender {
     sink: SplitSink<WebSocketStream<Upgraded>, Message>,
@@ -42,11 +35,10 @@ pub struct Receiver {
 }
 
 impl Doc {
-    /// Connects to a replica, whichever peer the client started with, or to the relay that a crowded one names. The
-    /// client fills in `hello.token` and `hello.relay`.
+    /// Connects to a replica, whichever peer the client started with. The client fills in `hello.token`.
     pub async fn live(&self, hello: Hello) -> Result<(Welcome, Sender, Receiver)> {
-        let hello = Hello { token: self.transport.token.to_string(), ..hello };
-        self.transport.persist(Retry::Anywhere, |url| self.enter(url, &hello)).await
+        let hello = ClientMessage::Hello(Hello { token: self.transport.token.to_string(), ..hello });
+        self.transport.persist(Retry::Anywhere, |url| self.greet(url, &hello)).await
     }
 
     /// After a lost connection: tries that peer last from now on.
@@ -54,54 +46,26 @@ impl Doc {
         self.transport.demote(url);
     }
 
-    async fn enter(&self, url: String, hello: &Hello) -> Result<(Welcome, Sender, Receiver)> {
-        let (direct, mut greeting) =
-            (Hello { relay: false, ..hello.clone() }, Hello { relay: !self.transport.fixed, ..hello.clone() });
-        loop {
-            let relay = match self.greet(&url, None, &greeting).await? {
-                Greeting::Welcome(connection) => return Ok(*connection),
-                Greeting::Relay(relay) if greeting.relay => relay,
-                Greeting::Relay(_) => return Err(Error::Invalid(format!("{url} did not answer the hello"))),
-            };
-            match timeout(RELAY_WAIT, self.greet(&url, Some(&relay), &direct)).await {
-                Ok(Ok(Greeting::Welcome(connection))) => return Ok(*connection),
-                _ => greeting.relay = false,
+    async fn greet(&self, url: String, hello: &ClientMessage) -> Result<(Welcome, Sender, Receiver)> {
+        let (mut sender, mut receiver) = self.upgrade(&url).await?;
+        sender.send([hello]).await?;
+        match receiver.next().await? {
+            PeerMessage::Welcome(welcome) => {
+                self.learn(&welcome.replicas);
+                Ok((*welcome, sender, receiver))
             }
+            PeerMessage::Elsewhere(elsewhere) => {
+                self.learn(&elsewhere.replicas);
+                self.transport.urls().sort_by_key(|url| !elsewhere.replicas.iter().any(|replica| replica.url == *url));
+                Err(api::Error::new(Code::Unavailable, format!("{url} holds no copy of this document")).into())
+            }
+            PeerMessage::Error(failure) => Err(failure.error.into()),
+            _ => Err(Error::Invalid(format!("{url} did not answer the hello"))),
         }
     }
 
-    async fn greet(&self, url: &str, relay: Option<&Relay>, hello: &Hello) -> Result<Greeting> {
-        let (mut sender, mut receiver) = self.upgrade(url, relay).await?;
-        sender.send([&ClientMessage::Hello(hello.clone())]).await?;
-        loop {
-            return match receiver.next().await? {
-                PeerMessage::Welcome(welcome) => {
-                    self.learn(&welcome.replicas);
-                    Ok(Greeting::Welcome(Box::new((*welcome, sender, receiver))))
-                }
-                PeerMessage::Elsewhere(Elsewhere { relay: Some(relay), .. }) => Ok(Greeting::Relay(relay)),
-                PeerMessage::Elsewhere(Elsewhere { replicas, .. }) => {
-                    self.learn(&replicas);
-                    self.transport.urls().sort_by_key(|url| !replicas.iter().any(|replica| replica.url == *url));
-                    Err(api::Error::new(Code::Unavailable, format!("{url} holds no copy of this document")).into())
-                }
-                PeerMessage::Error(failure) => Err(failure.error.into()),
-                PeerMessage::Pong {} => continue,
-                _ => Err(Error::Invalid(format!("{url} did not answer the hello"))),
-            };
-        }
-    }
-
-    /// A connection through a relay still goes by the replica's `url`, so that losing it leads to another replica.
-    async fn upgrade(&self, url: &str, relay: Option<&Relay>) -> Result<(Sender, Receiver)> {
-        let route = Request::get(&["docs", self.id(), "live"]);
-        let request = self.transport.http.get(match relay {
-            Some(relay) if is_secure(&relay.url) != is_secure(url) => {
-                return Err(Error::Invalid(format!("{} and {url} differ in their use of TLS", relay.url)));
-            }
-            Some(relay) => format!("{}{}", relay.url, route.query(&[("replica", &relay.replica)]).path()),
-            None => format!("{url}{}", route.path()),
-        });
+    async fn upgrade(&self, url: &str) -> Result<(Sender, Receiver)> {
+        let request = self.transport.http.get(format!("{url}{}", Request::get(&["docs", self.id(), "live"]).path()));
         let request = request
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, "websocket")

@@ -4,7 +4,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use retract_sync::{DocId, PeerId};
+use retract_sync::DocId;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -24,16 +24,12 @@ pub fn split_path(path: &str) -> Option<(Result<DocId>, &str)> {
 pub async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
     let Some((doc, call)) = split_path(parts.uri.path()) else { return Ok(None) };
     let doc = doc?;
-    let mut route = api.core.peek(|node| node.route(doc));
+    let route = api.core.peek(|node| node.route(doc));
     if route.local {
         return Ok(None);
     }
     if parts.extensions.get::<Forwarded>().is_some() {
         return Ok(Some(StatusCode::MISDIRECTED_REQUEST.into_response()));
-    }
-    // A crowded replica that sends a client here has it name the way back.
-    if let Some(asked) = parts.uri.query().filter(|_| call == "live").and_then(|query| query.strip_prefix("replica=")) {
-        route.peers.splice(..0, u64::from_str_radix(asked, 16).map(PeerId));
     }
     let request = Request::from_parts(parts.clone(), with_key(call, body).unwrap_or_else(|| body.clone()));
     match api.core.forward(&route.peers, request, repeat(&parts.method, call, body)).await {

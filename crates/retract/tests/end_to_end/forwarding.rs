@@ -1,6 +1,6 @@
 //! Requests to a peer that holds no copy of the document.
 
-use retract_client::{api, live};
+use retract_client::api::{self, live};
 
 use crate::cluster::{Cluster, SOON, replace};
 
@@ -14,12 +14,6 @@ async fn placed(cluster: &Cluster) -> (String, Vec<usize>, usize) {
     (about.id, replicas, outsider)
 }
 
-async fn hear(receiver: &mut live::Receiver, insert: &str) -> retract_client::Result<()> {
-    let typed = |message| matches!(message, live::PeerMessage::Change(change) if change.patches.iter().any(|patch| patch.insert == insert));
-    while !typed(receiver.next().await?) {}
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_live_socket_works_through_a_peer_without_a_copy() {
     let cluster = Cluster::start(5).await;
@@ -30,7 +24,8 @@ async fn a_live_socket_works_through_a_peer_without_a_copy() {
     assert!(welcome.replicas.iter().any(|replica| replica.peer == welcome.peer));
 
     replace(&cluster.only(replicas[2], "Kim").doc(&id), "30", "60").await;
-    hear(&mut receiver, "60").await.unwrap();
+    let typed = |message| matches!(message, live::PeerMessage::Change(change) if change.patches.iter().any(|patch| patch.insert == "60"));
+    while !typed(receiver.next().await.unwrap()) {}
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -45,29 +40,4 @@ async fn a_request_is_answered_whichever_replica_has_gone_silent() {
         assert_eq!(doc.read().await.unwrap().text, "Pay within 60 days.");
         replace(&doc, "60", "45").await;
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_crowded_replica_sends_new_clients_through_a_relay_and_takes_them_back_when_it_dies() {
-    let mut cluster = Cluster::start(4).await;
-    let (id, replicas, relay) = placed(&cluster).await;
-    let doc = cluster.client(replicas[0], "Lee").doc(&id);
-    let mut connections = Vec::new();
-    for _ in 0..12 {
-        connections.push(doc.live(live::Hello::default()).await.unwrap());
-    }
-    assert!(connections.iter().all(|(welcome, ..)| welcome.peer == connections[0].0.peer));
-    replace(&doc, "30", "60").await;
-    for (_, _, receiver) in &mut connections {
-        hear(receiver, "60").await.unwrap();
-    }
-
-    cluster.kill([relay]);
-    connections.push(doc.live(live::Hello::default()).await.unwrap());
-    replace(&doc, "60", "45").await;
-    let mut alive = Vec::new();
-    for (_, _, receiver) in &mut connections {
-        alive.push(hear(receiver, "45").await.is_ok());
-    }
-    assert_eq!(alive, [[true; 8].as_slice(), &[false; 4], &[true]].concat());
 }

@@ -19,8 +19,6 @@ pub struct Client {
     pub unit: Unit,
     pub sparse: bool,
     pub write_only: bool,
-    /// It comes through another peer.
-    pub tunnelled: bool,
     pub answers: VecDeque<Answer>,
     pub unsaved: VecDeque<Unsaved>,
     /// Its latest presence message, for those who join later.
@@ -42,14 +40,13 @@ pub struct Unsaved {
 }
 
 impl Client {
-    pub fn new(outbox: Arc<Outbox>, caller: Caller, hello: &Hello, tunnelled: bool) -> Self {
+    pub fn new(outbox: Arc<Outbox>, caller: Caller, hello: &Hello) -> Self {
         Self {
             outbox,
             caller,
             unit: views::unit(hello.unit),
             sparse: hello.sparse,
             write_only: hello.write_only,
-            tunnelled,
             answers: VecDeque::new(),
             unsaved: VecDeque::new(),
             presence: None,

@@ -12,7 +12,6 @@ mod post;
 mod rooms;
 mod session;
 mod socket;
-mod steer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +20,7 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use bytes::Bytes;
 use hyper::upgrade::OnUpgrade;
-use retract_api::live::{ClientMessage, Hello, PeerMessage};
+use retract_api::live::{ClientMessage, Hello};
 use retract_api::{Code, Read};
 use retract_sync::DocId;
 use tokio::time::{sleep, timeout};
@@ -33,7 +32,7 @@ use super::extract::Caller;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::{Api, relay};
-use crate::{Forwarded, now_ms};
+use crate::now_ms;
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// How long a closing connection gets to take its last lines.
@@ -51,11 +50,11 @@ pub(super) async fn connect(State(api): State<Api>, request: Request) -> Result<
     {
         return Ok(response);
     }
-    tokio::spawn(serve(api, doc, upgrade, parts.extensions.get::<Forwarded>().is_some()));
+    tokio::spawn(serve(api, doc, upgrade));
     Ok(accepted)
 }
 
-async fn serve(api: Api, doc: Result<DocId>, upgrade: OnUpgrade, tunnelled: bool) {
+async fn serve(api: Api, doc: Result<DocId>, upgrade: OnUpgrade) {
     let Ok(stream) = upgrade.await else { return };
     let (outbox, mut frames) = socket::open(stream, api.core.rooms().post.clone()).await;
     let read = async {
@@ -63,14 +62,7 @@ async fn serve(api: Api, doc: Result<DocId>, upgrade: OnUpgrade, tunnelled: bool
         let Some(first) = first.map_err(|_| Failure::new(Code::Unauthorized, "no hello came"))?? else { return Ok(()) };
         let (hello, rest) = first.split_once('\n').unwrap_or((&first, ""));
         let (handle, hello) = greet(api.clone(), doc?, hello).await?;
-        if hello.relay
-            && !tunnelled
-            && let Some(elsewhere) = Box::pin(steer::steer(&api.core, handle.doc)).await
-        {
-            outbox.send(&PeerMessage::Elsewhere(elsewhere));
-            return Ok(());
-        }
-        Session::join(handle, hello, tunnelled, outbox.clone()).await?.run(rest, &mut frames).await
+        Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
     };
     tokio::select! {
         biased;

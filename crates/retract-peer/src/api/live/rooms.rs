@@ -59,7 +59,6 @@ struct Room {
     clients: Vec<Client>,
     /// The version that every client's mirror has reached, as a field of a change.
     version: Arc<str>,
-    turned_away: usize,
 }
 
 impl Room {
@@ -116,7 +115,7 @@ impl Rooms {
     pub fn flush(&self) {
         let State { rooms, answering, .. } = &mut *self.state();
         for doc in answering.drain(..) {
-            let Some(Room { clients, version, .. }) = rooms.get_mut(&doc) else { continue };
+            let Some(Room { clients, version }) = rooms.get_mut(&doc) else { continue };
             clients.iter_mut().for_each(|client| client.send_answers(client.answers.len(), version));
         }
     }
@@ -127,7 +126,7 @@ impl Rooms {
         let Some(Room { clients, .. }) = state.rooms.get(&doc) else { return };
         check_all(node, doc, clients);
         if !node.route(doc).local {
-            let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::replicas(node, doc), relay: None });
+            let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::replicas(node, doc) });
             clients.iter().for_each(|client| client.outbox.close(&elsewhere));
         }
     }
@@ -160,20 +159,10 @@ impl Rooms {
     /// The node must have been drained, and `version` be its present one.
     pub(super) fn join(&self, doc: DocId, version: &Version, client: Client) {
         let State { rooms, scratch, .. } = &mut *self.state();
-        let new =
-            || Room { clients: Vec::new(), version: lines::version_field(&mut scratch.text, version), turned_away: 0 };
+        let new = || Room { clients: Vec::new(), version: lines::version_field(&mut scratch.text, version) };
         let Room { clients, .. } = rooms.entry(doc).or_insert_with(new);
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.tell(Urgency::Cursor, line));
         clients.push(client);
-    }
-
-    /// If the document has `most` clients connected directly, counts one more as turned away. Returns how many were before.
-    pub(super) fn turn_away(&self, doc: DocId, most: usize) -> Option<usize> {
-        let mut state = self.state();
-        let room = state.rooms.get_mut(&doc)?;
-        room.clients.iter().filter(|client| !client.tunnelled).nth(most - 1)?;
-        room.turned_away += 1;
-        Some(room.turned_away - 1)
     }
 
     pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {

@@ -57,7 +57,7 @@ pub struct Session {
 
 impl Session {
     /// Sends the welcome and enters the room in one step, so that no change falls between them.
-    pub async fn join(handle: Handle, hello: Hello, tunnelled: bool, outbox: Arc<Outbox>) -> Result<Self> {
+    pub async fn join(handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
         let since = hello.since.as_deref().map(|since| parse_version("since", since)).transpose()?;
         if let Some(since) = since.as_ref().filter(|_| !hello.write_only && !hello.stale) {
             // The client's last peer was probably only a moment ahead of this one. If not, it gets the whole text.
@@ -86,11 +86,7 @@ impl Session {
             })?;
             node.watch(doc)?;
             outbox.send(&PeerMessage::Welcome(Box::new(welcome)));
-            handle.api.core.rooms().join(
-                doc,
-                &version,
-                Client::new(outbox.clone(), handle.caller.clone(), &hello, tunnelled),
-            );
+            handle.api.core.rooms().join(doc, &version, Client::new(outbox.clone(), handle.caller.clone(), &hello));
             Ok::<_, Failure>(())
         };
         let enter = async {

@@ -42,9 +42,6 @@ const IDLE_FOR: Duration = Duration::from_secs(60);
 const STREAM_WINDOW: u32 = 256 << 10;
 const CONNECTION_WINDOW: u32 = 1 << 30;
 const MAX_STREAMS: u32 = 4_096;
-/// The most that leaves in one write, and that is taken in by one read.
-const GATHERED_BYTES: usize = 48 << 10;
-const READ_BYTES: usize = 8 << 10;
 
 /// An extension on a request that another peer passed on. It must not be passed on again.
 #[derive(Clone, Copy, Debug)]
@@ -230,7 +227,7 @@ async fn open(secure: &Secure, address: &str) -> io::Result<SendRequest<Body>> {
 }
 
 /// Answers the requests that another peer passes on, until it hangs up. All are declined once it is not `welcome`.
-pub async fn serve(mut stream: Stream, router: Router, welcome: impl Fn() -> bool) {
+pub async fn serve(stream: Stream, router: Router, welcome: impl Fn() -> bool) {
     let service = hyper::service::service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(Forwarded);
         let answer = welcome().then(|| router.clone().oneshot(request));
@@ -241,9 +238,6 @@ pub async fn serve(mut stream: Stream, router: Router, welcome: impl Fn() -> boo
             }
         }
     });
-    // HTTP/2 flushes after each large frame. Behind a pipe, all that one turn produces leaves in one packet.
-    let (near, mut far) = tokio::io::duplex(GATHERED_BYTES);
-    let carry = tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut far, READ_BYTES, GATHERED_BYTES);
     let served = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_FOR / 6)
@@ -252,12 +246,8 @@ pub async fn serve(mut stream: Stream, router: Router, welcome: impl Fn() -> boo
         .max_concurrent_streams(MAX_STREAMS)
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .serve_connection(TokioIo::new(near), service);
-    let served = tokio::select! {
-        biased;
-        served = served => served.map_err(io::Error::other),
-        carried = carry => carried.map(drop),
-    };
+        .serve_connection(TokioIo::new(stream), service)
+        .await;
     if let Err(error) = served {
         tracing::debug!(%error, "a forwarding connection ended");
     }
