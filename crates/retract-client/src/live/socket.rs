@@ -49,7 +49,12 @@ impl Doc {
     async fn greet(&self, url: String, hello: &ClientMessage) -> Result<(Welcome, Sender, Receiver)> {
         let (mut sender, mut receiver) = self.upgrade(&url).await?;
         sender.send([hello]).await?;
-        match receiver.next().await? {
+        let mut answer = receiver.next().await?;
+        // A document that is slow to load outlasts the peer's heartbeat.
+        while matches!(answer, PeerMessage::Pong {}) {
+            answer = receiver.next().await?;
+        }
+        match answer {
             PeerMessage::Welcome(welcome) => {
                 self.learn(&welcome.replicas);
                 Ok((*welcome, sender, receiver))

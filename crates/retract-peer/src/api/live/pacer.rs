@@ -10,26 +10,57 @@ const WINDOW_MS: u64 = 100;
 const FREE_FRAMES: u64 = 100;
 /// A timer that fires this late shows a peer that is short of processor time.
 const LATE_MS: u64 = 10;
-/// Such a peer makes everyone wait anyway, so it holds for longer, until it is punctual in four windows out of five.
+/// Each late window adds this to the hold, and each punctual one takes off a [`Stretch`]'s own step.
 const STRETCH_UP_US: u64 = 2_000;
-const STRETCH_DOWN_US: u64 = 500;
-const MOST_STRETCH_US: u64 = 40_000;
+/// A crowded room's frames are most of a hot replica's packets, so its hold grows at the first sign of trouble.
+const CROWDS: Stretch = Stretch { us: 0, down_us: 40, most_us: 5_000 };
+/// A peer that is late in one window out of five makes everyone wait anyway, so it saves what it can on all sockets.
+const EVERYONE: Stretch = Stretch { us: 0, down_us: 500, most_us: 40_000 };
 
-#[derive(Default)]
+/// How long news may be held for a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold {
+    pub usual_ms: u64,
+    pub crowded_ms: u64,
+}
+
+struct Stretch {
+    us: u64,
+    down_us: u64,
+    most_us: u64,
+}
+
+impl Stretch {
+    fn advance(&mut self, windows: u64, was_late: bool) {
+        let late = u64::from(was_late);
+        self.us = (self.us + late * STRETCH_UP_US).min(self.most_us).saturating_sub((windows - late) * self.down_us);
+    }
+}
+
 pub struct Pacer {
     window_ms: u64,
     frames: u64,
     late: bool,
     /// Frames in a window, smoothed so that the hold and the frames that it saves do not swing against each other.
     usual_frames: u64,
-    stretch_us: u64,
+    crowds: Stretch,
+    everyone: Stretch,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self { window_ms: 0, frames: 0, late: false, usual_frames: 0, crowds: CROWDS, everyone: EVERYONE }
+    }
 }
 
 impl Pacer {
-    pub fn hold_ms(&mut self, now_ms: u64) -> u64 {
+    pub fn hold(&mut self, now_ms: u64) -> Hold {
         self.advance(now_ms);
-        let doublings = (self.usual_frames / FREE_FRAMES).checked_ilog2();
-        doublings.map_or(0, |doublings| u64::from(doublings) + self.stretch_us / 1_000)
+        let Some(doublings) = (self.usual_frames / FREE_FRAMES).checked_ilog2() else {
+            return Hold { usual_ms: 0, crowded_ms: 0 };
+        };
+        let usual_ms = u64::from(doublings) + self.everyone.us / 1_000;
+        Hold { usual_ms, crowded_ms: usual_ms + self.crowds.us / 1_000 }
     }
 
     /// Counts frames, the oldest of which were written `late_ms` after they were due.
@@ -41,16 +72,12 @@ impl Pacer {
 
     fn advance(&mut self, now_ms: u64) {
         let windows = now_ms.saturating_sub(self.window_ms) / WINDOW_MS;
-        if windows == 0 {
-            return;
+        if windows > 0 {
+            self.crowds.advance(windows, self.late);
+            self.everyone.advance(windows, self.late);
+            self.usual_frames = (self.usual_frames + self.frames) >> windows.min(63);
+            (self.window_ms, self.frames, self.late) = (self.window_ms + windows * WINDOW_MS, 0, false);
         }
-        let stretch_us = if self.late { self.stretch_us + STRETCH_UP_US + STRETCH_DOWN_US } else { self.stretch_us };
-        *self = Self {
-            window_ms: self.window_ms + windows * WINDOW_MS,
-            usual_frames: (self.usual_frames + self.frames) >> windows.min(63),
-            stretch_us: stretch_us.saturating_sub(windows * STRETCH_DOWN_US).min(MOST_STRETCH_US),
-            ..Self::default()
-        };
     }
 }
 
@@ -61,18 +88,19 @@ mod tests {
     #[test]
     fn news_is_held_while_the_peer_is_busy_and_for_longer_while_it_is_late() {
         let (mut pacer, mut now_ms) = (Pacer::default(), 0);
-        let mut after_ten_seconds_of = |frames_a_second: u64, late_ms| {
-            for _ in 0..100 {
+        let mut after_20_seconds_of = |frames_a_second: u64, late_windows_in_ten| {
+            for window in 0..200 {
                 now_ms += 100;
-                pacer.count(now_ms, frames_a_second / 10, late_ms);
+                pacer.count(now_ms, frames_a_second / 10, if window % 10 < late_windows_in_ten { 30 } else { 1 });
             }
-            pacer.hold_ms(now_ms)
+            let Hold { usual_ms, crowded_ms } = pacer.hold(now_ms);
+            (usual_ms, crowded_ms)
         };
-        assert_eq!(after_ten_seconds_of(1_000, 0), 0);
-        assert_eq!(after_ten_seconds_of(2_100, 0), 1);
-        assert_eq!(after_ten_seconds_of(9_000, 1), 3);
-        assert_eq!(after_ten_seconds_of(9_000, 30), 43);
-        assert_eq!(after_ten_seconds_of(9_000, 1), 3);
-        assert_eq!(after_ten_seconds_of(10, 30), 0);
+        assert_eq!(after_20_seconds_of(900, 0), (0, 0));
+        assert_eq!(after_20_seconds_of(2_100, 0), (1, 1));
+        assert_eq!(after_20_seconds_of(9_000, 1), (3, 7));
+        assert_eq!(after_20_seconds_of(9_000, 10), (43, 48));
+        assert_eq!(after_20_seconds_of(9_000, 0), (3, 3));
+        assert_eq!(after_20_seconds_of(10, 10), (0, 0));
     }
 }

@@ -10,7 +10,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use super::outbox::Outbox;
-use super::pacer::Pacer;
+use super::pacer::{Hold, Pacer};
 
 /// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
 const ECHO_WAIT_MS: u64 = 10;
@@ -24,6 +24,8 @@ pub enum Urgency {
     Echo,
     /// Others' cursors, which usually find a change to ride with.
     Cursor,
+    /// News in a room with many clients.
+    Crowd,
     /// Held if more is likely to follow soon.
     News,
     /// What the client is waiting for. It leaves at once, but not twice within one hold.
@@ -67,7 +69,7 @@ impl Post {
     /// Books a write for a line of this urgency, unless the one booked for `booked_ms` is soon enough. Returns its time.
     pub fn book(&self, outbox: &Arc<Outbox>, urgency: Urgency, written: Written, booked_ms: Option<u64>) -> u64 {
         let (now_ms, mut state) = (self.now_ms(), self.state());
-        let due_ms = due_ms(urgency, written, now_ms, state.pacer.hold_ms(now_ms));
+        let due_ms = due_ms(urgency, written, now_ms, state.pacer.hold(now_ms));
         if let Some(booked_ms) = booked_ms.filter(|&booked_ms| booked_ms <= due_ms) {
             return booked_ms;
         }
@@ -127,7 +129,8 @@ impl Post {
 }
 
 /// Held frames leave on a beat that all sockets share, since a burst of packets costs less than as many apart.
-fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 {
+fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold: Hold) -> u64 {
+    let hold_ms = if urgency <= Urgency::Crowd { hold.crowded_ms } else { hold.usual_ms };
     let beat_after = |wait_ms: u64| (now_ms + wait_ms).next_multiple_of(hold_ms.max(1));
     let beat_since = |last_ms: u64| now_ms.saturating_sub(BEAT_MS).max(last_ms + 1).next_multiple_of(hold_ms);
     match urgency {
@@ -135,7 +138,9 @@ fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold_ms: u64) -> u64 
         Urgency::Echo if hold_ms == 0 => (now_ms + ECHO_WAIT_MS).next_multiple_of(ECHO_WAIT_MS),
         Urgency::Echo => beat_after(ECHO_WAIT_MS),
         Urgency::Cursor if hold_ms > 0 => beat_after(2 * hold_ms),
-        Urgency::News if now_ms < written.any_ms + 2 * hold_ms => beat_since(written.any_ms).max(now_ms),
+        Urgency::Crowd | Urgency::News if now_ms < written.any_ms + 2 * hold_ms => {
+            beat_since(written.any_ms).max(now_ms)
+        }
         Urgency::Answer if now_ms < written.answer_ms + hold_ms => beat_since(written.answer_ms).max(now_ms),
         _ => now_ms,
     }
@@ -147,11 +152,14 @@ mod tests {
 
     #[test]
     fn only_a_busy_socket_of_a_busy_peer_waits() {
-        let wait =
-            |urgency, any_ms, answer_ms, hold_ms| due_ms(urgency, Written { any_ms, answer_ms }, 100, hold_ms) - 100;
+        let wait = |urgency, any_ms, answer_ms, hold_ms| {
+            due_ms(urgency, Written { any_ms, answer_ms }, 100, Hold { usual_ms: hold_ms, crowded_ms: 2 * hold_ms })
+                - 100
+        };
         assert_eq!(wait(Urgency::News, 100, 100, 0), 0);
         assert_eq!(wait(Urgency::News, 99, 0, 9), 8);
         assert_eq!(wait(Urgency::News, 91, 0, 9), 0, "the beat of 99 ms is still going on");
+        assert_eq!(wait(Urgency::Crowd, 99, 0, 8), 12);
         assert_eq!(wait(Urgency::News, 50, 0, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 50, 9), 0);
         assert_eq!(wait(Urgency::Answer, 99, 99, 9), 8);

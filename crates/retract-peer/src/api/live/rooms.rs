@@ -20,6 +20,8 @@ use crate::api::handle::check_access;
 use crate::api::pace::Account;
 use crate::api::views;
 
+/// With so many clients on one document, each of its changes costs this peer more in packets than in anything else.
+const CROWD: usize = 12;
 /// Encoding a large change leaves no more than this behind.
 const SCRATCH_BYTES: usize = 16 << 10;
 
@@ -230,8 +232,9 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
     let version = lines::version_field(text, &changed.version);
     let author = document.signature(id.run).map_or("", |signature| &signature.author);
     let notices = notices(document, id.run, patches.is_empty());
+    let usual = if room.clients.len() >= CROWD { Urgency::Crowd } else { Urgency::News };
     // Only a revert has both, and somebody is watching for it.
-    let urgency = if patches.is_empty() || notices.is_empty() { Urgency::News } else { Urgency::Now };
+    let urgency = if patches.is_empty() || notices.is_empty() { usual } else { Urgency::Now };
     let (mut buffers, mut encoded) = (by_unit.each_mut().map(Some), [""; 2]);
     digest.clear();
     for client in &mut room.clients {
