@@ -10,7 +10,7 @@ use retract_store::Request;
 
 use crate::catalog::Role;
 use crate::pull::Consulted;
-use crate::wire::Mark;
+use crate::wire::{Footing, Mark};
 use crate::{Action, DocId, Node, PeerId};
 
 const DOCUMENTS_PER_TURN: usize = 16;
@@ -139,7 +139,7 @@ impl Node {
             self.search(doc);
             return Standing::Waiting;
         };
-        let doubtful = (found.strangers && !self.remembers_cluster()) || self.may_hide_a_document(&found.silent);
+        let doubtful = found.footing == Footing::Doubtful || self.may_hide_a_document(&found.silent);
         if doubtful { Standing::CutOff } else { Standing::Nowhere }
     }
 

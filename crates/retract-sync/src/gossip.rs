@@ -8,7 +8,7 @@ use std::sync::Arc;
 use retract_store::Request;
 
 use crate::roster::{self, MAX_REVOCATION_BYTES, MAX_REVOCATIONS};
-use crate::wire::Message;
+use crate::wire::{Footing, Message};
 use crate::{Action, Error, Member, MemberState, Node, PeerId, Profile, Ring, Time};
 
 /// How many servers each piece of news is passed to.
@@ -144,15 +144,15 @@ impl Node {
         self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop())
     }
 
-    /// This peer kept its documents and its roster through its last start, so it knows which cluster it belongs to.
-    pub(crate) fn remembers_cluster(&self) -> bool {
-        !self.started_bare && self.has_company()
-    }
-
-    /// Whether nothing that this peer was told to join hints at members that it has never heard of.
-    pub(crate) fn accounts_for_seeds(&self) -> bool {
+    pub(crate) fn footing(&self) -> Footing {
         let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
-        self.remembers_cluster() || self.contacts.seeds.iter().all(is_known)
+        if !self.started_bare && self.has_company() {
+            Footing::Remembered
+        } else if self.contacts.seeds.iter().all(is_known) {
+            Footing::Fresh
+        } else {
+            Footing::Doubtful
+        }
     }
 
     pub(crate) fn introduce_to(&mut self, peer: PeerId) {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
-use crate::wire::{Mark, Message, Question, Report};
+use crate::wire::{Footing, Mark, Message, Question, Report};
 use crate::{DocId, Filter, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
 
 const MAX_LIMIT: usize = 100_000;
@@ -38,8 +38,7 @@ pub(crate) struct Found {
     pub holders: Vec<PeerId>,
     /// The servers that did not answer, with any that only their neighbours have heard of.
     pub silent: BTreeSet<PeerId>,
-    /// Some server was told to join an address that it knows nothing about.
-    pub strangers: bool,
+    pub footing: Footing,
 }
 
 /// A survey that passed through this peer.
@@ -180,7 +179,7 @@ impl Node {
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status()),
             documents: documents.into_iter().map(|(doc, summary)| (doc, summary.clone())).collect(),
             holds: matches!(question, Question::WhoHolds(doc) if self.summary(*doc).is_some()),
-            accounts_for_seeds: self.accounts_for_seeds(),
+            footing: self.footing(),
         }
     }
 
@@ -236,7 +235,7 @@ impl Node {
         }
         inquiry.found.holders.extend(report.holds.then_some(report.from));
         inquiry.found.silent.extend(report.unreachable.iter().filter(|peer| self.roster.get(**peer).is_none()));
-        inquiry.found.strangers |= !report.accounts_for_seeds;
+        inquiry.found.footing = inquiry.found.footing.max(report.footing);
         inquiry.statuses.extend(report.status.map(|status| (report.from, status)));
         for (doc, summary) in report.documents {
             if inquiry.documents.get(&doc).is_none_or(|known| known.changed_ms < summary.changed_ms) {

@@ -158,8 +158,19 @@ pub(crate) struct Report {
     pub documents: Vec<(DocId, Summary)>,
     /// The sender has a copy of the document that is searched for.
     pub holds: bool,
-    /// See `Node::accounts_for_seeds`.
-    pub accounts_for_seeds: bool,
+    pub footing: Footing,
+}
+
+/// How sure a server is that its roster is the cluster's. A group is as sure as the greatest among its members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Footing {
+    /// It began with an empty disk, and has met all that it was told to join.
+    #[default]
+    Fresh,
+    /// It began with an empty disk, and was told to join an address that it knows nothing about.
+    Doubtful,
+    /// It kept its documents and its roster through its last start.
+    Remembered,
 }
 
 /// What a survey asks of every server.

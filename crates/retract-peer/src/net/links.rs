@@ -143,7 +143,7 @@ impl Links {
 pub async fn dial(core: Core, address: String) {
     let links = &core.0.links;
     let greeted = async {
-        let mut stream = links.secure.dial(&address, Purpose::Replication).await?;
+        let mut stream = links.secure.dial(&address, Purpose::Replication, core.peek(|node| node.is_ready())).await?;
         links.greet(&mut stream, None, true).await.map(|link| (stream, link))
     };
     match Box::pin(greeted).await {

@@ -69,10 +69,13 @@ impl Secure {
     }
 
     /// Succeeds only if a server of this cluster answers at `address`.
-    pub async fn dial(&self, address: &str, purpose: Purpose) -> io::Result<Stream> {
+    ///
+    /// A newcomer must not be `eager`: it may be one of thousands at one address, whose silence means a full queue.
+    pub async fn dial(&self, address: &str, purpose: Purpose, eager: bool) -> io::Result<Stream> {
         // A slow name server should not count against the short limit on connecting.
         let resolved: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        let socket = timeout(CONNECT_TIMEOUT, first_to_end(|| TcpStream::connect(&resolved[..]))).await??;
+        let gap = if eager { ATTEMPT_GAP } else { Duration::MAX };
+        let socket = timeout(CONNECT_TIMEOUT, first_to_end(gap, || TcpStream::connect(&resolved[..]))).await??;
         socket.set_nodelay(true)?;
         let handshake = self.connector.with_alpn(vec![purpose.protocol().to_vec()]).connect(server_name(), socket);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??.into();
@@ -96,12 +99,12 @@ impl Secure {
     }
 }
 
-/// Starts another attempt after each [`ATTEMPT_GAP`], and gives the result of whichever ends first.
-async fn first_to_end<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+/// Starts another attempt after each `gap`, and gives the result of whichever ends first.
+async fn first_to_end<F: Future>(gap: Duration, attempt: impl Fn() -> F) -> F::Output {
     let mut attempts = FuturesUnordered::new();
     loop {
         attempts.push(attempt());
-        if let Ok(Some(result)) = timeout(ATTEMPT_GAP, attempts.next()).await {
+        if let Ok(Some(result)) = timeout(gap, attempts.next()).await {
             return result;
         }
     }
@@ -132,7 +135,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let accept = async { acceptor.accept(listener.accept().await?.0, gate).await };
-        let (dialled, accepted) = tokio::join!(dialler.dial(&address, Purpose::Replication), accept);
+        let (dialled, accepted) = tokio::join!(dialler.dial(&address, Purpose::Replication, false), accept);
         let owner = |admitted: Admitted| admitted.laptop.map(|claims| claims.author.clone());
         (dialled.is_ok(), accepted.map(owner).map_err(|error| error.kind()))
     }
@@ -148,7 +151,7 @@ mod tests {
                     number
                 }
             };
-            assert_eq!(first_to_end(attempt).await, answered);
+            assert_eq!(first_to_end(ATTEMPT_GAP, attempt).await, answered);
         }
     }
 

@@ -77,6 +77,23 @@ fn a_wiped_founder_denies_nothing_while_its_newcomer_was_told_of_others() {
 }
 
 #[test]
+fn a_stale_address_to_join_raises_no_doubt_in_a_cluster_that_remembers_itself() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    cluster.create("ben", "Terms");
+    cluster.pass(2_000);
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    cluster.add("new", |_| {});
+    cluster.add("gone", |_| {});
+    cluster.power_off("gone");
+    cluster.peer("new").config.join.push("gone".into());
+    cluster.restart_with("new", MemoryDisk::default());
+    cluster.pass(4_000);
+    assert_eq!(cluster.node("new").members().count(), 4);
+    assert_eq!(cluster.read("ada", DocId([1; 16])), Err(Error::NoSuchDocument));
+}
+
+#[test]
 fn a_peer_on_another_release_is_dialled_seldom_and_joined_once_it_is_upgraded() {
     let mut cluster = Cluster::of(&["ada"]);
     cluster.peer("ada").other_release = true;
