@@ -159,12 +159,6 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// A number that this process wrote itself.
-    #[inline(always)]
-    pub fn trusted(&mut self) -> u64 {
-        self.varint().expect("it was written here")
-    }
-
     fn long_varint(&mut self) -> Option<u64> {
         let mut value = u64::from(self.byte().ok()? & 0x7f);
         for shift in (7..64).step_by(7) {

@@ -128,7 +128,7 @@ impl Strokes {
     pub fn unpack(bytes: &[u8], (mut seq, mut n): Numbers, end: Numbers) -> Result<Self, Error> {
         let (mut from, mut near) = (Reader::new(bytes), Near::default());
         let count = from.count()?;
-        let mut strokes = Self { list: Vec::with_capacity(count), effects: Vec::new() };
+        let mut strokes = Self { list: Vec::with_capacity(count), effects: Vec::with_capacity(count / 2) };
         for _ in 0..count {
             let (body, (ops, chars)) = strokes.unpack_stroke(&mut from, &mut near)?;
             strokes.list.push(Stroke { seq, n, body });

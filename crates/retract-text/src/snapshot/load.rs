@@ -245,23 +245,23 @@ fn derive_state(document: &mut Document) -> Result<(), Error> {
     let history = &document.history;
     require(history.runs.iter().all(|run| !run.chains.is_empty()))?;
     require(history.targets.iter().flat_map(|target| &target.edits).all(|&ops| holds(history, ops)))?;
-    let (mut waiting, mut unsettled) = (Vec::new(), Unsettled::new());
+    let (mut waiting, mut closes, mut unsettled) = (Vec::new(), Vec::new(), Unsettled::new());
     for own in 0..history.chains.len() as ChainIx {
+        let waited = waiting.len();
         for (op, effect) in check_chain(&document.history, own)? {
-            let at_hand = match effect {
-                Effect::Level { target, .. } => {
-                    matches!(document.history.targets[target as usize].edits[..], [ops] if ops.chain == own)
-                }
-                Effect::Inherit(_) | Effect::Close { .. } => false,
-                _ => true,
-            };
-            if at_hand {
-                document.note_effect(op, effect, &mut unsettled);
-            } else {
-                waiting.push((op, effect));
+            let is_own =
+                |target: u32| matches!(document.history.targets[target as usize].edits[..], [ops] if ops.chain == own);
+            match effect {
+                Effect::Close { .. } => closes.push((op, effect)),
+                Effect::Inherit(_) => waiting.push((op, effect)),
+                Effect::Level { target, .. } if !is_own(target) => waiting.push((op, effect)),
+                _ => document.note_effect(op, effect, &mut unsettled),
             }
         }
-        document.history.chains[own as usize].rest();
+        unsettled.clear();
+        if waiting.len() == waited {
+            document.history.chains[own as usize].rest();
+        }
     }
     let mut heirs = Unsettled::new();
     for (op, effect) in waiting {
@@ -272,6 +272,8 @@ fn derive_state(document: &mut Document) -> Result<(), Error> {
         );
     }
     document.affected(&heirs);
+    // A close puts its chain to rest, so it comes last.
+    closes.into_iter().for_each(|(op, close)| document.note_effect(op, close, &mut unsettled));
     document.history.chains.iter_mut().for_each(Chain::rest);
     Ok(())
 }

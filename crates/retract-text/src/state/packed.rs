@@ -1,9 +1,11 @@
 //! The leaves of a loaded tree, which take a third of the room until something needs their fragments.
 
+use std::array::from_fn;
 use std::sync::OnceLock;
 
 use super::Fragment;
-use crate::codec::{Reader, Sink, delta, undo_delta};
+use crate::Error;
+use crate::codec::{Reader, Sink};
 use crate::local::Slots;
 
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,7 @@ impl PackedLeaves {
             packed.leaves.push((packed.bytes.len(), OnceLock::new()));
             pack(fragments, &mut packed.bytes);
         }
+        packed.bytes.extend([0; WINDOW]);
         packed.bytes.shrink_to_fit();
         packed
     }
@@ -42,43 +45,59 @@ impl PackedLeaves {
     }
 
     pub fn unpack(&self, leaf: u32) -> Vec<Fragment> {
-        self.leaves.get(leaf as usize).map_or_else(Vec::new, |&(start, _)| unpack(&self.bytes[start..]))
+        self.leaves
+            .get(leaf as usize)
+            .map_or_else(Vec::new, |&(start, _)| unpack(&self.bytes[start..]).expect("it was packed here"))
     }
 }
 
-/// Writes each number as its difference from that of the fragment before.
+const FIELDS: usize = 4;
+/// Each number is read and written within so many bytes.
+const WINDOW: usize = size_of::<u64>();
+
+fn fields(fragment: &Fragment) -> [u32; FIELDS] {
+    [fragment.slots.chain, fragment.slots.start, fragment.slots.len(), fragment.meta]
+}
+
+/// Writes each field as its excess over the least in the leaf, in as many bits as the greatest needs. That is nearly as
+/// small as varints are here, and has no branches to mispredict.
 fn pack(fragments: &[Fragment], out: &mut Vec<u8>) {
-    let (mut chain, mut end, mut marks) = (0, 0, 0);
-    out.varint(fragments.len() as u64);
-    for fragment in fragments {
-        let (slots, marked) = (fragment.slots, fragment.marks() != 0);
-        out.varint(
-            (delta(slots.chain, chain) << Fragment::FLAG_BITS | u64::from(fragment.flags())) << 1 | u64::from(marked),
-        );
-        out.varint(delta(slots.start, end));
-        out.varint(slots.len().into());
-        if marked {
-            out.varint(delta(fragment.marks(), marks));
-            marks = fragment.marks();
-        }
-        (chain, end) = (slots.chain, slots.end);
+    let (mut least, mut most) = ([u32::MAX; FIELDS], [0; FIELDS]);
+    for values in fragments.iter().map(fields) {
+        (least, most) =
+            (from_fn(|field| least[field].min(values[field])), from_fn(|field| most[field].max(values[field])));
     }
+    let widths: [u8; FIELDS] = from_fn(|field| (u32::BITS - (most[field] - least[field]).leading_zeros()) as u8);
+    out.push(fragments.len() as u8);
+    out.extend(widths);
+    least.iter().for_each(|&least| out.varint(least.into()));
+    let (mut next, mut held, mut filled) = (out.len(), 0u64, 0);
+    out.resize(next + size_of_val(fragments) + WINDOW, 0);
+    for values in fragments.iter().map(fields) {
+        for field in 0..FIELDS {
+            held |= u64::from(values[field] - least[field]) << filled;
+            filled += usize::from(widths[field]);
+            out[next..next + WINDOW].copy_from_slice(&held.to_le_bytes());
+            (next, held, filled) = (next + filled / 8, held >> (filled & !7), filled % 8);
+        }
+    }
+    out.truncate(next + filled.div_ceil(8));
 }
 
-fn unpack(bytes: &[u8]) -> Vec<Fragment> {
-    let (mut from, mut chain, mut end, mut marks) = (Reader::new(bytes), 0, 0, 0);
-    let count = from.trusted();
-    let fragments = (0..count).map(|_| {
-        let head = from.trusted();
-        chain = undo_delta((head >> (Fragment::FLAG_BITS + 1)) as u32, chain);
-        let start = undo_delta(from.trusted() as u32, end);
-        end = start + from.trusted() as u32;
-        let mut fragment = Fragment { slots: Slots { chain, start, end }, meta: head as u32 >> 1 };
-        if head & 1 != 0 {
-            marks = undo_delta(from.trusted() as u32, marks);
-        }
-        fragment.set_marks(if head & 1 != 0 { marks } else { 0 });
-        fragment
-    });
-    fragments.collect()
+fn unpack(bytes: &[u8]) -> Result<Vec<Fragment>, Error> {
+    let mut header = Reader::new(bytes);
+    let (count, widths) = (header.byte()?, header.array::<FIELDS>()?.map(usize::from));
+    let least = [header.u32()?, header.u32()?, header.u32()?, header.u32()?];
+    let (masks, mut bit) = (widths.map(|width| ((1u64 << width) - 1) as u32), 8 * (bytes.len() - header.len()));
+    let mut fragments = Vec::with_capacity(count.into());
+    for _ in 0..count {
+        let [chain, start, len, meta] = from_fn(|field| {
+            let window = u64::from_le_bytes(bytes[bit / 8..bit / 8 + WINDOW].try_into().expect("the length is right"));
+            let excess = (window >> (bit % 8)) as u32 & masks[field];
+            bit += widths[field];
+            least[field] + excess
+        });
+        fragments.push(Fragment { slots: Slots { chain, start, end: start + len }, meta });
+    }
+    Ok(fragments)
 }
