@@ -1,5 +1,9 @@
 import typescript from "typescript-eslint";
 
-export default typescript.config({ ignores: ["dist", "eslint.config.js"] }, typescript.configs.recommendedTypeChecked, {
-  languageOptions: { parserOptions: { projectService: true } },
-});
+export default typescript.config(
+  { ignores: ["dist", "eslint.config.js", "src/replies.ts"] },
+  typescript.configs.recommendedTypeChecked,
+  {
+    languageOptions: { parserOptions: { projectService: true } },
+  },
+);

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect } from "vitest";
 import { Client } from "../src/api/client";
-import type { AuthorKind, Doc, Splice } from "../src/api/types";
+import type { AuthorKind, Doc, DocCreated, EditReply, RunOpened, Splice } from "../src/api/types";
 
 interface Peer {
   name: string;
@@ -112,11 +112,11 @@ export class Author {
   constructor(readonly client: Client) {}
 
   async create(title: string, text: string): Promise<string> {
-    return (await this.client.write<Doc>("/docs", { title, text })).id;
+    return (await this.client.write<DocCreated>("/docs", { title, text })).id;
   }
 
   async open(doc: string, label: string): Promise<ScriptedRun> {
-    const { run, version } = await this.client.write<{ run: string; version: string }>(`/docs/${doc}/runs`, { label });
+    const { run, version } = await this.client.write<RunOpened>(`/docs/${doc}/runs`, { label });
     return new ScriptedRun(this.client, `/docs/${doc}`, run, version);
   }
 
@@ -144,7 +144,7 @@ export class ScriptedRun {
   /** The offsets are into the text as this run last left it. */
   async splice(edits: Splice[]): Promise<void> {
     const body = { run: this.id, base: this.base, unit: "utf16", edits };
-    this.base = (await this.client.write<{ version: string }>(`${this.route}/edits`, body)).version;
+    this.base = (await this.client.write<EditReply>(`${this.route}/edits`, body)).version;
   }
 
   close(): Promise<unknown> {

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import type { RunList } from "../src/api/types";
 import { World } from "./browser";
 import { CONTRACT, replaced } from "./contract";
 
@@ -66,7 +67,7 @@ test("Ctrl-Z takes back only one's own typing, and redo brings it back", async (
 test("typing carries on in a new run when its own is closed or taken back", async () => {
   const { doc, ana, tabs } = await twoTabs("One.\n");
   const { client } = world.cluster.author("Ana");
-  const newest = async () => (await client.get<{ runs: { run: string }[] }>(`/docs/${doc}/runs`)).runs[0]!.run;
+  const newest = async () => (await client.get<RunList>(`/docs/${doc}/runs`)).runs[0]!.run;
   await ana.place("One.");
   await ana.type(" Two.");
   await world.agreeOn("One. Two.\n", doc, tabs);

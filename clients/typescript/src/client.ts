@@ -1,5 +1,5 @@
 import { Document } from "./document.js";
-import type { DocSummary, Receipt, Sweep } from "./replies.js";
+import type { DocCreated, DocSummary, Sweep } from "./replies.js";
 import { type Options, Transport } from "./transport.js";
 
 /** One author's way into a cluster. A write resolves once it is on two machines. */
@@ -18,7 +18,7 @@ export class Client {
     text = "",
     options: { replicas?: number; authors?: string[]; key?: string } = {},
   ): Promise<Document> {
-    const reply = await this.#transport.write<Receipt & { id: string }>(["docs"], { title, text, ...options });
+    const reply = await this.#transport.write<DocCreated>(["docs"], { title, text, ...options });
     return new Document(this.#transport, reply.id, reply.saved ? reply.version : undefined);
   }
 

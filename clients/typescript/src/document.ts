@@ -70,7 +70,7 @@ export class Document {
 
   /** Opens a run, which the caller must close. */
   async openRun(label: string): Promise<Run> {
-    const { run, version } = await this.#write<{ run: string; version: string }>(["runs"], { label });
+    const { run, version } = await this.#write<replies.RunOpened>(["runs"], { label });
     return new Run(this.#write, run, version);
   }
 
@@ -96,7 +96,7 @@ export class Document {
 
   /** A run as readable changes, in document order. */
   async passages(run: string): Promise<replies.Passage[]> {
-    return (await this.#get<{ passages: replies.Passage[] }>(["runs", run, "passages"])).passages;
+    return (await this.#get<replies.Redline>(["runs", run, "passages"])).passages;
   }
 
   revert(selection: Selection, options: { reason?: string; dry_run?: boolean } = {}): Promise<replies.RevertReply> {

@@ -1,15 +1,4 @@
-import type { Excerpt, Receipt, Signed } from "./replies.js";
-
-/** The `error` of a reply with a 4xx or 5xx status. */
-export interface Failure {
-  code: string;
-  message: string;
-  edit?: number;
-  passages?: Excerpt[];
-  version?: string;
-  reverted_by?: Signed;
-  retry_after_ms?: number;
-}
+import type { Excerpt, Failure, Receipt, Signed } from "./replies.js";
 
 export class RetractError extends Error {
   constructor(

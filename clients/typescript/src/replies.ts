@@ -1,217 +1,645 @@
 // What peers answer. Offsets index JavaScript strings, and times are milliseconds since 1970.
+// Generated from docs/openapi.json by `npm run generate`. The editor in web/ uses these types too.
 
+export type Reply =
+  | Authorship
+  | Changes
+  | ClauseText
+  | ClusterStatus
+  | Doc
+  | DocCreated
+  | DocList
+  | Draining
+  | EditReply
+  | Effect
+  | ErrorReply
+  | Health
+  | Matches
+  | Me
+  | Outline
+  | Pins
+  | Places
+  | Receipt
+  | Redline
+  | Report
+  | RevertList
+  | RevertReply
+  | Revoked
+  | RunInfo
+  | RunClosed
+  | RunList
+  | RunOpened
+  | Spec
+  | Sweep
+  | SweptDoc;
+/**
+ * What kind of author a token stands for.
+ */
 export type AuthorKind = "person" | "agent" | "admin";
-export type State = "reverted" | "restored";
+/**
+ * Why a call failed. After a 4xx the text is unchanged. After a 5xx a write may have taken effect: retry by key.
+ */
+export type Code =
+  | "bad_request"
+  | "unauthorized"
+  | "forbidden"
+  | "not_found"
+  | "method_not_allowed"
+  | "no_match"
+  | "ambiguous"
+  | "run_closed"
+  | "run_reverted"
+  | "missing_changes"
+  | "key_reused"
+  | "conflict"
+  | "too_large"
+  | "rate_limited"
+  | "catching_up"
+  | "unavailable"
+  | "internal";
+export type Place = Kept & {
+  passage: Passage | null;
+  revert: string;
+};
 export type KeptKind = "not_restored" | "already_removed" | "not_removed" | "stranded";
+/**
+ * A revert with what it leaves alone as things stand now. An undo's report is that of the revert it undoes.
+ */
+export type Report = Revert & {
+  kept: Kept[];
+  /**
+   * The document's version, which the offsets refer to.
+   */
+  version: string;
+};
+/**
+ * How the selected edits stand now.
+ */
+export type State = "reverted" | "restored";
 export type SweptState = "pending" | "reverted" | "restored" | "failed";
 
-/** A peer that holds a document. */
-export interface Replica {
-  peer: string;
-  machine: string;
-  url: string;
-  in_touch: boolean;
-}
-
-/** A document's whole text at one version. */
-export interface Doc {
-  id: string;
-  title: string;
-  text: string;
+/**
+ * Who wrote each stretch of the present text.
+ */
+export interface Authorship {
+  /**
+   * Consecutive, from the start of the text to its end.
+   */
+  stretches: Stretch[];
   version: string;
-  replicas: Replica[];
-  authors: string[] | null;
+  /**
+   * Each run that a stretch names, once.
+   */
+  writers: Writer[];
 }
-
-/** A document as a list shows it. */
-export interface DocSummary {
-  id: string;
-  title: string;
-  updated_ms: number;
-  restricted: boolean;
+export interface Stretch {
+  len: number;
+  /**
+   * An index into `writers`.
+   */
+  writer: number;
 }
-
-/** The reply to a write that has nothing else to tell. */
-export interface Receipt {
-  version: string;
-  saved: boolean;
+export interface Writer {
+  author: string;
+  kind: AuthorKind;
+  run: string;
 }
-
-/** A stretch of a document, with a few words on each side. */
-export interface Excerpt {
-  at: number;
-  text: string;
-  before: string;
-  after: string;
-  clause: string | null;
-}
-
-/** The first matches of a search, and how many there are. */
-export interface Matches {
-  version: string;
-  matches: Excerpt[];
-  total: number;
-}
-
-/** One difference between two texts. `at` is an offset into the older. */
-export interface Hunk {
-  at: number;
-  removed: string;
-  inserted: string;
-  before: string;
-  after: string;
-}
-
-/** How the present text differs from an earlier one. */
+/**
+ * How the present text differs from an earlier one.
+ */
 export interface Changes {
-  version: string;
   hunks: Hunk[];
+  version: string;
 }
-
-/** A heading or a numbered clause. `name` is what to call it in a request. */
-export interface Clause {
-  name: string;
-  title: string;
-  level: number;
+/**
+ * One difference between two texts. Hunks are in document order, and `at` is an offset into the older text.
+ */
+export interface Hunk {
+  after: string;
   at: number;
-  len: number;
+  /**
+   * A few words of the older text on each side.
+   */
+  before: string;
+  inserted: string;
+  removed: string;
 }
-
-/** A document's clauses, in order. */
-export interface Outline {
-  version: string;
-  title: string;
-  len: number;
-  clauses: Clause[];
-}
-
-/** One clause's text at one version. */
 export interface ClauseText {
-  version: string;
   clause: Clause;
   text: string;
+  version: string;
 }
-
-/** Who made a revert or an undo, when and why. */
+/**
+ * A heading or a numbered clause, with all that is under it.
+ */
+export interface Clause {
+  at: number;
+  len: number;
+  /**
+   * 1 for the outermost.
+   */
+  level: number;
+  /**
+   * What to call it in a request: its number, such as `14.2`, or else its heading. Where that stands twice,
+   * it is longer, as in `Exhibit B > 1.1`.
+   */
+  name: string;
+  title: string;
+}
+/**
+ * Answers "is everything safe?".
+ */
+export interface ClusterStatus {
+  /**
+   * Some of the documents that are unsaved or short of copies, of those that the caller may read.
+   */
+  at_risk: DocAtRisk[];
+  documents: number;
+  peers: PeerStatus[];
+  /**
+   * Every peer is up, nothing is unsaved, and no document lacks a copy.
+   */
+  safe: boolean;
+  /**
+   * How many documents have fewer reachable copies than they should.
+   */
+  short_of_copies: number;
+  /**
+   * How many changes are on one machine only. A busy cluster always has some for a moment.
+   */
+  unsaved: number;
+}
+export interface DocAtRisk {
+  copies: number;
+  id: string;
+  title: string;
+  unsaved: boolean;
+  wanted: number;
+}
+export interface PeerStatus {
+  /**
+   * Documents whose stored copy is damaged and not yet mended.
+   */
+  damaged: number;
+  /**
+   * Why it can no longer write.
+   */
+  disk_failure: string | null;
+  documents: number;
+  draining: boolean;
+  /**
+   * How long its oldest unsaved edit has waited.
+   */
+  lag_ms: number;
+  laptop: boolean;
+  machine: string;
+  office: string;
+  peer: string;
+  short_of_copies: number;
+  unsaved: number;
+  /**
+   * It answered just now. If not, its figures are 0.
+   */
+  up: boolean;
+  url: string;
+}
+export interface Doc {
+  /**
+   * The authors that it is restricted to. Null if it is open to everyone with a token.
+   */
+  authors: string[] | null;
+  id: string;
+  replicas: Replica[];
+  text: string;
+  title: string;
+  version: string;
+}
+/**
+ * A peer that holds a document.
+ */
+export interface Replica {
+  /**
+   * False if the answering peer is out of touch with this one, and so may lack its latest edits.
+   */
+  in_touch: boolean;
+  machine: string;
+  peer: string;
+  url: string;
+}
+export interface DocCreated {
+  id: string;
+  replicas: Replica[];
+  saved: boolean;
+  version: string;
+}
+/**
+ * The cluster's documents that the caller may read, the latest changed first.
+ */
+export interface DocList {
+  docs: DocSummary[];
+  next: string | null;
+  /**
+   * Peers that did not answer. A document that only they hold is not listed.
+   */
+  unreachable: string[];
+}
+export interface DocSummary {
+  id: string;
+  restricted: boolean;
+  title: string;
+  updated_ms: number;
+}
+export interface Draining {
+  peers: string[];
+}
+export interface EditReply {
+  change: string;
+  /**
+   * False if the edits left the text as it was.
+   */
+  changed: boolean;
+  /**
+   * The peer already held this write, so this request added nothing.
+   */
+  repeated: boolean;
+  /**
+   * The reverts that hold some or all of this run now, so that its writer learns of them.
+   */
+  reverted_by?: Signed[];
+  run: string;
+  saved: boolean;
+  /**
+   * Names the text at `base` with these edits applied, so it can be the next `base`.
+   */
+  version: string;
+}
+/**
+ * Who made a revert or an undo, when and why.
+ */
 export interface Signed {
-  revert: string;
   author: string;
   kind: AuthorKind;
   reason: string;
+  revert: string;
   time_ms: number;
 }
-
-/** `changed` is false if the text stayed as it was. `reverted_by` tells of reverts of a part of the run. */
-export interface EditReply {
-  change: string;
-  run: string;
-  version: string;
-  saved: boolean;
-  changed: boolean;
-  repeated: boolean;
-  reverted_by?: Signed[];
+/**
+ * What a revert or an undo removed and restored when it was made.
+ */
+export interface Effect {
+  hunks: Hunk[];
 }
-
-/** `first` and `last` are the run's first and last changes, if it has any. */
-export interface RunClosed {
-  run: string;
-  first: string | null;
-  last: string | null;
-  saved: boolean;
-  reverted_by: Signed[];
+/**
+ * The body of every reply with a 4xx or 5xx status.
+ */
+export interface ErrorReply {
+  error: Failure;
 }
-
-/** One author's stretch of work in one document. */
-export interface RunInfo {
-  run: string;
-  author: string;
-  kind: AuthorKind;
-  label: string;
-  first: string | null;
-  last: string | null;
-  edits: number;
-  inserted: number;
-  deleted: number;
-  open: boolean;
-  reverted: boolean;
-  reverted_by: Signed[];
-  started_ms: number;
-  closed_ms: number | null;
+export interface Failure {
+  code: Code;
+  /**
+   * Which of the request's edits failed, from 0.
+   */
+  edit?: number;
+  /**
+   * What went wrong and what to do about it, for a person or an agent to read.
+   */
+  message: string;
+  /**
+   * For `ambiguous`, the candidates. For `no_match`, the nearest passages as they are now.
+   */
+  passages?: Excerpt[];
+  /**
+   * For `rate_limited`, when to try again.
+   */
+  retry_after_ms?: number;
+  reverted_by?: Signed;
+  /**
+   * The version that `passages` are from, to use as the next `base`.
+   */
+  version?: string;
 }
-
-/** One change that a run made, in whole words. It can be taken back alone. */
-export interface Passage {
-  id: string;
-  at: number;
-  len: number;
-  original: string;
-  written: string;
-  present: string;
-  before: string;
+/**
+ * A stretch of a document, with a few words on each side.
+ */
+export interface Excerpt {
   after: string;
+  at: number;
+  before: string;
+  /**
+   * The name of the innermost clause that holds it.
+   */
   clause: string | null;
-  reverted: boolean;
+  text: string;
 }
-
-/** An author, and the change of theirs that made a revert leave a place alone. */
+export interface Health {
+  /**
+   * The members that this peer knows, itself included.
+   */
+  peers: number;
+  ready: boolean;
+}
+export interface Matches {
+  matches: Excerpt[];
+  /**
+   * How many there are, also past `limit`.
+   */
+  total: number;
+  version: string;
+}
+/**
+ * What the caller's token allows, and which peer answered.
+ */
+export interface Me {
+  author: string;
+  /**
+   * The only documents that the token opens. Null if it is not limited.
+   */
+  docs: string[] | null;
+  expires_ms: number | null;
+  kind: AuthorKind;
+  machine: string;
+  peer: string;
+  read_only: boolean;
+  /**
+   * Names the token, for revoking it.
+   */
+  token_id: string;
+}
+export interface Outline {
+  clauses: Clause[];
+  /**
+   * The length of the whole text.
+   */
+  len: number;
+  title: string;
+  version: string;
+}
+/**
+ * The documents that the answering peer keeps a copy of, to work on offline.
+ */
+export interface Pins {
+  docs: string[];
+}
+/**
+ * The places that standing reverts left alone and nobody has settled, in document order.
+ */
+export interface Places {
+  places: Place[];
+  version: string;
+}
+/**
+ * A place that a revert left alone.
+ */
+export interface Kept {
+  /**
+   * Where it is in the present text.
+   */
+  at: number;
+  by: Responsible[];
+  /**
+   * Names the place, for settling it.
+   */
+  id: string;
+  kind: KeptKind;
+  /**
+   * How much of the present text it is: 0 for the two kinds whose text is hidden.
+   */
+  len: number;
+  /**
+   * Who settled it. Null while it is still marked.
+   */
+  settled_by: string | null;
+  text: string;
+}
 export interface Responsible {
   author: string;
   change: string;
 }
-
-/** A place that a revert left alone. */
-export interface Kept {
-  id: string;
-  kind: KeptKind;
-  text: string;
+/**
+ * One change that a run made, in whole words. It can be taken back alone.
+ */
+export interface Passage {
+  after: string;
+  /**
+   * The stretch of the present text that the passage occupies.
+   */
   at: number;
+  /**
+   * A few words of the present text on each side.
+   */
+  before: string;
+  /**
+   * The name of the innermost clause that holds it.
+   */
+  clause: string | null;
+  /**
+   * Goes in a revert's `passages`.
+   */
+  id: string;
   len: number;
-  by: Responsible[];
-  settled_by: string | null;
+  /**
+   * The stretch without the run's edits.
+   */
+  original: string;
+  /**
+   * The stretch as it is now.
+   */
+  present: string;
+  reverted: boolean;
+  /**
+   * The stretch as the run left it.
+   */
+  written: string;
 }
-
-/** A revert, an undo or a preview. Only a preview has `hunks`, and it has no `revert`. */
-export interface RevertReply {
-  revert: string | null;
-  state: State;
-  version: string;
+/**
+ * The reply to a write that has nothing else to tell.
+ */
+export interface Receipt {
   saved: boolean;
-  kept: Kept[];
-  runs: string[];
-  changed: boolean;
-  hunks?: Hunk[];
-  undone_by?: Signed | null;
+  version: string;
 }
-
-/** A revert, with what it leaves alone as things stand now. */
-export interface Report {
-  revert: string;
+/**
+ * A run as readable passages, in document order.
+ */
+export interface Redline {
+  passages: Passage[];
+  run: RunInfo;
+  /**
+   * The version that the offsets refer to.
+   */
+  version: string;
+}
+export interface RunInfo {
   author: string;
-  reason: string;
-  time_ms: number;
-  state: State;
-  runs: string[];
-  undone_by: Signed | null;
-  version: string;
-  kept: Kept[];
-}
-
-/** What a sweep did in one document. */
-export interface SweptDoc {
-  doc: string;
-  title: string;
-  state: SweptState;
-  revert: string | null;
-  runs: string[];
+  /**
+   * It is typing that the peer grouped.
+   */
+  automatic: boolean;
+  closed_ms: number | null;
+  deleted: number;
   edits: number;
+  /**
+   * The first and the last change that hold edits. Null if there are none.
+   */
+  first: string | null;
+  /**
+   * Characters written and removed.
+   */
+  inserted: number;
+  kind: AuthorKind;
+  label: string;
+  last: string | null;
+  open: boolean;
+  /**
+   * The whole run stands taken back.
+   */
+  reverted: boolean;
+  /**
+   * The latest reverts that hold some or all of it now, oldest first.
+   */
+  reverted_by: Signed[];
+  run: string;
+  started_ms: number;
+}
+/**
+ * A revert or an undo, as history lists it.
+ */
+export interface Revert {
+  author: string;
+  /**
+   * Reading the document `at` this change shows it just afterwards.
+   */
+  change: string;
+  kind: AuthorKind;
+  reason: string;
+  revert: string;
+  /**
+   * The runs whose edits it names.
+   */
+  runs: string[];
+  state: State;
+  time_ms: number;
+  /**
+   * For an undo, the revert or undo that it undoes.
+   */
+  undoes: string | null;
+  undone_by: Signed | null;
+  /**
+   * It names whole runs, not chosen edits.
+   */
+  whole: boolean;
+}
+export interface RevertList {
+  /**
+   * The `cursor` of the next page. Null on the last.
+   */
+  next: string | null;
+  reverts: Revert[];
+}
+export interface RevertReply {
+  /**
+   * False if it changes no text, as when the edits were already taken back.
+   */
+  changed: boolean;
+  /**
+   * For a dry run, what would be removed and restored.
+   */
+  hunks?: Hunk[];
+  /**
+   * For a dry run, the offsets are into the text as it would be.
+   */
   kept: Kept[];
+  /**
+   * The affected text changed between `previewed` and this revert.
+   */
+  moved?: boolean;
+  /**
+   * Names this revert or undo. Null for a dry run, and where an author had no run to take back.
+   */
+  revert: string | null;
+  /**
+   * The runs whose edits it names.
+   */
+  runs: string[];
+  saved: boolean;
+  state: State;
+  undone_by?: Signed;
+  /**
+   * The document's version, which the offsets refer to.
+   */
+  version: string;
+}
+export interface Revoked {
+  /**
+   * Empty where an author was named.
+   */
+  token_id: string;
+}
+export interface RunClosed {
+  /**
+   * The first and the last change that hold edits. Null if there are none.
+   */
+  first: string | null;
+  last: string | null;
+  /**
+   * The reverts that hold some or all of this run now.
+   */
+  reverted_by: Signed[];
+  run: string;
   saved: boolean;
 }
-
-/** One author's runs taken back across documents. Resume it until it is `complete`. */
+export interface RunList {
+  /**
+   * The `cursor` of the next page. Null on the last.
+   */
+  next: string | null;
+  runs: RunInfo[];
+}
+export interface RunOpened {
+  run: string;
+  saved: boolean;
+  /**
+   * The document's present version, which can be the first edit's `base`.
+   */
+  version: string;
+}
+/**
+ * An OpenAPI 3.1 document.
+ */
+export interface Spec {}
+/**
+ * The progress and the report of a sweep, over the documents that the caller may read.
+ */
 export interface Sweep {
-  sweep: string | null;
+  /**
+   * Every peer was asked, and no document is `pending` or `failed` or unsaved.
+   */
   complete: boolean;
   docs: SweptDoc[];
+  /**
+   * Names the sweep on every peer, also after restarts. Null for a dry run.
+   */
+  sweep: string | null;
+  /**
+   * Peers that did not answer. Resume the sweep to cover a document that only they hold.
+   */
   unreachable: string[];
+}
+export interface SweptDoc {
+  doc: string;
+  /**
+   * How many edits those runs hold.
+   */
+  edits: number;
+  error: Failure | null;
+  kept: Kept[];
+  /**
+   * This document's revert, which can also be read or undone alone.
+   */
+  revert: string | null;
+  runs: string[];
+  saved: boolean;
+  state: SweptState;
+  title: string;
 }

@@ -1,7 +1,7 @@
 // Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer.
 
-import { type Failure, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
-import type { Replica } from "./replies.js";
+import { Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
+import type { Failure, Replica } from "./replies.js";
 
 /** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
 const PULSE_MS = 750;

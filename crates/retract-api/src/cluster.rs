@@ -19,9 +19,11 @@ pub struct Me {
     pub kind: AuthorKind,
     /// Names the token, for revoking it.
     pub token_id: String,
+    #[schema(required = true)]
     pub expires_ms: Option<u64>,
     pub read_only: bool,
     /// The only documents that the token opens. Null if it is not limited.
+    #[schema(required = true)]
     pub docs: Option<Vec<String>>,
     pub peer: String,
     pub machine: String,
@@ -60,6 +62,7 @@ pub struct PeerStatus {
     /// Documents whose stored copy is damaged and not yet mended.
     pub damaged: u64,
     /// Why it can no longer write.
+    #[schema(required = true)]
     pub disk_failure: Option<String>,
 }
 

@@ -122,6 +122,7 @@ pub struct Excerpt {
     pub before: String,
     pub after: String,
     /// The name of the innermost clause that holds it.
+    #[schema(required = true)]
     pub clause: Option<String>,
 }
 

@@ -51,6 +51,7 @@ pub struct Doc {
     pub version: String,
     pub replicas: Vec<Replica>,
     /// The authors that it is restricted to. Null if it is open to everyone with a token.
+    #[schema(required = true)]
     pub authors: Option<Vec<String>>,
 }
 
@@ -78,6 +79,7 @@ pub struct ListDocs {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct DocList {
     pub docs: Vec<DocSummary>,
+    #[schema(required = true)]
     pub next: Option<String>,
     /// Peers that did not answer. A document that only they hold is not listed.
     pub unreachable: Vec<String>,

@@ -21,18 +21,22 @@ pub struct Error {
     pub message: String,
     /// Which of the request's edits failed, from 0.
     #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
     pub edit: Option<u32>,
     /// For `ambiguous`, the candidates. For `no_match`, the nearest passages as they are now.
     #[serde(default, skip_serializing_if = "is_default")]
     pub passages: Vec<Excerpt>,
     /// The version that `passages` are from, to use as the next `base`.
     #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
     pub version: Option<String>,
     /// For `run_reverted`, who took the run back and why.
     #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
     pub reverted_by: Option<Box<Signed>>,
     /// For `rate_limited`, when to try again.
     #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
     pub retry_after_ms: Option<u32>,
 }
 

@@ -76,6 +76,7 @@ pub enum State {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RevertReply {
     /// Names this revert or undo. Null for a dry run, and where an author had no run to take back.
+    #[schema(required = true)]
     pub revert: Option<String>,
     /// For a dry run, how the edits would stand.
     pub state: State,
@@ -90,11 +91,13 @@ pub struct RevertReply {
     pub changed: bool,
     /// For a dry run, what would be removed and restored.
     #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
     pub hunks: Option<Vec<Hunk>>,
     /// The affected text changed between `previewed` and this revert.
     #[serde(default, skip_serializing_if = "is_default")]
     pub moved: bool,
     #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
     pub undone_by: Option<Signed>,
 }
 
@@ -114,8 +117,10 @@ pub struct Revert {
     /// It names whole runs, not chosen edits.
     pub whole: bool,
     /// For an undo, the revert or undo that it undoes.
+    #[schema(required = true)]
     pub undoes: Option<String>,
     /// The undo that lifted it, also where it lost a race to that undo.
+    #[schema(required = true)]
     pub undone_by: Option<Signed>,
 }
 
@@ -123,6 +128,7 @@ pub struct Revert {
 pub struct RevertList {
     pub reverts: Vec<Revert>,
     /// The `cursor` of the next page. Null on the last.
+    #[schema(required = true)]
     pub next: Option<String>,
 }
 
@@ -168,6 +174,7 @@ pub struct Kept {
     pub len: u32,
     pub by: Vec<Responsible>,
     /// Who settled it. Null while it is still marked.
+    #[schema(required = true)]
     pub settled_by: Option<String>,
 }
 
@@ -190,6 +197,7 @@ pub struct Place {
     pub kept: Kept,
     pub revert: String,
     /// The reverted passage that it is in, with the original, the run's words and the present text.
+    #[schema(required = true)]
     pub passage: Option<crate::Passage>,
 }
 

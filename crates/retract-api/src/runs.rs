@@ -30,7 +30,9 @@ pub struct RunOpened {
 pub struct RunClosed {
     pub run: String,
     /// The first and the last change that hold edits. Null if there are none.
+    #[schema(required = true)]
     pub first: Option<String>,
+    #[schema(required = true)]
     pub last: Option<String>,
     pub saved: bool,
     /// The reverts that hold some or all of this run now.
@@ -44,7 +46,9 @@ pub struct Run {
     pub kind: AuthorKind,
     pub label: String,
     /// The first and the last change that hold edits. Null if there are none.
+    #[schema(required = true)]
     pub first: Option<String>,
+    #[schema(required = true)]
     pub last: Option<String>,
     pub edits: u32,
     /// Characters written and removed.
@@ -58,6 +62,7 @@ pub struct Run {
     /// It is typing that the peer grouped.
     pub automatic: bool,
     pub started_ms: u64,
+    #[schema(required = true)]
     pub closed_ms: Option<u64>,
 }
 
@@ -65,6 +70,7 @@ pub struct Run {
 pub struct RunList {
     pub runs: Vec<Run>,
     /// The `cursor` of the next page. Null on the last.
+    #[schema(required = true)]
     pub next: Option<String>,
 }
 
@@ -95,6 +101,7 @@ pub struct Passage {
     pub before: String,
     pub after: String,
     /// The name of the innermost clause that holds it.
+    #[schema(required = true)]
     pub clause: Option<String>,
     pub reverted: bool,
 }

@@ -34,6 +34,7 @@ pub struct Wait {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sweep {
     /// Names the sweep on every peer, also after restarts. Null for a dry run.
+    #[schema(required = true)]
     pub sweep: Option<String>,
     /// Every peer was asked, and no document is `pending` or `failed` or unsaved.
     pub complete: bool,
@@ -48,6 +49,7 @@ pub struct SweptDoc {
     pub title: String,
     pub state: SweptState,
     /// This document's revert, which can also be read or undone alone.
+    #[schema(required = true)]
     pub revert: Option<String>,
     pub runs: Vec<String>,
     /// How many edits those runs hold.
@@ -55,6 +57,7 @@ pub struct SweptDoc {
     pub kept: Vec<Kept>,
     pub saved: bool,
     /// Why it `failed`.
+    #[schema(required = true)]
     pub error: Option<Error>,
 }
 

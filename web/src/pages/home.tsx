@@ -5,7 +5,7 @@ import type { VNode } from "preact";
 import { useEffect, useMemo, useRef } from "preact/hooks";
 import type { Account } from "../account";
 import { type Client, messageOf, path } from "../api/client";
-import type { Doc, DocList, DocSummary } from "../api/types";
+import type { Doc, DocCreated, DocList, DocSummary } from "../api/types";
 import { go, href } from "../route";
 import { count, when } from "../ui/format";
 import { attempt, notify } from "../ui/notices";
@@ -18,7 +18,7 @@ const PAGE = 50;
 const MOST = 1000;
 
 async function create(client: Client, title: string, text: string): Promise<string> {
-  const created = await client.write<{ id: string; saved: boolean }>("/docs", { title, text });
+  const created = await client.write<DocCreated>("/docs", { title, text });
   warnIfUnsaved(created);
   return created.id;
 }

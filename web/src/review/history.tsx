@@ -2,7 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import { path } from "../api/client";
-import type { Hunk, Revert } from "../api/types";
+import type { Effect, Hunk, Revert } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count, list, when } from "../ui/format";
 import { attempt } from "../ui/notices";
@@ -26,7 +26,7 @@ function tookBack(revert: Revert, all: Revert[]): boolean {
 function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }) {
   const hunks = useSignal<Hunk[] | undefined>(undefined);
   const load = async () => {
-    hunks.value ??= (await doc.client.get<{ hunks: Hunk[] }>(doc.route + path`/reverts/${revert.revert}/effect`)).hunks;
+    hunks.value ??= (await doc.client.get<Effect>(doc.route + path`/reverts/${revert.revert}/effect`)).hunks;
   };
   return (
     <details onToggle={() => attempt(load())}>

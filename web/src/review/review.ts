@@ -5,7 +5,16 @@ import { Decoration, type EditorView } from "@codemirror/view";
 import { batch, signal } from "@preact/signals";
 import { ApiError, messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type { Passage, Place, Redline, RevertReply, Run, Selection, Settlement } from "../api/types";
+import type {
+  Passage,
+  Places,
+  Receipt as Written,
+  Redline,
+  RevertReply,
+  Run,
+  Selection,
+  Settlement,
+} from "../api/types";
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import { warnIfUnsaved } from "../pages/files";
@@ -170,10 +179,7 @@ export class Review {
   }
 
   private async loadPlaces(): Promise<boolean> {
-    const { version, places } = await this.doc.client.get<{ version: string; places: Place[] }>(
-      `${this.doc.route}/places`,
-      { unit: "utf16" },
-    );
+    const { version, places } = await this.doc.client.get<Places>(`${this.doc.route}/places`, { unit: "utf16" });
     if (!places.length && !this.places.value.length) return true;
     return this.doc.at([version], ([way]) => {
       this.places.value = onScreen(
@@ -222,7 +228,7 @@ export class Review {
   settle({ kept, overwritten }: Spot, action: Settlement): void {
     const { client, route } = this.doc;
     const settle = (id: string, action: Settlement) =>
-      client.write<{ saved: boolean }>(route + path`/places/${id}/settle`, { action });
+      client.write<Written>(route + path`/places/${id}/settle`, { action });
     this.act(async () => {
       if (overwritten) await settle(overwritten.id, "leave");
       warnIfUnsaved(await settle(kept.id, action));

@@ -3,7 +3,7 @@
 import { Text } from "@codemirror/state";
 import { expect, test } from "vitest";
 import type { ClientMessage, PeerMessage } from "../api/live";
-import type { Splice } from "../api/types";
+import type { Code, Splice } from "../api/types";
 import { changeSet } from "./changes";
 import { Outbox } from "./outbox";
 import { Session } from "./session";
@@ -54,7 +54,7 @@ class Script {
     return this.hear({ change: { n: this.edit.n, id, version, patches, run: "r", author: "Ana" } });
   }
 
-  refuse(code: string): this {
+  refuse(code: Code): this {
     return this.hear({ error: { n: this.edit.n, code, message: code } });
   }
 
