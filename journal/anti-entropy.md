@@ -49,6 +49,13 @@ sender no more than it would for single changes. Refilling a real peer with 3 mi
 that way, and 2.0 s and 23.9 MB as changes. The guess had been a hundredfold saving. But that history was typed in 1,800
 large changes. With a change of about 50 bytes for each keystroke it would be 150 MB, which was not measured.
 
+## Noticing the heal
+
+A dial into a partition gets no answer, and its SYN is not sent again for a second. The peer waited that second out and
+then backed off for up to 0.4 s more, so a heal could go unnoticed for 1.4 s of the 5. It now starts another connect every
+200 ms beside the earlier ones, and counts the back-off from the dial's start. These bounds are worked out, not measured.
+A newcomer still waits: 5,000 of them at one address would otherwise send 25,000 SYNs a second to a queue that is full.
+
 ## What went wrong
 
 - After a repair under load on ten real processes, `retract status` stayed at 370 documents short of copies, although
