@@ -15,36 +15,12 @@ pub struct Job(pub(crate) Work);
 pub struct JobResult(pub(crate) Product);
 
 pub(crate) enum Work {
-    Build {
-        doc: DocId,
-        stored: Stored,
-    },
-    Snapshot {
-        plan: SnapshotPlan,
-        document: Box<Document>,
-    },
-    Compact {
-        plan: SnapshotPlan,
-        version: Version,
-        stored: Stored,
-    },
-    Export {
-        doc: DocId,
-        to: PeerId,
-        mark: Mark,
-        document: Box<Document>,
-    },
-    Check {
-        doc: DocId,
-        bytes: Vec<u8>,
-    },
-    Merge {
-        plan: MergePlan,
-        document: Box<Document>,
-        theirs: Vec<u8>,
-    },
-    /// Freeing a large document takes milliseconds.
-    Discard(Box<Document>),
+    Build { doc: DocId, stored: Stored },
+    Snapshot { plan: SnapshotPlan, document: Box<Document> },
+    Compact { plan: SnapshotPlan, version: Version, stored: Stored },
+    Export { doc: DocId, to: PeerId, mark: Mark, document: Box<Document> },
+    Check { doc: DocId, bytes: Vec<u8> },
+    Merge { plan: MergePlan, document: Box<Document>, theirs: Vec<u8> },
 }
 
 pub(crate) enum Product {
@@ -73,7 +49,6 @@ pub(crate) enum Product {
         plan: MergePlan,
         merged: Option<(Box<Merged>, Vec<u8>)>,
     },
-    Nothing,
 }
 
 pub(crate) struct SnapshotPlan {
@@ -108,10 +83,6 @@ impl Job {
             Work::Export { doc, to, mark, document } => Product::Exported { doc, to, mark, bytes: document.save() },
             Work::Check { doc, bytes } => Product::Checked { doc, built: check(&bytes), bytes },
             Work::Merge { plan, document, theirs } => Product::Merged { plan, merged: merge(*document, &theirs) },
-            Work::Discard(document) => {
-                drop(document);
-                Product::Nothing
-            }
         })
     }
 }

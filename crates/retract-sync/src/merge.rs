@@ -107,10 +107,9 @@ impl Node {
         let (Merged { mut document, copied_at, summary, gained }, altered) = (merged, self.mark());
         let (entry, live) = (self.docs.get_mut(&doc)?, self.live.get_mut(&doc)?);
         take_changes(&mut document, &live.document, copied_at.heads()).ok()?;
-        let shown = live.document.version();
-        let patches = if live.watchers > 0 { Some(document.patches_since(&shown).ok()?) } else { None };
+        let patches = if live.watchers > 0 { Some(document.patches_from(&live.document).ok()?) } else { None };
         let old = std::mem::replace(&mut live.document, document);
-        self.actions.push_back(Action::Work(Job(Work::Discard(Box::new(old)))));
+        live.document.succeed(old);
 
         (entry.altered, live.summary_is_stored, live.touched_ms) = (altered, false, self.now.steady_ms);
         summary.authors.iter().for_each(|(author, time_ms)| entry.summary.note_author(author, *time_ms));

@@ -153,7 +153,6 @@ impl Node {
             Product::Exported { doc, to, mark, bytes } => self.on_exported(doc, to, mark, bytes),
             Product::Checked { doc, bytes, built } => self.on_transfer_checked(doc, bytes, built),
             Product::Merged { plan, merged } => self.on_merged(plan, merged),
-            Product::Nothing => {}
             Product::Snapshot { plan, bytes } => self.on_snapshot_made(plan, bytes),
             Product::NotCompacted(plan) => self.on_not_compacted(plan),
         }

@@ -9,7 +9,7 @@ use crate::local::Slots;
 use crate::policy::Burst;
 use crate::state::{Levels, Marks, Tree, Watch};
 use crate::trail::Trail;
-use crate::{Error, Hunk, Patches, RunId, Size, Unit, Version};
+use crate::{Error, Hunk, RunId, Size, Unit, Version};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RunState {
@@ -129,14 +129,6 @@ impl Document {
         let hunks = self.rewrites_undone_by(|document, watch| _ = document.look_at(cuts, watch));
         self.look_at_present();
         Ok(hunks)
-    }
-
-    /// The patches that lead from the text at `version` to the present one.
-    pub fn patches_since(&mut self, version: &Version) -> Result<Patches, Error> {
-        self.look_at(self.cuts_at(version)?, &mut Watch::Nothing);
-        let mut patches = Patches::new();
-        self.look_at(Cuts::new(), &mut Watch::patches(&mut patches));
-        Ok(patches)
     }
 
     /// How many operations this replica holds beyond `version`: the measure of what looking at it costs.

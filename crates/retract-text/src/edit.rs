@@ -29,6 +29,11 @@ impl Document {
     pub fn edit(&mut self, edit: &Edit) -> Result<Written, Error> {
         self.once(edit.key, |document| {
             let run = document.find_edit_run(edit.run)?;
+            if document.trail.predecessor.is_some()
+                && let Some(written) = document.edit_on_predecessor(run, edit)
+            {
+                return Ok(written);
+            }
             if document.trailing_pays()
                 && let Some(written) = document.edit_on_trail(run, edit)
             {

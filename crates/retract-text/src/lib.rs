@@ -48,6 +48,7 @@ mod selection;
 mod snapshot;
 mod snug;
 mod state;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod trail;

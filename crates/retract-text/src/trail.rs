@@ -27,6 +27,8 @@ pub(crate) struct Trail {
     debt: usize,
     /// How many operations the document held when the copy was last worth having.
     needed_at: u32,
+    /// The document that this one [succeeded](crate::succession), with the same count for it.
+    pub predecessor: Option<(Box<Document>, u32)>,
 }
 
 /// Only a cache, so a clone starts without it.
@@ -38,7 +40,7 @@ impl Clone for Trail {
 
 impl Trail {
     pub fn memory_bytes(&self) -> usize {
-        self.copy.as_ref().map_or(0, |copy| copy.memory_bytes())
+        self.copy.iter().chain(self.predecessor.iter().map(|(old, _)| old)).map(|copy| copy.memory_bytes()).sum()
     }
 
     /// Notes that an edit stepped the text back by revising so many leaves.
@@ -51,8 +53,9 @@ impl Trail {
     #[inline]
     pub fn age(&mut self, operations: u32) {
         if self.copy.is_some() && operations - self.needed_at > PATIENCE {
-            *self = Self::default();
+            (self.copy, self.debt) = (None, 0);
         }
+        self.predecessor.take_if(|(_, needed_at)| operations - *needed_at > PATIENCE);
     }
 }
 

@@ -152,7 +152,7 @@ pub fn explain(node: &mut Node, now: Time, doc: DocId, error: retract_sync::Erro
 pub async fn write(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: u64) -> Result<Outcome> {
     let (doc, writer) = (handle.doc, handle.caller.writer());
     let drafted = match edit.base {
-        Some(base) if handle.is_far(base).await? => draft(handle, edit, wait).await?,
+        Some(base) if handle.is_far_to_edit(edit.run, base).await? => draft(handle, edit, wait).await?,
         _ => None,
     };
     let make =

@@ -136,6 +136,12 @@ impl Handle {
         self.read(|document| Ok(is_far(document, version))).await
     }
 
+    /// The same for an edit, which a document that has just taken in a long backlog has a quicker way to make.
+    pub async fn is_far_to_edit(&self, run: Option<RunId>, base: &Version) -> Result<bool> {
+        let Some(run) = run else { return self.is_far(base).await };
+        self.read(|document| Ok(is_too_many(document, || document.operations_behind(run, base).ok()))).await
+    }
+
     /// Runs `work` off the event loop, on a [trailing copy](Document::trailing_copy) that is made only when its turn has come.
     pub async fn on_copy<T: Send + 'static>(
         &self,
@@ -149,8 +155,12 @@ impl Handle {
 
 /// Whether stepping back to a version would keep the event loop longer than copying the document does.
 pub fn is_far(document: &Document, version: &Version) -> bool {
+    is_too_many(document, || document.operations_since(version).ok())
+}
+
+fn is_too_many(document: &Document, steps: impl FnOnce() -> Option<u64>) -> bool {
     let limit = MIN_FAR.max(document.operations() / COPY_SPEEDUP);
-    document.operations() > limit && document.operations_since(version).is_ok_and(|count| count > limit)
+    document.operations() > limit && steps().is_some_and(|count| count > limit)
 }
 
 pub fn check_access(node: &Node, doc: DocId, caller: &Caller) -> Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! Such a client takes in nobody else's changes, so without one each of its edits would cost more than the last.
 
-use retract_text::{Branch, Edit, Version, Written};
+use retract_text::{Branch, Edit, RunId, Version, Written};
 
 use crate::api::failure::Result;
 use crate::api::handle::Handle;
@@ -28,7 +28,7 @@ impl Chain {
     /// Drafts the chain's next edit, if it has a branch. `is_far` says that the edit would otherwise need a copy too.
     pub async fn draft(&mut self, handle: &Handle, edit: &Edit<'_>, is_far: bool) -> Result<Option<Written>> {
         let base = edit.base.expect("a live edit has a base");
-        if self.branch.is_none() && (is_far || self.has_paid(handle, base).await?) {
+        if self.branch.is_none() && (is_far || self.has_paid(handle, edit.run, base).await?) {
             self.branch = Box::pin(branch(handle, base)).await?;
         }
         let Some((branch, _)) = &mut self.branch else { return Ok(None) };
@@ -40,12 +40,13 @@ impl Chain {
     }
 
     /// Whether the steps so far have cost as much as a copy.
-    async fn has_paid(&mut self, handle: &Handle, base: &Version) -> Result<bool> {
+    async fn has_paid(&mut self, handle: &Handle, run: RunId, base: &Version) -> Result<bool> {
         self.edits += 1;
         if !self.edits.is_multiple_of(SAMPLE) {
             return Ok(false);
         }
-        let (lag, all) = handle.read(|document| Ok((document.operations_since(base)?, document.operations()))).await?;
+        let (lag, all) =
+            handle.read(|document| Ok((document.operations_behind(run, base)?, document.operations()))).await?;
         self.steps += lag * SAMPLE;
         Ok(lag >= MIN_LAG && self.steps >= all / COPIED_PER_STEP)
     }

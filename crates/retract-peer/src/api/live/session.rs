@@ -257,7 +257,8 @@ impl Session {
     /// Makes the change off the event loop if its base is far in the past.
     async fn draft_if_far(&mut self, request: &EditRequest<'_>, carries_on: bool) -> Result<Option<Change>> {
         let base = request.base.expect("a live edit has a base");
-        self.previous_was_far = (self.previous_was_far || !carries_on) && self.handle.is_far(base).await?;
+        self.previous_was_far =
+            (self.previous_was_far || !carries_on) && self.handle.is_far_to_edit(request.run, base).await?;
         if self.previous_was_far {
             Box::pin(edits::draft(&self.handle, request, wait_ms(None))).await
         } else {
