@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from conftest import BINARY
+
 from timing.clock import Clock
 from timing.subject import CLAUSE, PHRASE, QUOTE, Subject
 

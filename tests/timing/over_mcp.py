@@ -3,6 +3,7 @@
 from typing import Any
 
 from test_mcp import Agent, change
+
 from timing.clock import Clock
 from timing.subject import CLAUSE, OVERWRITTEN, PHRASE, QUOTE, Subject
 

@@ -4,9 +4,10 @@ import json
 from collections import deque
 from typing import Any
 
+from websockets.sync.client import connect
+
 from timing.clock import Clock
 from timing.subject import Http, Subject
-from websockets.sync.client import connect
 
 
 class Socket:
