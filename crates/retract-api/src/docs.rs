@@ -121,6 +121,10 @@ pub struct Share {
 pub struct ReadChanges {
     /// A version or a change.
     pub since: String,
+    /// Leaves out so many hunks at the start.
+    pub skip: Option<u32>,
+    /// Gives at most so many. The default is all.
+    pub limit: Option<u32>,
 }
 
 /// How the present text differs from an earlier one.
@@ -128,6 +132,8 @@ pub struct ReadChanges {
 pub struct Changes {
     pub version: String,
     pub hunks: Vec<Hunk>,
+    /// How many there are without `skip` and `limit`.
+    pub total: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

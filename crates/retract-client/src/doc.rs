@@ -64,7 +64,11 @@ impl Doc {
     }
 
     pub async fn changes(&self, since: &str) -> Result<api::Changes> {
-        self.get(&["changes"], &api::ReadChanges { since: since.into() }).await
+        self.changes_with(&api::ReadChanges { since: since.into(), ..Default::default() }).await
+    }
+
+    pub async fn changes_with(&self, query: &api::ReadChanges) -> Result<api::Changes> {
+        self.get(&["changes"], query).await
     }
 
     pub async fn outline(&self) -> Result<api::Outline> {

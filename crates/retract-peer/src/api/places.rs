@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use retract_api::{Code, Place, Places, Receipt, Settle, Settlement};
 use retract_sync::{EditRequest, Node, Time};
-use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RunId, Splice, Unit, Version};
+use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RevertInfo, RunId, Splice, Unit, Version};
 
 use super::docs::{check_size, write_attributes};
 use super::edits;
@@ -16,6 +16,8 @@ use super::views::{self, SETTLED};
 
 /// Each standing revert's report is worked out afresh. Past this many reverts, that is done on a copy.
 const FEW_REVERTS: usize = 4;
+/// The same for all reverts and undos, of which each takes a look to tell whether it stands.
+const FEW_IN_ALL: usize = 256;
 
 struct Unsettled {
     kept: Kept,
@@ -24,13 +26,17 @@ struct Unsettled {
     passage: Option<(RunId, Passage)>,
 }
 
-/// In document order. Reverts that name the same whole runs share a report, so only the first of them is asked.
-fn unsettled(document: &Document, reverts: impl Iterator<Item = RunId>) -> Result<Vec<Unsettled>> {
+/// The reverts that stand. Those that name the same whole runs share a report, so only the first of them is given.
+fn standing(document: &Document, reverts: impl Iterator<Item = RunId>) -> impl Iterator<Item = RevertInfo> {
     let standing = reverts.filter_map(|revert| document.revert_info(revert)).filter(views::is_standing);
     let mut whole = BTreeSet::new();
-    let reverts: Vec<_> = standing.filter(|info| !info.whole || whole.insert(info.runs.clone())).collect();
+    standing.filter(move |info| !info.whole || whole.insert(info.runs.clone()))
+}
+
+/// In document order.
+fn unsettled(document: &Document, reverts: impl Iterator<Item = RunId>) -> Result<Vec<Unsettled>> {
     let (mut places, mut seen) = (Vec::new(), HashSet::new());
-    for info in reverts {
+    for info in standing(document, reverts) {
         let mut report = document.report(info.revert)?;
         report.retain(|kept| {
             document.attribute(&format!("{SETTLED}{}", kept.id)).is_none() && seen.insert(kept.id.clone())
@@ -54,7 +60,11 @@ fn unsettled(document: &Document, reverts: impl Iterator<Item = RunId>) -> Resul
 }
 
 async fn has_many_reverts(handle: &Handle) -> Result<bool> {
-    handle.read(|document| Ok(document.reverts().nth(FEW_REVERTS).is_some())).await
+    let many = |document: &mut Document| {
+        let many_to_look_at = document.reverts().nth(FEW_IN_ALL).is_some();
+        Ok(many_to_look_at || standing(document, document.reverts()).nth(FEW_REVERTS).is_some())
+    };
+    handle.read(many).await
 }
 
 pub async fn list(handle: Handle) -> Result<Reply<Places>> {

@@ -5,7 +5,7 @@ use retract_api::{
     Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, Search, Stretch, Writer,
 };
 use retract_prose::{Clause, ClauseError};
-use retract_text::{Document, Unit};
+use retract_text::{Document, Hunk, Unit};
 use rustc_hash::FxHashMap;
 
 use super::extract::{Name, Params, Reply, check_name, page_size, parse_version, wait_ms};
@@ -98,10 +98,12 @@ pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Rep
 pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Response> {
     let since = parse_version("since", &query.since)?;
     handle.await_version(&since, wait_ms(None)).await?;
-    let unit = handle.unit;
-    let reply = move |document: &Document, hunks, present: Slice| {
-        let hunks = views::hunks(hunks, unit, Side::Newer, present);
-        Ok(Reply::ok(Changes { version: document.version().to_string(), hunks }).into_response())
+    let (unit, skip, limit) = (handle.unit, query.skip.unwrap_or(0) as usize, query.limit);
+    let reply = move |document: &Document, mut hunks: Vec<Hunk>, present: Slice| {
+        let total = hunks.len() as u32;
+        hunks.truncate(limit.map_or(usize::MAX, |limit| skip + limit as usize));
+        let hunks = views::hunks_from(skip, hunks, unit, Side::Newer, present);
+        Ok(Reply::ok(Changes { version: document.version().to_string(), hunks, total }).into_response())
     };
     if handle.is_far(&since).await? {
         let compare = move |copy: &mut Document| {

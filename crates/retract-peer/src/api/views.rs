@@ -219,7 +219,14 @@ pub enum Side {
 pub type Slice<'a> = &'a dyn Fn(std::ops::Range<usize>) -> String;
 
 pub fn hunks(hunks: Vec<Hunk>, unit: Unit, side: Side, slice: Slice) -> Vec<api::Hunk> {
-    let mut growth = 0;
+    hunks_from(0, hunks, unit, side, slice)
+}
+
+/// The same without the first `skip`.
+pub fn hunks_from(skip: usize, mut hunks: Vec<Hunk>, unit: Unit, side: Side, slice: Slice) -> Vec<api::Hunk> {
+    let skipped = hunks.drain(..skip.min(hunks.len()));
+    let mut growth: isize =
+        skipped.map(|hunk| hunk.inserted.chars().count() as isize - hunk.removed.chars().count() as isize).sum();
     let view = |Hunk { at, removed, inserted }| {
         let (old_len, new_len) = (removed.chars().count(), inserted.chars().count());
         let (start, len) = match side {

@@ -138,3 +138,18 @@ fn a_drained_machine_leaves_its_documents_to_others() {
     admin.send("PUT", &doc.replace("docs", "pins"), &[], b"{}").refused(409, "conflict");
     assert_eq!(admin.get("/v1/pins").ok(), json!({"docs": []}));
 }
+
+#[test]
+fn changes_come_in_pages_that_add_up_to_all_of_them() {
+    let cluster = Cluster::start(3);
+    let (doc, ada) = (cluster.document(CONTRACT), cluster.person(0, "ada"));
+    let changes = format!("{doc}/changes?since={}", ada.version(&doc));
+    for (find, replace) in [("30", "three hundred"), ("one year", "a day"), ("England", "Wales")] {
+        ada.replace(&doc, None, find, replace).ok();
+    }
+    let all = ada.get(&changes).ok()["hunks"].take();
+    for (skip, wanted) in [(0, 0..2), (2, 2..3), (9, 3..3)] {
+        let page = ada.get(&format!("{changes}&skip={skip}&limit=2")).ok();
+        assert_eq!((list(&page["hunks"]), &page["total"]), (&list(&all)[wanted], &json!(3)));
+    }
+}

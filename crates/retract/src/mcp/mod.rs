@@ -142,13 +142,19 @@ fn clipped_to(most: usize, text: &str) -> String {
 
 /// The entries from `from` on that fit the budget, with the total and where the next page starts.
 fn page(entries: impl ExactSizeIterator<Item = Value>, from: Option<u32>) -> Value {
-    let (total, from, mut spent) = (entries.len(), from.unwrap_or(0) as usize, 0);
+    let from = from.unwrap_or(0) as usize;
+    page_of(entries.len(), from, entries.skip(from))
+}
+
+/// The same, given only the entries from `from` on.
+fn page_of(total: usize, from: usize, entries: impl Iterator<Item = Value>) -> Value {
+    let mut spent = 0;
     let fits = |entry: &Value| {
         let room = spent < BUDGET;
         spent += entry.to_string().chars().count();
         room
     };
-    let items: Vec<_> = entries.skip(from).take_while(fits).collect();
+    let items: Vec<_> = entries.take_while(fits).collect();
     json!({ "total": total, "next_from": Some(from + items.len()).filter(|&next| next < total), "items": items })
 }
 

@@ -6,7 +6,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::json;
 
-use super::{BUDGET, Tools, arguments, excerpt, hunk, page, reply};
+use super::{BUDGET, Tools, arguments, excerpt, hunk, page, page_of, reply};
 
 #[tool_router(router = reading, vis = "pub(super)")]
 impl Tools {
@@ -72,8 +72,10 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn changes_since(&self, Parameters(call): Parameters<arguments::ChangesSince>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let changes = doc.changes(&call.version).await?;
-            Ok(json!({ "version": changes.version, "changes": page(changes.hunks.iter().map(hunk), call.from) }))
+            let query = api::ReadChanges { since: call.version, skip: call.from, limit: Some(api::limits::PAGE) };
+            let api::Changes { version, hunks, total } = doc.changes_with(&query).await?;
+            let changes = page_of(total as usize, call.from.unwrap_or(0) as usize, hunks.iter().map(hunk));
+            Ok(json!({ "version": version, "changes": changes }))
         })
         .await
     }

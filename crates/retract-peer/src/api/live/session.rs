@@ -269,6 +269,7 @@ impl Session {
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
         let previous = self.previous.take();
         self.chain = Chain::default();
+        self.previous_was_far &= undo.base.is_none();
         let (run, base) = self.place(undo.run.as_deref(), undo.base.as_deref(), false, previous)?;
         let (first, last) = (parse_change("first", &undo.first)?, parse_change("last", &undo.last)?);
         let (doc, request) =
