@@ -53,17 +53,27 @@ impl Hashes {
         self.pinned.iter().flatten().map(|&(change, _)| change)
     }
 
+    /// Where a change is, or belongs, among those kept of its block. Most are added in order.
+    fn place(block: &[(Lv, Hash)], change: Lv) -> Result<usize, usize> {
+        if block.last().is_none_or(|&(last, _)| last < change) {
+            return Err(block.len());
+        }
+        block.binary_search_by_key(&change, |&(lv, _)| lv)
+    }
+
     fn pinned(&self, change: Lv) -> Option<Hash> {
         let block = self.pinned.get((change / BLOCK) as usize)?;
-        block.binary_search_by_key(&change, |&(lv, _)| lv).ok().map(|index| block[index].1)
+        Self::place(block, change).ok().map(|index| block[index].1)
     }
 
     pub fn keep(&mut self, change: Lv, hash: Hash) {
         let index = (change / BLOCK) as usize;
         self.pinned.resize_with(self.pinned.len().max(index + 1), Vec::new);
         let block = &mut self.pinned[index];
-        block.make_room(1);
-        block.insert(block.partition_point(|&(lv, _)| lv < change), (change, hash));
+        if let Err(place) = Self::place(block, change) {
+            block.make_room(1);
+            block.insert(place, (change, hash));
+        }
     }
 
     #[inline]
