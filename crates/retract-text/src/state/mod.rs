@@ -2,10 +2,8 @@
 
 mod apply;
 mod fragment;
-mod homes;
 mod marks;
 mod order;
-mod packed;
 mod settle;
 mod standings;
 mod stretch;

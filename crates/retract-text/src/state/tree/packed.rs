@@ -3,10 +3,10 @@
 use std::array::from_fn;
 use std::sync::OnceLock;
 
-use super::Fragment;
 use crate::Error;
 use crate::codec::{Reader, Sink};
 use crate::local::Slots;
+use crate::state::Fragment;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PackedLeaves {

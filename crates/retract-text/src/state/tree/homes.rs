@@ -38,7 +38,7 @@ impl ChainHomes {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Homes {
+pub(super) struct Homes {
     chains: Vec<ChainHomes>,
 }
 
