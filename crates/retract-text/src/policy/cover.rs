@@ -139,7 +139,7 @@ impl Coverer<'_, '_> {
 
     fn cover_site(&mut self, site: &Site, run: RunIx) {
         let window = &*self.window;
-        let hid = |piece: &Piece| piece.state == State::Hidden && window.hiding_runs(piece).any(|hider| hider == run);
+        let hid = |piece: &Piece| piece.state == State::Hidden && window.hidden_by(piece, |hider| hider == run);
         let mut hidden: SmallVec<[isize; 4]> = site.pieces.clone().filter(|&index| hid(&window[index])).collect();
         if hidden.is_empty() || (!self.wrote && !self.deletes_surroundings(&hidden, run)) {
             return;
@@ -278,7 +278,7 @@ impl Coverer<'_, '_> {
         runs.dedup();
         for run in runs {
             let window = &*self.window;
-            let hid = |index: &isize| window.hiding_runs(&window[*index]).any(|hider| hider == run);
+            let hid = |index: &isize| window.hidden_by(&window[*index], |hider| hider == run);
             let cut: SmallVec<[isize; 4]> = gap.iter().copied().filter(hid).collect();
             let small = cut.iter().map(|&index| window[index].slots().len()).sum::<u32>() <= self.most_covered;
             let in_line = !cut.iter().any(|&index| window.chars(&window[index]).any(|c| c == '\n'));
@@ -310,7 +310,7 @@ impl Coverer<'_, '_> {
         let (window, history) = (&*self.window, &self.window.document.history);
         let is_cut = |index: &isize| {
             let (piece, writer) = (&window[*index], window.run_of(window[*index].slots().chain));
-            piece.stretch.writer == Standing::InEffect && window.hiding_runs(piece).any(|run| run != writer)
+            piece.stretch.writer == Standing::InEffect && window.hidden_by(piece, |run| run != writer)
         };
         let cut: SmallVec<[isize; 4]> = gap.iter().copied().filter(is_cut).collect();
         let (Some(&first), Some(&last), true) = (cut.first(), cut.last(), self.wrote) else { return };

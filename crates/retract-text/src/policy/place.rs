@@ -65,7 +65,7 @@ fn place_in_gap(window: &mut Window, gap: std::ops::Range<isize>, visible_left: 
     }
     // The text begins a word, so it goes with what is on its right, and before whatever that replaced.
     let Some(right) = window.get(gap.end).copied() else { return gap.end };
-    let replaced = |index: &isize| window.hiding_runs(&window[*index]).any(|run| window.stands_for(&right, run));
+    let replaced = |index: &isize| window.hidden_by(&window[*index], |run| window.stands_for(&right, run));
     let Some(mut before) = (start..gap.end).find(replaced) else { return gap.end };
     let inherited = |(kind, op)| kind == MarkKind::Cover && !document.marks.heirs(op).is_empty();
     while before > start && window.hiders(&window[before - 1]).any(inherited) {

@@ -16,7 +16,7 @@ pub(super) fn is_amid_its_run(window: &mut Window) -> bool {
                 let encloses = cut_by_others && piece.state == State::Taken;
                 return (window.run_of(piece.slots().chain) == run && !encloses).then_some(piece);
             }
-            cut_by_others |= window.hiding_runs(&piece).any(|hider| hider != run);
+            cut_by_others |= window.hidden_by(&piece, |hider| hider != run);
             index += step;
         }
     };

@@ -193,6 +193,9 @@ impl<'a> Window<'a> {
             this.chars_left -= stretch.slots.len();
         }
         let kept = state == State::Shown && document.marked_by(&stretch, MarkKind::Keep, set);
+        if this.pieces.len() == this.pieces.inline_size() {
+            this.pieces.reserve(MOST_BREAKS as usize);
+        }
         this.pieces.push(Piece { stretch, state, kept, newly_kept: false, cover_from: None, reach });
         this.adopts &= state != State::Shown && !own_earlier;
         this.next = Some(if side == 0 { stretch.start() } else { stretch.end() });
@@ -257,6 +260,14 @@ impl<'a> Window<'a> {
         let history = &self.document.history;
         let writer = (piece.stretch.writer != Standing::InEffect).then_some(piece.slots().chain);
         writer.into_iter().chain(self.hiders(piece).map(|(_, op)| op.chain)).map(|chain| history.chain(chain).run)
+    }
+
+    /// Whether one of those passes a test. That is asked first, since it costs less than a mark's standing.
+    #[inline]
+    pub fn hidden_by(&self, piece: &Piece, test: impl Fn(RunIx) -> bool) -> bool {
+        let mut hiders = self.document.marks.hiders(piece.stretch.marks, piece.slots().start);
+        (piece.stretch.writer != Standing::InEffect && test(self.run_of(piece.slots().chain)))
+            || hiders.any(|(kind, op)| test(self.run_of(op.chain)) && self.document.acts(kind, op))
     }
 
     pub fn chars(&self, piece: &Piece) -> impl DoubleEndedIterator<Item = char> + use<'a> {
