@@ -109,6 +109,10 @@ export interface Writer {
  */
 export interface Changes {
   hunks: Hunk[];
+  /**
+   * How many there are without `skip` and `limit`.
+   */
+  total: number;
   version: string;
 }
 /**
