@@ -21,7 +21,9 @@ use crate::workload::{Recordings, splices, text_of};
 const AUTHORS: usize = 100;
 /// The first so many authors are with the peer that is cut off.
 const CUT_OFF: usize = AUTHORS / 3;
-const KEY_EVERY: Duration = Duration::from_millis(5);
+/// So many people on each peer type on through the heal, 2,000 keys a second in all.
+const TYPISTS: usize = 33;
+const KEY_EVERY: Duration = Duration::from_millis(50);
 const FIGURES: [&str; 5] =
     ["All replicas agree, s", "Echo p50, ms", "Echo p99, ms", "Worst, ms", "Typists who had to reconnect"];
 
@@ -97,8 +99,11 @@ async fn measure(options: &Options, [many, few]: &[Side; 2], text: &str, samples
     for (peer, side) in [(2, few), (0, many), (1, many)] {
         trio.store(peer, [([0; 16], side.saved.clone())])?;
         trio.start(peer).await?;
-        let typist = Typist::join(doc(&trio.client(peer, &format!("typist {peer}"))?, None)).await?;
-        typists.push(tokio::spawn(typist.type_keys(healed.clone(), done.clone())));
+        for number in 0..TYPISTS {
+            let typist = Typist::join(doc(&trio.client(peer, &format!("typist {peer}.{number}"))?, None)).await?;
+            let delay = KEY_EVERY * number as u32 / TYPISTS as u32;
+            typists.push(tokio::spawn(typist.type_keys(healed.clone(), delay, done.clone())));
+        }
         if peer == 2 {
             trio.signal(peer, "STOP")?;
         }
@@ -112,6 +117,8 @@ async fn measure(options: &Options, [many, few]: &[Side; 2], text: &str, samples
     let holds = async |(reader, side): (&Client, &Side)| doc(reader, Some(&side.version)).brief().await;
     try_join_all(readers.iter().zip([few, few, many]).map(holds)).await?;
     samples.add(FIGURES[0], began.elapsed().as_secs_f64());
+    // The keys in flight at that moment are the hard ones.
+    sleep(Duration::from_secs(1)).await;
     done.cancel();
 
     let typists = try_join_all(typists).await?.into_iter().collect::<Result<Vec<_>>>()?;
@@ -151,8 +158,9 @@ impl Typist {
         })
     }
 
-    async fn type_keys(mut self, start: CancellationToken, stop: CancellationToken) -> Result<Self> {
+    async fn type_keys(mut self, start: CancellationToken, delay: Duration, stop: CancellationToken) -> Result<Self> {
         start.cancelled().await;
+        sleep(delay).await;
         while !stop.is_cancelled() {
             let (pressed, n) = (Instant::now(), self.echoes.len() as u64);
             let splices = vec![api::Splice { at: 0, delete: 0, insert: " ".into() }];
