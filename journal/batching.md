@@ -61,7 +61,7 @@ Ten two-core machines at 11,000 edits/s, the hottest document among them, one ru
 | A pace of 3 ms for each link | 7.9 ms | 38 ms |
 | The whole loop works in [ticks](peer-loop.md) of 3 ms, with no pace | 10.3 ms | 16 ms |
 
-The last row also has the new placement and a leaner way of writing to clients. The tick alone was measured on 50
+The last row is from a later commit, which also has a leaner way of writing to clients. The tick alone was measured on 50
 machines at 50,000 edits/s: sending at once gave a p50 of 6.3 ms and a p99 of 36, and a tick of 2.3 ms gave 9.2 and 16 to
 18. So batching costs the median 3 ms and halves the slowest 1%. A tick also puts a peer's answers and its own pushes in
 one frame. `c72d663` removed the pace, which by then only delayed frames.

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::ids::{hash_bytes, mix};
 use crate::links::Link;
 use crate::wire::{Beat, Message};
 use crate::{Action, Credential, MemberState, Node, PeerId, Time};
@@ -16,6 +17,8 @@ const FIRST_REDIAL_MS: u64 = 50;
 const SLOWEST_REDIAL_MS: u64 = 400;
 /// A newcomer may be one of thousands that dial one address.
 const SLOWEST_JOIN_MS: u64 = 1_000;
+/// A newcomer tries one of its seeds at a time, so that they share a crowd. It gives each this long, unless it fails.
+const NEXT_SEED_MS: u64 = 3_000;
 /// So many links in a row that ended before a frame was understood lead to a peer on another release. That lasts until
 /// one of the two is restarted, which then dials by itself.
 const MUTE_LINKS: u32 = 5;
@@ -52,6 +55,9 @@ struct Dial {
 pub(crate) struct Contacts {
     /// Addresses to join through, until each has answered or turned up in the roster.
     pub seeds: BTreeSet<String>,
+    /// Those of `seeds` that a newcomer has yet to try, and when it takes the next.
+    untried: Vec<String>,
+    next_seed_ms: u64,
     /// See `Ring::adjacent`.
     pub adjacent: Vec<PeerId>,
     /// Peers wanted for a passing reason, and until when.
@@ -62,6 +68,13 @@ pub(crate) struct Contacts {
 }
 
 impl Contacts {
+    /// `salt` differs between peers, and so does the order in which they try the seeds.
+    pub fn set_seeds(&mut self, seeds: BTreeSet<String>, salt: u64) {
+        self.untried = seeds.iter().cloned().collect();
+        self.untried.sort_by_key(|seed| mix(salt ^ hash_bytes(seed.as_bytes())));
+        self.seeds = seeds;
+    }
+
     pub fn is_dialling(&self) -> bool {
         !self.dials.is_empty()
     }
@@ -85,6 +98,7 @@ impl Node {
             self.end_dial(address).answered_by = Some(peer);
         }
         if peer == self.me {
+            self.contacts.next_seed_ms = 0;
             self.found_if_alone();
             return;
         }
@@ -105,6 +119,7 @@ impl Node {
     pub fn handle_dial_failed(&mut self, now: Time, address: &str) {
         self.enter(now);
         self.end_dial(address).answered_by = None;
+        self.contacts.next_seed_ms = 0;
         for (peer, absence) in &mut self.contacts.absences {
             absence.failed |= self.roster.get(*peer).is_some_and(|member| member.profile.address == address);
         }
@@ -270,12 +285,24 @@ impl Node {
                 Some(_) => {}
             }
         }
-        for seed in self.contacts.seeds.clone() {
-            self.dial(seed);
-        }
+        self.dial_seeds();
         // A dial that nobody has repeated is over, and the next starts without back-off.
         let now_ms = self.now.steady_ms;
         self.contacts.dials.retain(|_, dial| now_ms < dial.next_ms + SLOWEST_JOIN_MS);
+    }
+
+    fn dial_seeds(&mut self) {
+        let contacts = &mut self.contacts;
+        if self.gossip.joined {
+            contacts.untried.clear();
+        } else if self.now.steady_ms >= contacts.next_seed_ms {
+            contacts.next_seed_ms = self.now.steady_ms + NEXT_SEED_MS;
+            contacts.untried.pop();
+        }
+        let tried = contacts.seeds.iter().filter(|seed| !contacts.untried.contains(seed));
+        for seed in tried.cloned().collect::<Vec<_>>() {
+            self.dial(seed);
+        }
     }
 
     fn note_absent(&mut self, peer: PeerId) {

@@ -17,6 +17,8 @@ const FANOUT: usize = 6;
 const ORDER_STEP: u64 = 1_000;
 /// After a partition, links come back one at a time. Those that are last must not be taken for dead.
 const RELINK_MS: u64 = 10_000;
+/// From this many members on, a whole roster costs enough to be sent sparingly.
+const LARGE_ROSTER: usize = 100;
 const ASK_EVERY_MS: u64 = 500;
 /// While news keeps coming, digests differ anyway, so asking is mostly waste.
 const ASK_WHILE_BUSY_EVERY_MS: u64 = 3_000;
@@ -119,7 +121,7 @@ impl Node {
     }
 
     pub(crate) fn start_membership(&mut self, profile: Profile, join: Vec<String>) {
-        self.contacts.seeds = join.into_iter().filter(|address| *address != profile.address).collect();
+        self.contacts.set_seeds(join.into_iter().filter(|address| *address != profile.address).collect(), self.me.0);
         self.gossip.joined = self.roster.len() > 1;
         let entry = match self.member(self.me) {
             Some(stored) if stored.profile == profile => stored.clone(),
@@ -162,7 +164,8 @@ impl Node {
 
     pub(crate) fn compare_rosters(&mut self, from: PeerId, digest: u64) {
         let now_ms = self.now.steady_ms;
-        let settled = !self.gossip.joined || self.roster.len() < 100 || now_ms - self.gossip.changed_ms >= ASK_EVERY_MS;
+        let settled =
+            !self.gossip.joined || self.roster.len() < LARGE_ROSTER || now_ms - self.gossip.changed_ms >= ASK_EVERY_MS;
         let gap_ms = if settled { ASK_EVERY_MS } else { ASK_WHILE_BUSY_EVERY_MS };
         // When thousands join at once, asking a slow seed again would only make it slower.
         let gap_ms = gap_ms.max(ASK_EVERY_MS << self.gossip.unanswered.saturating_sub(2).min(4));
@@ -181,7 +184,14 @@ impl Node {
     }
 
     pub(crate) fn on_ask_roster(&mut self, from: PeerId, buckets: &[u64], revocations: u64) {
-        let members = self.roster.differing(buckets);
+        let (members, now_ms) = (self.roster.differing(buckets), self.now.steady_ms);
+        if let Some(link) = self.links.open.get_mut(&from).filter(|_| members.len() > LARGE_ROSTER) {
+            // Questions pile up at a seed that is behind, and the first answer is still on its way.
+            if now_ms < link.next_roster_ms {
+                return;
+            }
+            link.next_roster_ms = now_ms + ASK_WHILE_BUSY_EVERY_MS;
+        }
         let differ = revocations != self.roster.revoked_digest();
         let revoked = if differ { self.roster.revoked().iter().cloned().collect() } else { Vec::new() };
         self.links.send(from, &Message::Roster { members, revoked, whole: true });
@@ -205,7 +215,7 @@ impl Node {
             if whole && !self.gossip.joined {
                 (self.gossip.joined, self.gossip.unanswered) = (true, 0);
                 self.gossip.next_ring_ms = 0;
-                if self.roster.len() > 100 {
+                if self.roster.len() > LARGE_ROSTER {
                     // What a newcomer learns from its seed is news to nobody else.
                     self.gossip.news.retain(|peer| *peer == self.me);
                 }

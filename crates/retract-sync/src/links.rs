@@ -18,6 +18,8 @@ pub(crate) struct Link {
     pub wanted_ms: u64,
     /// The quickest answer to a pull so far.
     pub round_trip_ms: Option<u64>,
+    /// When it may carry a large part of the roster again.
+    pub next_roster_ms: u64,
     pub last_beat: Beat,
     pub comparison: Comparison,
     /// The frame that should arrive next. Any other shows that something may be lost.
@@ -34,6 +36,7 @@ impl Link {
             heard_ms: now_ms,
             wanted_ms: now_ms,
             round_trip_ms: None,
+            next_roster_ms: 0,
             last_beat: Beat::default(),
             comparison: Comparison::default(),
             expected: 0,

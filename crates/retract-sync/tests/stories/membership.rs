@@ -94,6 +94,23 @@ fn homes_are_on_different_machines_and_spread_over_offices() {
 }
 
 #[test]
+fn newcomers_share_their_seeds_and_pass_over_a_dead_one() {
+    let mut cluster = Cluster::of(&FIVE[..3]);
+    cluster.power_off("cyd");
+    let newcomers: Vec<Name> = (0..12).map(|number| &*format!("new{number}").leak()).collect();
+    for name in &newcomers {
+        cluster.add(name, |_| {});
+        cluster.peer(name).config.join = FIVE[..3].iter().map(|seed| seed.to_string()).collect();
+        cluster.restart_with(name, MemoryDisk::default());
+    }
+    cluster.pass(1);
+    let links = ["ada", "ben"].map(|seed| cluster.node(seed).status().links - 1);
+    assert!(links.iter().all(|links| *links > 0) && links[0] + links[1] < 12, "{links:?}");
+    cluster.pass(1_000);
+    assert!(newcomers.iter().all(|name| cluster.node(name).members().count() == 15));
+}
+
+#[test]
 fn a_dead_machines_documents_regain_their_copies_and_return_with_it() {
     let (mut cluster, docs) = filled(&FIVE);
     assert_three_copies(&mut cluster, &docs);
