@@ -45,6 +45,7 @@ async fn serve(api: &Api, mut parts: Parts, body: &mut BodyDataStream, next: Nex
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
     account.admit().await?;
+    let bytes = hyper::body::Body::size_hint(body).upper().map_or(usize::MAX, |bytes| bytes as usize);
     let answer = async {
         let body = read_body(body, &mut held).await?;
         if let Some(response) = relay::pass_on(api, &parts, &body).await? {
@@ -56,7 +57,7 @@ async fn serve(api: &Api, mut parts: Parts, body: &mut BodyDataStream, next: Nex
         let response = next.run(Request::from_parts(parts, axum::body::Body::empty())).await;
         if is_read { hold_until_sent(response, held).await } else { Ok(response) }
     };
-    account.meter(answer).await
+    account.meter(bytes, answer).await
 }
 
 /// Counts a large reply against its reader until its last byte is written, which a stalled reader puts off for good.

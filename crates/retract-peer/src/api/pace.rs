@@ -28,6 +28,13 @@ const MAX_DELAY: Duration = Duration::from_millis(250);
 /// Within its burst too, an agent that has kept the loop this long must leave it to others for as long again.
 /// Otherwise its requests run back to back, and a keystroke waits for all of them.
 const STINT: Duration = Duration::from_millis(2);
+/// A request cannot be interrupted, so breaks do not help against large ones. While people type, an agent pays this
+/// price for what such a request keeps the loop beyond a [`STINT`], and so holds up about one keystroke in a hundred.
+const STALL_PRICE: u32 = 100;
+/// Smaller requests never pay it: if one takes long, the machine has stalled.
+const LARGE_BYTES: usize = 16 << 10;
+/// For this long after a person's live request, people count as typing.
+const TYPING: Duration = Duration::from_secs(2);
 /// What a request is taken to hold besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
 /// Idle accounts are forgotten whenever their number has doubled, and not before this many.
@@ -35,10 +42,14 @@ const MIN_SWEEP_AT: usize = 1_024;
 
 pub struct Pace {
     accounts: Mutex<Accounts>,
+    typing: Arc<Typing>,
     /// Work off the event loop still shares the peer's core. Agents queue apart, so that they never hold up a person.
     agents_lane: Arc<Semaphore>,
     peoples_lane: Arc<Semaphore>,
 }
+
+/// When a person last sent a live request to this peer.
+type Typing = Mutex<Option<Instant>>;
 
 #[derive(Default)]
 struct Accounts {
@@ -49,7 +60,7 @@ struct Accounts {
 impl Default for Pace {
     fn default() -> Self {
         let lane = |width| Arc::new(Semaphore::new(width));
-        Self { accounts: Mutex::default(), agents_lane: lane(1), peoples_lane: lane(2) }
+        Self { accounts: Mutex::default(), typing: Arc::default(), agents_lane: lane(1), peoples_lane: lane(2) }
     }
 }
 
@@ -64,7 +75,7 @@ impl Pace {
             accounts.by_author.retain(|_, account| Arc::strong_count(account) > 1 || account.state().paid_until > now);
             accounts.sweep_at = MIN_SWEEP_AT.max(2 * accounts.by_author.len());
         }
-        let account = Arc::new(Account::new(caller.0.kind, now));
+        let account = Arc::new(Account { typing: self.typing.clone(), ..Account::new(caller.0.kind, now) });
         accounts.by_author.insert(caller.author().to_owned(), account.clone());
         account
     }
@@ -92,6 +103,7 @@ pub struct Account {
     /// What a moment of the event loop costs: an agent may have a quarter of its time, and a person half.
     price: u32,
     takes_breaks: bool,
+    typing: Arc<Typing>,
     state: Mutex<AccountState>,
 }
 
@@ -106,7 +118,12 @@ struct AccountState {
 impl Account {
     fn new(kind: Kind, now: Instant) -> Self {
         let (price, takes_breaks) = if kind == Kind::Agent { (4, true) } else { (2, false) };
-        Self { price, takes_breaks, state: Mutex::new(AccountState { paid_until: now, rested_at: now, bytes_held: 0 }) }
+        Self {
+            price,
+            takes_breaks,
+            typing: Arc::default(),
+            state: Mutex::new(AccountState { paid_until: now, rested_at: now, bytes_held: 0 }),
+        }
     }
 
     /// For work that many authors ask for at once, and that must leave half of the loop to others.
@@ -126,30 +143,43 @@ impl Account {
 
     /// Waits for the author's turn, however long. A live socket is slowed by not being read, which loses nothing.
     pub async fn wait_turn(&self) {
-        let (Ok(delay) | Err(delay)) = self.book(Instant::now(), Duration::MAX);
+        let now = Instant::now();
+        if !self.takes_breaks {
+            *self.typing() = Some(now);
+        }
+        let (Ok(delay) | Err(delay)) = self.book(now, Duration::MAX);
         sleep(delay).await;
     }
 
-    /// Runs `work`, and charges the time that it spent running as opposed to waiting.
-    pub async fn meter<T>(&self, work: impl Future<Output = T>) -> T {
+    /// Runs `work`, and charges the time that it spent running as opposed to waiting. `bytes` is its request's size.
+    pub async fn meter<T>(&self, bytes: usize, work: impl Future<Output = T>) -> T {
         let (mut work, mut pause) = (pin!(work), pin!(None));
         let mut prepaid = ENTRY_COST;
         poll_fn(|context| {
             let start = Instant::now();
-            let resume = self.state().rested_at.checked_sub(STINT);
+            let is_rationed = self.is_rationed(bytes, start);
+            let resume = self.state().resume(is_rationed);
             if let Some(resume) = resume.filter(|&resume| self.takes_breaks && resume > start) {
                 pause.set(Some(tokio::time::sleep_until(resume.into())));
                 ready!(pause.as_mut().as_pin_mut().expect("it was just set").poll(context));
             }
             let poll = work.as_mut().poll(context);
             let (busy, mut state) = (start.elapsed(), self.state());
-            let cost = busy * self.price;
+            let cost = busy * self.price + busy.saturating_sub(STINT) * if is_rationed { STALL_PRICE } else { 0 };
             state.charge(start, cost.saturating_sub(prepaid).min(MAX_CHARGE));
             state.rested_at = state.rested_at.max(start) + busy + busy.min(MAX_DELAY);
             prepaid = prepaid.saturating_sub(cost);
             poll
         })
         .await
+    }
+
+    fn is_rationed(&self, bytes: usize, now: Instant) -> bool {
+        self.takes_breaks && bytes > LARGE_BYTES && self.typing().is_some_and(|typed| now < typed + TYPING)
+    }
+
+    fn typing(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.typing.lock().expect("no holder of the lock panics")
     }
 
     /// Charges for time that a request will cost other peers.
@@ -180,6 +210,11 @@ impl Account {
 }
 
 impl AccountState {
+    /// When an agent may run again. Rationed requests were let in together, so each also waits for the others' debt.
+    fn resume(&self, is_rationed: bool) -> Option<Instant> {
+        self.rested_at.checked_sub(STINT).max(self.paid_until.checked_sub(BURST).filter(|_| is_rationed))
+    }
+
     fn charge(&mut self, now: Instant, cost: Duration) {
         self.paid_until = self.paid_until.max(now) + cost;
     }
@@ -233,6 +268,21 @@ mod tests {
         let refused = account.book(now, MAX_DELAY).unwrap_err();
         assert_eq!(account.book(now, MAX_DELAY), Err(refused), "a refusal adds no debt");
         assert_eq!(account.book(now + refused, MAX_DELAY), Ok(Duration::ZERO));
+    }
+
+    #[tokio::test]
+    async fn an_agent_pays_dearly_only_for_large_requests_that_stall_people_who_type() {
+        for (bytes, someone_types, is_dear) in [(1 << 20, true, true), (1 << 20, false, false), (100, true, false)] {
+            let agent = Account::new(Kind::Agent, Instant::now());
+            let person = Account { typing: agent.typing.clone(), ..Account::new(Kind::Person, Instant::now()) };
+            if someone_types {
+                person.wait_turn().await;
+            }
+            let start = Instant::now();
+            agent.meter(bytes, async { std::thread::sleep(Duration::from_millis(12)) }).await;
+            let usual = start.elapsed() * (agent.price + 1);
+            assert_eq!(agent.state().paid_until > start + usual, is_dear);
+        }
     }
 
     #[test]

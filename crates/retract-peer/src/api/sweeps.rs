@@ -179,7 +179,7 @@ impl Sweeper {
         // A task of its own goes on after the wait runs out or the client hangs up.
         let visits = self.visit_all(ids, progress.clone());
         let work = tokio::spawn(async move {
-            account.meter(visits).await;
+            account.meter(0, visits).await;
             drop(held);
         });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };

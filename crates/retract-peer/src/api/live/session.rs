@@ -94,7 +94,7 @@ impl Session {
             handle.api.core.flush();
             handle.api.core.with(enter)
         };
-        handle.api.pace.account(&handle.caller).meter(handle.api.core.rooms().door.meter(enter)).await?;
+        handle.api.pace.account(&handle.caller).meter(0, handle.api.core.rooms().door.meter(0, enter)).await?;
         let (writer, name) = (handle.caller.writer(), format!("{:016x}", u64::from_le_bytes(random())));
         Ok(Self {
             handle,
@@ -128,8 +128,8 @@ impl Session {
                     let returning = self.returned.is_some();
                     let turn = async {
                         account.wait_turn().await;
-                        let turn = account.meter(self.take_turn(&mut messages));
-                        if returning { Box::pin(handle.api.core.rooms().door.meter(turn)).await } else { turn.await }
+                        let turn = account.meter(frame.len(), self.take_turn(&mut messages));
+                        if returning { Box::pin(handle.api.core.rooms().door.meter(0, turn)).await } else { turn.await }
                     };
                     tokio::select! {
                         biased;
