@@ -5,6 +5,9 @@ import type { Failure, Replica } from "./replies.js";
 
 /** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
 const PULSE_MS = 750;
+/** A peer that has just answered quickly is judged sooner: after so many times as long, and no sooner than this. */
+const PULSE_MARGIN = 4;
+const QUICKEST_PULSE_MS = 100;
 const LONGEST_PAUSE_MS = 500;
 const ATTEMPT_MS = 90_000;
 
@@ -38,6 +41,8 @@ export class Transport {
   #urls: string[];
   readonly #headers: Record<string, string>;
   readonly #options: Options;
+  /** The peer that gave the last answer, and the pulse that this has earned it. */
+  #last = { url: "", pulse: PULSE_MS };
 
   constructor(urls: readonly string[], token: string, options: Options) {
     this.#urls = urls.map((url) => url.trim().replace(/\/+$/, ""));
@@ -81,8 +86,10 @@ export class Transport {
     for (let tried = 1; ; tried++) {
       const [url, peers] = [this.#urls[0]!, this.#urls.length];
       // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
-      const limit = tried < peers ? PULSE_MS : Math.max(PULSE_MS, Math.ceil((deadline - performance.now()) / peers));
-      const answer = await this.#attempt(url, route, body, limit);
+      const began = performance.now();
+      const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
+      const limit = tried < peers ? pulse : Math.max(PULSE_MS, Math.ceil((deadline - began) / peers));
+      const answer = await this.#attempt(url, route, body, pulse, limit);
       let cause = "not saved";
       let asked: number | undefined;
       if (answer instanceof Lost) {
@@ -93,6 +100,8 @@ export class Transport {
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
         uncertain ||= body !== undefined && answer.status !== 429;
       } else {
+        const earned = Math.ceil((performance.now() - began) * PULSE_MARGIN);
+        this.#last = { url, pulse: Math.min(PULSE_MS, Math.max(QUICKEST_PULSE_MS, earned)) };
         this.#learn(answer.reply.replicas ?? []);
         if (answer.status !== 202 || answer.reply.saved !== false || this.#options.acceptUnsaved) return answer.reply;
         unsaved = new Unsaved(answer.reply);
@@ -108,11 +117,11 @@ export class Transport {
     }
   }
 
-  async #attempt(url: string, route: string, body: string | undefined, limit: number) {
+  async #attempt(url: string, route: string, body: string | undefined, pulse: number, limit: number) {
     const abort = new AbortController();
     const giveUp = () => abort.abort(new Error("it has gone silent"));
     const probe = () => fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(limit) }).then((reply) => reply.text());
-    const pulse = setInterval(() => void probe().catch(giveUp), PULSE_MS);
+    const probes = setInterval(() => void probe().catch(giveUp), pulse);
     const timer = setTimeout(giveUp, ATTEMPT_MS);
     try {
       const request = { method: body === undefined ? "GET" : "POST", headers: this.#headers, body };
@@ -123,7 +132,7 @@ export class Transport {
       const cause = ((error as Error).cause ?? error) as Error & { code?: string };
       return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED");
     } finally {
-      clearInterval(pulse);
+      clearInterval(probes);
       clearTimeout(timer);
     }
   }

@@ -18,6 +18,9 @@ use crate::{Error, Result};
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A request may rightly take a minute, so a peer is judged by its health call, which is due within this time.
 const PULSE: Duration = Duration::from_millis(750);
+/// A peer that has just answered quickly is judged sooner: after so many times as long, and no sooner than this.
+const PULSE_MARGIN: u32 = 4;
+const QUICKEST_PULSE: Duration = Duration::from_millis(100);
 /// Any peer leads to all the others, so a few are enough to start from.
 const MOST_SEEDS: usize = 8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -88,8 +91,8 @@ pub(crate) type Handler = Arc<dyn Fn(http::Request<Bytes>) -> BoxFuture<'static,
 
 type Urls = Mutex<Vec<String>>;
 
-fn lock(urls: &Urls) -> MutexGuard<'_, Vec<String>> {
-    urls.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A token, a pool of connections, and the peers to try in order. Clones share the order.
@@ -105,6 +108,8 @@ pub(crate) struct Transport {
     urls: Arc<Urls>,
     /// The client's own order, which documents' handles start from. It hears of peers that they find, or find dead.
     seeds: Arc<Urls>,
+    /// The peer that gave the last answer, and the pulse that this has earned it.
+    last_answer: Arc<Mutex<(String, Duration)>>,
 }
 
 impl Transport {
@@ -130,6 +135,7 @@ impl Transport {
             fixed: false,
             handler: None,
             seeds: urls.clone(),
+            last_answer: Arc::default(),
             urls,
         })
     }
@@ -183,14 +189,19 @@ impl Transport {
             tried += 1;
             // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
             let hurried = tried < peers && retry == Retry::Anywhere;
+            let (began, earned) = (Instant::now(), self.pulse(&url));
+            let (pulse, limit) = if hurried { (earned, earned) } else { (PULSE, PATIENCE) };
             let error = tokio::select! {
                 biased;
                 result = timeout(ATTEMPT_TIMEOUT, attempt(url.clone())) => match result {
                     Ok(Err(error)) if error.is_transient() => error,
-                    Ok(result) => return result,
+                    Ok(result) => {
+                        *lock(&self.last_answer) = (url.clone(), (began.elapsed() * PULSE_MARGIN).clamp(QUICKEST_PULSE, PULSE));
+                        return result;
+                    }
                     Err(_) => Error::silent(&url),
                 },
-                () = self.until_silent(&url, if hurried { PULSE } else { PATIENCE }), if self.handler.is_none() => Error::silent(&url),
+                () = self.until_silent(&url, pulse, limit), if self.handler.is_none() => Error::silent(&url),
             };
             let asked = error.retry_after();
             if asked.is_none() {
@@ -213,10 +224,15 @@ impl Transport {
         }
     }
 
-    /// Ends when the peer fails to answer a health call within `limit`.
-    async fn until_silent(&self, url: &str, limit: Duration) {
+    fn pulse(&self, url: &str) -> Duration {
+        let (last, pulse) = &*lock(&self.last_answer);
+        if last == url { *pulse } else { PULSE }
+    }
+
+    /// Makes a health call after each `pulse`, and ends when the peer fails to answer one within `limit`.
+    async fn until_silent(&self, url: &str, pulse: Duration, limit: Duration) {
         loop {
-            sleep(PULSE).await;
+            sleep(pulse).await;
             if self.http.get(format!("{url}/v1/health")).timeout(limit).send().await.is_err() {
                 return;
             }

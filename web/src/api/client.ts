@@ -3,6 +3,11 @@
 import type { Failure } from "./types";
 
 const TIMEOUT_MS = 15_000;
+/** A call may rightly take long, so a peer is judged by its health call, which is due within this time. */
+const PULSE_MS = 750;
+/** For a revert, a peer that has just answered quickly is judged sooner: after so many times as long, and no sooner than this. */
+const PULSE_MARGIN = 4;
+const QUICKEST_PULSE_MS = 100;
 const MOST_PEERS = 12;
 const MOST_TRIES = 5;
 
@@ -39,6 +44,9 @@ export function encodeQuery(query: Query): string {
 }
 
 export class Client {
+  /** The peer that gave the last answer, and the pulse that this has earned it. */
+  private last = { peer: "", pulse: PULSE_MS };
+
   constructor(
     readonly token: string,
     /** The first is asked first. */
@@ -64,14 +72,22 @@ export class Client {
 
   /** Adds a key, so that trying again on another peer takes effect once. */
   write<Reply>(route: string, body: object): Promise<Reply> {
-    return this.post(route, { ...body, key: randomId() });
+    return this.call(route, JSON.stringify({ ...body, key: randomId() }), route.includes("/reverts"));
   }
 
-  private async call<Reply>(route: string, body?: string): Promise<Reply> {
+  private async call<Reply>(route: string, body?: string, urgent = false): Promise<Reply> {
     let failure = new ApiError("unreachable", "No peer can be reached. Check your connection and try again.");
-    for (const peer of this.peers.slice(0, MOST_TRIES)) {
-      const answer = await this.ask(`${peer}/v1${route}`, body).catch(() => undefined);
+    const peers = this.peers.slice(0, MOST_TRIES);
+    for (const peer of peers) {
+      const began = performance.now();
+      const pulse = urgent && peer === this.last.peer ? this.last.pulse : PULSE_MS;
+      // The last is not hurried, so that a cluster that is merely slow still gets to answer.
+      const answer = await this.ask(peer, route, body, peer === peers.at(-1) ? TIMEOUT_MS : pulse).catch(
+        () => undefined,
+      );
       if (!answer) continue;
+      const earned = Math.ceil((performance.now() - began) * PULSE_MARGIN);
+      this.last = { peer, pulse: Math.min(PULSE_MS, Math.max(QUICKEST_PULSE_MS, earned)) };
       if (answer.status < 300) {
         if (peer !== this.peers[0]) this.prefer([peer]);
         return answer.json as Reply;
@@ -84,13 +100,24 @@ export class Client {
     throw failure;
   }
 
-  private async ask(url: string, body?: string): Promise<{ status: number; json: unknown }> {
-    const response = await fetch(url, {
-      method: body === undefined ? "GET" : "POST",
-      headers: { Authorization: `Bearer ${this.token}`, ...(body && { "Content-Type": "application/json" }) },
-      body,
-      signal: AbortSignal.timeout(TIMEOUT_MS),
-    });
-    return { status: response.status, json: await response.json() };
+  private async ask(peer: string, route: string, body: string | undefined, pulse: number) {
+    const abort = new AbortController();
+    const giveUp = () => abort.abort();
+    const probe = () => fetch(`${peer}/v1/health`, { signal: AbortSignal.timeout(pulse) }).catch(giveUp);
+    const [probes, timer] = [setInterval(() => void probe(), pulse), setTimeout(giveUp, TIMEOUT_MS)];
+    try {
+      const response = await fetch(`${peer}/v1${route}`, {
+        method: body === undefined ? "GET" : "POST",
+        headers: { Authorization: `Bearer ${this.token}`, ...(body && { "Content-Type": "application/json" }) },
+        body,
+        signal: abort.signal,
+      });
+      // A reply that has begun may fill a slow line, and leave no room for the probe.
+      clearInterval(probes);
+      return { status: response.status, json: (await response.json()) as unknown };
+    } finally {
+      clearInterval(probes);
+      clearTimeout(timer);
+    }
   }
 }

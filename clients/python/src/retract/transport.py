@@ -21,6 +21,9 @@ Json = dict[str, Any]
 
 # A request may rightly take long, so a peer is judged by its health call, which is due within this many seconds.
 PULSE = 0.75
+# A peer that has just answered quickly is judged sooner: after so many times as long, and no sooner than this.
+PULSE_MARGIN = 4
+QUICKEST_PULSE = 0.1
 LONGEST_PAUSE = 0.5
 TIMEOUT = urllib3.Timeout(connect=5, read=90)
 
@@ -36,6 +39,8 @@ class Transport:
             raise ValueError("that is not a token; `retract token` prints one")
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
         self._pool = urllib3.PoolManager(maxsize=8, retries=False, ca_certs=ca_file)
+        # The peer that gave the last answer, and the pulse that this has earned it.
+        self._last = "", PULSE
         self._lock = threading.Lock()
         self._patience = patience
         self._accept_unsaved = accept_unsaved
@@ -67,12 +72,15 @@ class Transport:
             asked = 0.0
             try:
                 # Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
-                limit = PULSE if tried < peers else max(PULSE, (deadline - time.monotonic()) / peers)
-                status, reply = self._attempt(url, method, route, body, limit)
+                began, (last_url, earned) = time.monotonic(), self._last
+                pulse = earned if tried < peers and url == last_url else PULSE
+                limit = pulse if tried < peers else max(PULSE, (deadline - began) / peers)
+                status, reply = self._attempt(url, method, route, body, pulse, limit)
             except (HTTPError, TimeoutError) as error:
                 cause = f"{url}: {error}"
                 uncertain |= body is not None and not isinstance(error, ConnectTimeoutError | SSLError)
             else:
+                self._last = url, min(PULSE, max(QUICKEST_PULSE, (time.monotonic() - began) * PULSE_MARGIN))
                 self._learn(replica["url"] for replica in reply.get("replicas", []))
                 if status == 202 and reply.get("saved") is False and not self._accept_unsaved:
                     unsaved, cause, uncertain = Unsaved(reply), f"{url}: not saved", True
@@ -93,7 +101,7 @@ class Transport:
                 time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE)
 
-    def _attempt(self, url: str, method: str, route: str, body: bytes | None, limit: float) -> tuple[int, Json]:
+    def _attempt(self, url: str, method: str, route: str, body: bytes | None, pulse: float, limit: float) -> tuple[int, Json]:
         answer: Future[urllib3.BaseHTTPResponse] = Future()
 
         def send() -> None:
@@ -105,7 +113,7 @@ class Transport:
 
         # A daemon, so that a request to a silent peer cannot keep the program from ending.
         threading.Thread(target=send, daemon=True).start()
-        while not wait([answer], PULSE).done:
+        while not wait([answer], pulse).done:
             try:
                 self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
             except HTTPError as error:

@@ -12,8 +12,9 @@ const FREE_FRAMES: u64 = 100;
 const LATE_MS: u64 = 10;
 /// Each late window adds this to the hold, and each punctual one takes off a [`Stretch`]'s own step.
 const STRETCH_UP_US: u64 = 2_000;
-/// A crowded room's frames are most of a hot replica's packets, so its hold grows at the first sign of trouble.
-const CROWDS: Stretch = Stretch { us: 0, down_us: 40, most_us: 5_000 };
+/// A crowded room's frames are most of a hot replica's packets. Its hold is longer, and grows at the first late window.
+const CROWD_EXTRA_MS: u64 = 3;
+const CROWDS: Stretch = Stretch { us: 0, down_us: 40, most_us: 3_000 };
 /// A peer that is late in one window out of five makes everyone wait anyway, so it saves what it can on all sockets.
 const EVERYONE: Stretch = Stretch { us: 0, down_us: 500, most_us: 40_000 };
 
@@ -60,7 +61,7 @@ impl Pacer {
             return Hold { usual_ms: 0, crowded_ms: 0 };
         };
         let usual_ms = u64::from(doublings) + self.everyone.us / 1_000;
-        Hold { usual_ms, crowded_ms: usual_ms + self.crowds.us / 1_000 }
+        Hold { usual_ms, crowded_ms: usual_ms + CROWD_EXTRA_MS + self.crowds.us / 1_000 }
     }
 
     /// Counts frames, the oldest of which were written `late_ms` after they were due.
@@ -97,10 +98,10 @@ mod tests {
             (usual_ms, crowded_ms)
         };
         assert_eq!(after_20_seconds_of(900, 0), (0, 0));
-        assert_eq!(after_20_seconds_of(2_100, 0), (1, 1));
-        assert_eq!(after_20_seconds_of(9_000, 1), (3, 7));
-        assert_eq!(after_20_seconds_of(9_000, 10), (43, 48));
-        assert_eq!(after_20_seconds_of(9_000, 0), (3, 3));
+        assert_eq!(after_20_seconds_of(2_100, 0), (1, 4));
+        assert_eq!(after_20_seconds_of(9_000, 1), (3, 8));
+        assert_eq!(after_20_seconds_of(9_000, 10), (43, 49));
+        assert_eq!(after_20_seconds_of(9_000, 0), (3, 6));
         assert_eq!(after_20_seconds_of(10, 10), (0, 0));
     }
 }
