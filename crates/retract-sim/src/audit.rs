@@ -22,6 +22,8 @@ pub(crate) struct Audit {
     pub tampered: BTreeSet<usize>,
     /// What each peer has given its store, and would have on a sound medium.
     written: BTreeMap<(usize, DocId), Stored>,
+    /// The copies that laptops have given up since `holdings` was called.
+    unpinned: BTreeSet<(DocId, usize)>,
     /// The machine that is gone for good.
     pub dead: Option<usize>,
 }
@@ -104,6 +106,7 @@ impl World {
     /// A peer is about to drop its copy.
     fn audit_drop(&mut self, dropper: usize, doc: DocId) {
         trace!(self, "p{dropper} drops {doc}");
+        self.audit.unpinned.extend(self.peers[dropper].is_laptop().then_some((doc, dropper)));
         let copy = durable_document(&self.peers[dropper].disk, doc);
         // Stray changes without the document's first were never confirmed to anyone.
         let Some(version) = copy.is_created().then(|| copy.version()) else { return };
@@ -177,14 +180,17 @@ impl World {
     }
 
     /// Each replica of each saved document, with what it has on disk.
-    pub fn holdings(&self) -> Vec<(DocId, usize, Version)> {
+    pub fn holdings(&mut self) -> Vec<(DocId, usize, Version)> {
+        self.audit.unpinned.clear();
         let replicas = self.audit.saved.keys().flat_map(|&doc| self.replicas(doc).into_iter().map(move |it| (doc, it)));
         replicas.map(|(doc, peer)| (doc, peer, durable_document(&self.peers[peer].disk, doc).version())).collect()
     }
 
     /// One of the `earlier` replicas that still is one, and lacks something that another had then.
     pub fn find_straggler(&self, earlier: &[(DocId, usize, Version)]) -> Option<String> {
-        earlier.iter().filter(|(doc, peer, _)| self.replicas(*doc).contains(peer)).find_map(|(doc, peer, _)| {
+        // A laptop that fetches a document anew passes through its own old pin on the way.
+        let stayed = |doc, peer| self.replicas(doc).contains(&peer) && !self.audit.unpinned.contains(&(doc, peer));
+        earlier.iter().filter(|(doc, peer, _)| stayed(*doc, *peer)).find_map(|(doc, peer, _)| {
             let copy = durable_document(&self.peers[*peer].disk, *doc);
             let (_, other, _) = earlier.iter().find(|(of, _, version)| of == doc && !copy.holds(version))?;
             Some(format!("p{peer} lacks changes of {doc} that p{other} had"))
