@@ -152,7 +152,8 @@ impl Results {
 
     /// `done_us` is `None` for a request that failed.
     pub(super) fn record(&mut self, wait: Wait, due_us: u64, done_us: Option<u64>) {
-        if !self.measures(due_us) {
+        // The first opens find the peers coldest, so they count although they precede the measured time.
+        if !self.measures(due_us) && wait != Wait::Open {
             return;
         }
         let us = done_us.map_or(NEVER_US, |done_us| done_us.saturating_sub(due_us));
