@@ -8,6 +8,8 @@ use crate::verdict::Named;
 use crate::{Call, Event, Fault, FaultKind, Promise, Verdict};
 
 const CONVERGENCE_US: u64 = 5_000_000;
+/// Between machines that no fault touches, an edit has reached every replica by then.
+const SPREAD_US: u64 = 1_000_000;
 
 pub(crate) struct Timeline<'a> {
     machines: BTreeMap<&'a str, &'a String>,
@@ -39,14 +41,14 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn crashed_after(&self, call: &Call) -> bool {
-        use FaultKind::{Kill, OldDisk, PowerLoss, Replaced};
-        let crash = |fault: &Fault| matches!(fault.kind, Kill | PowerLoss | Replaced | OldDisk);
-        self.hitting(&call.peer).any(|fault| crash(fault) && fault.from_us >= call.ended_us)
+        self.hitting(&call.peer).any(|fault| is_crash(fault) && fault.from_us >= call.ended_us)
     }
 
     pub fn check(&self, history: &History, standing: &Standing, verdict: &mut Verdict) {
         self.check_saved_alone(history, verdict);
-        self.check_heals(history, standing, verdict);
+        let lasting = lasting_marks(history, standing);
+        self.check_heals(history, &lasting, verdict);
+        self.check_returns(history, &lasting, verdict);
     }
 
     /// A machine that was cut off from all others from a write's first sending to its answer cannot have saved it.
@@ -64,27 +66,20 @@ impl<'a> Timeline<'a> {
 
     /// Five seconds after all faults have ended, every replica shows each edit accepted before then. Writing need not
     /// stop for this test: it looks only at the marks that stay from their edit to the end.
-    fn check_heals(&self, history: &History, standing: &Standing, verdict: &mut Verdict) {
-        let mut lasting: Vec<(u64, char)> = Vec::new();
-        for (index, edit) in history.edits.iter().enumerate() {
-            let stays = standing.landed[index] == Answer::Yes && standing.target_of(history, index).is_none();
-            if let Some((call, _)) = edit.accepted().next().filter(|_| stays) {
-                // An unsaved edit can vanish with its disk and return with a retry, so it counts from its last answer.
-                let last = edit.saved().or(edit.accepted().last().map(|(call, _)| call)).unwrap_or(call);
-                lasting.extend(history.witnesses(index).map(|mark| (last.ended_us, mark)));
-            }
-        }
+    fn check_heals(&self, history: &History, lasting: &[Lasting], verdict: &mut Verdict) {
         for read in &history.reads {
             let Call { peer, sent_us, ended_us, .. } = &read.call;
             let Some(heal) = self.faults.iter().rfind(|fault| fault.from_us <= *ended_us) else { continue };
             let Some(since) = sent_us.checked_sub(heal.until_us) else { continue };
             let shown: BTreeSet<char> = marks_of(&read.text).collect();
-            let lacking = lasting.iter().find(|(at, mark)| *at <= heal.until_us && !shown.contains(mark));
+            let lacking = lasting.iter().find(|it| it.since_us <= heal.until_us && !shown.contains(&it.mark));
             if since >= CONVERGENCE_US {
                 verdict.exercise(Promise::Convergence);
             }
             // A mark that never comes is a loss, which the final text shows.
-            let Some((_, mark)) = lacking.filter(|(_, mark)| history.final_marks.contains(mark)) else { continue };
+            let Some(Lasting { mark, .. }) = lacking.filter(|it| history.final_marks.contains(&it.mark)) else {
+                continue;
+            };
             verdict.slowest_heal_us = verdict.slowest_heal_us.max(since);
             if since >= CONVERGENCE_US {
                 let (ms, kind, mark) = (since / 1000, heal.kind, Named(*mark));
@@ -94,4 +89,50 @@ impl<'a> Timeline<'a> {
             }
         }
     }
+
+    /// A machine that returns to a sound cluster, with whatever disk, catches up before it answers. It does not get
+    /// the five seconds.
+    fn check_returns(&self, history: &History, lasting: &[Lasting], verdict: &mut Verdict) {
+        for read in &history.reads {
+            let Call { peer, sent_us, ended_us, .. } = &read.call;
+            let just_ended = |fault: &&Fault| (fault.until_us..fault.until_us + CONVERGENCE_US).contains(sent_us);
+            let Some(crash) = self.hitting(peer).filter(just_ended).find(|fault| is_crash(fault)) else { continue };
+            let is_near = |it: &&&Fault| it.from_us <= *ended_us && it.until_us + CONVERGENCE_US > crash.from_us;
+            if crash.machines.len() > 1 || self.faults.iter().filter(is_near).count() > 1 {
+                continue;
+            }
+            verdict.count("reads from a machine that had just returned", 1);
+            let shown: BTreeSet<char> = marks_of(&read.text).collect();
+            let mut due = lasting.iter().filter(|it| it.saved && it.since_us + SPREAD_US <= crash.until_us);
+            if let Some(it) = due.find(|it| !shown.contains(&it.mark) && history.final_marks.contains(&it.mark)) {
+                let (kind, mark) = (crash.kind, Named(it.mark));
+                let why = format_args!("{peer} answered without {mark} at {sent_us}, just after its {kind:?}");
+                verdict.fail(Promise::Saved, history.doc, why);
+            }
+        }
+    }
+}
+
+fn is_crash(fault: &Fault) -> bool {
+    matches!(fault.kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Replaced | FaultKind::OldDisk)
+}
+
+/// A mark that stays from its edit to the end.
+struct Lasting {
+    mark: char,
+    since_us: u64,
+    saved: bool,
+}
+
+fn lasting_marks(history: &History, standing: &Standing) -> Vec<Lasting> {
+    let mut lasting = Vec::new();
+    for (index, edit) in history.edits.iter().enumerate() {
+        let stays = standing.landed[index] == Answer::Yes && standing.target_of(history, index).is_none();
+        // An unsaved edit can vanish with its disk and return with a retry, so it counts from its last answer.
+        if let Some(call) = edit.saved().or(edit.accepted().last().map(|(call, _)| call)).filter(|_| stays) {
+            let (since_us, saved) = (call.ended_us, edit.saved().is_some());
+            lasting.extend(history.witnesses(index).map(|mark| Lasting { mark, since_us, saved }));
+        }
+    }
+    lasting
 }

@@ -77,6 +77,7 @@ pub(crate) struct History<'a> {
     pub reverts_of: BTreeMap<&'a str, Vec<usize>>,
     pub marks: BTreeMap<char, Mark>,
     pub reads: Vec<&'a Read>,
+    pub recalled: Vec<&'a Read>,
     pub listings: Vec<&'a Listing>,
     pub reports: Vec<&'a Report>,
     pub settled_us: u64,
@@ -95,10 +96,14 @@ impl<'a> History<'a> {
                 | Event::Edit(Edit { call: Call { doc, .. }, .. })
                 | Event::Revert(Revert { call: Call { doc, .. }, .. })
                 | Event::Read(Read { call: Call { doc, .. }, .. })
+                | Event::Recalled(Read { call: Call { doc, .. }, .. })
                 | Event::Listing(Listing { call: Call { doc, .. }, .. })
                 | Event::Report(Report { call: Call { doc, .. }, .. }) => docs.entry(doc).or_default().push(event),
                 Event::Denied(Call { doc, peer, sent_us, .. }) => {
                     verdict.fail(Promise::Saved, doc, format_args!("{peer} denied the document at {sent_us}"));
+                }
+                Event::Misled { call: Call { doc, peer, sent_us, .. }, why } => {
+                    verdict.fail(Promise::Convergence, doc, format_args!("{peer} at {sent_us} {why}"));
                 }
                 Event::Settled { at_us } if settled_us == u64::MAX || *at_us > settled_us => settled_us = *at_us,
                 Event::Settled { .. } | Event::Peer { .. } | Event::Fault(_) => {}
@@ -116,6 +121,7 @@ impl<'a> History<'a> {
                 Event::Edit(edit) => edits.push(edit),
                 Event::Revert(revert) => reverts.push(revert),
                 Event::Read(read) => this.reads.push(read),
+                Event::Recalled(read) => this.recalled.push(read),
                 Event::Listing(listing) => this.listings.push(listing),
                 Event::Report(report) => this.reports.push(report),
                 _ => {}

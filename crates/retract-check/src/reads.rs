@@ -41,6 +41,15 @@ pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdic
             fail(promise, &why);
         }
     }
+    for past in &history.recalled {
+        let Some(twin) = by_version.get(past.version.as_str()) else { continue };
+        verdict.count("live mirrors compared with their version", 1);
+        if twin.text != past.text {
+            let (peer, at, other) = (&twin.call.peer, twin.call.sent_us, &past.call.peer);
+            let why = format_args!("{peer} at {at} showed another text than {other} recalls for that version");
+            verdict.fail(Promise::Convergence, history.doc, why);
+        }
+    }
     check_listings(history, verdict);
 }
 

@@ -39,6 +39,13 @@ pub enum Event {
     Edit(Edit),
     Revert(Revert),
     Read(Read),
+    /// The text of a version that was asked for by name. It need not be the peer's present one.
+    Recalled(Read),
+    /// A live connection broke its protocol.
+    Misled {
+        call: Call,
+        why: String,
+    },
     Listing(Listing),
     Report(Report),
     /// A peer answered that a document does not exist.
@@ -137,7 +144,7 @@ pub enum Action {
     Undo(String),
 }
 
-/// A document's text, read without `stale=true`.
+/// A document's text, read or mirrored from a live connection, without `stale=true`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     pub call: Call,

@@ -196,6 +196,25 @@ fn a_replica_may_lag_for_five_seconds_after_a_heal_and_no_longer() {
 }
 
 #[test]
+fn a_machine_that_returns_to_a_sound_cluster_may_not_lag_at_all() {
+    let returned = |text| story().with(fault(FaultKind::OldDisk, "m1", 50, 52)).with(Event::Read(read("p1", 52, text)));
+    returned("ABCDEFlG").passes();
+    returned("ABCDEFG").breaks(Promise::Saved);
+    returned("ABCDEFG").with(fault(FaultKind::Pause, "m0", 49, 53)).passes();
+}
+
+#[test]
+fn a_mirror_must_equal_the_text_of_its_version() {
+    let recalled = |text| Event::Recalled(Read { version: "ABCDEFlG".into(), ..read("p1", 60, text) });
+    story().with(recalled("ABCDEFlG")).passes();
+    story().with(recalled("ABCDEFG")).breaks(Promise::Convergence);
+    story().with(Event::Recalled(read("p1", 60, "ABCDEFG"))).passes();
+    story()
+        .with(Event::Misled { call: call("p1", 60), why: "patched past the end".into() })
+        .breaks(Promise::Convergence);
+}
+
+#[test]
 fn a_revert_that_leaves_or_loses_or_moves_text_is_caught() {
     for text in ["ABCDEzFlG", "ACDEFlG", "ABCDEFl", "BACDEFlG", "ABCDElFG"] {
         let mut story = Story { texts: [text; 2], ..story() };

@@ -45,10 +45,14 @@ impl Receipt {
         match attempt {
             Ok(Self { name, saved: true, .. }) => Outcome::Saved(name.clone()),
             Ok(Self { name, .. }) => Outcome::Durable(name.clone()),
-            Err(Failure::Refused(error)) => Outcome::Refused(json!(error.code).as_str().unwrap_or_default().into()),
+            Err(Failure::Refused(error)) => refusal(error.code),
             Err(Failure::Unknown(_)) => Outcome::Unknown,
         }
     }
+}
+
+pub(super) fn refusal(code: Code) -> Outcome {
+    Outcome::Refused(json!(code).as_str().unwrap_or_default().into())
 }
 
 impl Desk {
@@ -103,8 +107,17 @@ impl Desk {
     }
 
     pub fn replica(&self) -> String {
+        self.nth_replica(fastrand::usize(..))
+    }
+
+    pub fn nth_replica(&self, place: usize) -> String {
         let replicas = self.replicas.lock().expect("no task panics");
-        fastrand::choice(replicas.iter()).map_or(self.recorder.target.any_url(), String::as_str).to_owned()
+        replicas
+            .iter()
+            .cycle()
+            .nth(place % replicas.len().max(1))
+            .map_or(self.recorder.target.any_url(), |it| it)
+            .into()
     }
 
     /// Mostly a replica, and sometimes any peer, which then has to pass the request on.
@@ -133,6 +146,7 @@ impl Desk {
         let reply = self.get::<api::Doc>(http, peer, &query).await;
         match &reply {
             Ok((_, doc)) => {
+                doc.replicas.iter().for_each(|replica| self.recorder.meet(&replica.url, &replica.machine));
                 *self.replicas.lock().expect("no task panics") = doc.replicas.iter().map(|it| it.url.clone()).collect();
             }
             Err(failure) if failure.code() == Some(Code::NotFound) => {
@@ -154,6 +168,14 @@ impl Desk {
         Ok(doc)
     }
 
+    /// Records the text that a peer gives for a version, which may be past.
+    pub async fn recall(&self, peer: &str, version: String) {
+        let reply = self.get::<api::Doc>(&self.recorder.reviewer.http, peer, &format!("?at={version}&wait_ms=0")).await;
+        if let Ok((call, doc)) = reply {
+            self.recorder.note(Event::Recalled(Read { call, after: None, version, text: doc.text }));
+        }
+    }
+
     /// Records how a peer lists one run, or all of them.
     pub async fn list(&self, http: &Http, peer: &str, run: Option<&str>) -> Result<(), Failure> {
         let (call, runs) = match run {
@@ -169,8 +191,9 @@ impl Desk {
     pub async fn read_everything(&self) -> Result<()> {
         let http = self.recorder.reviewer.http.with_timeout(Duration::from_secs(30));
         let failed = |peer: &str| format!("cannot read {} on {peer} after all faults ended", self.id);
-        let peer = self.replica();
-        let (_, doc) = self.look(&http, &peer, None).await.with_context(|| failed(&peer))?;
+        // The replicas that were last heard of may have been drained since, and switched off.
+        let peer = &self.recorder.target.url[0];
+        let (_, doc) = self.look(&http, peer, None).await.with_context(|| failed(peer))?;
         let reverts = self.reverts.lock().expect("no task panics").clone();
         for api::Replica { url, .. } in &doc.replicas {
             self.read_with(&http, url, None).await.with_context(|| failed(url))?;

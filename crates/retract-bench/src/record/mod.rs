@@ -1,13 +1,19 @@
 //! A workload that hunts for races, and writes down every request and answer for `retract-check`.
 //!
 //! Agents and people write marks into the same few places from different peers, and send again elsewhere whatever
-//! gets no answer. Reviewers revert and undo in pairs, and revert runs that are still being written.
+//! gets no answer. Reviewers revert and undo in pairs, and revert runs that are still being written. Other
+//! agents pipeline their edits on the live socket, and watchers mirror the text from it.
 
+mod churn;
 mod desk;
 mod long;
+mod pipeline;
 mod review;
+mod socket;
+mod watch;
 mod write;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::PathBuf;
@@ -16,6 +22,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use retract_api::{AuthorKind, Me};
 use retract_check::Event;
@@ -24,9 +31,15 @@ use tokio::task::JoinSet;
 use crate::clock::{micros, now_us, sleep_ms};
 use crate::cluster::{Http, Target};
 use desk::Desk;
+use socket::Socket;
 
 /// A document is left after this many writes, which keeps its texts short enough to record.
-const WRITES_PER_DOCUMENT: u32 = 1_200;
+const WRITES_PER_DOCUMENT: u32 = 2_000;
+/// A heavy document has to outlast a long partition.
+const WRITES_PER_HEAVY_DOCUMENT: u32 = 5_000;
+const WATCHERS: usize = 2;
+/// So many that a replica holds back their news.
+const WATCHERS_IN_A_CROWD: usize = 36;
 const FIRST_MARKS: u32 = 120;
 /// The 5 s in which replicas must agree, and time for the requests that clients gave up on to end.
 const SETTLE_MS: u64 = 7_000;
@@ -41,6 +54,9 @@ pub struct Options {
     /// How many documents are being edited at a time.
     #[arg(long, default_value_t = 8)]
     pub documents: usize,
+    /// How many of those also get 12,000 operations a second that leave no text, so that faults leave long backlogs.
+    #[arg(long, default_value_t = 0)]
+    pub heavy: usize,
     /// Seconds to go on for. End all faults before then.
     #[arg(long, default_value_t = 60.0)]
     pub seconds: f64,
@@ -55,6 +71,7 @@ pub struct Options {
 #[derive(Clone)]
 struct Client {
     author: String,
+    token: String,
     http: Http,
 }
 
@@ -66,12 +83,22 @@ struct Recorder {
     stopped: AtomicBool,
     out: Mutex<BufWriter<File>>,
     desks: Mutex<Vec<Arc<Desk>>>,
+    peers: Mutex<BTreeSet<String>>,
+    /// Watchers' connections, left open to the end.
+    sockets: Mutex<Vec<Socket>>,
 }
 
 impl Recorder {
     fn note(&self, event: Event) {
         let line = serde_json::to_string(&event).expect("events are plain data");
         writeln!(self.out.lock().expect("no task panics"), "{line}").expect("the record's disk has room");
+    }
+
+    /// Puts a peer on the record, also one that joined after the start.
+    fn meet(&self, peer: &str, machine: &str) {
+        if self.peers.lock().expect("no task panics").insert(peer.to_owned()) {
+            self.note(Event::Peer { peer: peer.to_owned(), machine: machine.to_owned() });
+        }
     }
 
     fn stopped(&self) -> bool {
@@ -86,8 +113,8 @@ impl Recorder {
 pub async fn run(options: Options) -> Result<()> {
     let recorder = Arc::new(Recorder::new(&options).await?);
     let mut tasks = JoinSet::new();
-    for _ in 0..options.documents {
-        tasks.spawn(work_through_documents(recorder.clone()));
+    for number in 0..options.documents {
+        tasks.spawn(work_through_documents(recorder.clone(), number < options.heavy));
         tasks.spawn(audit(recorder.clone()));
     }
     if options.long {
@@ -100,7 +127,10 @@ pub async fn run(options: Options) -> Result<()> {
     recorder.stopped.store(true, Ordering::Relaxed);
     tasks.join_all().await;
     sleep_ms(SETTLE_MS).await;
+    let sockets = std::mem::take(&mut *recorder.sockets.lock().expect("no task panics"));
+    let mut sockets: Vec<_> = join_all(sockets.into_iter().map(watch::catch_up)).await.into_iter().flatten().collect();
     recorder.note(Event::Settled { at_us: now_us() });
+    sockets.iter_mut().for_each(Socket::sample);
     let desks = recorder.desks().clone();
     let reads = stream::iter(desks).map(|desk| async move { desk.read_everything().await });
     let read = reads.buffer_unordered(16).try_collect().await;
@@ -114,8 +144,9 @@ impl Recorder {
         let target = &options.target;
         let http = Http::new(String::new(), Duration::from_millis(1_500))?;
         let hire = async |name: &str, kind| {
-            let http = http.with_token(target.token_for(name, kind)?);
-            anyhow::Ok(Client { author: http.get::<Me>(target.any_url(), "me").await?.author, http })
+            let token = target.token_for(name, kind)?;
+            let http = http.with_token(token.clone());
+            anyhow::Ok(Client { author: http.get::<Me>(target.any_url(), "me").await?.author, token, http })
         };
         let (mut agents, mut people) = (Vec::new(), Vec::new());
         for number in 0..4 * options.documents.max(2) {
@@ -130,30 +161,42 @@ impl Recorder {
             stopped: AtomicBool::new(false),
             out: Mutex::new(BufWriter::new(File::create(&options.out)?)),
             desks: Mutex::default(),
+            peers: Mutex::default(),
+            sockets: Mutex::default(),
         };
         for url in &target.url {
             let Me { machine, .. } = recorder.reviewer.http.get(url, "me").await?;
-            recorder.note(Event::Peer { peer: url.clone(), machine });
+            recorder.meet(url, &machine);
         }
         Ok(recorder)
     }
 }
 
-async fn work_through_documents(recorder: Arc<Recorder>) {
-    while let Some(desk) = Desk::create(&recorder, FIRST_MARKS, WRITES_PER_DOCUMENT).await {
+async fn work_through_documents(recorder: Arc<Recorder>, heavy: bool) {
+    let most_writes = if heavy { WRITES_PER_HEAVY_DOCUMENT } else { WRITES_PER_DOCUMENT };
+    let one_of = |clients: &[Client]| fastrand::choice(clients).expect("there are clients").clone();
+    while let Some(desk) = Desk::create(&recorder, FIRST_MARKS, most_writes).await {
         desk.enter(desk.first_text.clone(), 0);
         let mut tasks = JoinSet::new();
         for _ in 0..2 {
-            let agent = recorder.agents[fastrand::usize(..recorder.agents.len())].clone();
-            let person = recorder.people[fastrand::usize(..recorder.people.len())].clone();
-            tasks.spawn(write::as_agent(desk.clone(), agent));
-            tasks.spawn(write::as_person(desk.clone(), person));
+            tasks.spawn(write::as_agent(desk.clone(), one_of(&recorder.agents)));
+            tasks.spawn(write::as_person(desk.clone(), one_of(&recorder.people)));
         }
+        tasks.spawn(pipeline::as_agent(desk.clone(), one_of(&recorder.agents)));
+        for place in 0..if heavy { 3 } else { 0 } {
+            tasks.spawn(churn::at_replica(desk.clone(), one_of(&recorder.people), place));
+        }
+        let watchers = if fastrand::u8(..12) == 0 { WATCHERS_IN_A_CROWD } else { WATCHERS };
+        let watchers: JoinSet<_> = (0..watchers).map(|_| watch::follow(desk.clone())).collect();
         while !desk.is_over() {
             desk.read(&recorder.reviewer, &desk.replica(), None).await;
             sleep_ms(300).await;
         }
         tasks.join_all().await;
+        // A watched document stays in memory, and some should leave it.
+        let kept = if recorder.stopped() || fastrand::bool() { WATCHERS } else { 0 };
+        let open = watchers.join_all().await.into_iter().flatten().take(kept);
+        recorder.sockets.lock().expect("no task panics").extend(open);
     }
 }
 

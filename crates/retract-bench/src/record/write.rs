@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, EditReply, RunClosed, RunOpened};
-use retract_check::{Edit, Event, Splice, is_mark};
+use retract_api::{self as api, Code, EditReply, RunClosed, RunOpened};
+use retract_check::{Call, Edit, Event, Outcome, Splice, is_mark};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -24,7 +24,7 @@ pub(super) struct Writer {
     pub run: String,
     /// The marks of the text at `base`. Padding only ever comes after them.
     text: Vec<char>,
-    base: String,
+    pub base: String,
     caret: usize,
     pub written: Vec<Receipt>,
     /// How many times to send a request before giving up.
@@ -55,15 +55,15 @@ impl Writer {
     }
 
     /// Inserts, deletes or replaces a few marks, at the caret or anywhere. It spares the anchors.
-    fn splice(&mut self, utf16: bool) -> (Value, Splice) {
+    pub fn splice(&mut self, utf16: bool) -> (api::Splice, Splice) {
         let at = if fastrand::bool() { self.caret.min(self.text.len()) } else { fastrand::usize(..=self.text.len()) };
         let wanted = if fastrand::bool() { 0 } else { fastrand::usize(1..=4) };
         let delete = self.text[at..].iter().take(wanted).take_while(|&&mark| !self.desk.is_anchor(mark)).count();
         let insert = self.desk.new_marks(fastrand::u32(u32::from(delete == 0)..=2));
         self.caret = at + insert.chars().count();
         let units = if utf16 { 2 } else { 1 };
-        let edit = json!({"at": at * units, "delete": delete * units, "insert": insert});
-        (edit, Splice::apply(&mut self.text, at, delete, &insert))
+        let splice = Splice::apply(&mut self.text, at, delete, &insert);
+        (api::Splice { at: at as u32 * units, delete: delete as u32 * units, insert }, splice)
     }
 
     /// Whether a peer took the edit. If none did, the run cannot go on.
@@ -105,16 +105,15 @@ impl Writer {
         let reply = self.client.http.post::<EditReply>(peer, &self.desk.path("/edits"), request).await;
         let attempt =
             reply.map(|it| Receipt { key: key.clone(), name: it.change, version: it.version, saved: it.saved });
-        self.desk.recorder.note(Event::Edit(Edit {
-            call: self.desk.call(peer, sent_us),
-            key,
-            author: self.client.author.clone(),
-            run: self.run.clone(),
-            follows: self.written.last().map(|last| last.key.clone()),
-            splices: splices.to_vec(),
-            outcome: Receipt::outcome(&attempt),
-        }));
+        let follows = self.written.last().map(|last| last.key.clone());
+        self.note(self.desk.call(peer, sent_us), &key, follows, splices, Receipt::outcome(&attempt));
         attempt
+    }
+
+    pub fn note(&self, call: Call, key: &str, follows: Option<String>, splices: &[Splice], outcome: Outcome) {
+        let (key, author, run) = (key.to_owned(), self.client.author.clone(), self.run.clone());
+        let edit = Edit { call, key, author, run, follows, splices: splices.to_vec(), outcome };
+        self.desk.recorder.note(Event::Edit(edit));
     }
 
     /// A run that stays open because this fails is one more case for its reviewers.
