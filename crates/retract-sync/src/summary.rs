@@ -12,8 +12,8 @@ pub mod attribute {
     pub const REPLICAS: &str = "replicas";
     /// The authors who may open the document, one to a line. Empty or absent: the whole firm.
     pub const ACCESS: &str = "access";
-    /// A value of `ACCESS` that no caller can set.
-    pub const NOBODY: &str = " ";
+    /// First in the `ACCESS` of a [record](super::Summary::is_record). No caller can set this name.
+    pub const RECORD: &str = " ";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
 }
@@ -47,7 +47,7 @@ impl Summary {
 
     /// The document is the cluster's own record of something, and is in no list.
     pub fn is_record(&self) -> bool {
-        self.access == [attribute::NOBODY]
+        self.access.first().is_some_and(|name| name == attribute::RECORD)
     }
 
     /// Looks at every run, so it belongs off the event loop.

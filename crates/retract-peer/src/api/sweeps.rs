@@ -111,7 +111,8 @@ pub(super) async fn start(
 /// Stores a key with the time of its first use, so that a retry spares the runs begun since, also in documents where
 /// the first found nothing. The record is an empty document that nobody can open, and so is kept like any other.
 async fn record(api: &Api, caller: &Caller, doc: DocId, key: Key, wait: u64) -> Result<(ChangeId, u64)> {
-    let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::NOBODY.to_owned()]);
+    // Servers take a document from a laptop only if its owner is listed.
+    let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::RECORD.to_owned(), caller.author().to_owned()]);
     let content = NewDocument { title: String::new(), text: String::new(), replicas, access };
     let create = Need::Create { doc, content, writer: caller.writer(), key: Some(key) };
     let change = written(api.core.request(create, wait).await?);

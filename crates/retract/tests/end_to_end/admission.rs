@@ -137,3 +137,23 @@ async fn a_new_key_keeps_the_documents_and_voids_the_tokens() {
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 30 days.");
     refused_by(&cluster, 0, &old_token).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_servers_take_the_record_of_a_sweep_that_began_on_a_laptop() {
+    let mut cluster = Cluster::start(3).await;
+    let (laptop, _, token) = laptop(&mut cluster).await;
+    succeed(cluster.command(laptop, "Lee", &["sweep", "start", "drafter"]).env("RETRACT_TOKEN", &token));
+    let office = cluster.only(0, "Rosa");
+    eventually(SOON, async || match office.status().await {
+        Ok(status) if status.peers.iter().filter(|peer| peer.documents == 1).count() >= 3 => Ok(()),
+        other => Err(other),
+    })
+    .await;
+    let own = with_token(&cluster, laptop, &token);
+    eventually(SOON, async || match own.status().await {
+        Ok(status) if status.unsaved == 0 => Ok(()),
+        other => Err(other),
+    })
+    .await;
+    assert!(own.docs(&Default::default()).await.unwrap().docs.is_empty());
+}
