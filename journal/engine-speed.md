@@ -66,3 +66,96 @@ needs at once. Going lower would take leaves that stay packed too; we did not bu
 Loading still unpacks every chain once, to check it and to find its levels, and that is a third of the load. Storing
 those apart and checking strokes on first use would save it, but a damaged snapshot could then fail long after it was
 accepted.
+
+## The second pass
+
+That left the heap and the revert missed, and local edits thin. Everything below kept the hashes and the snapshot format:
+we compared final versions before and after on three recordings and on generated lagging writers, and a stored snapshot
+is now a test. The machine was again shared, so pairs of figures are from the same minutes.
+
+### The heap: 16.5 MB to 10.9
+
+We had written that the rest was "mostly fragments, marks and text". A heap profile showed that those were under half.
+
+| Part | Before, MB | What changed |
+| --- | --- | --- |
+| Marks | 3.1 | Eight bytes each instead of 16. One whose numbers do not fit points into a list of wide ones, so no limit moved. |
+| Fragments | 2.8 | A loaded leaf stays packed until something points into it. Reading the whole text or saving does not unpack it for good. |
+| Targets and their index | 2.4 | The index held a second copy of each, and now holds numbers. Nearly all are withdrawals by retyping. |
+| Text | 1.8 | Nothing |
+| Levels | 1.25 | Half was slack. Large vectors now grow by a quarter, and are loaded to size. |
+| Packed strokes | 1.2 | Nothing |
+| The index from slots to leaves | 0.8 | A sorted list for each chain, and a B-tree only beyond 1,024 entries |
+
+By our estimate everything but the packed leaves would have ended near 11.8 MB, too close to the line. We considered
+12-byte fragments instead, and did not build them: they would have lowered the limits on chains and marks.
+
+Leaves were first packed as varints (`caf7916`). Packing each field in as many bits as its leaf needs takes 0.1 MB more,
+but has no branches to mispredict. Together with not unpacking some chains twice, that took opening from 32 to 29 ms, and
+a revert straight after it from 0.91 to 0.97 ms. A varint reader without branches changed nothing that we could measure.
+
+Loro's 12.3 MB is now beaten, but not halved. Text, strokes and marks alone are 4.6 MB.
+
+### The revert: 1.05 ms to 0.67
+
+We had blamed instructions. Patches without allocations and flipping fragments in place took a tenth off those, and no
+time: the revert still took 1.0 to 1.5 ms. Timing its phases showed why. Merely finding the 4,000 fragments took 400 to
+500 µs, for 619 leaves: each look-up missed the cache on the index, the leaf and its fragments in turn, and the next
+could not start until it had ended.
+
+So the step now lists all the leaves from the index first, reads one word of each cache line of them in a loop where no
+read waits for another, and only then searches. The text to be restored is fetched the same way.
+
+| Phase, µs | Before | After |
+| --- | --- | --- |
+| Unpacking the run and listing its slots | 115 | 95 |
+| Fetching the text | | 45 |
+| Finding the fragments | 410 | 220 |
+| Applying the rule and making patches | 440 | 255 |
+
+The two columns are from different minutes, and most of the difference in the first row is the machine.
+
+Patches hold up to 24 bytes of text inline. One shared buffer would also have avoided the allocations, but every user of
+a patch would have had to carry it. We could save the first row by leaving the last closed run unpacked, and did not: the
+benchmark would gain, and a revert an hour later would not.
+
+### Local edits: 7,900 instructions to 6,000
+
+The profile was flat, and no single step gave more than a tenth.
+
+| Step | Instructions an edit |
+| --- | --- |
+| At the start | 7,900 |
+| No allocation for patches or bytes; a chain's last change answers for its name and hash | 6,960 |
+| No look at the graph for an edit at the present; the result is built once | 6,700 |
+| A look-up of an operation's standing starts where the last one ended; more inlining | 5,980 |
+
+That is 700 ns to 530 on the first recording, and 645 to 585 and 690 to 520 on the two that we did not tune on. The last
+step matters more here than in use, since the benchmark types 300,000 keys in one run and so searches among thousands of
+withdrawals. Before it we tried searching back from the newest, which saved nothing: people edit old text. We did not
+build a separate path for a key that carries on typing. By our count it would save a sixth, and repeat most of the engine.
+
+### Inside a busy peer
+
+With 200 documents, a peer's time in the engine is mostly first touches of cache lines. Finding a change's predecessor
+read the run table, the run, the chain, its segments, the graph and the ring of hashes. Now the table leads straight to
+the chain, whose first line holds the run's name and its last change. A keystroke, its version and a short step back
+allocate nothing.
+
+| µs with the version, 200 documents of three typists | Edit | Receive |
+| --- | --- | --- |
+| At the present | 1.16 → 0.86 | 0.94 → 0.72 |
+| One or two changes behind | 2.42 → 1.77 | 1.59 → 1.22 |
+
+### Awkward histories
+
+- **Rounds of 100 authors** took 132 MB because each of 101 replicas stored each change's 100 parents. Equal lists in a
+  row are now shared, which gave 25 MB. Real lists are less often equal than these.
+- **1,000 concurrent authors** cost 4,060 instructions a change where 100 cost 3,370. Two things grow. Removing a head
+  moves the sorted list of heads, and nearly every change is named from a later block, so its hash is kept. The second is
+  bounded by one hash a change. The first is not, but a version costs as much, so we left it.
+- **The rewrite** spends its time in the word diff and in first touches of that diff's memory (a quarter of the samples at
+  ten times the size). We changed nothing there.
+- **One spot overwritten by 10,000 runs** stays at 9 µs an overwrite, of which about 70% is the policy passing
+  several times over the 48 hidden pieces within its reach. That is bounded, and it is what keeps `3045` from
+  appearing. Asking whose a mark is before asking whether it counts saved a tenth.

@@ -44,6 +44,42 @@ thrashed. Twelve are kept now. We changed this on reasoning and did not measure 
 
 After these, the 50-machine run at 50,000 edits a second held, with no failure and the right text on every replica.
 
+## Three ways to find what a base lacks
+
+By now there were three: the walk that works for any version, the test for a past version of this replica, and the
+remembered *outlook* of the writer's last edit. We suspected that the second had made the third useless, and switched
+each off in turn. The figures are µs an edit with its version, the least of three runs of a scratch program with three
+replicas, on a busy machine.
+
+| Writers | All three | No outlook | No test for a past version |
+| --- | --- | --- | --- |
+| 100, each 10 to 20 changes behind | 8.6 | 8.8 | 162 |
+| 100, 50 to 100 behind | 25 | 20 | 90 |
+| 100, 500 to 1,000 behind | 74 | 97 | 100 |
+| 6, 1,500 to 3,000 behind | 15 | 28 | 15 |
+| 6 that build only on their own last edit, 10,000 edits in all | 1.6 | 186 | 1.6 |
+
+The suspicion was wrong. Each covers the case that the other cannot, and without the outlook an agent that never reads
+again costs the square of its edits. So all three stay. The outlook cost an allocation for each edit at any old base,
+and is now remembered only for a writer more than 32 operations behind.
+
+## Passing changes to the copy
+
+The trailing copy took each change as another replica would: encoded again, hashed, parsed, and each of its parents
+looked up. Its own changes went back to the document the same way. But the two apply the same changes in the same order,
+so their small integers agree, and a change can pass as it is stored. Only targets and attribute writes need
+renumbering, since a refused write can add to those. With the smaller gains in [engine-speed.md](engine-speed.md), an
+edit by one of 100 authors went from 19 to 9.6 µs at 20 changes behind, and from 42 to 22 µs at 100.
+
+## Sending several splices again
+
+A change's name is known only once it is built, and each splice is planned on the text that the last one left. So a
+change of several splices that might be a retry was built on a copy of the whole document. A client that moves to another
+peer sends all its unsaved edits again, so those copies came just when a cluster was in trouble. If the change is
+held, though, its operations are there to step through: `repeat.rs` moves the cut forward one operation at a time and
+compares each with the plan. We did not time this. The copy remains for a real fork, and for several UTF-16 splices in a
+text with surrogate pairs.
+
 ## What is left
 
 The cost still grows with the number of heads, since a change names them all: 2.7 KB a change at 100 behind. Editors were

@@ -52,8 +52,7 @@ pub fn run(engines: &[Name], cases: &[Case], repeats: usize) -> Result<bool> {
                         samples.gather(&["case", &name_of(engine), &name_of(case), scale], LIMIT)?;
                     }
                 }
-                let figures = samples.median("time").zip(samples.median("heap"));
-                let shown = figures.map(|(time, heap)| format!("{}, {}", round(time), round(heap)));
+                let shown = samples.median("heap").map(|heap| format!("{}, {}", samples.cell("time"), round(heap)));
                 sizes.extend(samples.failure.clone().or(shown));
                 if samples.failure.is_some() {
                     sound &= *engine != Name::Retract;
