@@ -58,8 +58,10 @@ impl Document {
             self.look_at_present();
             return Err(Error::SplitsCharacter { edit: 0 });
         };
-        self.write_then(footing, operation, edit.key, allowed, |document| {
-            burst.absorb(&document.history, Op { chain: footing.path.chain, seq: footing.path.seq }, operation);
+        self.write_then(footing, operation, edit.key, allowed, |document, is_new| {
+            if is_new {
+                burst.absorb(&document.history, Op { chain: footing.path.chain, seq: footing.path.seq }, operation);
+            }
             document.runs[run as usize].burst = Some(burst);
         })
     }
@@ -308,10 +310,10 @@ impl Document {
         key: Option<Key>,
         allowed: Result<(), Error>,
     ) -> Result<Written, Error> {
-        self.write_then(footing, operation, key, allowed, |_| {})
+        self.write_then(footing, operation, key, allowed, |_, _| {})
     }
 
-    /// The same, and calls `then` once the change has turned out to be new and is applied.
+    /// The same, and unless the change is refused tells `then` whether it was new.
     #[inline(always)]
     fn write_then(
         &mut self,
@@ -319,7 +321,7 @@ impl Document {
         operation: &Operation,
         key: Option<Key>,
         allowed: Result<(), Error>,
-        then: impl FnOnce(&mut Self),
+        then: impl FnOnce(&mut Self, bool),
     ) -> Result<Written, Error> {
         let Footing { path, parents } = footing;
         let (mut bytes, mut namer) = (Bytes::new(), Namer::writing(&self.history, path));
@@ -329,12 +331,13 @@ impl Document {
         let id = Change::name(&bytes, Some((self.history.run(path.run).id, path.seq)), 1);
         self.look_at_present();
         if path.forks() && self.history.find_change(&id).is_ok() {
+            then(self, false);
             return Ok(Written::retry(id));
         }
         allowed?;
         let (operations, mut patches) = (std::slice::from_ref(operation), Patches::new());
         self.commit(&Resolved { id: &id, path: *path, parents, key, operations, verbatim }, false, &mut patches);
-        then(self);
+        then(self, true);
         Ok(Written { id, change: Some(Change { id, bytes }), patches })
     }
 }

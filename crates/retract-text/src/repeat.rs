@@ -37,7 +37,7 @@ impl Document {
     /// Whether an edit's splices come out as the operations of `chain` from `path` on. Looks at those that do.
     fn plans_as(&mut self, chain: ChainIx, path: Path, edit: &Edit) -> bool {
         let mut burst = self.burst(&path);
-        edit.splices.iter().zip(path.seq..).all(|(splice, seq)| {
+        let same = edit.splices.iter().zip(path.seq..).all(|(splice, seq)| {
             let held = self.history.chain(chain).operation(chain, seq);
             let fits = self.check_splices(std::slice::from_ref(splice), edit.unit).is_ok();
             if !fits || self.plan(&burst, &path, splice, edit.unit).as_ref() != Some(&held) {
@@ -48,6 +48,8 @@ impl Document {
             cuts.iter_mut().filter(|cut| cut.chain == chain).for_each(|cut| cut.seq = seq + 1);
             self.look_at(cuts, &mut Watch::Nothing);
             true
-        })
+        });
+        self.runs[path.run as usize].burst = Some(burst);
+        same
     }
 }

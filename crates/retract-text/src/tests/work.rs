@@ -139,3 +139,23 @@ fn several_splices_that_are_sent_again_are_recognised_without_a_copy() {
     let (text, again) = (document.text(), document.splices(agent, Some(&base), &splices("1")));
     assert_eq!((again.id, again.change, document.text()), (sent[1], None, text));
 }
+
+#[test]
+fn sending_the_end_of_a_long_burst_again_reads_that_burst_once() {
+    for keys in [1, 2] {
+        let mut document = created("Fees.");
+        let (run, mut bases) = (document.start("lawyer"), vec![document.version()]);
+        let send = |document: &mut Document, index: usize, base: &crate::Version| {
+            let offsets = index * keys..(index + 1) * keys;
+            let splices: Vec<_> = offsets.map(|at| crate::Splice { at, delete: 0, insert: "x" }).collect();
+            document.splices(run, Some(base), &splices)
+        };
+        (0..2_000).for_each(|index| bases.push(send(&mut document, index, &bases[index]).id.into()));
+        let [one, twenty] = [1_999, 1_980].map(|from| {
+            steps(|| {
+                (from..2_000).for_each(|index| assert!(send(&mut document, index, &bases[index]).change.is_none()))
+            })
+        });
+        assert!(twenty < 2 * one, "{one} steps for the last change, and {twenty} for the last twenty");
+    }
+}
