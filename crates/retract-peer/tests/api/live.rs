@@ -145,6 +145,12 @@ fn a_lone_peer_answers_edits_but_does_not_call_them_saved() {
         heard.push(live.next().unwrap().0);
     }
     assert_eq!((live.text().as_str(), heard.as_slice()), ("texts", ["change", "pong"].map(String::from).as_slice()));
+
+    // The unsaved edit does not keep the socket open once its client has left.
+    live.socket.close(None).unwrap();
+    assert_eq!(live.next(), None);
+    live.socket.get_ref().set_read_timeout(Some(std::time::Duration::from_secs(20))).unwrap();
+    assert_eq!(std::io::Read::read(live.socket.get_mut(), &mut [0]).unwrap(), 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The node reports changes in order, but only when its driver next drains it. So the answer to a request waits here
 //! for its change to come by, and whatever is still waiting after a drain had no change of its own.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use retract_api::limits;
 use retract_api::live::{Attributes, Elsewhere, PeerMessage};
@@ -44,8 +44,8 @@ struct State {
     rooms: FxHashMap<DocId, Room>,
     /// Documents on which an answer has been queued since the last flush.
     answering: Vec<DocId>,
-    /// Whose request each question to the node is about.
-    saving: FxHashMap<Ticket, (DocId, Arc<Outbox>)>,
+    /// Whose request each question to the node is about. A question may outlast its client, but not keep its socket.
+    saving: FxHashMap<Ticket, (DocId, Weak<Outbox>)>,
     scratch: Scratch,
 }
 
@@ -96,7 +96,9 @@ impl Rooms {
     /// Takes the node's word on whether a client's request is saved. That may take as long as a laptop is offline.
     pub fn done(&self, node: &mut Node, now: Time, ticket: Ticket, result: Result<Outcome, retract_sync::Error>) {
         let State { rooms, saving, .. } = &mut *self.state();
-        let Some((doc, outbox)) = saving.remove(&ticket) else { return };
+        let Some((doc, Some(outbox))) = saving.remove(&ticket).map(|(doc, outbox)| (doc, outbox.upgrade())) else {
+            return;
+        };
         let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(&outbox)) else { return };
         let Some(request) = client.unsaved.iter_mut().find(|request| request.ticket == Some(ticket)) else { return };
         match result {
@@ -107,7 +109,7 @@ impl Rooms {
             Ok(_) => {
                 let ticket = node.request(now, Need::Saved { doc, change: request.change }, limits::WAIT_MS);
                 request.ticket = Some(ticket);
-                saving.insert(ticket, (doc, outbox));
+                saving.insert(ticket, (doc, Arc::downgrade(&outbox)));
             }
             Err(error) => outbox.fail(error.into()),
         }
@@ -196,7 +198,7 @@ impl Rooms {
         let State { rooms, saving, .. } = &mut *self.state();
         let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return 0 };
         for request in requests {
-            saving.extend(request.ticket.map(|ticket| (ticket, (doc, outbox.clone()))));
+            saving.extend(request.ticket.map(|ticket| (ticket, (doc, Arc::downgrade(outbox)))));
             client.unsaved.push_back(request);
         }
         client.confirm();
