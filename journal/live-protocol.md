@@ -60,10 +60,10 @@ On 50 two-core machines at 50,000 edits a second, the most that a machine sent f
 from 169 to 119 ms. That is one run of each. On one machine with 700 authors at 5,000 edits a second, six runs of each gave 20 to
 22 MB/s against 23 to 33. The waits there followed the machine's other load and showed nothing.
 
-How frames are paced is in [batching.md](batching.md) and [peer-loop.md](peer-loop.md).
+A version at the end of each frame is still about 40% of a hot replica's bytes (worked out from the sizes of its lines). Sending
+only the heads that changed would not help: a frame holds about as many changes as a version has heads. Shorter lines were not
+built either. On the test machines 4 KB more in a packet cost 7 µs, against 20 to 135 µs for the packet, so all of it is worth
+about 1% of a core.
 
-## Open
-
-A dropped client comes back with a welcome and a resend at an old base, which costs its peer more than staying would have. In one
-run with clients that moved after only 200 ms of silence, the busiest document went into 21,000 reconnections and did not recover.
-Nothing on the peer damps that yet.
+[serving-clients.md](serving-clients.md) has how frames are written and paced, [reconnect-storms.md](reconnect-storms.md) what
+happens when many clients move at once, and [pipelining.md](pipelining.md) the writer that never takes a newer base.

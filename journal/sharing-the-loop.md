@@ -46,6 +46,19 @@ burst ran back to back. Making an agent rest for as long as it has just run (b75
 It helps only with large requests, and the goal of not slowing lawyers at all is missed. My guess for the rest, not measured: the
 flood makes the links busy, so they are paced, and the other replicas apply its changes with no meter at all.
 
+A request cannot be interrupted, so for large ones only their number can fall. While people type, an agent now pays a hundredfold for
+what a request over 16 KiB keeps the loop beyond 2 ms (5afca61), which should leave about one keystroke in a hundred behind one.
+Small requests are exempt, because the meter reads the clock and cannot tell a slow request from a stalled machine. One run of each,
+on four cores of their own:
+
+| The agent sends | Keystroke p99 before, ms | After | Requests taken before | After |
+| --- | --: | --: | --: | --: |
+| Whole texts | 28 | 7.8 | 2,346 | 16 |
+| 10,000 edits to a request | 43 | 29 | 415 | 30 |
+
+The second row falls short. My reading is that the 16 requests that were let in together are a large part of a 9-second run. Lawyers
+on the other replicas are protected only while someone types on the agent's own peer.
+
 The tool also found a plain bug. A 429 was sent before the body was read, so a client that writes everything first saw a reset and
 no reason. Refused bodies are now read out.
 

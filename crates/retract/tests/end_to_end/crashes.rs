@@ -94,6 +94,25 @@ async fn typing_moves_to_another_replica_with_nothing_lost_or_doubled() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn typing_leaves_a_silent_peer_and_what_that_peer_reads_later_shows_once() {
+    let cluster = Cluster::start(3).await;
+    let id = cluster.import("Silence", "").await.id().to_owned();
+    cluster.agreed(&id, 0..3, SOON).await;
+    let doc = cluster.client(0, "typist").doc(&id);
+    let run = doc.start_run("Typing").await.unwrap();
+    let mut session = Session::start(&doc, &run.id, &run.base).await.unwrap();
+    for n in 0..100 {
+        if n == 50 {
+            cluster.freeze(0);
+        }
+        session.edit(vec![splice(words("a", n).len(), 0, &word("a", n))]).await.unwrap();
+    }
+    session.flush().await.unwrap();
+    cluster.thaw(0);
+    assert_eq!(cluster.agreed(&id, 0..3, SOON).await.text, words("a", 100));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_call_leaves_a_peer_that_has_gone_silent() {
     let cluster = Cluster::start(3).await;
     let doc = cluster.import("Silence", "Pay within 30 days.").await;
