@@ -1,10 +1,10 @@
 //! Which changes each change's writer had seen.
 
-use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::walk::Walk;
 use crate::local::{ChainIx, Lv, Op, count_step};
 use crate::snug::Snug;
 
@@ -180,7 +180,8 @@ impl Graph {
     /// first, in ranges that each lie in one segment, with the first operation of each.
     pub fn beyond(&self, heads: &[Lv], mut visit: impl FnMut(Op, Range<Lv>)) {
         let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads, visit) };
-        let mut reached: BinaryHeap<Lv> = heads.iter().copied().filter(|&lv| lv >= floor).collect();
+        let mut reached = Walk::new(self.len);
+        reached.add(heads.iter().filter(|&&lv| lv >= floor), true);
         let mut end = self.len;
         for (index, segment) in self.segments.iter().enumerate().rev() {
             count_step();
@@ -188,11 +189,9 @@ impl Graph {
             if start >= end {
                 break;
             }
-            if let Some(&top) = reached.peek().filter(|&&lv| lv >= start) {
-                while reached.peek().is_some_and(|&lv| lv >= start) {
-                    reached.pop();
-                }
-                reached.extend(self.segment_parents(index).iter().filter(|&&parent| parent >= floor));
+            if let Some((top, _)) = reached.next_from(start) {
+                reached.skip_from(start);
+                reached.add(self.segment_parents(index).iter().filter(|&&parent| parent >= floor), true);
                 start = top + 1;
             }
             if start < end {
@@ -221,20 +220,16 @@ impl Graph {
 
     /// The same for any heads. It walks both sets of ancestors until they meet.
     fn difference(&self, outer: &[Lv], inner: &[Lv], mut visit: impl FnMut(Op, Range<Lv>)) {
-        // At equal places the shared entry sorts higher, so it is taken first.
-        let marked = outer.iter().map(|&lv| (lv, false)).chain(inner.iter().map(|&lv| (lv, true)));
-        let mut queue: BinaryHeap<(Lv, bool)> = marked.collect();
-        let mut unshared = outer.len();
-        while unshared > 0 {
+        let mut walk = Walk::new(self.len);
+        walk.add(outer, false);
+        walk.add(inner, true);
+        while walk.unshared > 0 {
             count_step();
-            let (top, mut shared) = queue.pop().expect("an unshared entry is queued");
-            unshared -= usize::from(!shared);
+            let (top, mut shared) = walk.next_from(0).expect("an unshared entry is queued");
             let index = self.segment_of(top);
             let start = self.segments[index].lv;
             let mut low = if shared { top + 1 } else { start };
-            while let Some(&(lv, is_shared)) = queue.peek().filter(|(lv, _)| *lv >= start) {
-                queue.pop();
-                unshared -= usize::from(!is_shared);
+            while let Some((lv, is_shared)) = walk.next_from(start) {
                 if is_shared && !shared {
                     (shared, low) = (true, lv + 1);
                 }
@@ -242,26 +237,23 @@ impl Graph {
             if low <= top {
                 visit(self.segments[index].op(low), low..top + 1);
             }
-            let parents = self.segment_parents(index);
-            queue.extend(parents.iter().map(|&parent| (parent, shared)));
-            unshared += if shared { 0 } else { parents.len() };
+            walk.add(self.segment_parents(index), shared);
         }
     }
 
     /// Whether `change` is among `heads` or their ancestors. Walks no further back than it.
     pub fn reaches(&self, heads: &[Lv], change: Lv) -> bool {
-        let mut queue: BinaryHeap<Lv> = heads.iter().copied().collect();
-        while let Some(top) = queue.pop().filter(|top| *top >= change) {
+        let (mut walk, may_reach) = (Walk::new(heads.iter().max().map_or(0, |top| top + 1)), |lv: &&Lv| **lv >= change);
+        walk.add(heads.iter().filter(may_reach), true);
+        while let Some((top, _)) = walk.next_from(0) {
             count_step();
             let index = self.segment_of(top);
             let start = self.segments[index].lv;
             if start <= change {
                 return true;
             }
-            while queue.peek().is_some_and(|lv| *lv >= start) {
-                queue.pop();
-            }
-            queue.extend(self.segment_parents(index));
+            walk.skip_from(start);
+            walk.add(self.segment_parents(index).iter().filter(may_reach), true);
         }
         false
     }

@@ -8,6 +8,7 @@ mod hashes;
 mod naming;
 mod outlook;
 pub(crate) mod strokes;
+mod walk;
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;

@@ -3,9 +3,8 @@
 //! A writer that is k changes behind would otherwise cost k steps for each edit. An overloaded peer puts all its
 //! writers further behind, which would make it slower still.
 
-use std::collections::BinaryHeap;
-
 use super::graph::Lvs;
+use super::walk::Walk;
 use super::{Cuts, History, add_cut, cut_of};
 use crate::local::{Lv, Op, count_step};
 
@@ -54,18 +53,16 @@ impl History {
         }
         let floor = unseen.iter().map(|&cut| self.lv(cut)).min().unwrap_or(graph.len);
         let may_be_unseen = |lv: &&Lv| **lv >= floor;
-        let (mut cuts, mut queue) =
-            (unseen.clone(), heads.iter().filter(may_be_unseen).copied().collect::<BinaryHeap<Lv>>());
-        while let Some(top) = queue.pop() {
+        let (mut cuts, mut walk) = (unseen.clone(), Walk::new(graph.len));
+        walk.add(heads.iter().filter(may_be_unseen), true);
+        while let Some((top, _)) = walk.next_from(0) {
             count_step();
             let (index, Op { chain, seq }) = (graph.segment_of(top), graph.op(top));
-            while queue.peek().is_some_and(|lv| *lv >= graph.segments[index].lv) {
-                queue.pop();
-            }
+            walk.skip_from(graph.segments[index].lv);
             if seq >= cut_of(&unseen, chain) {
                 let place = cuts.binary_search_by_key(&chain, |cut| cut.chain).expect("the chain has a cut");
                 cuts[place].seq = cuts[place].seq.max(seq + 1);
-                queue.extend(graph.segment_parents(index).iter().filter(may_be_unseen));
+                walk.add(graph.segment_parents(index).iter().filter(may_be_unseen), true);
             }
         }
         cuts.retain(|cut| cut.seq < self.chain(cut.chain).next_seq);
