@@ -101,7 +101,9 @@ class Transport:
                 time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE)
 
-    def _attempt(self, url: str, method: str, route: str, body: bytes | None, pulse: float, limit: float) -> tuple[int, Json]:
+    def _attempt(
+        self, url: str, method: str, route: str, body: bytes | None, pulse: float, limit: float
+    ) -> tuple[int, Json]:
         answer: Future[urllib3.BaseHTTPResponse] = Future()
 
         def send() -> None:
