@@ -148,8 +148,10 @@ outside can tell them apart.
 
 One part could be told apart, and is fixed. A wiped founder denied documents once a newcomer had joined it, although the
 newcomer had been told to join other machines that neither had heard of. Each answer to a search now says whether its
-sender has such a doubt, and one doubt stops the denial, unless some server remembers the cluster from before its start.
-So with three machines in every `--join` list, the wrong answer takes the loss of all three disks.
+sender has such a doubt, and one doubt stops the denial, unless some server has met all of its own list and kept its
+documents through a restart. That exception keeps one stale address from turning every 404 into a 503. At first a restart
+alone was enough for it, and in seed 69051 a cut-off pair restarted and then denied a document. The stored roster now
+records whether the list was ever met. So with three machines in every `--join` list, the wrong answer takes the loss of all three disks.
 
 ## What the simulator found
 

@@ -146,14 +146,18 @@ impl Node {
         self.members().any(|member| member.profile.machine != *own_machine && !member.is_laptop())
     }
 
-    pub(crate) fn footing(&self) -> Footing {
+    fn knows_all_seeds(&self) -> bool {
         let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
-        if !self.started_bare && self.has_company() {
-            Footing::Remembered
-        } else if self.contacts.seeds.iter().all(is_known) {
-            Footing::Fresh
-        } else {
+        self.roster.met_seeds || self.contacts.seeds.iter().all(is_known)
+    }
+
+    pub(crate) fn footing(&self) -> Footing {
+        if !self.knows_all_seeds() {
             Footing::Doubtful
+        } else if !self.started_bare && self.has_company() {
+            Footing::Remembered
+        } else {
+            Footing::Fresh
         }
     }
 
@@ -290,6 +294,9 @@ impl Node {
         }
         if now_ms >= self.gossip.next_flood_ms {
             self.flood_news();
+        }
+        if !self.roster.met_seeds && self.gossip.joined && self.has_company() && self.knows_all_seeds() {
+            (self.roster.met_seeds, self.gossip.unstored) = (true, true);
         }
         let gossip = &mut self.gossip;
         if gossip.unstored && gossip.joined && !gossip.storing && now_ms >= gossip.next_store_ms {

@@ -10,13 +10,16 @@ pub(crate) const BLOB: &str = "roster";
 pub(crate) const MAX_REVOCATIONS: usize = 200_000;
 pub(crate) const MAX_REVOCATION_BYTES: usize = 200;
 const MAX_BUCKETS: usize = 4096;
-const FORMAT: u8 = 1;
+/// Format 1 lacks `met_seeds`.
+const FORMAT: u8 = 2;
 
 #[derive(Default)]
 pub(crate) struct Roster {
     /// Each with its hash.
     members: BTreeMap<PeerId, (Arc<Member>, u64)>,
     revoked: BTreeSet<String>,
+    /// It has at some time listed all that this peer was told to join. This is stored, but not merged or sent.
+    pub met_seeds: bool,
     members_digest: u64,
     revoked_digest: u64,
 }
@@ -102,13 +105,18 @@ impl Roster {
 
     pub fn encode(&self) -> Vec<u8> {
         let members: Vec<&Arc<Member>> = self.iter().collect();
-        postcard::to_extend(&(members, &self.revoked), vec![FORMAT]).expect("a vector takes any length")
+        postcard::to_extend(&(members, &self.revoked, self.met_seeds), vec![FORMAT]).expect("a vector takes any length")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (members, revoked): (Vec<Arc<Member>>, Vec<&str>) =
-            postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        let mut roster = Self::default();
+        let (format, bytes) = bytes.split_first()?;
+        let ((members, revoked), rest) = postcard::take_from_bytes::<(Vec<Arc<Member>>, Vec<&str>)>(bytes).ok()?;
+        let met_seeds = match *format {
+            1 => true,
+            FORMAT => postcard::from_bytes(rest).ok()?,
+            _ => return None,
+        };
+        let mut roster = Self { met_seeds, ..Self::default() };
         for member in members {
             roster.merge(member);
         }
@@ -121,4 +129,18 @@ impl Roster {
 
 fn bucket(peer: PeerId, count: usize) -> usize {
     (mix(peer.0) % count as u64) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roster_in_the_first_format_keeps_its_members_and_revocations() {
+        let stored = b"\x01\x01\x02\0\0\x05\x07\0\0\0\0\0\0\0\x03ada\x01m\0\x03a:1\0\0\x01\x04lost";
+        let roster = Roster::decode(stored).unwrap();
+        assert_eq!(roster.get(PeerId(7)).unwrap().profile.address, "a:1");
+        assert!(roster.revoked().contains("lost") && roster.met_seeds);
+        assert_eq!(Roster::decode(&roster.encode()).unwrap().digest(), roster.digest());
+    }
 }

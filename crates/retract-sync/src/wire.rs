@@ -167,9 +167,9 @@ pub(crate) enum Footing {
     /// It began with an empty disk, and has met all that it was told to join.
     #[default]
     Fresh,
-    /// It began with an empty disk, and was told to join an address that it knows nothing about.
+    /// It was told to join an address that it has never known anything about.
     Doubtful,
-    /// It kept its documents and its roster through its last start.
+    /// It has met all that it was told to join, and kept its documents and its roster through its last start.
     Remembered,
 }
 

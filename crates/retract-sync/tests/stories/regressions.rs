@@ -77,6 +77,24 @@ fn a_wiped_founder_denies_nothing_while_its_newcomer_was_told_of_others() {
 }
 
 #[test]
+fn a_restart_does_not_make_a_cut_off_pair_sure_that_it_is_the_cluster() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ben", "Terms");
+    cluster.add("new", |_| {});
+    for name in ["ada", "new"] {
+        cluster.peer(name).config.join = vec!["ada".into(), "ben".into(), "new".into()];
+        ["ben", "cyd"].into_iter().for_each(|other| cluster.cut(name, other));
+        cluster.restart_with(name, MemoryDisk::default());
+    }
+    cluster.pass(3_000);
+    cluster.create("new", "Made meanwhile");
+    cluster.power_off("new");
+    cluster.start("new");
+    cluster.pass(3_000);
+    assert_eq!(cluster.read("new", doc), Err(Error::CatchingUp));
+}
+
+#[test]
 fn a_stale_address_to_join_raises_no_doubt_in_a_cluster_that_remembers_itself() {
     let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
     cluster.create("ben", "Terms");
