@@ -41,7 +41,7 @@ pub enum Event {
     Read(Read),
     /// The text of a version that was asked for by name. It need not be the peer's present one.
     Recalled(Read),
-    /// A live connection broke its protocol.
+    /// A peer broke its protocol, as with a patch that does not fit or a refusal without cause.
     Misled {
         call: Call,
         why: String,

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use retract_api::{EditReply, Splice};
+use retract_api::{Code, EditReply, Splice};
+use retract_check::Event;
 use serde_json::json;
 
 use super::Client;
@@ -18,11 +19,18 @@ pub(super) async fn at_replica(desk: Arc<Desk>, client: Client, place: usize) {
     let half = KEYSTROKES_PER_REQUEST / 2;
     let typing = (0..half).map(|at| Splice { at, delete: 0, insert: fastrand::lowercase().into() });
     let deleting = (0..half).rev().map(|at| Splice { at, delete: 1, insert: String::new() });
-    let request = json!({"edits": typing.chain(deleting).collect::<Vec<_>>(), "wait_ms": 0});
+    let edits: Vec<_> = typing.chain(deleting).collect();
     while !desk.is_over() {
-        let next_us = now_us() + PERIOD_US;
-        // Whether it lands makes no difference to any text.
-        let _ = client.http.post::<EditReply>(&desk.nth_replica(place), &desk.path("/edits"), &request).await;
-        sleep_until(next_us).await;
+        let (peer, began_us) = (desk.nth_replica(place), now_us());
+        if let Ok((_, doc)) = desk.look(&client.http, &peer, None).await {
+            let request = json!({"edits": edits, "base": doc.version, "wait_ms": 0});
+            // Whether it lands makes no difference to any text, but a run in which none can would prove less.
+            let reply = client.http.post::<EditReply>(&peer, &desk.path("/edits"), &request).await;
+            if let Some(failure) = reply.err().filter(|failure| failure.code() == Some(Code::BadRequest)) {
+                let why = format!("refused a sound edit: {failure}");
+                desk.recorder.note(Event::Misled { call: desk.call(&peer, began_us), why });
+            }
+        }
+        sleep_until(began_us + PERIOD_US).await;
     }
 }
