@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::walk::Walk;
 use crate::local::{ChainIx, Lv, Op, count_step};
 use crate::snug::Snug;
+
+/// A walk shorter than this is not worth trying to end early.
+const PATIENT_STEPS: u32 = if cfg!(test) { 2 } else { 64 };
 
 pub(crate) type Lvs = SmallVec<[Lv; 4]>;
 
@@ -223,6 +227,7 @@ impl Graph {
         let mut walk = Walk::new(self.len);
         walk.add(outer, false);
         walk.add(inner, true);
+        let (mut newest_shared, mut steps) = (FxHashMap::default(), 0u32);
         while walk.unshared > 0 {
             count_step();
             let (top, mut shared) = walk.next_from(0).expect("an unshared entry is queued");
@@ -238,7 +243,35 @@ impl Graph {
                 visit(self.segments[index].op(low), low..top + 1);
             }
             walk.add(self.segment_parents(index), shared);
+            if shared {
+                newest_shared.entry(self.segments[index].chain).or_insert(low - 1);
+            }
+            steps += 1;
+            if steps >= PATIENT_STEPS && steps.is_power_of_two() {
+                self.share_by_chain(&mut walk, &mut newest_shared);
+            }
         }
+    }
+
+    /// Marks waiting changes as shared where a descendant is known to be, without walking down to them.
+    ///
+    /// While a partition heals, a new change from one side names a change that lies far back on the other. But an
+    /// operation is an ancestor of all later ones in its chain, and busy writers' chains are met at once. A writer who
+    /// has stopped is found through those who built on them.
+    fn share_by_chain(&self, walk: &mut Walk, newest_shared: &mut FxHashMap<ChainIx, Lv>) {
+        const MOST_HOPS: usize = 16;
+        let segment = |lv| &self.segments[self.segment_of(lv)];
+        for lv in walk.waiting(true) {
+            let newest = newest_shared.entry(segment(lv).chain).or_insert(lv);
+            *newest = lv.max(*newest);
+        }
+        let is_shared = |&lv: &Lv| {
+            let line =
+                std::iter::successors(Some(lv), |&lv| Some(segment(lv).first_child).filter(|&child| child != Lv::MAX));
+            line.take(MOST_HOPS).any(|lv| newest_shared.get(&segment(lv).chain).is_some_and(|&newest| newest >= lv))
+        };
+        let found: Vec<Lv> = walk.waiting(false).filter(is_shared).collect();
+        walk.add(&found, true);
     }
 
     /// Whether `change` is among `heads` or their ancestors. Walks no further back than it.

@@ -56,10 +56,20 @@ impl Walk {
     pub fn next_from(&mut self, floor: Lv) -> Option<(Lv, bool)> {
         let lv = self.heap.peek().copied().filter(|&lv| lv >= floor)?;
         self.heap.pop();
-        let (word, shift) = self.place(lv);
-        let shared = self.marks[word] >> shift & SHARED != 0;
+        let shared = self.is_shared(lv);
         self.unshared -= usize::from(!shared);
         Some((lv, shared))
+    }
+
+    /// Those that are waiting and are shared, or are not, in no order.
+    pub fn waiting(&self, shared: bool) -> impl Iterator<Item = Lv> {
+        self.heap.iter().copied().filter(move |&lv| self.is_shared(lv) == shared)
+    }
+
+    #[inline]
+    fn is_shared(&self, lv: Lv) -> bool {
+        let (word, shift) = self.place(lv);
+        self.marks[word] >> shift & SHARED != 0
     }
 
     /// Drops those from `floor` on.
