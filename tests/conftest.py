@@ -1,7 +1,9 @@
 """A real cluster for the tests in this folder."""
 
+import contextlib
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -33,15 +35,19 @@ class Cluster:
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     """Three peers, started by `retract up`."""
     up = subprocess.Popen([BINARY, "up", "--dir", tmp_path, "--peers", "3", "--port", "0"], stdout=subprocess.DEVNULL)
+    pids = []
     try:
         while not (tmp_path / "cluster.json").exists():
             assert up.poll() is None, "the cluster did not start"
             time.sleep(0.01)
         file = json.loads((tmp_path / "cluster.json").read_text())
-        yield Cluster(
-            file["key_file"], [peer["url"] for peer in file["peers"]], [peer["pid"] for peer in file["peers"]]
-        )
+        pids = [peer["pid"] for peer in file["peers"]]
+        yield Cluster(file["key_file"], [peer["url"] for peer in file["peers"]], pids)
     finally:
+        # A peer that a test paused could not stop.
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
         up.terminate()
         up.wait()
 

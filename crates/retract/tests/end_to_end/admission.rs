@@ -1,7 +1,5 @@
 //! Who gets in: peers with the key, tokens until they are revoked, and laptops as their owners.
 
-use std::path::PathBuf;
-
 use retract_client::{Client, api};
 
 use crate::cluster::{Cluster, SOON, eventually, fail, replace, retract, succeed};
@@ -24,16 +22,6 @@ async fn logged(cluster: &Cluster, peer: usize, words: &str) {
         if log.contains(words) { Ok(()) } else { Err(log) }
     })
     .await;
-}
-
-/// A running laptop of Lee's: its index, its credential and Lee's token.
-async fn laptop(cluster: &mut Cluster) -> (usize, PathBuf, String) {
-    let credential = cluster.dir.path().join("laptop.key");
-    let token = succeed(retract().args(["laptop", "--author", "Lee", "--key"]).arg(cluster.key()).arg(&credential));
-    let laptop = cluster.plan_laptop(&credential);
-    cluster.spawn(laptop);
-    cluster.ready(laptop).await;
-    (laptop, credential, token.trim().to_owned())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -96,7 +84,7 @@ async fn a_laptop_mints_nothing_and_gets_only_what_its_owner_may_read() {
     let mut cluster = Cluster::start(3).await;
     let secret = api::CreateDoc { title: "Merger".into(), authors: Some(vec!["Kim".into()]), ..Default::default() };
     let (secret, _) = cluster.client(0, "Kim").create(secret).await.unwrap();
-    let (laptop, credential, token) = laptop(&mut cluster).await;
+    let (laptop, credential, token) = cluster.start_laptop().await;
     let refusal = fail(retract().args("token --author Kim --kind admin --key".split(' ')).arg(&credential), 1);
     assert!(refusal.contains("a laptop's credential"), "{refusal}");
 
@@ -110,7 +98,7 @@ async fn a_laptop_mints_nothing_and_gets_only_what_its_owner_may_read() {
 async fn a_revoked_laptop_gets_no_more_edits() {
     let mut cluster = Cluster::start(3).await;
     let doc = cluster.import("Terms", "Pay within 30 days.").await;
-    let (laptop, _, token) = laptop(&mut cluster).await;
+    let (laptop, _, token) = cluster.start_laptop().await;
     with_token(&cluster, laptop, &token).pin(doc.id(), true).await.unwrap();
 
     succeed(&mut cluster.command(0, "admin", &["revoke", &token]));
@@ -141,7 +129,7 @@ async fn a_new_key_keeps_the_documents_and_voids_the_tokens() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_servers_take_the_record_of_a_sweep_that_began_on_a_laptop() {
     let mut cluster = Cluster::start(3).await;
-    let (laptop, _, token) = laptop(&mut cluster).await;
+    let (laptop, _, token) = cluster.start_laptop().await;
     succeed(cluster.command(laptop, "Lee", &["sweep", "start", "drafter"]).env("RETRACT_TOKEN", &token));
     let office = cluster.only(0, "Rosa");
     eventually(SOON, async || match office.status().await {

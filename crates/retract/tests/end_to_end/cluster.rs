@@ -112,6 +112,16 @@ impl Cluster {
         self.plan_peer(credential, &[], None)
     }
 
+    /// A running laptop of Lee's: its index, its credential and Lee's token.
+    pub async fn start_laptop(&mut self) -> (usize, PathBuf, String) {
+        let credential = self.dir.path().join("laptop.key");
+        let token = succeed(retract().args(["laptop", "--author", "Lee", "--key"]).arg(self.key()).arg(&credential));
+        let laptop = self.plan_laptop(&credential);
+        self.spawn(laptop);
+        self.ready(laptop).await;
+        (laptop, credential, token.trim().to_owned())
+    }
+
     pub fn plan_peer(&mut self, key: &Path, own: &[String], relay: Option<Relay>) -> usize {
         let (index, http) = (self.peers.len(), free_address());
         let usual = ["--machine", &format!("m{index}"), "--http", &http, "--key", key.to_str().unwrap()];

@@ -128,12 +128,8 @@ async fn a_backup_restores_to_an_empty_cluster_with_every_run_and_revert() {
 async fn a_laptop_works_offline_through_a_restart_and_merges() {
     let mut cluster = Cluster::start(3).await;
     let office = cluster.import("Terms", "Pay within 30 days. Notices go by post.").await;
-    let credential = cluster.dir.path().join("laptop.key");
-    let token = succeed(retract().args(["laptop", "--author", "Lee", "--key"]).arg(cluster.key()).arg(&credential));
-    let laptop = cluster.plan_laptop(&credential);
-    cluster.spawn(laptop);
-    cluster.ready(laptop).await;
-    succeed(cluster.command(laptop, "Lee", &["pin", office.id()]).env("RETRACT_TOKEN", token.trim()));
+    let (laptop, _, token) = cluster.start_laptop().await;
+    succeed(cluster.command(laptop, "Lee", &["pin", office.id()]).env("RETRACT_TOKEN", &token));
 
     cluster.kill([laptop]);
     replace(&office, "30", "60").await;
@@ -144,7 +140,7 @@ async fn a_laptop_works_offline_through_a_restart_and_merges() {
     let offline = own_copy.read().await.unwrap();
     assert_eq!(offline.text, "Pay within 30 days. Notices go by post.");
     let mut edit = cluster.command(laptop, "Lee", &["edit", "Terms", "by post", "by post or email", "--stale"]);
-    assert!(fail(edit.env("RETRACT_TOKEN", token.trim()), 3).contains("on one machine only"));
+    assert!(fail(edit.env("RETRACT_TOKEN", &token), 3).contains("on one machine only"));
 
     cluster.kill([laptop]);
     cluster.spawn(laptop);

@@ -1,19 +1,54 @@
+"""The Python package, on a real cluster."""
+
 import os
 import re
 import signal
 import subprocess
 import sys
-from dataclasses import fields, is_dataclass
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass, fields, is_dataclass
 from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
 import urllib3
-from conftest import Cluster, Relay
+from conftest import Cluster
 from retract import Client, Refused, Splice, Unreachable, Unsaved, replies
 
 TEXT = "1. Fees. Pay 💶 within 30 days.\n2. Notices. Give 30 days by post.\n"
-PACKAGE = Path(__file__).parent.parent
+PACKAGE = Path(__file__).parent.parent / "clients/python"
+
+
+@dataclass
+class Relay:
+    url: str = ""
+    lost: int = 0
+
+
+@pytest.fixture
+def relay(cluster: Cluster) -> Iterator[Relay]:
+    """Passes writes on to the first peer. Once that has saved an edit, it hangs up instead of answering."""
+    state = Relay()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            headers = {name: self.headers[name] for name in ("Authorization", "Content-Type")}
+            reply = urllib3.request("POST", cluster.urls[0] + self.path, body=body, headers=headers)
+            if self.path.endswith("/edits"):
+                state.lost += reply.status == 200
+                return
+            self.send_response(reply.status)
+            self.end_headers()
+            self.wfile.write(reply.data)
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        state.url = f"http://127.0.0.1:{server.server_port}"
+        yield state
+        server.shutdown()
 
 
 def agent(cluster: Cluster) -> Client:
@@ -117,8 +152,23 @@ def test_a_sweep_takes_an_author_back_in_every_document(cluster: Cluster) -> Non
     assert sweep.sweep and [doc.state for doc in owner.undo_sweep(sweep.sweep).docs] == ["restored"] * 2
 
 
+def test_a_span_and_an_author_are_taken_back_in_a_renamed_and_restricted_document(cluster: Cluster) -> None:
+    doc = lawyer(cluster).document(agent(cluster).create("Terms", TEXT).id)
+    doc.rename("Supply terms")
+    doc.share(["drafter"])
+    with doc.run("Correct") as run:
+        first, last = run.replace("Pay", "Settle"), run.replace("Give", "Allow")
+        run.replace("post", "hand")
+    doc.revert_span(first.change, last.change)
+    seen = doc.read()
+    assert (seen.title, sorted(seen.authors or [])) == ("Supply terms", ["ann", "drafter"])
+    assert seen.text == TEXT.replace("post", "hand")
+    doc.revert_author("ann")
+    assert doc.read().text == TEXT
+
+
 def test_every_field_of_a_reply_is_in_the_spec(cluster: Cluster) -> None:
-    headers = {"Authorization": f"Bearer {cluster.token('ann', 'person').strip()}"}
+    headers = {"Authorization": f"Bearer {cluster.token('ann', 'person')}"}
     schemas = urllib3.request("GET", f"{cluster.urls[0]}/v1/openapi.json", headers=headers).json()["components"][
         "schemas"
     ]
