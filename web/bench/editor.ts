@@ -38,10 +38,8 @@ async function timeFrom(tab: Tab, type: "keydown" | "click", selector: string): 
       const watch = (start: number) =>
         requestAnimationFrame(() => {
           if (!document.querySelector(selector)) return watch(start);
-          // A message posted in a frame's callback arrives once that frame has been laid out and painted.
-          const { port1, port2 } = new MessageChannel();
-          port1.onmessage = () => times.push(performance.now() - start);
-          port2.postMessage(null);
+          // This runs once the frame has been laid out and painted, ahead of whatever else the page has queued.
+          void scheduler.postTask(() => times.push(performance.now() - start), { priority: "user-blocking" });
         });
       addEventListener(type, (event) => watch(event.timeStamp), true);
     },
@@ -50,28 +48,41 @@ async function timeFrom(tab: Tab, type: "keydown" | "click", selector: string): 
   return () => tab.page.evaluate(() => (window as unknown as Timings).times.splice(0));
 }
 
-async function typeAndTime(tab: Tab, name: string, take: () => Promise<number[]>): Promise<void> {
+/** The gap after each key, in milliseconds. They are uneven, so that keys do not fall in step with the frames. */
+const PACES = {
+  racing: (index: number) => 50 + ((index * 7) % 41),
+  ordinary: (index: number) => 60 + ((index * 97) % 241),
+};
+type Pace = keyof typeof PACES;
+
+async function typeAndTime(tab: Tab, name: string, take: () => Promise<number[]>, pace: Pace): Promise<void> {
   await take();
-  // Uneven gaps, so that keys do not fall in step with the frames.
-  for (const [index, key] of [...SENTENCE.repeat(5)].entries()) await tab.type(key, 50 + ((index * 7) % 41));
-  report(name, await take());
+  for (const [index, key] of [...SENTENCE.repeat(5)].entries()) await tab.type(key, PACES[pace](index));
+  report(`${name}, ${pace}`, await take());
 }
 
 test("a keystroke in a bare text area, as the floor", async () => {
   const ana = await world.open("Ana", 0);
   await ana.page.goto("data:text/html,<textarea rows=20 cols=80></textarea>");
   await ana.page.focus("textarea");
-  await typeAndTime(ana, "Keystroke, in a bare text area", await timeFrom(ana, "keydown", "textarea"));
+  await typeAndTime(ana, "Keystroke, in a bare text area", await timeFrom(ana, "keydown", "textarea"), "racing");
 });
 
-test("a keystroke in a million characters", async () => {
+async function inAMillion() {
   const text = contractOf(1_000_000);
   const doc = await world.cluster.author("Ines").create("Master", text);
   const ana = await world.open("Ana", 0, { doc });
   await ana.place("**450.2** ");
-  const take = await timeFrom(ana, "keydown", ".cm-content");
-  await typeAndTime(ana, "Keystroke, alone", take);
+  return { text, doc, ana, take: await timeFrom(ana, "keydown", ".cm-content") };
+}
 
+test("a keystroke in a million characters", async () => {
+  const { ana, take } = await inAMillion();
+  await typeAndTime(ana, "Keystroke, alone", take, "racing");
+});
+
+test.for(["racing", "ordinary"] as const)("a keystroke beside an agent, %s", async (pace) => {
+  const { text, doc, ana, take } = await inAMillion();
   const run = await world.cluster.author("drafter", "agent", 1).open(doc, "Stream");
   let streaming = true;
   const stream = (async () => {
@@ -80,7 +91,7 @@ test("a keystroke in a million characters", async () => {
       await new Promise((resolve) => setTimeout(resolve, 20));
     }
   })();
-  await typeAndTime(ana, "Keystroke, while an agent writes on the same screen", take);
+  await typeAndTime(ana, "Keystroke, while an agent writes on the same screen", take, pace);
   streaming = false;
   await stream;
 });

@@ -84,6 +84,32 @@ test("a tangled revert has one effect and one report, tells the agent, and marks
   for (const tab of tabs) await expect.poll(() => tab.page.locator(".kept-label, .kept-card").count()).toBe(0);
 });
 
+test("on a phone the kept places can be read before a revert, and a double tap settles only one", async () => {
+  const { doc } = await rewritten();
+  await world.cluster.author("Ben").rewrite(doc, "Correct", [
+    ["60", "45"],
+    ["eight", "five"],
+  ]);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.setViewportSize({ width: 390, height: 700 });
+  await ana.page.reload();
+  await ana.button("Review panel").click();
+  await ana.button(/^drafter Agent/).click();
+  const card = ana.page.locator(".kept-card").first();
+  await card.evaluate((card) => card.scrollIntoView());
+  const [place, button] = await Promise.all([card.boundingBox(), ana.page.locator(".confirm").boundingBox()]);
+  expect(place!.y + place!.height).toBeLessThanOrEqual(button!.y);
+
+  await ana.button("Take back 3 changes, keep 2").click();
+  await ana.button("Put the original back").first().click();
+  await ana.shows(/Kept 1 place[^]*“two” does not come back/, ".receipt");
+  await ana.shows(/1 place to settle/i);
+  await ana.button("Put the original back").dispatchEvent("click", { detail: 2 });
+  await ana.button("Leave it").click();
+  await ana.shows("No kept places are left to settle", ".receipt");
+  await world.agreeOn(CONTRACT.replace("two percent", "five percent"), doc, [ana]);
+});
+
 test("a peer that cannot reach a running agent's peer says so, and changes nothing until told to", async () => {
   const doc = await world.cluster.author("Ines").create("Hire", CONTRACT);
   const run = await world.cluster.author("drafter", "agent", 2).open(doc, "Favour the Owner");

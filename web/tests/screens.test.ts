@@ -71,10 +71,15 @@ test("a review can be done by keyboard alone, and each of its screens is accessi
   await ana.button("Show as it was").last().click();
   await ana.shows("It cannot be edited");
   await inspect(ana, "past");
-  await ben.page.setViewportSize({ width: 700, height: 800 });
+  await ben.page.setViewportSize({ width: 390, height: 740 });
   await ben.page.reload();
+  await ben.button("Review panel").click();
+  await ben.button(/^drafter Agent/).click();
+  await ben.shows("Take back 4 changes, keep");
+  await inspect(ben, "phone-review");
+  await ben.button("More").click();
   await ben.button("Share").click();
-  await inspect(ben, "narrow");
+  await inspect(ben, "phone-share");
 });
 
 test("the other pages are accessible", async () => {

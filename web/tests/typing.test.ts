@@ -40,6 +40,17 @@ test("two people typing at one spot over a slow network do not mix their words",
   await world.agreeOn(await ana.text(), doc, tabs);
 });
 
+test("the line that one is typing holds still when paragraphs appear above it", async () => {
+  const { doc, ana } = await twoTabs();
+  const run = await world.cluster.author("drafter", "agent").open(doc, "Expand");
+  await ana.place("until it is paid");
+  const { y } = await ana.point();
+  await ana.type(" in full");
+  await run.replace("hire period.", "hire period.\n\nA new paragraph.\n\nAnd another.");
+  await ana.shows("And another", ".cm-content");
+  await expect.poll(async () => Math.abs((await ana.point()).y - y)).toBeLessThanOrEqual(1);
+});
+
 test("Ctrl-Z takes back only one's own typing, and redo brings it back", async () => {
   const { doc, ana, ben, tabs } = await twoTabs();
   await ana.place("noon", "select");

@@ -61,6 +61,12 @@ class Caret implements LayerMarker {
     return other.guest.client === this.guest.client && other.box === this.box;
   }
 
+  update(caret: HTMLElement, old: Caret): boolean {
+    if (old.guest.client !== this.guest.client) return false;
+    caret.style.cssText = this.box;
+    return true;
+  }
+
   draw(): HTMLElement {
     const { author, kind } = this.guest;
     const caret = Object.assign(document.createElement("div"), { className: `guest-caret ${hueOf(author)}` });
@@ -127,10 +133,12 @@ export class Company {
 
   private pointSoon(): void {
     clearTimeout(this.resting);
-    this.resting = setTimeout(() => {
-      const { anchor, head } = this.view.state.selection.main;
-      this.doc.session.point({ anchor, head });
-    }, REST_MS);
+    this.resting = setTimeout(() => this.doc.session.whenCaughtUp(() => this.point()), REST_MS);
+  }
+
+  private point(): void {
+    const { anchor, head } = this.view.state.selection.main;
+    this.doc.session.point({ anchor, head });
   }
 
   private hear({ welcome, presence, change }: PeerMessage): void {
@@ -159,7 +167,7 @@ export class Company {
   private note(guest: Guest): void {
     const first = !this.news.size;
     this.news.set(guest.client, { guest, digest: this.doc.session.digest! });
-    if (first) requestAnimationFrame(() => this.doc.session.whenCaughtUp(() => this.show()));
+    if (first) queueMicrotask(() => this.doc.session.whenCaughtUp(() => this.show()));
   }
 
   private show(): void {

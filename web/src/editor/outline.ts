@@ -1,6 +1,6 @@
 // A document's headings and numbered clauses, read from the text on screen so that they follow typing.
 
-import type { Text } from "@codemirror/state";
+import type { ChangeDesc, Text } from "@codemirror/state";
 
 export const HEADING = /^\uFEFF?(#{1,6}) +/;
 /** `14.`, `**14.2**.` or `14.2 `, but not a line that merely starts with a figure. */
@@ -32,14 +32,37 @@ function sectionOf(line: string, at: number): Section | undefined {
   return number || title ? { at, depth: !number ? 0 : number.includes(".") ? 2 : 1, number, title } : undefined;
 }
 
-export function outlineOf(doc: Text): Section[] {
+/** The sections that start in these lines, both included. */
+export function outlineOf(doc: Text, first = 1, last = doc.lines): Section[] {
   const sections: Section[] = [];
-  let at = 0;
-  for (const line of doc.iterLines()) {
+  let at = doc.line(first).from;
+  for (const line of doc.iterLines(first, last + 1)) {
     const section = sectionOf(line, at);
     if (section) sections.push(section);
     at += line.length + 1;
   }
+  return sections;
+}
+
+/** The outline of `doc`, from that of the text before `changes`. It reads only the lines that they touch. */
+export function outlineAfter(before: readonly Section[], changes: ChangeDesc, doc: Text): Section[] {
+  const sections: Section[] = [];
+  let [next, shift, unread] = [0, 0, 1];
+  const keepUpTo = (end: number) => {
+    for (; next < before.length && before[next]!.at < end; next++) {
+      sections.push({ ...before[next]!, at: before[next]!.at + shift });
+    }
+  };
+  changes.iterChangedRanges((fromA, toA, fromB, toB) => {
+    const [first, last] = [doc.lineAt(fromB), doc.lineAt(toB)];
+    keepUpTo(fromA - (fromB - first.from));
+    next = sectionIndex(before, toA) + 1;
+    shift = toB - toA;
+    if (unread > last.number) return;
+    for (const section of outlineOf(doc, Math.max(unread, first.number), last.number)) sections.push(section);
+    unread = last.number + 1;
+  });
+  keepUpTo(Infinity);
   return sections;
 }
 

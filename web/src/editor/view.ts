@@ -2,7 +2,17 @@
 
 import { standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
-import { Annotation, type ChangeSet, EditorSelection, EditorState, type Extension, type Text } from "@codemirror/state";
+import {
+  Annotation,
+  type ChangeSet,
+  EditorSelection,
+  EditorState,
+  type Extension,
+  type StateEffect,
+  StateField,
+  type Text,
+  Transaction,
+} from "@codemirror/state";
 import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import type { LiveDocument } from "../sync/document";
 import { notify } from "../ui/notices";
@@ -10,14 +20,21 @@ import { lineEnds } from "./lineEnds";
 import { markdown } from "./markdown";
 
 const fromPeer = Annotation.define<boolean>();
+const lastTyped = StateField.define<number>({
+  create: () => 0,
+  update: (time, tr) => (tr.docChanged && !tr.annotation(fromPeer) ? tr.annotation(Transaction.time)! : time),
+});
+/** For this long after a key, the user is taken to be looking at the caret. */
+const STEADY_MS = 3000;
 
 /** What the live page and a past version have in common. */
-export function page(label: string): Extension {
+function page(label: string): Extension {
   return [
     lineEnds,
     markdown,
     search({ top: true, scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }) }),
     keymap.of([...searchKeymap.filter(({ key }) => key !== "Mod-d" && key !== "Mod-Shift-l"), ...standardKeymap]),
+    EditorState.phrases.of({ regexp: "pattern", "by word": "whole words" }),
     EditorView.lineWrapping,
     EditorView.contentAttributes.of({ "aria-label": label, spellcheck: "true", tabindex: "0" }),
   ];
@@ -94,11 +111,22 @@ function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
   }
 }
 
-/** Others' changes leave the caret and the scroll position alone. Ctrl-Z goes to the place that it changed. */
+/** Scrolls so that the caret stays at its height in the window, if it is in the window and the changes may move it. */
+function steadyCaret(view: EditorView, changes: ChangeSet): StateEffect<unknown> | undefined {
+  const { head } = view.state.selection.main;
+  const caret = changes.touchesRange(view.viewport.from, head) && view.coordsAtPos(head);
+  if (!caret) return undefined;
+  const { top, bottom } = view.scrollDOM.getBoundingClientRect();
+  if (caret.top < top || caret.bottom > bottom) return undefined;
+  return EditorView.scrollIntoView(changes.mapPos(head), { y: "start", yMargin: caret.top - top });
+}
+
+/** Others' changes leave still the line that is being typed, or else the top one. Ctrl-Z goes to its place. */
 function showChanges(view: EditorView, changes: ChangeSet, own: boolean): void {
+  const effects = !own && Date.now() - view.state.field(lastTyped) < STEADY_MS ? steadyCaret(view, changes) : undefined;
   let selection: { anchor: number } | undefined;
   if (own) changes.iterChangedRanges((_from, _to, _start, anchor) => (selection = { anchor }));
-  view.dispatch({ changes, selection, scrollIntoView: own, annotations: fromPeer.of(true), filter: false });
+  view.dispatch({ changes, selection, effects, scrollIntoView: own, annotations: fromPeer.of(true), filter: false });
 }
 
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
@@ -110,6 +138,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
         { key: "Mod-b", run: wrap("**") },
         { key: "Mod-i", run: wrap("_") },
       ]),
+      lastTyped,
       ownUndo(doc),
       shieldComposition(doc),
       page("Document text"),

@@ -16,6 +16,9 @@ import { Obstacles } from "./saving";
 import { Toolbar } from "./toolbar";
 import { Workspace } from "./workspace";
 
+/** As in the style sheet. In a narrower window the outline lies over the page, so it closes once it has been used. */
+const BESIDE_PX = 1000;
+
 function Past({ space }: { space: Workspace }) {
   const { text, moment } = space.past.value!;
   const [holder, back] = [useRef<HTMLDivElement>(null), useRef<HTMLButtonElement>(null)];
@@ -61,7 +64,7 @@ function Page({ space }: { space: Workspace }) {
     <main class="page">
       <Obstacles doc={doc} />
       <div class="paper" ref={holder} inert={past.value !== undefined} />
-      <div class="overlays">
+      <div class="footnotes">
         {review.mode.value === "after" && <p>Preview only. Switch to Now or Redline to type.</p>}
         {authors.coloured.value && (
           <ul class="legend" aria-label="Authors">
@@ -95,7 +98,7 @@ function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
     <>
       <Toolbar account={account} space={space} outline={outline} review={panel} />
       <div class="workspace">
-        {outline.value && <Outline space={space} />}
+        {outline.value && <Outline space={space} onGo={() => (outline.value = innerWidth >= BESIDE_PX)} />}
         <Page space={space} />
         {panel.value && <ReviewPanel space={space} />}
       </div>

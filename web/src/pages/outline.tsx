@@ -36,10 +36,12 @@ function rowsOf({ sections: signal, review }: Workspace): Row[] {
   return rows;
 }
 
-function Entry({ space, row, current, first }: { space: Workspace; row: Row; current: boolean; first: boolean }) {
+function Entry(props: { space: Workspace; row: Row; current: boolean; first: boolean; onGo: () => void }) {
+  const { space, row, current, first } = props;
   const go = () => {
     reveal(space.view, space.outline()[row.index]?.at ?? 0, "start");
     space.view.focus();
+    props.onGo();
   };
   return (
     <li>
@@ -57,7 +59,7 @@ function Entry({ space, row, current, first }: { space: Workspace; row: Row; cur
           </span>
         )}
         {row.changes > 0 && (
-          <span class="badge blue">
+          <span class="badge blue" title={count(row.changes, "change")}>
             {row.changes}
             <span class="unseen"> changed</span>
           </span>
@@ -76,7 +78,7 @@ function step(event: KeyboardEvent): void {
   next.querySelector("button")!.focus();
 }
 
-export function Outline({ space }: { space: Workspace }) {
+export function Outline({ space, onGo }: { space: Workspace; onGo: () => void }) {
   const rows = useComputed(() => rowsOf(space)).value;
   const scrolled = useSignal(0);
   const start = Math.max(0, Math.min(scrolled.value - ROWS_ABOVE, rows.length - DRAWN_ROWS));
@@ -95,6 +97,7 @@ export function Outline({ space }: { space: Workspace }) {
             key={row.index}
             space={space}
             row={row}
+            onGo={onGo}
             current={row === current}
             first={start + index === Math.min(scrolled.value, rows.length - 1)}
           />

@@ -75,6 +75,8 @@ export function Toolbar(props: {
   const dialog = useSignal<"rename" | "share" | "keys" | undefined>(undefined);
   const common = { client: doc.client, id: doc.id, title: doc.title.value, onClose: () => (dialog.value = undefined) };
   const [title, editable] = [doc.title.value || "Untitled", !doc.readOnly.value];
+  const find = () => openSearchPanel(view);
+  const share = () => (dialog.value = "share");
   return (
     <header class="bar">
       <a class="brand" href="#" title="All documents">
@@ -97,13 +99,26 @@ export function Toolbar(props: {
       </h1>
       {editable ? <SaveStatus doc={doc} /> : <span class="badge">Read only</span>}
       <Faces space={space} />
-      <label class="toggle">
+      <label class="toggle wide-only">
         <input type="checkbox" role="switch" checked={authors.coloured.value} onChange={() => authors.toggle()} />
         <span>Colour by author</span>
       </label>
-      <IconButton icon="search" label="Find" onClick={() => openSearchPanel(view)} />
-      {editable && <button onClick={() => (dialog.value = "share")}>Share</button>}
+      <div class="row wide-only">
+        <IconButton icon="search" label="Find" onClick={find} />
+        {editable && <button onClick={share}>Share</button>}
+      </div>
       <Menu label="More" face={<Icon name="more" />}>
+        <button class="narrow-only" onClick={() => authors.toggle()}>
+          {authors.coloured.value ? "Hide authors' colours" : "Colour by author"}
+        </button>
+        <button class="narrow-only" onClick={find}>
+          Find
+        </button>
+        {editable && (
+          <button class="narrow-only" onClick={share}>
+            Share
+          </button>
+        )}
         {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}
         <button onClick={() => download(title, view.state.doc.toString())}>Export</button>
         <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>

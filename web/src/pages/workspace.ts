@@ -1,12 +1,12 @@
 // Joins the parts of an open document: the page, the company, the runs and the review.
 
-import type { Text } from "@codemirror/state";
+import type { ChangeDesc, Text } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { signal } from "@preact/signals";
 import type { Doc, Writer } from "../api/types";
 import { Authors } from "../editor/authors";
 import { Company } from "../editor/company";
-import { outlineOf, type Section, sectionIndex } from "../editor/outline";
+import { outlineAfter, outlineOf, type Section, sectionIndex } from "../editor/outline";
 import { liveView } from "../editor/view";
 import { labelOf } from "../review/cards";
 import { Review } from "../review/review";
@@ -16,7 +16,7 @@ import type { LiveDocument } from "../sync/document";
 import { shorten } from "../ui/format";
 import { attempt } from "../ui/notices";
 
-/** Reading the outline takes time in proportion to the document, so it waits for a pause, but not for ever. */
+/** Drawing the outline takes time in proportion to its length, so it waits for a pause, but not for ever. */
 const PAUSE_MS = 400;
 const OUTLINE_MS = 5000;
 
@@ -30,7 +30,8 @@ export class Workspace {
   /** The index of the section at the top of the window. */
   readonly reading = signal(-1);
   readonly past = signal<{ text: Text; moment: string } | undefined>(undefined);
-  private outlined?: { text: Text; time: number };
+  /** How the text has changed since `sections` was read, and when that began. */
+  private unoutlined?: { changes: ChangeDesc; since: number };
   private glimpsed?: Text;
   private readonly outlining = setInterval(() => this.outlineIfDue(), PAUSE_MS);
 
@@ -47,7 +48,9 @@ export class Workspace {
     });
     const parts = [this.review, this.company, this.authors];
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
-    this.view = liveView(doc, [parts.map((part) => part.extension), scrolling]);
+    const changing = EditorView.updateListener.of((update) => update.docChanged && this.noteChanges(update.changes));
+    this.view = liveView(doc, [changing, parts.map((part) => part.extension), scrolling]);
+    this.sections.value = outlineOf(this.view.state.doc);
     for (const part of parts) part.start(this.view);
     this.review.study.subscribe(() => this.outline());
   }
@@ -62,15 +65,20 @@ export class Workspace {
 
   /** The sections of the text as it is at this instant. */
   outline(): Section[] {
-    const { doc } = this.view.state;
-    if (doc !== this.outlined?.text) this.sections.value = outlineOf(doc);
-    this.outlined = { text: doc, time: Date.now() };
+    const changes = this.unoutlined?.changes;
+    this.unoutlined = undefined;
+    if (changes) this.sections.value = outlineAfter(this.sections.peek(), changes, this.view.state.doc);
     return this.sections.peek();
+  }
+
+  private noteChanges(changes: ChangeDesc): void {
+    if (this.unoutlined) this.unoutlined.changes = this.unoutlined.changes.composeDesc(changes);
+    else this.unoutlined = { changes, since: Date.now() };
   }
 
   private outlineIfDue(): void {
     const { doc } = this.view.state;
-    if (doc === this.glimpsed || Date.now() - this.outlined!.time > OUTLINE_MS) this.outline();
+    if (doc === this.glimpsed || (this.unoutlined && Date.now() - this.unoutlined.since > OUTLINE_MS)) this.outline();
     this.glimpsed = doc;
   }
 

@@ -105,9 +105,9 @@ function headline({ reply, subject, reverting }: Receipt): string {
 }
 
 export function ReceiptCard({ review, receipt }: { review: Review; receipt: Receipt }) {
-  const { reply, subject, reverting } = receipt;
+  const { reply, subject, reverting, keptAny } = receipt;
   const { revert } = reply;
-  const kept = spotsOf(reply.kept);
+  const kept = spotsOf(reply.kept.filter((entry) => !entry.settled_by));
   const card = useRef<HTMLElement>(null);
   useLayoutEffect(() => card.current!.focus(), [revert]);
   const standing = reply.state === "reverted";
@@ -127,7 +127,9 @@ export function ReceiptCard({ review, receipt }: { review: Review; receipt: Rece
         <p>
           {kept.length
             ? `Kept ${count(kept.length, "place")} that others had changed:`
-            : "Nobody else had changed them, so nothing was kept."}
+            : keptAny
+              ? "No kept places are left to settle."
+              : "Nobody else had changed them, so nothing was kept."}
         </p>
       )}
       {standing && kept.length > 0 && (

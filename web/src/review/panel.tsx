@@ -1,13 +1,14 @@
 // The right of the review screen. Places to settle come first, then the runs.
 
 import { useSignal } from "@preact/signals";
-import type { Run } from "../api/types";
+import type { Run, Settlement } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
 import { Switch } from "../ui/parts";
 import { ReceiptCard, RunSummary, SpotCard } from "./cards";
 import { History } from "./history";
 import type { Feed } from "./runs";
+import type { Spot } from "./spots";
 import { StudyPanel } from "./study";
 
 const MOST_PLACES = 50;
@@ -16,6 +17,9 @@ const TABS = { runs: "Runs", history: "History" };
 function Places({ space: { review, doc } }: { space: Workspace }) {
   const places = review.places.value;
   if (!places.length) return null;
+  // The next card moves up under the pointer, where the second half of a double click would settle it unread.
+  const settle = (place: Spot, action: Settlement) => (event: MouseEvent) =>
+    event.detail < 2 && review.settle(place, action);
   return (
     <section class="stack" aria-label="Places to settle">
       <h3 class="label">{count(places.length, "place")} to settle</h3>
@@ -24,11 +28,9 @@ function Places({ space: { review, doc } }: { space: Workspace }) {
           <SpotCard key={place.kept.id} review={review} spot={place}>
             {!doc.readOnly.value && (
               <div class="row">
-                <button onClick={() => review.settle(place, "leave")}>Leave it</button>
-                {place.len > 0 && <button onClick={() => review.settle(place, "remove")}>Remove it</button>}
-                {place.passage && (
-                  <button onClick={() => review.settle(place, "restore")}>Put the original back</button>
-                )}
+                <button onClick={settle(place, "leave")}>Leave it</button>
+                {place.len > 0 && <button onClick={settle(place, "remove")}>Remove it</button>}
+                {place.passage && <button onClick={settle(place, "restore")}>Put the original back</button>}
               </div>
             )}
           </SpotCard>

@@ -10,6 +10,7 @@ import type {
   Places,
   Receipt as Written,
   Redline,
+  Report,
   RevertReply,
   Run,
   Selection,
@@ -41,10 +42,10 @@ export interface Receipt {
   reply: RevertReply;
   /** What was taken back, in words. */
   subject: string;
-  /** It is the receipt of an undo. */
-  undo: boolean;
   /** Whether it was meant to leave the edits taken back. */
   reverting: boolean;
+  /** It kept places at the time. `reply` has those of now. */
+  keptAny: boolean;
 }
 
 /** Why the last request changed nothing, and how to insist if that is possible. */
@@ -190,15 +191,15 @@ export class Review {
     });
   }
 
-  /** Keeps the receipt true when someone else undoes the revert. */
+  /** Keeps the receipt true when someone else undoes the revert, or a place is settled. */
   private async loadReport(): Promise<void> {
     const receipt = this.receipt.value;
     if (!receipt?.reply.revert) return;
-    const { state, kept, undone_by } = await this.doc.client.get<RevertReply>(
+    const { state, kept, undone_by } = await this.doc.client.get<Report>(
       this.doc.route + path`/reverts/${receipt.reply.revert}`,
     );
     if (receipt === this.receipt.value)
-      this.receipt.value = { ...receipt, reply: { ...receipt.reply, state, kept, undone_by } };
+      this.receipt.value = { ...receipt, reply: { ...receipt.reply, state, kept, undone_by: undone_by ?? undefined } };
   }
 
   goTo(at: number): void {
@@ -213,7 +214,7 @@ export class Review {
     this.act(async () => {
       const reply = await this.doc.client.write<RevertReply>(`${this.doc.route}/reverts`, body);
       if (!selection.passages) this.select(undefined);
-      this.receipt.value = { reply, subject, undo: false, reverting: true };
+      this.receipt.value = { reply, subject, reverting: true, keptAny: reply.kept.length > 0 };
     }, insist);
   }
 
@@ -221,7 +222,7 @@ export class Review {
   undo(revert: string, subject: string, reverting: boolean): void {
     this.act(async () => {
       const reply = await this.doc.client.write<RevertReply>(this.doc.route + path`/reverts/${revert}/undo`, {});
-      this.receipt.value = { reply, subject, undo: true, reverting };
+      this.receipt.value = { reply, subject, reverting, keptAny: reply.kept.length > 0 };
     });
   }
 
@@ -233,6 +234,7 @@ export class Review {
       if (overwritten) await settle(overwritten.id, "leave");
       warnIfUnsaved(await settle(kept.id, action));
       this.placing.poke(true);
+      this.reporting.poke(true);
     });
   }
 

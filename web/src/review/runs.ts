@@ -16,7 +16,11 @@ const MOST_CHARACTERS = 100_000;
 export class Feed<Entry> {
   readonly entries = signal<Entry[] | undefined>(undefined);
   readonly hasMore = signal(false);
-  readonly refresher = new Refresher(1500, () => this.load());
+  readonly refresher = new Refresher(
+    1500,
+    () => this.load(),
+    () => this.doc.session.isTyping,
+  );
   private wanted = PAGE;
 
   constructor(
@@ -54,7 +58,11 @@ export class Runs {
   /** The clauses that each run touches, for its card. */
   readonly clauses = signal(new Map<string, { edits: number; names: string[] }>());
   private readonly kinds = new Map<string, AuthorKind>();
-  private readonly naming = new Refresher(2000, () => this.nameClauses());
+  private readonly naming = new Refresher(
+    2000,
+    () => this.nameClauses(),
+    () => this.doc.session.isTyping,
+  );
 
   constructor(
     private readonly doc: LiveDocument,

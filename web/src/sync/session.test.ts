@@ -1,12 +1,14 @@
 // The session against a scripted peer, for the orders of messages that a real cluster cannot be made to produce at will.
 
 import { Text } from "@codemirror/state";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import type { ClientMessage, PeerMessage } from "../api/live";
 import type { Code, Splice } from "../api/types";
 import { changeSet } from "./changes";
 import { Outbox } from "./outbox";
 import { Session } from "./session";
+
+vi.useFakeTimers();
 
 class Script {
   screen = Text.empty;
@@ -63,6 +65,12 @@ class Script {
     return this.hear({ opened: { n, run } }, { saved: { n } });
   }
 
+  /** The typist stops for long enough that others' edits show. */
+  pause(): this {
+    vi.advanceTimersByTime(250);
+    return this;
+  }
+
   async type(from: number, insert: string): Promise<void> {
     const changes = changeSet({ from, insert }, this.screen.length);
     this.screen = changes.apply(this.screen);
@@ -87,6 +95,23 @@ test.for([
     expect(script.edit).toMatchObject({ base: "v2", splices: [{ at: next, insert: "b" }] });
   },
 );
+
+test("while one types, others' edits show after the next key or at a pause, and a revert shows at once", async () => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, "a");
+  script.answer("c1", "v1", { at: 1, insert: "a" }).other("v2", { at: 0, insert: "X" });
+  await script.type(2, "b");
+  expect(script.screen.toString()).toBe("[ab]");
+  vi.advanceTimersByTime(1);
+  expect(script.screen.toString()).toBe("X[ab]");
+  expect(script.edit).toMatchObject({ base: "v2", splices: [{ at: 3, insert: "b" }] });
+
+  script.answer("c2", "v3", { at: 3, insert: "b" }).other("v4", { at: 0, delete: 1 }).hear({ revert: {} });
+  script.other("v5", { at: 0, insert: "Y" });
+  expect(script.screen.toString()).toBe("[ab]");
+  expect(script.pause().screen.toString()).toBe("Y[ab]");
+  expect(script.other("v6", { at: 0, insert: "Z" }).screen.toString()).toBe("ZY[ab]");
+});
 
 test("a peer's result that no prediction matches replaces the prediction, and unsent typing stays", async () => {
   const script = new Script().welcome("pay 60 days", "v0");
@@ -135,7 +160,7 @@ test("typing that a dead peer may hold is never rebased unasked", async () => {
   const script = new Script().welcome("one", "v0");
   await script.type(3, " two");
   script.answer("c1", "v1", { at: 3, insert: " two" }).other("v2", { at: 0, insert: "lost " });
-  script.session.lost();
+  script.pause().session.lost();
   script.welcome("one", "w0", "second").refuse("missing_changes");
   expect(script.session.obstacle?.lacking).toBe(true);
   expect(script.screen.toString()).toBe("lost one two");

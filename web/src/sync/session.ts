@@ -17,6 +17,8 @@ const RUN_PATIENCE_MS = 1000;
 /** With this many requests unsaved the peer is alone, and typing goes to it in fewer, larger ones. */
 const ALONE_REQUESTS = 50;
 const ALONE_GAP_MS = 1000;
+/** Until typing has paused for this long, others' edits are drawn just after the next key. */
+const LULL_MS = 250;
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
 export interface SessionEvents {
@@ -33,6 +35,10 @@ export interface SessionEvents {
 /** Why typing cannot go on by itself. `lacking`: the replicas in reach lack changes that it builds on. */
 export interface Obstacle extends Failure {
   lacking: boolean;
+}
+
+function canWait({ change, presence, run }: PeerMessage): boolean {
+  return change ? change.n === undefined : (presence ?? run) !== undefined;
 }
 
 export class Session implements LinkEvents {
@@ -52,6 +58,7 @@ export class Session implements LinkEvents {
   private holding = false;
   private undoing = false;
   private timer?: ReturnType<typeof setTimeout>;
+  private typing?: ReturnType<typeof setTimeout>;
   private waiters: (() => void)[] = [];
 
   /** `copy` is the text that the outbox's drafts apply to, if it was stored. */
@@ -85,6 +92,11 @@ export class Session implements LinkEvents {
     return this.mirror?.digest;
   }
 
+  /** A key was pressed a moment ago. Whatever is drawn now may hold up the next. */
+  get isTyping(): boolean {
+    return this.typing !== undefined;
+  }
+
   get unreachable(): boolean {
     return !this.online && this.wire.exhausted;
   }
@@ -96,8 +108,16 @@ export class Session implements LinkEvents {
 
   type(changes: ChangeSet, alone = false): void {
     this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone));
-    // The editor is in the middle of an update, and catching up could start another.
-    queueMicrotask(() => this.advance());
+    clearTimeout(this.typing);
+    this.typing = setTimeout(() => this.lull(), LULL_MS);
+    // The editor is in the middle of an update, and catching up would start another. A timer lets the key show first.
+    if (this.mirror?.isBehind) setTimeout(() => this.advance());
+    else queueMicrotask(() => this.advance());
+  }
+
+  private lull(): void {
+    this.typing = undefined;
+    if (this.mirror?.isBehind) this.advance();
   }
 
   undo(redo: boolean): "done" | "nothing" | "offline" {
@@ -143,6 +163,7 @@ export class Session implements LinkEvents {
   close(): void {
     this.online = false;
     this.wire.close();
+    clearTimeout(this.typing);
     clearTimeout(this.timer);
   }
 
@@ -170,7 +191,8 @@ export class Session implements LinkEvents {
       else if (message.saved) this.saved(message.saved.n);
       this.events.heard(message);
     }
-    this.advance();
+    // A browser draws a key at once only if it has been at rest. Otherwise the key waits for the next 60 Hz frame.
+    if (!this.isTyping || !messages.every(canWait)) this.advance();
   }
 
   private welcome({ text, patches, version, peer, replicas }: Welcome): void {

@@ -1,3 +1,5 @@
+const BUSY_MS = 200;
+
 /** Reloads something when it may have changed: one load at a time, with a gap between, and again if one fails. */
 export class Refresher {
   private wanted = false;
@@ -6,10 +8,11 @@ export class Refresher {
   private stopped = false;
   private gap?: ReturnType<typeof setTimeout>;
 
-  /** `load` gives false if what it fetched could not be used. */
+  /** `load` gives false if what it fetched could not be used. A load that is not urgent waits while `busy`. */
   constructor(
     private readonly gapMs: number,
     private readonly load: () => Promise<boolean | void>,
+    private readonly busy: () => boolean = () => false,
   ) {}
 
   /** `urgent` skips the gap, for when the user is waiting. */
@@ -28,6 +31,7 @@ export class Refresher {
     clearTimeout(this.gap);
     this.gap = undefined;
     if (!this.wanted || this.stopped) return;
+    if (!this.urgent && this.busy()) return void (this.gap = setTimeout(() => void this.run(), BUSY_MS));
     this.wanted = this.urgent = false;
     this.loading = true;
     // A tab that nobody is looking at should cost the peers nothing, so it waits as after a failure.
