@@ -69,8 +69,10 @@ pub struct Hello {
     pub stale: bool,
     /// Of others' changes that come in a row, only the last has its `version`, and each has a `digest`. A version
     /// grows with the number of authors typing at once, and is most of what a busy document would send.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sparse: bool,
     /// For a writer that keeps no mirror. It gets no text and no news of others, only its answers, without `version`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub write_only: bool,
 }
 
