@@ -1,7 +1,6 @@
 //! The loop that gives the node its time and its disk's answers, and carries out its actions.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use retract_store::{Completion, Request};
@@ -90,11 +89,6 @@ pub async fn run(core: Core, rhythm: Arc<Rhythm>, mut completions: UnboundedRece
         }
         let counters = core.peek(|node| node.counters());
         if rhythm.review(Instant::now(), counters.changes_written + counters.changes_received) {
-            if rhythm.is_stale(Instant::now()) {
-                // An answer that came while the clients were being read would otherwise wait a whole tick.
-                core.0.links.look_again();
-                after_ready_tasks().await;
-            }
             commit_first(core, &mut completions);
         }
         core.flush();
@@ -105,19 +99,6 @@ pub async fn run(core: Core, rhythm: Arc<Rhythm>, mut completions: UnboundedRece
             alarm.as_mut().reset(clock.instant(deadline_ms.max(clock.now().steady_ms + 1)).into());
         }
     }
-}
-
-/// Unlike the runtime's own yield, this does not poll the sockets, which would start a second round of the clients.
-async fn after_ready_tasks() {
-    let mut yielded = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }
 
 /// Gives a quick disk the time to commit this tick's changes, so that the answers to other peers leave in this tick

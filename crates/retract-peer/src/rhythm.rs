@@ -45,11 +45,6 @@ impl Rhythm {
         state.busy
     }
 
-    /// Whether this tick has been reading for so long that more has probably arrived.
-    pub fn is_stale(&self, now: Instant) -> bool {
-        now - self.state().tick_began >= TICK / 4
-    }
-
     /// For the loop's thread, when it has nothing left to do. It sleeps deaf to its sockets, which spares their
     /// senders the cost of waking it too.
     pub fn rest(&self) {

@@ -80,10 +80,6 @@ impl Outbox {
         Ok(())
     }
 
-    pub fn wake(&self) {
-        self.filled.notify_one();
-    }
-
     /// Writes until the stream fails.
     pub async fn drain_into(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut batch = Vec::new();

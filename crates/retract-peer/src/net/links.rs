@@ -1,7 +1,7 @@
 //! The replication links: at most one per neighbour. The node decides whom to dial and when a link is dead.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -52,7 +52,6 @@ struct Link {
     rank: (PeerId, u64),
     laptop: Option<Arc<Claims>>,
     outbox: Outbox,
-    look: Arc<AtomicBool>,
     closing: Notify,
 }
 
@@ -68,14 +67,6 @@ impl Links {
         {
             tracing::warn!(%peer, "cutting off a peer that does not keep up");
             link.closing.notify_one();
-        }
-    }
-
-    /// Wakes each link's task to read what has arrived since the runtime last looked.
-    pub fn look_again(&self) {
-        for link in self.open().values() {
-            link.look.store(true, Ordering::Relaxed);
-            link.outbox.wake();
         }
     }
 
@@ -120,7 +111,6 @@ impl Links {
             rank: if dialled { (ours.peer, ours.serial) } else { (theirs.peer, theirs.serial) },
             laptop,
             outbox: Outbox::default(),
-            look: stream.get_ref().0.look.clone(),
             closing: Notify::new(),
         })
     }

@@ -6,7 +6,6 @@ pub mod http;
 pub mod links;
 pub mod listen;
 pub mod secure;
-mod socket;
 
 use axum::Router;
 use tokio::net::TcpListener;

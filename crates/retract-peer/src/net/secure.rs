@@ -10,7 +10,6 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frames::{read_frame, write_frame};
-use super::socket::Socket;
 use crate::access::tls::{LinkTls, belongs_to, server_name};
 use crate::access::{Claims, Credential, Gate};
 use crate::clock::now_ms;
@@ -26,7 +25,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAX_TOKEN: usize = 16 << 10;
 
-pub type Stream = TlsStream<Socket>;
+pub type Stream = TlsStream<TcpStream>;
 
 /// What a connection is for. It is agreed through ALPN, whose names carry the version of the wire format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +76,7 @@ impl Secure {
         let resolved: Vec<_> = tokio::net::lookup_host(address).await?.collect();
         let gap = if eager { ATTEMPT_GAP } else { Duration::MAX };
         let socket = timeout(CONNECT_TIMEOUT, first_to_end(gap, || TcpStream::connect(&resolved[..]))).await??;
-        let socket = Socket::new(socket)?;
+        socket.set_nodelay(true)?;
         let handshake = self.connector.with_alpn(vec![purpose.protocol().to_vec()]).connect(server_name(), socket);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??.into();
         write_frame(&mut stream, self.token.as_bytes()).await.map(|()| stream)
@@ -85,7 +84,7 @@ impl Secure {
 
     /// Succeeds only if the dialler holds a certificate of this cluster and, if that is a laptop's, its token is good.
     pub async fn accept(&self, socket: TcpStream, gate: &Gate) -> io::Result<Admitted> {
-        let socket = Socket::new(socket)?;
+        socket.set_nodelay(true)?;
         let mut stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
         let token = timeout(HANDSHAKE_TIMEOUT, read_frame(&mut stream, MAX_TOKEN)).await??;
         let token = std::str::from_utf8(&token).map_err(refusal)?;

@@ -212,7 +212,7 @@ async fn attempt(mut connection: SendRequest<Body>, request: Request<Body>) -> A
 async fn open(secure: &Secure, address: &str) -> io::Result<SendRequest<Body>> {
     let stream = secure.dial(address, Purpose::Forwarding, true).await?;
     // Otherwise the kernel would go on trying to deliver requests that have long been given up.
-    stream.get_ref().0.stream.set_zero_linger()?;
+    stream.get_ref().0.set_zero_linger()?;
     let (sender, connection) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(PING_AFTER)
