@@ -274,10 +274,12 @@ impl Graph {
         walk.add(&found, true);
     }
 
-    /// Whether `change` is among `heads` or their ancestors. Walks no further back than it.
+    /// Whether `change` is among `heads` or their ancestors. Walks no further back than it, in order or in Lamport time.
     pub fn reaches(&self, heads: &[Lv], change: Lv) -> bool {
         let (mut walk, may_reach) = (Walk::new(heads.iter().max().map_or(0, |top| top + 1)), |lv: &&Lv| **lv >= change);
         walk.add(heads.iter().filter(may_reach), true);
+        let target = &self.segments[self.segment_of(change)];
+        let time = target.clock + (change - target.lv);
         while let Some((top, _)) = walk.next_from(0) {
             count_step();
             let index = self.segment_of(top);
@@ -286,7 +288,9 @@ impl Graph {
                 return true;
             }
             walk.skip_from(start);
-            walk.add(self.segment_parents(index).iter().filter(may_reach), true);
+            if self.segments[index].clock > time {
+                walk.add(self.segment_parents(index).iter().filter(may_reach), true);
+            }
         }
         false
     }
