@@ -63,6 +63,22 @@ The suspicion was wrong. Each covers the case that the other cannot, and without
 again costs the square of its edits. So all three stay. The outlook cost an allocation for each edit at any old base,
 and is now remembered only for a writer more than 32 operations behind.
 
+## The walk during a heal
+
+On real machines with 80 ms between offices, a heal stalled the hottest documents for up to 22 s, and the profile was
+nearly all in the general walk. Its answer was small. A base from another replica, as after a client moves, is no past
+version of this one. And while two sides catch up, each new change from one names a change that lies far back on the
+other, so the walk went down that whole side only to learn that the base holds it.
+
+Queueing each change once, by two bits, made each step cheaper (`e8f4a4c`). The walk now also ends early: an operation is
+an ancestor of all later ones in its chain, so an old parent is in the base as soon as a later operation of its chain is
+known to be, or of a descendant's. That is tried after 64 steps and at each doubling. On a generated graph the walk took
+862 steps after a partition of 1,000 changes and 18,454 after 20,000, and now takes 256 after either.
+
+A scratch program with three replicas, 100 authors and a partition of 24,000 changes showed less: with 30% of bases from
+another replica, an edit during the heal went from about 210 µs to 115, in single runs, and the walk is now 3% of that
+profile. It never stalled as the real machines did, before or after, so only they can show that this is enough.
+
 ## Passing changes to the copy
 
 The trailing copy took each change as another replica would: encoded again, hashed, parsed, and each of its parents
