@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use retract_store::Request;
+use retract_text::Received;
 use serde_bytes::Bytes;
 
 use crate::jobs::{Built, Work};
 use crate::merge::{MergePlan, Merged};
 use crate::residency::Loading;
 use crate::wire::{DocMessage, Mark};
-use crate::{Action, DocId, Job, Node, PeerId};
+use crate::{Action, DocId, Job, Node, PeerId, Summary};
 
 const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 /// In each direction. Each takes a snapshot's memory, and a second copy of the document for a while.
@@ -73,7 +74,7 @@ impl Transfers {
 impl Node {
     // ---- The receiver's side ----
 
-    /// Storing a snapshot erases what the disk had, so the copy must have nothing of value.
+    /// Storing a snapshot erases what the disk had, so the copy may have only the little that is logged again after it.
     fn would_take_snapshot(&self, doc: DocId) -> bool {
         let snapshotting = self.docs.get(&doc).is_none_or(|entry| entry.snapshot_job.is_some());
         let live = self.live.get(&doc).filter(|_| !snapshotting);
@@ -123,14 +124,26 @@ impl Node {
 
     /// `built` is the document, if every change in the snapshot rehashed and led to the same state.
     pub(crate) fn on_transfer_checked(&mut self, doc: DocId, bytes: Vec<u8>, built: Option<Box<Built>>) {
-        let Some(built) = built.filter(|_| self.would_take_snapshot(doc)) else { return self.fail_transfer(doc) };
+        let Some(mut built) = built.filter(|_| self.would_take_snapshot(doc)) else { return self.fail_transfer(doc) };
+        // A run's opening has no parents, so it can be here without the document, and the sender may lack it.
+        let own = &self.live[&doc].document;
+        let mut early = own.next_changes(&mut own.backlog(&[]), usize::MAX);
+        early.retain(|change| matches!(built.document.receive(change), Ok(Received::Applied(_))));
+        if !early.is_empty() {
+            built.summary = Summary::of(&built.document);
+        }
         let summary = self.stored_summary(doc);
-        let (Some(incoming), Some(entry)) = (self.transfers.incoming.get_mut(&doc), self.docs.get(&doc)) else {
+        let (Some(incoming), Some(entry)) = (self.transfers.incoming.get_mut(&doc), self.docs.get_mut(&doc)) else {
             return;
         };
         incoming.stage = Stage::Storing(built);
         let request = Request::Snapshot { doc: doc.0, through: entry.appended, bytes, summary };
         self.actions.push_back(Action::Disk(request));
+        for change in early {
+            self.disk.appended += change.bytes().len() as u64;
+            entry.appended = self.disk.appended;
+            self.actions.append(doc, change.bytes(), entry.appended);
+        }
         self.unload(doc);
         self.residency.loading.insert(doc, Loading::default());
     }

@@ -3,7 +3,7 @@
 use retract_store::{Disk, MemoryDisk};
 use retract_sync::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, writer};
 
 const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
 
@@ -196,4 +196,31 @@ fn a_long_backlog_is_merged_from_a_snapshot_while_both_sides_type_and_outlives_a
         cluster.start(name);
         assert_eq!(cluster.own_text(name, doc), text);
     }
+}
+
+#[test]
+fn a_snapshot_does_not_erase_an_opening_that_the_empty_copy_had_stored() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { transfer_operations: 10, slice_bytes: 1, ..Tuning::default() });
+    let doc = cluster.create("ben", "");
+    (0..400).for_each(|number| cluster.append_saved("ben", doc, &format!("{} ", number * 7_919)));
+    cluster.restart_with("cyd", MemoryDisk::default());
+    cluster.cut("ada", "ben");
+    let pass_until = |cluster: &mut Cluster, done: &dyn Fn(&mut Node) -> bool| {
+        assert!((0..10_000).any(|_| (cluster.pass(1), done(cluster.node("cyd"))).1));
+    };
+    pass_until(&mut cluster, &|cyd| cyd.counters().pulls > 0);
+    cluster.pass(10);
+    let now = cluster.now();
+    let opening = cluster.node("ben").open_run(now, doc, &writer("agent"), "", None).unwrap();
+    pass_until(&mut cluster, &|cyd| cyd.counters().changes_received == 1);
+    assert_eq!(cluster.node("cyd").counters().transfers, 0, "the snapshot is still on its way");
+    pass_until(&mut cluster, &|cyd| cyd.counters().transfers == 1);
+
+    cluster.power_off("ben");
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    cluster.pass(3_000);
+    cluster.read("cyd", doc).unwrap();
+    let now = cluster.now();
+    assert_eq!(cluster.node("cyd").read(now, doc, |document| document.holds(&opening.into())), Ok(true));
 }
