@@ -16,9 +16,20 @@ MCP version has no sessions at all. So the agent passes `run`, and for a rewrite
 That left two things that seem to need memory.
 
 **Retries.** An agent will not reliably choose keys. Without a key, repeating `to fraud` → `to fraud or theft` still
-matches, and applies twice. So the key defaults to a hash of the run and the edits. The price is that a deliberate
-second, identical edit in one run is taken for a retry. The reply says so, and says to pass a key. A doubled edit in a
-contract seemed worse than one more call.
+matches, and applies twice. So the key defaults to a hash of the run and the edits. At first that took every
+identical edit in one run for a retry, so A to B, B to A and A to B skipped the third. The remedies, compared by reasoning:
+
+| A repeat is a new edit if | Why not, or why |
+| --- | --- |
+| The run has any later edit | An agent sends two calls at once and repeats the one that timed out. That would double it. |
+| The first call's result is gone | A lawyer changes it back, and a late retry overrides them. |
+| **Both** | The agent itself has moved on, and there is nothing to double. |
+
+"Gone" is judged by counting the quote and its replacement in the text then and now, which costs two reads and only on this
+path. The new edit's key is made from the first one's change, so its own retry is found again on any peer.
+
+Thinking this through showed an older fault. A quote at a base was held to be fresh if the text since was equal, also where
+someone had changed the words and changed them back. The edit then deleted the hidden first words, and `30` became `6030`.
 
 This clashed with failover. An edit may move to another peer only if it names a `base`, so each call reads a fresh one.
 But `base` was part of a key's content, so the agent's retry would have been refused as `key_reused`. The API now leaves

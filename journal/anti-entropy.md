@@ -37,8 +37,8 @@ rejected by reasoning: on a LAN it would put 40,000 changes ahead of the live ed
 
 On real processes the limit is then the receiver's event loop, at 70,000 to 115,000 changes a second while it also takes
 live load. Its profile is flat: allocation, hashing, decoding and graph look-ups each take under a tenth. So ten minutes
-of the hottest document, 1.2 million changes, would miss the 5 seconds. Applying a backlog to a copy of the document on
-another core is the next thing to try. It was not built.
+of the hottest document, 1.2 million changes, would miss the 5 seconds. Such a backlog is now
+[merged from a snapshot](long-backlogs.md).
 
 One log record for a whole slice, and reading a slice without copying it, were tried against the allocations. In three
 alternating runs on a busy machine, 320,000 changes took 1.9 to 2.0 s without them and 2.5 to 3.4 s with. The cause of the

@@ -1,7 +1,7 @@
 # Timing the commands
 
 **Problem.** A command that is quick on a sample can hide work in proportion to the history or the cluster.
-`tests/time_commands.py` runs every command and MCP tool. All figures here are medians of nine, from single runs on a
+A script, now part of `tests/time_calls.py`, ran every command and MCP tool. All figures here are medians of nine, from single runs on a
 machine that other work kept at a load of 35 to 70, so differences under about 30% mean nothing.
 
 **The guess was wrong.** The million-character document with 3 million operations was expected to be the trouble. Its

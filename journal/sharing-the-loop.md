@@ -1,7 +1,7 @@
 # Sharing one event loop between calls and typing
 
 A peer has one event loop. Whatever a call spends there, every typist on that peer waits. Two tools measure this:
-`examples/time_calls.rs` and `examples/runaway.rs` in `retract-peer`. All figures come from a 32-core machine with a load average
+`tests/time_calls.py`, which began as a Rust example, and `examples/runaway.rs` in `retract-peer`. All figures come from a 32-core machine with a load average
 of 35 to 60 from other work, so only large differences mean anything.
 
 ## Slow calls
@@ -28,7 +28,27 @@ got slower, from 150 to 200 or 280 ms.
 start. The cost was spelling out the text from its fragments. A cache by version would never hit on a document where someone is
 typing (reasoned, not tried), so the kept text is patched with the hunks since its version.
 
-What is left is the copy, and the 3 to 6 ms that a 2,000-edit run's report takes in every revert's reply.
+**Then the calls themselves.** One tool now times all four interfaces and checks each answer. Its first run on the big document,
+beside the old tool's figures, which were taken at a similar load but include the client's parsing:
+
+| ms | Before | After (12ed490) |
+| --- | --: | --: |
+| Changes since the first version | 585 | 107 |
+| Read at the first version | 200 | 42 |
+| Edit at the first version | 205 | 35 |
+| Authorship | 109 | 29 |
+
+A copy used to step forward again before it was thrown away. A far step looked up each span that it touched, and now revises
+every leaf in order. The engine's own speed-ups went in during the same hour, and I did not separate the shares. Much of the
+gain in the first and last rows is the parsing that is no longer timed. The run also showed two faults that neither old tool
+could: MCP fetched all 120,000 hunks to show one page (218 ms), and a document with five reverts was copied to list its
+places even if none of them stood (36 ms).
+
+What is left is the copy, 11 ms on the loop. [peer-pauses.md](peer-pauses.md) has the report.
+
+**Copies for an edit** are made in four places: the engine's trailing copy, a pipelining writer's branch, the draft at a far
+base, and the rehearsal of an edit that may fail. The first three are now one kind of copy, which stays where it last looked.
+Their owners were not merged, since they differ in who feeds the copy and how long it lives.
 
 ## A runaway agent
 
@@ -75,3 +95,8 @@ its base.
 Taking back one author everywhere needs progress, resumption and undo. A job record would need its own replication and would die
 with its peer. Instead the sweep's name spells out its selection, and each document's revert carries a key made from that name, so
 the documents are the record. The price is that asking for progress visits every document again. Only this design was built.
+
+It had a hole. A retry with the same key took the time afresh, so it took back runs begun since in any document where the first
+had found nothing. Those documents cannot be the record, and there may be none. So a key is stored with its time as an empty
+document that nobody can open, which is placed, saved and repaired like any other. A keyed `{author}` revert that selects
+nothing had the same fault, and now writes a change that holds only its key.
