@@ -65,3 +65,27 @@ impl Rhythm {
         self.0.lock().expect("no holder of the lock panics")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of a second that is spent in ticks, at one rate of changes out of them and another in them.
+    fn busy_share(quiet_rate: f64, busy_rate: f64) -> f64 {
+        let start = Instant::now();
+        let (rhythm, mut changes, mut busy, mut busy_ms) = (Rhythm::new(start), 0.0, false, 0);
+        for ms in 1..=1_000 {
+            changes += if busy { busy_rate } else { quiet_rate } / 1e3;
+            busy = rhythm.review(start + Duration::from_millis(ms), changes as u64);
+            busy_ms += u32::from(busy);
+        }
+        f64::from(busy_ms) / 1e3
+    }
+
+    #[test]
+    fn only_a_steady_stream_keeps_the_ticks_going() {
+        assert_eq!(busy_share(900.0, 900.0), 0.0);
+        assert!(busy_share(1_200.0, 1_200.0) > 0.85);
+        assert!(busy_share(3_000.0, 150.0) < 0.15, "one writer who waits for each save");
+    }
+}
