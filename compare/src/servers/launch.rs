@@ -27,6 +27,13 @@ fn pin(pid: &str, cores: &str) -> Result<()> {
     Ok(())
 }
 
+/// The first core that this process may use, so that `taskset` moves a whole comparison.
+pub fn first_core() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    allowed.and_then(|list| list.trim().split([',', '-']).next()?.parse().ok()).unwrap_or(0)
+}
+
 /// The typists' cores.
 pub fn cores_beside(taken: Range<usize>) -> Range<usize> {
     taken.end..taken.end + TYPIST_THREADS

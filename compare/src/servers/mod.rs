@@ -52,7 +52,7 @@ pub struct Options {
     #[arg(long, requires = "rate")]
     hot: bool,
     /// The first of the three cores for servers. The typists get the others.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = launch::first_core())]
     core: usize,
 }
 

@@ -10,7 +10,7 @@ use retract_client::Client;
 use retract_store::{Folder, Request, Store};
 use tempfile::TempDir;
 
-use super::launch::free_ports;
+use super::launch::{first_core, free_ports};
 
 pub const PEERS: usize = 3;
 
@@ -21,7 +21,7 @@ pub struct Options {
     /// The folder with the recordings of typing.
     pub recordings: PathBuf,
     /// The first of the three cores for peers. The clients get the next five.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = first_core())]
     pub core: usize,
 }
 

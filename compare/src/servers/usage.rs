@@ -20,7 +20,7 @@ impl Usage {
     }
 
     pub fn percent(&self, cores: Range<usize>) -> f64 {
-        100.0 * self.0[cores.clone()].iter().sum::<f64>() / cores.len() as f64
+        100.0 * self.0[cores.clone()].iter().sum::<f64>().max(0.0) / cores.len() as f64
     }
 }
 
