@@ -49,6 +49,9 @@ The same run at 40,000 edits a second, which saturates the core:
 | As the real ones | 194 | 0 | 1,917 in the first second, then 160 to 520 from the fourth |
 | Leaving after 200 ms, never backing off (peers at 11e5716) | 6,719 | 25% | never |
 
+Those are single runs, on a quieter machine than [later ones](serving-clients.md#how-long-to-hold-news) without a stop, which had
+up to 52 reconnections and a p99 of up to 487 ms.
+
 So the peer alone does not make a storm impossible. Clients that ignore its signs of life can still overload a full peer.
 
 On 50 machines at 50,000 edits a second, with the real clients' rule, a replica of the hottest document was made silent and then

@@ -43,7 +43,13 @@ bursts, 3.3 ms more took the hottest document's p99 from 40 to 24. So the hold i
 which is under one tick for most peers, and 3 ms more in a room of twelve or more.
 
 The machine's cost for packets is invisible to the peer, except that its timer runs late. So lateness stretches the hold, up to
-40 ms. That part was not measured apart.
+40 ms. That is for a peer that already misses the target. With three peers on one saturated core of a busy machine, in alternate
+runs, it was better in each pair, though runs of one build differ by a factor of two:
+
+| Edits a second | Keystroke p99 with the stretch | Without |
+| --- | --- | --- |
+| 25,000 | 92, 196 | 346, 247 |
+| 40,000 | 229, 487 | 606, 614 |
 
 ## Relays lost
 
