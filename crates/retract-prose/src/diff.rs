@@ -94,7 +94,24 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
         (from, room) = ((next.old + next.len, next.new + next.len), next.len + back);
     }
     // A removal merged with an addition can end in the same space on both sides.
-    hunks.into_iter().map(|hunk| trim(old, new, hunk)).filter(|hunk| hunk.size() > 0).collect()
+    let mut hunks: Vec<_> = hunks.into_iter().map(|hunk| trim(old, new, hunk)).filter(|hunk| hunk.size() > 0).collect();
+    for index in 0..hunks.len() {
+        let shared_until = hunks.get(index + 1).map_or(old.len(), |next| next.old.start);
+        pass_full_stop(&mut hunks[index], old, new, shared_until);
+    }
+    hunks
+}
+
+/// Adding " B." after "A." can also be told as adding ". B" before its stop, which is how the words line up at the end
+/// of a line. This moves such an addition or removal to after the stop.
+fn pass_full_stop(hunk: &mut Hunk, old: &str, new: &str, shared_until: usize) {
+    let starts = [&old[hunk.old.start..], &new[hunk.new.start..]];
+    let at_stop = [". ", "; ", "? ", "! "].iter().any(|stop| {
+        starts.iter().all(|start| start.starts_with(&stop[..1])) && starts.iter().any(|start| start.starts_with(stop))
+    });
+    if at_stop && (hunk.old.is_empty() || hunk.new.is_empty()) && hunk.old.end < shared_until {
+        *hunk = Hunk { old: hunk.old.start + 1..hunk.old.end + 1, new: hunk.new.start + 1..hunk.new.end + 1 };
+    }
 }
 
 /// The bytes of whole lines that both texts start and end with. A small edit of a long text then costs one comparison.

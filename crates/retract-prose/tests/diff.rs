@@ -26,6 +26,8 @@ fn differences_read_as_a_lawyer_would_mark_them() {
         "[Seller|Vendor] shall [deliver|ship] the goods.",
         "Fees[|,] and taxes are due.",
         "The fee is due. [|The tax is owed. ]The term is a year.",
+        "The fee is due.[| The tax is owed.]\nThe term is a year.[ It renews.|]",
+        "The [fee|tax] is due.[| It is final.]",
         "(a) fraud;\r\n[|(b) death;\r\n](c) theft.\r\n",
         "1. [Liability is capped at the amounts actually paid|Vendor alone must bear the whole cost, whatever happens].",
         "[Fees|Costs]\n[Term|Period]",
