@@ -82,6 +82,9 @@ pub(super) struct Document {
     /// What the text must be, from the first visit until an edit fails.
     #[serde(skip)]
     pub text: Option<String>,
+    /// An edit has failed, and may turn up at any time. The text then cannot be foretold by a later visit either.
+    #[serde(skip)]
+    pub in_doubt: bool,
 }
 
 impl Corpus {
@@ -131,7 +134,7 @@ async fn create_one(options: &CreateOptions, http: &Http, rank: usize, batch: u6
         match http.post::<DocCreated>(options.target.any_url(), "docs", &request).await {
             Ok(DocCreated { id, saved: true, replicas, .. }) => {
                 let replicas = replicas.into_iter().map(|replica| replica.url).collect();
-                return Ok(Document { rank, id, replicas, text: None });
+                return Ok(Document { rank, id, replicas, text: None, in_doubt: false });
             }
             Ok(_) => why = "it was not saved".into(),
             Err(failure) => why = failure.to_string(),

@@ -155,7 +155,8 @@ pub(super) async fn visit(
     }
     watchers.abort_all();
     let written: Option<Vec<_>> = written.into_iter().collect();
-    document.text = written.filter(|_| visit.waits().all_saved()).map(|written| rewrite(before, written));
+    document.in_doubt |= written.is_none() || !visit.waits().all_saved();
+    document.text = written.filter(|_| !document.in_doubt).map(|written| rewrite(before, written));
     visit.waits().finish_all(true);
     if document.text.is_none() {
         visit.bench.results().count(Count::TextUnknown);
