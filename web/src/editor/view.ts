@@ -127,6 +127,8 @@ function showChanges(view: EditorView, changes: ChangeSet, own: boolean): void {
   let selection: { anchor: number } | undefined;
   if (own) changes.iterChangedRanges((_from, _to, _start, anchor) => (selection = { anchor }));
   view.dispatch({ changes, selection, effects, scrollIntoView: own, annotations: fromPeer.of(true), filter: false });
+  // Reading the layout makes the scroll happen now. Inside the next frame it would cause another, for its event.
+  if (effects) view.lineBlockAtHeight(0);
 }
 
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {

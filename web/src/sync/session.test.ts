@@ -67,7 +67,7 @@ class Script {
 
   /** The typist stops for long enough that others' edits show. */
   pause(): this {
-    vi.advanceTimersByTime(250);
+    vi.advanceTimersByTime(1000);
     return this;
   }
 
@@ -109,8 +109,9 @@ test("while one types, others' edits show after the next key or at a pause, and 
   script.answer("c2", "v3", { at: 3, insert: "b" }).other("v4", { at: 0, delete: 1 }).hear({ revert: {} });
   script.other("v5", { at: 0, insert: "Y" });
   expect(script.screen.toString()).toBe("[ab]");
-  expect(script.pause().screen.toString()).toBe("Y[ab]");
-  expect(script.other("v6", { at: 0, insert: "Z" }).screen.toString()).toBe("ZY[ab]");
+  vi.advanceTimersByTime(250);
+  expect(script.screen.toString()).toBe("Y[ab]");
+  expect(script.pause().other("v6", { at: 0, insert: "Z" }).screen.toString()).toBe("ZY[ab]");
 });
 
 test("a peer's result that no prediction matches replaces the prediction, and unsent typing stays", async () => {

@@ -17,7 +17,8 @@ const RUN_PATIENCE_MS = 1000;
 /** With this many requests unsaved the peer is alone, and typing goes to it in fewer, larger ones. */
 const ALONE_REQUESTS = 50;
 const ALONE_GAP_MS = 1000;
-/** Until typing has paused for this long, others' edits are drawn just after the next key. */
+/** Until typing has paused for this many lulls, others' edits are drawn only just after a key or a lull. */
+const LULLS = 4;
 const LULL_MS = 250;
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
@@ -108,16 +109,19 @@ export class Session implements LinkEvents {
 
   type(changes: ChangeSet, alone = false): void {
     this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone));
-    clearTimeout(this.typing);
-    this.typing = setTimeout(() => this.lull(), LULL_MS);
+    this.awaitLulls(LULLS);
     // The editor is in the middle of an update, and catching up would start another. A timer lets the key show first.
     if (this.mirror?.isBehind) setTimeout(() => this.advance());
     else queueMicrotask(() => this.advance());
   }
 
-  private lull(): void {
-    this.typing = undefined;
-    if (this.mirror?.isBehind) this.advance();
+  private awaitLulls(left: number): void {
+    const lull = () => {
+      this.awaitLulls(left - 1);
+      if (this.mirror?.isBehind) this.advance();
+    };
+    clearTimeout(this.typing);
+    this.typing = left ? setTimeout(lull, LULL_MS) : undefined;
   }
 
   undo(redo: boolean): "done" | "nothing" | "offline" {
