@@ -43,8 +43,9 @@ export class Mirror {
     return (this.behind.at(-1) ?? this.trail.at(-1))?.digest;
   }
 
-  get isBehind(): boolean {
-    return this.behind.length > 0;
+  /** How many changes the screen has yet to show. */
+  get lag(): number {
+    return this.behind.length;
   }
 
   /** The peer may give a digest alone, but never for the last change before another message or a frame's end. */

@@ -102,16 +102,25 @@ test("while one types, others' edits show after the next key or at a pause, and 
   script.answer("c1", "v1", { at: 1, insert: "a" }).other("v2", { at: 0, insert: "X" });
   await script.type(2, "b");
   expect(script.screen.toString()).toBe("[ab]");
-  vi.advanceTimersByTime(1);
-  expect(script.screen.toString()).toBe("X[ab]");
-  expect(script.edit).toMatchObject({ base: "v2", splices: [{ at: 3, insert: "b" }] });
+  expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 2, insert: "b" }] });
+  expect(script.answer("c2", "v3", { at: 3, insert: "b" }).screen.toString()).toBe("X[ab]");
 
-  script.answer("c2", "v3", { at: 3, insert: "b" }).other("v4", { at: 0, delete: 1 }).hear({ revert: {} });
+  script.other("v4", { at: 0, delete: 1 }).hear({ revert: {} });
   script.other("v5", { at: 0, insert: "Y" });
   expect(script.screen.toString()).toBe("[ab]");
   vi.advanceTimersByTime(250);
   expect(script.screen.toString()).toBe("Y[ab]");
   expect(script.pause().other("v6", { at: 0, insert: "Z" }).screen.toString()).toBe("ZY[ab]");
+});
+
+test("in a very busy document a key goes at the newest version", async () => {
+  const script = new Script().welcome("", "v0");
+  await script.type(0, "a");
+  script.answer("c1", "v1", { at: 0, insert: "a" });
+  for (let edit = 1; edit <= 60; edit++) script.other(`w${edit}`, { at: 0, insert: "X" });
+  await script.type(1, "b");
+  vi.advanceTimersByTime(1);
+  expect(script.edit).toMatchObject({ base: "w60", splices: [{ at: 61, insert: "b" }] });
 });
 
 test("a peer's result that no prediction matches replaces the prediction, and unsent typing stays", async () => {

@@ -20,6 +20,8 @@ const ALONE_GAP_MS = 1000;
 /** Until typing has paused for this many lulls, others' edits are drawn only just after a key or a lull. */
 const LULLS = 4;
 const LULL_MS = 250;
+/** A key goes at the version on screen, which costs the peer a step back over each edit since. This bounds that. */
+const MOST_UNSEEN = 50;
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
 export interface SessionEvents {
@@ -110,15 +112,15 @@ export class Session implements LinkEvents {
   type(changes: ChangeSet, alone = false): void {
     this.outbox.add(changes, this.history.stepFor(changes, Date.now(), alone));
     this.awaitLulls(LULLS);
-    // The editor is in the middle of an update, and catching up would start another. A timer lets the key show first.
-    if (this.mirror?.isBehind) setTimeout(() => this.advance());
-    else queueMicrotask(() => this.advance());
+    // Later, since the editor is in the middle of an update. Catching up takes a timer, so that the key shows first.
+    if (this.mirror && this.mirror.lag > MOST_UNSEEN) setTimeout(() => this.advance());
+    else queueMicrotask(() => this.sendDrafts());
   }
 
   private awaitLulls(left: number): void {
     const lull = () => {
       this.awaitLulls(left - 1);
-      if (this.mirror?.isBehind) this.advance();
+      if (this.mirror?.lag) this.advance();
     };
     clearTimeout(this.typing);
     this.typing = left ? setTimeout(lull, LULL_MS) : undefined;
@@ -150,7 +152,7 @@ export class Session implements LinkEvents {
 
   /** Calls back when the screen next shows all that the peer has sent. */
   whenCaughtUp(callback: () => void): void {
-    if (this.mirror?.isBehind) this.waiters.push(callback);
+    if (this.mirror?.lag) this.waiters.push(callback);
     else callback();
   }
 
@@ -301,6 +303,10 @@ export class Session implements LinkEvents {
 
   private advance(due = false): void {
     this.catchUp();
+    this.sendDrafts(due);
+  }
+
+  private sendDrafts(due = false): void {
     while (this.idle && !this.opening && this.outbox.drafts.length) {
       if (!this.outbox.run) this.openRun();
       else if (due || this.recovering || this.outbox.requests.length < ALONE_REQUESTS) this.sendDraft(this.outbox.run);
