@@ -153,12 +153,12 @@ impl Node {
         self.finish_intake(doc, intake);
     }
 
-    /// As [`Node::receive`]. Returns the change at which the push got stuck, if it did.
-    pub(crate) fn receive_push(&mut self, doc: DocId, push: Pushed, changes: &[u8]) -> Option<ChangeId> {
+    /// As [`Node::receive`]. Says whether all of it was taken.
+    pub(crate) fn receive_push(&mut self, doc: DocId, push: Pushed, changes: &[u8]) -> bool {
         let mut intake = Intake::default();
-        let stuck = self.take_row(doc, changes, Some(push), &mut intake);
+        let is_whole = self.take_row(doc, changes, Some(push), &mut intake);
         self.finish_intake(doc, intake);
-        stuck
+        is_whole
     }
 
     /// For a document that has gained changes by another way than this module's.
@@ -184,24 +184,27 @@ impl Node {
     }
 
     /// A push is answered only when all of it is held, so the rest waits with the first change that has to.
-    fn take_row(&mut self, doc: DocId, mut row: &[u8], push: Option<Pushed>, intake: &mut Intake) -> Option<ChangeId> {
+    fn take_row(&mut self, doc: DocId, mut row: &[u8], push: Option<Pushed>, intake: &mut Intake) -> bool {
         while !row.is_empty() {
             let Ok((change, rest)) = wire::take_change(row) else {
                 self.counters.bad_frames += 1;
-                return None;
+                return false;
             };
             if let Err(NotTaken(missing)) = self.take(doc, &change, push.map(|push| push.origin), intake) {
                 if let Some(parent) = missing {
                     self.keep_orphan(doc, parent, Orphan { changes: row.to_vec(), push });
                 }
-                return Some(change.id());
+                if let Some(push) = push {
+                    self.note_lag(doc, push.origin, change.id().into(), false);
+                }
+                return false;
             }
             row = rest;
         }
         if let Some(Pushed { origin, mark, urgency }) = push {
             self.confirm_when_durable(origin, doc, DocMessage::Stored { mark, urgency });
         }
-        None
+        true
     }
 
     fn take(&mut self, doc: DocId, change: &Change, from: Option<PeerId>, intake: &mut Intake) -> Result<(), NotTaken> {

@@ -68,9 +68,8 @@ impl Node {
         let Some(live) = self.live.get_mut(&doc) else { return };
         live.use_now(self.now);
         let was_empty = live.document.operations() == 0 && live.salvage.is_none();
-        if let Some(stuck) = self.receive_push(doc, push, changes) {
-            self.note_lag(doc, push.origin, stuck.into(), false);
-        } else if was_empty && self.live.get(&doc).is_some_and(|live| live.document.is_created()) {
+        let is_whole = self.receive_push(doc, push, changes);
+        if is_whole && was_empty && self.live.get(&doc).is_some_and(|live| live.document.is_created()) {
             // It began with the document's first change, straight from where that was made.
             self.note_new_document(doc, push.origin);
         }
