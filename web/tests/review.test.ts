@@ -62,7 +62,7 @@ test("a tangled revert has one effect and one report, tells the agent, and marks
 
   const reverted = replaced(CONTRACT, [
     ["30 days", "45 days"],
-    ["or fraud.", "or fraud single."],
+    ["or fraud.", "or fraud. single"],
   ]);
   await world.agreeOn(reverted, doc, tabs);
   await expect(run.replace("noon", "dusk")).rejects.toMatchObject({ code: "run_reverted" });
