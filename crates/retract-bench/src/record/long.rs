@@ -26,7 +26,8 @@ pub(super) async fn play(recorder: Arc<Recorder>) {
         |client: &Client| Client { http: client.http.with_timeout(Duration::from_secs(10)), ..client.clone() };
     let (agent, people) = (patient(&recorder.agents[0]), recorder.people[..6].iter().map(patient).collect::<Vec<_>>());
     let Some(desk) = Desk::create(&recorder, FIRST_MARKS, u32::MAX).await else { return };
-    let Some(text) = write_history(&desk, &agent).await else { return };
+    // A peer rations an agent's large requests while people type.
+    let Some(text) = write_history(&desk, &people[0]).await else { return };
     desk.enter(text, HISTORY as u64);
 
     let (others, finished) = (AtomicUsize::new(0), AtomicBool::new(false));
