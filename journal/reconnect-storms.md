@@ -54,6 +54,10 @@ up to 52 reconnections and a p99 of up to 487 ms.
 
 So the peer alone does not make a storm impossible. Clients that ignore its signs of life can still overload a full peer.
 
+A second storm came when a cut-off office was joined again. Its authors held some 300 unsaved edits each, one silence of 200 ms
+moved them, and each sent all 300 to a peer for which their bases were old. With the hottest document at 2,800 edits a second, the
+last edit showed 16 s after the heal. With 20 ms more patience for each unsaved request it took 4.2 s, in one run of each.
+
 On 50 machines at 50,000 edits a second, with the real clients' rule, a replica of the hottest document was made silent and then
 lost its power. Its documents' p99 was 38 and 53 ms, the longest edit took 395 ms, and there was no storm. A revert sent to the dead
 machine still waited 1.5 s, which led to the [same idea for calls](client-retries.md).

@@ -62,3 +62,15 @@ test("a busy peer is kept for as long as it says anything", () => {
   vi.advanceTimersByTime(2000);
   expect(FakeSocket.all).toHaveLength(1);
 });
+
+test("a peer that holds many unsaved edits is given longer, until they are saved", () => {
+  edit();
+  const answer = (n: number) => JSON.stringify({ change: { n, run: "r", author: "ada", patches: [] } });
+  socket().onmessage!({ data: Array.from({ length: 51 }, (_, index) => answer(index + 1)).join("\n") });
+  link.send({ edit: { n: 52, run: "r", base: "v", splices: [] } });
+  vi.advanceTimersByTime(1100);
+  expect(FakeSocket.all).toHaveLength(1);
+  socket().onmessage!({ data: '{"saved":{"n":51}}' });
+  vi.advanceTimersByTime(3400);
+  expect(FakeSocket.all).toHaveLength(2);
+});

@@ -43,6 +43,9 @@ export class Link implements Wire {
   private readonly patience = new Patience();
   /** The last request, until it is answered, and the time that its size may add. */
   private owed?: { n: number; extra: number };
+  /** How many answers no `saved` has covered. */
+  private unsaved = 0;
+  private answered = 0;
   private awaiting?: { since: number; timer: ReturnType<typeof setTimeout> };
   private readonly watch = setInterval(() => this.tick(), TICK_MS);
 
@@ -78,6 +81,10 @@ export class Link implements Wire {
     if (this.awaiting) this.patience.heard(performance.now(), performance.now() - this.awaiting.since);
     if (messages.some(({ change, opened, error }) => (change ?? opened ?? error)?.n === this.owed?.n))
       this.owed = undefined;
+    for (const { change, saved } of messages) {
+      if (change?.n !== undefined) [this.answered, this.unsaved] = [change.n, this.unsaved + 1];
+      if (saved) this.unsaved = Math.max(0, Math.min(this.unsaved, this.answered - saved.n));
+    }
     this.awaitFrame();
     const { welcome, elsewhere } = messages[0] ?? {};
     if (elsewhere) {
@@ -122,7 +129,7 @@ export class Link implements Wire {
     this.awaiting = undefined;
     if (!this.owed) return;
     const since = performance.now();
-    const half = (this.patience.limit(since) + this.owed.extra) / 2;
+    const half = (this.patience.limitHolding(since, this.unsaved) + this.owed.extra) / 2;
     const giveUp = () => this.drop(this.patience.gaveUp(performance.now()));
     // In two halves, so that a tab that was itself held up reads what came meanwhile.
     this.awaiting = { since, timer: setTimeout(() => (this.awaiting!.timer = setTimeout(giveUp, half)), half) };
@@ -149,6 +156,7 @@ export class Link implements Wire {
     this.socket.onopen = this.socket.onclose = this.socket.onmessage = null;
     this.socket.close();
     this.socket = this.owed = undefined;
+    this.unsaved = 0;
     this.awaitFrame();
   }
 

@@ -5,6 +5,7 @@ const LEAST_MS = 200;
 const MOST_MS = 5000;
 /** The limit is this many times the longest silence that a living peer has lately kept. */
 const MARGIN = 3;
+const PER_RESEND_MS = 20;
 const HALF_LIFE_MS = 10_000;
 
 /** Short on a punctual cluster. It grows with the silences that turned out to end, and doubles with each move. */
@@ -14,6 +15,11 @@ export class Patience {
 
   limit(now: number): number {
     return Math.max(LEAST_MS, this.last * 0.5 ** ((now - this.setAt) / HALF_LIFE_MS));
+  }
+
+  /** While so many requests are answered but unsaved. A move sends them all again, so a client that has many waits longer. */
+  limitHolding(now: number, unsaved: number): number {
+    return Math.min(MOST_MS, this.limit(now) + PER_RESEND_MS * Math.max(0, unsaved - 1));
   }
 
   heard(now: number, silence: number): void {

@@ -6,6 +6,7 @@ const LEAST: Duration = Duration::from_millis(200);
 const MOST: Duration = Duration::from_secs(5);
 /// The limit is this many times the longest silence that a living peer has lately kept.
 const MARGIN: u32 = 3;
+const PER_RESEND: Duration = Duration::from_millis(20);
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
 /// Tells a dead peer from a busy one. Only silence counts, while the peer owes an answer or a `pong`: any frame shows
@@ -26,6 +27,12 @@ impl Patience {
     pub fn limit(&self, now: Instant) -> Duration {
         let halvings = now.saturating_duration_since(self.set_at).div_duration_f32(HALF_LIFE);
         self.limit.mul_f32(0.5_f32.powf(halvings)).max(LEAST)
+    }
+
+    /// The limit while so many requests are answered but unsaved. A move sends them all again, to a peer that may lack
+    /// what they build on, so a client that has many waits longer.
+    pub fn limit_holding(&self, now: Instant, unsaved: usize) -> Duration {
+        (self.limit(now) + PER_RESEND.mul_f64(unsaved.saturating_sub(1) as f64)).min(MOST)
     }
 
     /// A frame came after the peer had owed one for `silence`.
@@ -57,6 +64,10 @@ mod tests {
         let now = Instant::now();
         let mut patience = Patience::new(now);
         let limit_ms = |patience: &Patience, now| (patience.limit(now).as_secs_f32() * 1000.0).round();
+        assert_eq!(
+            [1, 11, 1_000].map(|unsaved| (patience.limit_holding(now, unsaved).as_secs_f32() * 10.0).round()),
+            [2.0, 4.0, 50.0]
+        );
         patience.heard(now, Duration::from_millis(20));
         assert_eq!((limit_ms(&patience, now), patience.lost(now)), (200.0, Duration::ZERO));
         assert_eq!(limit_ms(&patience, now), 400.0);

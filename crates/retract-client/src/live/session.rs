@@ -1,7 +1,7 @@
 //! Pipelined typing that carries on at another replica when its peer dies.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use retract_api::Splice;
@@ -69,7 +69,7 @@ impl Session {
         if self.unsaved.is_empty() {
             self.quiet_since = Instant::now();
         }
-        while self.unsaved.len() >= WINDOW || self.quiet_since.elapsed() >= self.patience.limit(Instant::now()) / 2 {
+        while self.unsaved.len() >= WINDOW || self.quiet_since.elapsed() >= self.half_limit() {
             self.listen().await?;
         }
         self.unsaved.push_back(Unsaved { splices, version: None });
@@ -127,9 +127,14 @@ impl Session {
         Ok(())
     }
 
+    fn half_limit(&self) -> Duration {
+        let answered = self.unsaved.partition_point(|edit| edit.version.is_some());
+        self.patience.limit_holding(Instant::now(), answered) / 2
+    }
+
     /// Asks for a sign of life halfway through its patience.
     async fn hear(&mut self) -> Result<PeerMessage> {
-        let half = self.patience.limit(Instant::now()) / 2;
+        let half = self.half_limit();
         if let Ok(heard) = timeout(half.saturating_sub(self.quiet_since.elapsed()), self.receiver.next()).await {
             return heard;
         }
