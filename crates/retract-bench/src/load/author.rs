@@ -228,7 +228,7 @@ impl Author {
             return Some(asked_us + rash_us);
         }
         let quiet_us = self.pinged_us.unwrap_or(asked_us.max(self.socket().heard_us));
-        Some(quiet_us + self.patience.limit(Instant::now()).as_micros() as u64 / 2)
+        Some(quiet_us + self.patience.limit_holding(Instant::now(), answered).as_micros() as u64 / 2)
     }
 
     fn take(&mut self, notice: Notice, at_us: u64) -> Result<()> {
