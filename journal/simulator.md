@@ -108,10 +108,12 @@ writers never ask for a span where it did not; [the undo's journal](undo-design.
 With the stricter judges, seeds 0 to 29,999 pass at `5891374`, where all six planted bugs are caught, and 0 to 19,999 at
 `c3d10c8`.
 
-One later correction narrows a judge. In seed 26849 a laptop unpinned a document after the heal, dropped it, and was
-fetching it anew at the five-second mark. Halfway through the history it had its old pin but not the unpinning, and the
-check took it for a replica that had fallen behind. A copy that a laptop has dropped since the heal is now left out of that
-check. Servers are not excused, and the comparison of all replicas that follows still counts the laptop.
+Two later corrections narrow that second check. In seed 26849 a laptop unpinned a document after the heal, dropped it,
+and was fetching it anew at the five-second mark. Halfway through the history it had its old pin but not the unpinning,
+and was taken for a replica that had fallen behind. In seed 134069 a server counted as a home at the heal, then ceased to
+be one, and became one again just before the mark, when a dead machine was given up on. Both now count as new replicas,
+which the other check covers. A server that returns for any other reason is not excused, since that is how the
+[second move after a drain](placement.md#the-smoothed-ring) was found.
 
 ## The planted bugs
 

@@ -22,8 +22,8 @@ pub(crate) struct Audit {
     pub tampered: BTreeSet<usize>,
     /// What each peer has given its store, and would have on a sound medium.
     written: BTreeMap<(usize, DocId), Stored>,
-    /// The copies that laptops have given up since `holdings` was called.
-    unpinned: BTreeSet<(DocId, usize)>,
+    /// Replicas at the heal that nobody has taken for one at some time since.
+    former: BTreeSet<(DocId, usize)>,
     /// The machine that is gone for good.
     pub dead: Option<usize>,
 }
@@ -106,7 +106,6 @@ impl World {
     /// A peer is about to drop its copy.
     fn audit_drop(&mut self, dropper: usize, doc: DocId) {
         trace!(self, "p{dropper} drops {doc}");
-        self.audit.unpinned.extend(self.peers[dropper].is_laptop().then_some((doc, dropper)));
         let copy = durable_document(&self.peers[dropper].disk, doc);
         // Stray changes without the document's first were never confirmed to anyone.
         let Some(version) = copy.is_created().then(|| copy.version()) else { return };
@@ -180,16 +179,26 @@ impl World {
     }
 
     /// Each replica of each saved document, with what it has on disk.
-    pub fn holdings(&mut self) -> Vec<(DocId, usize, Version)> {
-        self.audit.unpinned.clear();
+    pub fn holdings(&self) -> Vec<(DocId, usize, Version)> {
         let replicas = self.audit.saved.keys().flat_map(|&doc| self.replicas(doc).into_iter().map(move |it| (doc, it)));
         replicas.map(|(doc, peer)| (doc, peer, durable_document(&self.peers[peer].disk, doc).version())).collect()
     }
 
-    /// One of the `earlier` replicas that still is one, and lacks something that another had then.
-    pub fn find_straggler(&self, earlier: &[(DocId, usize, Version)]) -> Option<String> {
-        // A laptop that fetches a document anew passes through its own old pin on the way.
-        let stayed = |doc, peer| self.replicas(doc).contains(&peer) && !self.audit.unpinned.contains(&(doc, peer));
+    pub fn note_former_replicas(&mut self, earlier: &[(DocId, usize, Version)]) {
+        for (doc, peer, _) in earlier {
+            if !self.replicas(*doc).contains(peer) {
+                self.audit.former.insert((*doc, *peer));
+            }
+        }
+    }
+
+    /// One of the `earlier` replicas that still is one, and lacks something that another had then. Two that ceased to
+    /// be one count as new: a server that is `repairing` for a dead machine, and a laptop, which passes through its own
+    /// old pin when it fetches a document anew.
+    pub fn find_straggler(&self, earlier: &[(DocId, usize, Version)], repairing: bool) -> Option<String> {
+        let is_new =
+            |doc, peer| self.audit.former.contains(&(doc, peer)) && (repairing || self.peers[peer].is_laptop());
+        let stayed = |doc, peer| self.replicas(doc).contains(&peer) && !is_new(doc, peer);
         earlier.iter().filter(|(doc, peer, _)| stayed(*doc, *peer)).find_map(|(doc, peer, _)| {
             let copy = durable_document(&self.peers[*peer].disk, *doc);
             let (_, other, _) = earlier.iter().find(|(of, _, version)| of == doc && !copy.holds(version))?;

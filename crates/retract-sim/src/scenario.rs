@@ -177,11 +177,13 @@ impl Scenario {
 /// Promise 2, from the moment of the heal.
 async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
     let (mut healed, mut dead) = (sim.now(), sim.world().declared_dead());
-    let (mut written, mut writes) = (healed, 0);
+    let (mut written, mut writes, dead_at_heal) = (healed, 0, dead);
     // Neither later writes nor new homes buy any time for what the replicas had at the heal.
     let (deadline, mut at_heal) = (healed + CONVERGENCE, Some(sim.world().holdings()));
     let is_due = |world: &mut World| {
-        if let Some(why) = at_heal.take_if(|_| world.now >= deadline).and_then(|it| world.find_straggler(&it)) {
+        let repairing = world.declared_dead() > dead_at_heal;
+        let due = at_heal.take_if(|_| world.now >= deadline);
+        if let Some(why) = due.and_then(|it| world.find_straggler(&it, repairing)) {
             world.fail(format!("5 s after the heal, {why}"));
         }
         // Peers write too, when they close an automatic run.
@@ -189,6 +191,7 @@ async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
         if std::mem::replace(&mut writes, total) != total || desks.iter().any(|desk| Rc::strong_count(desk) > 1) {
             written = world.now;
         }
+        world.note_former_replicas(at_heal.as_deref().unwrap_or_default());
         // Giving up on a dead machine makes new, empty homes, so the clock starts again.
         if world.declared_dead() > dead {
             (healed, dead) = (world.now, world.declared_dead());
