@@ -18,7 +18,7 @@ change. When a socket closes with an edit unanswered, nobody knows whether a pee
 | Freeze what was sent, but show others' changes while it is unanswered | Reasoned, not built. Later typing then rests on "that version plus my edit", which no version names, so after a failover it has to be placed by a text diff. |
 | Freeze what was sent, and hold others' changes back until it is answered | Chosen. |
 
-Holding back costs others' changes at most one round trip, and only while one is typing. In return all that is unsaved is
+This holding back costs others' changes at most one round trip, and only while one is typing. In return all that is unsaved is
 one chain: a version, the frozen requests, then the drafts, each relative to the one before. The chain needs no text. So:
 
 - A failover replays it on the next replica. Drafts typed offline go at their own old base, and the engine merges them by
@@ -69,5 +69,5 @@ the document's size is not the limit. A trace showed about 4 ms of script and 5 
 Interleaved trials of 336 keys each moved nothing clearly: as it is 18.8 ms; sending after the paint 17.3; no spelling
 check 18.8; no side panels 18.8; containment on lines 18.6; separate layers 17.9.
 
-One later run, at a load of 18 to 27, gave 15.5 ms. With an agent writing on the same screen it stayed at 24 ms. My guess,
-not measured, is that a key then waits for the next 60 Hz frame, since the page is already drawing frames.
+One later run, at a load of 18 to 27, gave 15.5 ms. With an agent writing on the same screen it stayed at 24 ms.
+[editor-frames.md](editor-frames.md) follows that up.
