@@ -22,7 +22,7 @@ pub(super) struct Desk {
     pub id: String,
     pub first_text: String,
     pub first_version: String,
-    first_marks: u32,
+    pub first_marks: u32,
     marks: AtomicU32,
     writes: AtomicU32,
     most_writes: u32,
@@ -118,6 +118,10 @@ impl Desk {
             .nth(place % replicas.len().max(1))
             .map_or(self.recorder.target.any_url(), |it| it)
             .into()
+    }
+
+    pub fn is_held_by(&self, peer: &str) -> bool {
+        self.replicas.lock().expect("no task panics").iter().any(|replica| replica == peer)
     }
 
     /// Mostly a replica, and sometimes any peer, which then has to pass the request on.

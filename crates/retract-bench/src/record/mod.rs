@@ -24,7 +24,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use retract_api::{AuthorKind, Me};
+use retract_api::{AuthorKind, Health, Me};
 use retract_check::Event;
 use tokio::task::JoinSet;
 
@@ -37,6 +37,7 @@ use socket::Socket;
 const WRITES_PER_DOCUMENT: u32 = 2_000;
 /// A heavy document has to outlast a long partition.
 const WRITES_PER_HEAVY_DOCUMENT: u32 = 5_000;
+const READS_AT_A_RETURN: usize = 60;
 const WATCHERS: usize = 2;
 /// So many that a replica holds back their news.
 const WATCHERS_IN_A_CROWD: usize = 36;
@@ -105,6 +106,11 @@ impl Recorder {
         self.stopped.load(Ordering::Relaxed)
     }
 
+    /// Those whose text is short enough to record at any time.
+    fn short_desks(&self) -> Vec<Arc<Desk>> {
+        self.desks().iter().filter(|desk| desk.first_marks == FIRST_MARKS).cloned().collect()
+    }
+
     fn desks(&self) -> std::sync::MutexGuard<'_, Vec<Arc<Desk>>> {
         self.desks.lock().expect("no task panics")
     }
@@ -116,6 +122,9 @@ pub async fn run(options: Options) -> Result<()> {
     for number in 0..options.documents {
         tasks.spawn(work_through_documents(recorder.clone(), number < options.heavy));
         tasks.spawn(audit(recorder.clone()));
+    }
+    for peer in &options.target.url {
+        tasks.spawn(await_returns(recorder.clone(), peer.clone()));
     }
     if options.long {
         tasks.spawn(long::play(recorder.clone()));
@@ -203,11 +212,26 @@ async fn work_through_documents(recorder: Arc<Recorder>, heavy: bool) {
 /// Reads documents that nobody writes in any more, which only anti-entropy and repair can bring up to date.
 async fn audit(recorder: Arc<Recorder>) {
     while !recorder.stopped() {
-        let desk = fastrand::choice(recorder.desks().iter()).cloned();
-        if let Some(desk) = desk.filter(|desk| desk.first_text.chars().count() == FIRST_MARKS as usize) {
+        if let Some(desk) = fastrand::choice(recorder.short_desks()) {
             desk.read(&recorder.reviewer, &desk.peer(), None).await;
         }
         sleep_ms(250).await;
+    }
+}
+
+/// Reads from a peer the moment that it is back. It has caught up a few milliseconds later, whether it waits or not.
+async fn await_returns(recorder: Arc<Recorder>, peer: String) {
+    let (reviewer, mut was_up) = (&recorder.reviewer, true);
+    while !recorder.stopped() {
+        let is_up = reviewer.http.get::<Health>(&peer, "health").await.is_ok();
+        if is_up && !was_up {
+            let mut desks = recorder.short_desks();
+            desks.retain(|desk| desk.is_held_by(&peer));
+            let desks = fastrand::choose_multiple(desks, READS_AT_A_RETURN);
+            join_all(desks.iter().map(|desk| desk.read(reviewer, &peer, None))).await;
+        }
+        was_up = is_up;
+        sleep_ms(if is_up { 200 } else { 2 }).await;
     }
 }
 
