@@ -94,9 +94,9 @@ Leaves were first packed as varints (`caf7916`). Packing each field in as many b
 but has no branches to mispredict. Together with not unpacking some chains twice, that took opening from 32 to 29 ms, and
 a revert straight after it from 0.91 to 0.97 ms. A varint reader without branches changed nothing that we could measure.
 
-Loro's 12.3 MB is now beaten, but not halved. Text, strokes and marks alone are 4.6 MB.
+Loro's 12 to 13 MB is now beaten, but not halved. Text, strokes and marks alone are 4.6 MB.
 
-### The revert: 1.05 ms to 0.67
+### The revert
 
 We had blamed instructions. Patches without allocations and flipping fragments in place took a tenth off those, and no
 time: the revert still took 1.0 to 1.5 ms. Timing its phases showed why. Merely finding the 4,000 fragments took 400 to
@@ -115,6 +115,8 @@ read waits for another, and only then searches. The text to be restored is fetch
 
 The two columns are from different minutes, and most of the difference in the first row is the machine.
 
+We aimed at 0.7 ms. The best minutes gave 0.62 to 0.76, and the published sitting 0.73 to 0.84.
+
 Patches hold up to 24 bytes of text inline. One shared buffer would also have avoided the allocations, but every user of
 a patch would have had to carry it. We could save the first row by leaving the last closed run unpacked, and did not: the
 benchmark would gain, and a revert an hour later would not.
@@ -130,10 +132,12 @@ The profile was flat, and no single step gave more than a tenth.
 | No look at the graph for an edit at the present; the result is built once | 6,700 |
 | A look-up of an operation's standing starts where the last one ended; more inlining | 5,980 |
 
-That is 700 ns to 530 on the first recording, and 645 to 585 and 690 to 520 on the two that we did not tune on. The last
-step matters more here than in use, since the benchmark types 300,000 keys in one run and so searches among thousands of
-withdrawals. Before it we tried searching back from the newest, which saved nothing: people edit old text. We did not
-build a separate path for a key that carries on typing. By our count it would save a sixth, and repeat most of the engine.
+In the machine's fastest minutes that is 700 ns to 530 on the first recording, and 645 to 585 and 690 to 520 on the two
+that we did not tune on. The published sitting gave 750 ns, so our aim of 1.75 million a second holds only at best. The
+last step matters more here than in use, since the benchmark types 300,000 keys in one run and so searches among
+thousands of withdrawals. Before it we tried searching back from the newest, which saved nothing: people edit old text.
+We did not build a separate path for a key that carries on typing. By our count it would save a sixth, and repeat most
+of the engine.
 
 ### Inside a busy peer
 
@@ -155,7 +159,7 @@ allocate nothing.
   moves the sorted list of heads, and nearly every change is named from a later block, so its hash is kept. The second is
   bounded by one hash a change. The first is not, but a version costs as much, so we left it.
 - **The rewrite** spends its time in the word diff and in first touches of that diff's memory (a quarter of the samples at
-  ten times the size). We changed nothing there.
+  ten times the size). Its instructions grow 10.2 times, so we changed nothing there.
 - **One spot overwritten by 10,000 runs** stays at 9 µs an overwrite, of which about 70% is the policy passing
   several times over the 48 hidden pieces within its reach. That is bounded, and it is what keeps `3045` from
   appearing. Asking whose a mark is before asking whether it counts saved a tenth.
