@@ -77,9 +77,9 @@ known to be, or of a descendant's. That is tried after 64 steps and at each doub
 
 A scratch program with three replicas, 100 authors and a partition of 24,000 changes showed less: with 30% of bases from
 another replica, an edit during the heal went from about 210 µs to 115, in single runs, and the walk is now 3% of that
-profile. It never stalled as the real machines did, before or after. On those it was not enough by itself: clients
-that moved still sent hundreds of unsaved edits again, each at a far base. [load-at-scale.md](load-at-scale.md) goes on
-from there.
+profile. It never stalled as the real machines did, before or after. On those, with both changes, the heal took
+2.4 s at 2,000 edits a second. At 2,800 it still took 16 s, until clients with many unsaved edits became slower to move.
+[load-at-scale.md](load-at-scale.md) has those runs.
 
 ## Passing changes to the copy
 
