@@ -151,7 +151,8 @@ newcomer had been told to join other machines that neither had heard of. Each an
 sender has such a doubt, and one doubt stops the denial, unless some server has met all of its own list and kept its
 documents through a restart. That exception keeps one stale address from turning every 404 into a 503. At first a restart
 alone was enough for it, and in seed 69051 a cut-off pair restarted and then denied a document. The stored roster now
-records whether the list was ever met. So with three machines in every `--join` list, the wrong answer takes the loss of all three disks.
+records whether the list was ever met. So with three machines in every `--join` list, the wrong answer takes the loss of
+all three disks.
 
 ## What the simulator found
 

@@ -53,8 +53,9 @@ A seed stops reproducing its bug as soon as the protocol or the simulator change
 
 **One is open.** In seed 136924 (at `ecfb41d`) every `--join` address is on one machine, which loses its disk and is cut
 off. New machines then join through it, and together they deny a document of the old cluster. Nothing is lost, and the
-rosters merge at the heal. We found no fix: to those peers it is exactly the founding of a cluster. We left the
-simulator able to draw it, about once in 200,000 seeds, and docs/guarantees.md states the limit.
+rosters merge at the heal. We found no fix at first, and left the simulator able to draw it, about once in 200,000 seeds.
+[Part of it has been fixed since](placement.md#a-404-that-cannot-be-removed). The rest is, to those peers, exactly the
+founding of a cluster, and docs/guarantees.md states that limit.
 
 The long runs, in order: 99,994 of seeds 0 to 99,999 at `d9dfba1`; all of them at `a6b3d45`; 99,998 of the next
 100,000 at `ecfb41d`; and all of the first again at `5ad58b9`. So a clean 100,000 does not mean that nothing is left
