@@ -1,7 +1,7 @@
 # Pauses and idle memory
 
 Typing should keep within 1.5 times its usual p99 during a revert, a cold open or a compaction. Figures are single runs of
-`compare pauses` or `compare idle`, with each peer on a core and all clients on one more, while other work kept the machine
+`compare pauses` or `compare idle`, with each peer on a core, and for pauses all clients on one more, while other work kept the machine
 at a load of 10 to 35. [peer-loop.md](peer-loop.md) has the earlier work.
 
 ## Reverts

@@ -28,23 +28,25 @@ got slower, from 150 to 200 or 280 ms.
 start. The cost was spelling out the text from its fragments. A cache by version would never hit on a document where someone is
 typing (reasoned, not tried), so the kept text is patched with the hunks since its version.
 
-**Then the calls themselves.** One tool now times all four interfaces and checks each answer. Its first run on the big document,
-beside the old tool's figures, which were taken at a similar load but include the client's parsing:
+**Then the calls themselves.** One tool now times all four interfaces and checks each answer. Here is the big document,
+beside the old tool's figures, which were taken at a similar load but include the client's parsing. The last two columns have
+the same design, and probably show how much this machine's speed varies.
 
-| ms | Before | After (12ed490) |
-| --- | --: | --: |
-| Changes since the first version | 585 | 107 |
-| Read at the first version | 200 | 42 |
-| Edit at the first version | 205 | 35 |
-| Authorship | 109 | 29 |
+| ms | Before | One run at 12ed490 | Three at 872bc98 |
+| --- | --: | --: | --: |
+| Changes since the first version | 585 | 107 | 183 |
+| Read at the first version | 200 | 42 | 65 |
+| Edit at the first version | 205 | 35 | 56 |
+| Authorship | 109 | 29 | 45 |
 
 A copy used to step forward again before it was thrown away. A far step looked up each span that it touched, and now revises
-every leaf in order. The engine's own speed-ups went in during the same hour, and I did not separate the shares. Much of the
-gain in the first and last rows is the parsing that is no longer timed. The run also showed two faults that neither old tool
+every leaf in order. The engine's own speed-ups went in during the same hour, and I did not separate the shares. Some of the
+gain in the first row, and probably most in the last, is the parsing that is no longer timed. The run also showed two faults that neither old tool
 could: MCP fetched all 120,000 hunks to show one page (218 ms), and a document with five reverts was copied to list its
 places even if none of them stood (36 ms).
 
-What is left is the copy, 11 ms on the loop. [peer-pauses.md](peer-pauses.md) has the report.
+What is left is the copy, 11 to 22 ms on the loop, and `restore`, which took 36 s for 20,000 documents and once 160 s.
+It writes and syncs a file for each; I did not change that. [peer-pauses.md](peer-pauses.md) has the report.
 
 **Copies for an edit** are made in four places: the engine's trailing copy, a pipelining writer's branch, the draft at a far
 base, and the rehearsal of an edit that may fail. The first three are now one kind of copy, which stays where it last looked.
