@@ -44,7 +44,11 @@ impl Core {
                 Action::Work(job) => {
                     let core = self.clone();
                     tokio::spawn(async move {
-                        let result = core.off_loop(|| job.run()).await;
+                        let result = if job.is_urgent() {
+                            core.beside_loop(|| job.run()).await
+                        } else {
+                            core.off_loop(|| job.run()).await
+                        };
                         core.with(|node, now| node.handle_job(now, result));
                     });
                 }

@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub links: Links,
     pub forwarder: Forwarder,
     pub workers: Semaphore,
+    pub urgent_workers: Semaphore,
     pub metrics: Metrics,
 }
 
@@ -88,6 +89,14 @@ impl Core {
     pub async fn off_loop<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let _turn = self.0.workers.acquire().await;
         on_worker(work).await
+    }
+
+    /// The same at the event loop's own priority, which a worker that has lowered its own cannot get back.
+    pub(crate) async fn beside_loop<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let _turn = self.0.urgent_workers.acquire().await;
+        let thread = std::thread::Builder::new().name("urgent".into()).spawn(work);
+        let thread = thread.expect("the system can start a thread");
+        on_worker(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
     }
 
     pub fn profile(&self) -> &Profile {

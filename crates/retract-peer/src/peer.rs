@@ -164,6 +164,7 @@ async fn assemble(
         links: Links::new(secure.clone(), profile.id),
         forwarder: Forwarder::new(secure.clone()),
         workers: Semaphore::new(WORKERS),
+        urgent_workers: Semaphore::new(WORKERS),
         profile,
         clock,
         gate,

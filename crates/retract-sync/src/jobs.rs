@@ -70,6 +70,11 @@ pub(crate) struct Built {
 }
 
 impl Job {
+    /// Replicas stay apart until it ends, so it must get its share of a busy machine. Only a few exist at a time.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.0, Work::Export { .. } | Work::Merge { .. })
+    }
+
     pub fn run(self) -> JobResult {
         JobResult(match self.0 {
             Work::Build { doc, stored } => Product::Built { doc, built: Box::new(build(stored)) },
