@@ -71,16 +71,21 @@ impl Node {
         live.is_some_and(|live| live.salvage.is_none() && !live.transfer_failed)
     }
 
-    /// Takes `theirs`, unless a snapshot of the document is still being made.
-    pub(crate) fn begin_merge(&mut self, doc: DocId, theirs: &mut Vec<u8>) -> Option<MergePlan> {
+    /// A snapshot that is still being made is given up, since on a busy machine it can take seconds.
+    pub(crate) fn begin_merge(&mut self, doc: DocId, theirs: Vec<u8>) -> Option<MergePlan> {
         let mark = self.mark();
-        let (entry, live) = (self.docs.get_mut(&doc).filter(|it| it.snapshot_job.is_none())?, self.live.get_mut(&doc)?);
+        let (entry, live) = (self.docs.get_mut(&doc)?, self.live.get_mut(&doc)?);
+        let supersedes = entry.snapshot_job.is_some();
         self.disk.appended += 1;
         (entry.snapshot_job, entry.appended, live.tail_bytes) = (Some(mark), self.disk.appended, 0);
         let plan = MergePlan { doc, mark, through: entry.appended };
         self.actions.push_back(Action::Disk(Request::Append(Appends::of(doc.0, None::<&[u8]>, plan.through))));
-        let (document, theirs) = (Box::new(live.document.clone()), std::mem::take(theirs));
+        let document = Box::new(live.document.clone());
         self.actions.push_back(Action::Work(Job(Work::Merge { plan, document, theirs })));
+        if supersedes {
+            // The store may be waiting for it, and the merge may fail.
+            self.want_snapshot(doc);
+        }
         Some(plan)
     }
 

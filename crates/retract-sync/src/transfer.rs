@@ -32,8 +32,7 @@ enum Stage {
     Checking,
     /// The document counts as loading until its snapshot is durable, so nothing is confirmed before then.
     Storing(Box<Built>),
-    /// For a copy that has something of its own. It waits for the document's other snapshot job.
-    Fetched(Vec<u8>),
+    /// For a copy that has something of its own.
     Merging(MergePlan),
     StoringMerged(MergePlan, Box<Merged>),
 }
@@ -114,8 +113,9 @@ impl Node {
         // Asking for the part after the last lets the sender forget the snapshot.
         self.links.tell(from, doc, DocMessage::AskPart { mark, offset: bytes.len() as u64 });
         if bytes.len() as u64 >= total && merges {
-            *stage = Stage::Fetched(std::mem::take(bytes));
-            self.advance_merge(doc);
+            let theirs = std::mem::take(bytes);
+            let plan = self.begin_merge(doc, theirs).expect("a document that would merge is in memory");
+            self.transfers.incoming.insert(doc, Incoming { from, mark, stage: Stage::Merging(plan) });
         } else if bytes.len() as u64 >= total {
             self.actions.push_back(Action::Work(Job(Work::Check { doc, bytes: std::mem::take(bytes) })));
             *stage = Stage::Checking;
@@ -146,22 +146,6 @@ impl Node {
         }
         self.unload(doc);
         self.residency.loading.insert(doc, Loading::default());
-    }
-
-    /// Begins a merge that can begin, and gives up one that has lost its document.
-    fn advance_merge(&mut self, doc: DocId) {
-        let Some(mut incoming) = self.transfers.incoming.remove(&doc) else { return };
-        match &mut incoming.stage {
-            Stage::Fetched(_) if !self.would_merge(doc) => return,
-            Stage::Fetched(bytes) => {
-                if let Some(plan) = self.begin_merge(doc, bytes) {
-                    incoming.stage = Stage::Merging(plan);
-                }
-            }
-            Stage::Merging(plan) | Stage::StoringMerged(plan, _) if !self.is_merging(plan) => return,
-            _ => {}
-        }
-        self.transfers.incoming.insert(doc, incoming);
     }
 
     pub(crate) fn on_merged(&mut self, plan: MergePlan, merged: Option<(Box<Merged>, Vec<u8>)>) {
@@ -210,7 +194,13 @@ impl Node {
     pub(crate) fn review_transfers(&mut self) {
         let now_ms = self.now.steady_ms;
         self.transfers.outgoing.retain(|_, outgoing| now_ms - outgoing.used_ms < ABANDON_MS);
-        self.transfers.incoming.keys().copied().collect::<Vec<_>>().into_iter().for_each(|doc| self.advance_merge(doc));
+        // A merge is given up when it has lost its document.
+        let mut incoming = std::mem::take(&mut self.transfers.incoming);
+        incoming.retain(|_, it| match &it.stage {
+            Stage::Merging(plan) | Stage::StoringMerged(plan, _) => self.is_merging(plan),
+            _ => true,
+        });
+        self.transfers.incoming = incoming;
         let mut failed = Vec::new();
         for (doc, Incoming { from, mark, stage }) in &mut self.transfers.incoming {
             let Stage::Fetching { bytes, asked_ms, progress_ms } = stage else { continue };

@@ -199,6 +199,25 @@ fn a_long_backlog_is_merged_from_a_snapshot_while_both_sides_type_and_outlives_a
 }
 
 #[test]
+fn a_long_backlog_does_not_wait_for_a_compaction_that_gets_no_time() {
+    let tuning = Tuning { merge_operations: 100, snapshot_after_bytes: 1_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
+    let doc = cluster.create("ada", "|");
+    cluster.read("cyd", doc).unwrap();
+    cluster.peer("cyd").workers_starved = true;
+    cluster.isolate("cyd");
+    for _ in 0..200 {
+        cluster.append_saved("ada", doc, "x");
+        cluster.append("cyd", doc, "clerk", None, "z");
+    }
+    cluster.pass(3_000);
+    cluster.heal();
+    cluster.pass(2_000);
+    assert_eq!(cluster.own_text("cyd", doc).matches('x').count(), 200);
+    assert_eq!(cluster.node("cyd").counters().transfers, 1);
+}
+
+#[test]
 fn a_snapshot_does_not_erase_an_opening_that_the_empty_copy_had_stored() {
     let mut cluster = Cluster::tuned(&TRIO, Tuning { transfer_operations: 10, slice_bytes: 1, ..Tuning::default() });
     let doc = cluster.create("ben", "");

@@ -15,6 +15,8 @@ pub struct Peer {
     pub disk: MemoryDisk,
     /// Writes pile up, and nothing is synced.
     pub disk_stalled: bool,
+    /// Jobs that are not urgent get no time, and never end.
+    pub workers_starved: bool,
     /// Its frames are in another format, and it takes the others' to be.
     pub other_release: bool,
     running: Option<(Node, Store<MemoryDisk>)>,
@@ -81,7 +83,16 @@ impl Cluster {
         let (disk, done, changed) = Default::default();
         self.peers.insert(
             name,
-            Peer { config, disk, disk_stalled: false, other_release: false, running: None, done, changed },
+            Peer {
+                config,
+                disk,
+                disk_stalled: false,
+                workers_starved: false,
+                other_release: false,
+                running: None,
+                done,
+                changed,
+            },
         );
         self.start(name);
     }
@@ -199,6 +210,7 @@ impl Cluster {
             }
             Action::Close { peer } => self.unlink(name, self.name_of(peer)),
             Action::Disk(request) => self.peer(name).running.as_mut().unwrap().1.submit(request),
+            Action::Work(job) if self.peers[name].workers_starved && !job.is_urgent() => {}
             Action::Work(job) => self.node(name).handle_job(now, job.run()),
             Action::Done { ticket, result } => assert!(self.peer(name).done.insert(ticket, result).is_none()),
             Action::Changed(changed) => self.peer(name).changed.push(changed),
