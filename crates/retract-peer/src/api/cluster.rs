@@ -41,8 +41,12 @@ pub(super) async fn me(State(api): State<Api>, Caller(claims): Caller) -> Result
     })
 }
 
-pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<Survey> {
+pub(super) fn charge_survey(api: &Api, caller: &Caller) {
     api.pace.account(caller).pay(SURVEY_COST_PER_PEER * api.core.peek(|node| node.members().count() as u32));
+}
+
+pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<Survey> {
+    charge_survey(api, caller);
     match api.core.request(Need::Survey(query), SURVEY_WAIT_MS).await? {
         Outcome::Surveyed(survey) => Ok(*survey),
         other => unreachable!("a survey ended in {other:?}"),

@@ -52,7 +52,12 @@ impl Handle {
         if let Some(result) = self.api.core.with(|node, now| node.is_open(self.doc).then(|| checked(node, now))) {
             return result;
         }
-        self.request(Need::Open { doc: self.doc, stale: self.stale }, wait_ms(None)).await?;
+        let opened = self.request(Need::Open { doc: self.doc, stale: self.stale }, wait_ms(None)).await;
+        if opened.as_ref().is_err_and(|failure| failure.code() == Code::NotFound) {
+            // Every server was asked, so an agent that keeps trying a wrong ID must not do so at full speed.
+            super::cluster::charge_survey(&self.api, &self.caller);
+        }
+        opened?;
         self.api.core.with(checked)
     }
 
