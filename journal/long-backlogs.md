@@ -54,6 +54,11 @@ The engine then added an early stop (af7261c). [load-at-scale.md](load-at-scale.
 - Seed 4983, an old fault: a first copy's snapshot erased a run's opening that had arrived before it. No such opening had been confirmed.
 - Thirteen seeds in 3,000 failed from an eviction rule made at the same time; see [peer-pauses.md](peer-pauses.md#memory).
 
+**My priority for workers starved the merge.** The fault check then saw documents lag 5.4 to 6.7 s on a machine whose cores were all
+busy. A merge of 42 ms had waited up to 1.1 s for a core at nice 10, and before that up to 4.3 s for the document's compaction.
+Merges and their exports now run at the loop's priority, and supersede a compaction. With 99 typists, three heals took 3.0 to 3.9 s
+before that and 2.6 to 3.0 s after, at a somewhat lower load.
+
 ## What is left
 
 The loop still copies the document, once to send it and once to merge, and at the swap it applies what was typed meanwhile.
