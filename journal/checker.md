@@ -41,3 +41,28 @@ run just after each accepted revert, and the checker compares the count of edits
 
 **Did it converge, if nobody stopped typing?** Versions never match under load. The checker looks only at characters
 that were accepted before the heal and stay to the end, and requires them in every read from 5 s after it.
+
+## The live socket, and whether the record reaches it
+
+A day of work for speed added ticks, rows of changes, a private branch for pipelining writers, a return by version, and
+backlogs that replace the document. The recorder spoke only HTTP to small documents, and so reached few of these.
+
+A live edit fits the existing record: its answer is `durable`, the notice after it `saved`, and a lost connection leaves
+it unknown. A mirror is recorded as one more read, so every rule about reads applies to it. Busy documents seldom give two
+readers the same version, so the recorder also asks the peer for the text `at` each recorded mirror's version.
+
+Temporary prints in the peer showed which paths a run took. The first two runs with `--heavy` passed, and in the one that
+had the prints no backlog had been merged: the bulk edits had no `base`, every peer refused them, and the recorder ignored the
+answers. Such a refusal now fails the check. With that mended, a run of 150 s had 21 merges, 7 of them under watchers.
+
+Three bugs were then planted in real peers.
+
+| Planted | Result |
+| --- | --- |
+| A merge sends its watchers no patches | Caught 36 times in a minute |
+| A welcome with over 20 patches leaves out the last | Caught 57 times in a few seconds |
+| A restarted peer answers from its disk without catching up | **Missed** in two returns with an old disk, then caught 7 times |
+
+The checker used to give a restarted peer the five seconds of a heal. A rule without that allowance still missed the third
+bug, because the peer repaired itself before any reader came by. The recorder now polls a stopped peer every 2 ms and reads
+its documents as soon as it answers.

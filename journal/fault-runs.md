@@ -2,7 +2,7 @@
 
 [Fault testing](../docs/fault-testing.md) has the method and the present results.
 
-## Two bugs
+## Three bugs
 
 **An edit landed on the wrong characters, with no fault at all.** The first 40 s of the recorded workload, on `22d9831`,
 ended with a cycle in the order of the marks. A reviewer had reverted a run while it was being written, its writer had read
@@ -14,6 +14,22 @@ All replicas agreed on the result. The simulator found the same within minutes. 
 peer passed a revert on to a replica that was cut off, tried a second replica after a second, and returned that one's
 `missing_changes` at 1.42 s. The first copy was delivered at the heal, and applied at 1.52 s. The simulator could not have
 found it, since it has no HTTP. Fixed in `0a9cbcb`: after an attempt that got no answer, no refusal is passed on.
+
+**A heal took 6.7 s on a busy machine.** Six local peers shared 16 cores with other work, at a load of about 39 (`9939dad`).
+After a 19 s partition, two documents were still apart at 5.4 to 6.7 s, and the next run had one at 5.4 s. Nothing was lost.
+Long backlogs had just begun to travel as snapshots, which workers at nice 10 make and merge. Before, the event loop had applied
+them, with a full share of a core. The scheduler's own counts, from two clusters run side by side:
+
+| Mean, ms | Processor time | Waiting for a core, at nice 10 | At the loop's priority |
+| --- | --- | --- | --- |
+| Making the snapshot | 2 to 4 | 56 | 4 |
+| Merging it | 42 | 481 | 89 |
+
+That does not add up to 5 s, and neither of those clusters broke the promise. But their compactions took up to 4.3 s, and a
+merge waited both for a free worker and for its own document's compaction. So both jobs now have threads at the loop's priority
+(`c9764b0`), and a merge takes the place of a compaction (`4f1c4d5`). Side by side on 10 cores with 14 spinning processes,
+the longest lag was 5.7 s without the two and 3.3 s with them. That is one run of each. The merged copy is still written by the
+low-priority disk thread. What the higher priority costs a typist on a one-core machine during a heal was not measured.
 
 ## One result that was never explained
 
@@ -33,4 +49,19 @@ keeps examples of each kind. It has not happened again.
   and redialled 50 times a second. It now says why.
 - **Filling the disk often did nothing.** The log writes into space that it has already taken, so in the first run nine
   fills of 4 s each made only four peers' disks fail.
+- **The load generator reported wrong text in four runs with long partitions.** Twice the cause was traced through the
+  document's authorship. An author's edits had stayed unsaved on a cut-off peer past their deadline, so the next visit took its
+  starting text from a replica that lacked them, and they turned up at the heal. In the other two, the document listed had
+  had such a visit too. The generator now leaves such a document unjudged.
+- **After a join or a drain, some of its authors stop for good.** A document's former home closes the automatic runs that it
+  opened, and the generator does not open another, as the editor does. Its failures in such runs are its own.
+- **Three final reads differed in version, with one text.** The recorder's bulk edits had gone into automatic runs, and
+  peers closed two of those between the reads. The bulk edits now name a run.
 - The generator once reported a wrong report that was right: the agent's next run had already begun to overwrite the clause.
+
+## Folders and backups from before the new placement
+
+Clusters of 3 and of 10 peers at `8e3022c` were filled with 204 documents, over 600 runs and over 400 reverts. Each peer was
+backed up, and then half were stopped and half killed. `1521525` opened the folders, and a new cluster the backups. The text,
+version, runs, reverts, authorship and up to eight reports of each document were the same as before: from any peer at once,
+and later from every replica.
