@@ -51,7 +51,7 @@ pub struct Settings {
     /// Allow unencrypted HTTP off loopback, as behind a proxy that does TLS
     #[arg(long)]
     plain_http: bool,
-    /// Idle documents leave memory while the open ones take more than this [default: 1024]
+    /// Idle documents leave memory while the open ones take more than this [default: 512]
     #[arg(long, value_name = "MIB")]
     memory_mib: Option<u32>,
     /// How long a machine may be down before its documents are copied elsewhere [default: 5m]
