@@ -45,7 +45,7 @@ went through the walk's heap. Each change is now queued once (e8f4a4c). With abo
 | A base from the other side, 20,000 changes away | 77 ms | 9.6 ms |
 | A recent base that was never this peer's version | 470 µs | 29 µs |
 
-The engine then added an early stop (af7261c). [load-at-scale.md](load-at-scale.md) has the runs on real machines.
+The walk then got an early stop too (af7261c). [load-at-scale.md](load-at-scale.md) has the runs on real machines.
 
 **The simulator found three faults,** with merges from 10 operations on.
 

@@ -66,7 +66,7 @@ burst ran back to back. Making an agent rest for as long as it has just run (b75
 | 10,000 edits to a request | 74, 571 | 47, 86 |
 
 It helps only with large requests, and the goal of not slowing lawyers at all is missed. My guess for the rest, not measured: the
-flood makes the links busy, so they are paced, and the other replicas apply its changes with no meter at all.
+flood made the links busy, which [were then paced](batching.md), and the other replicas apply its changes with no meter at all.
 
 A request cannot be interrupted, so for large ones only their number can fall. While people type, an agent now pays a hundredfold for
 what a request over 16 KiB keeps the loop beyond 2 ms (5afca61), which should leave about one keystroke in a hundred behind one.
