@@ -100,7 +100,6 @@ impl Entry {
             doc,
             summary_is_current: summary.is_some() && self.note.summarized == self.count && !self.damaged,
             summary,
-            has_tail: !self.tail.is_empty(),
             damaged: self.damaged,
         }
     }

@@ -95,8 +95,6 @@ pub struct Listed {
     pub summary: Option<Vec<u8>>,
     /// The summary describes exactly what is stored. If not, load the document to learn what it holds.
     pub summary_is_current: bool,
-    /// Changes were appended after the snapshot.
-    pub has_tail: bool,
     /// As [`Stored::damaged`]. Damage inside a snapshot shows only when it is loaded.
     pub damaged: bool,
 }

@@ -227,5 +227,5 @@ fn a_real_folder_is_locked_and_keeps_what_was_confirmed() {
     assert!(matches!(Folder::lock(&path), Err(Error::Locked(_))));
     drop(store);
     let (_, found) = Store::open(Folder::lock(&path).unwrap(), options()).unwrap();
-    assert_eq!((found.docs[0].doc, found.docs[0].has_tail, &found.blobs["identity"][..]), (A, true, &b"me"[..]));
+    assert_eq!((found.docs[0].doc, &found.blobs["identity"][..]), (A, &b"me"[..]));
 }

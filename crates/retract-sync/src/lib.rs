@@ -10,10 +10,11 @@
 //! | --- | --- |
 //! | Who is in the cluster, and where a document lives | `roster`, `gossip`, `placement` |
 //! | Links | `contacts`, `links`, `wire`, `laptops` |
-//! | A change's way in, and the saved rule | `apply`, `saving`, `runs` |
-//! | Finding and fetching what is missing | `entropy`, `pull`, `transfer`, `catch_up`, `handoff` |
+//! | A change's way in, and the saved rule | `apply`, `push`, `saving`, `runs` |
+//! | Finding and fetching what is missing | `entropy`, `pull`, `transfer`, `merge`, `catch_up`, `handoff` |
 //! | Documents in and out of memory | `catalog`, `residency`, `jobs` |
 //! | Clients' requests that wait | `requests`, `reverts`, `survey`, `status` |
+//! | What is left for the caller to do | `actions` |
 
 mod actions;
 mod apply;

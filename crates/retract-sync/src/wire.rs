@@ -88,7 +88,7 @@ pub(crate) enum DocMessage<'a> {
         two: bool,
     },
     Slice(Slice),
-    /// The history is long: fetch it with `AskPart`.
+    /// The asker lacks much: it should fetch a snapshot with `AskPart`.
     Bulky,
     /// Asks for a snapshot, from `offset` on. A new `mark` asks for a new snapshot.
     AskPart {

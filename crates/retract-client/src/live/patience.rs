@@ -24,7 +24,7 @@ impl Patience {
         Self { limit: LEAST, set_at: now }
     }
 
-    pub fn limit(&self, now: Instant) -> Duration {
+    fn limit(&self, now: Instant) -> Duration {
         let halvings = now.saturating_duration_since(self.set_at).div_duration_f32(HALF_LIFE);
         self.limit.mul_f32(0.5_f32.powf(halvings)).max(LEAST)
     }
