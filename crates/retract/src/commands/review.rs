@@ -259,7 +259,8 @@ impl Action for History {
         let (report, effect) = tokio::try_join!(doc.report(&revert), doc.effect(&revert))?;
         context.print(&Entry { report, hunks: effect.hunks }, |Entry { report, hunks }| {
             let revert = &report.revert;
-            say!("{} {}", render::signed(&revert.author, revert.time_ms, &revert.reason), paint(STRONG, deed(revert)));
+            say!("{}", render::signed(&revert.author, revert.time_ms, &revert.reason));
+            say!("This {}.", paint(STRONG, deed(revert)));
             render::hunks(hunks);
             render::kept(&report.kept);
             say!("The document just afterwards: retract print {} --at {}", short(doc.id()), line(&revert.change));
