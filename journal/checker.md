@@ -51,7 +51,7 @@ A live edit fits the existing record: its answer is `durable`, the notice after 
 it unknown. A mirror is recorded as one more read, so every rule about reads applies to it. Busy documents seldom give two
 readers the same version, so the recorder also asks the peer for the text `at` each recorded mirror's version.
 
-Temporary prints in the peer showed which paths a run took. The first two runs with `--heavy` passed, and in the one that
+Temporary prints in the peer showed which paths a run took. The first three runs with `--heavy` passed, and in the one that
 had the prints no backlog had been merged: the bulk edits had no `base`, every peer refused them, and the recorder ignored the
 answers. Such a refusal now fails the check. With that mended, a run of 150 s had 21 merges, 7 of them under watchers.
 
