@@ -59,7 +59,7 @@ Ten two-core machines at 11,000 edits/s, the hottest document among them, one ru
 | --- | --- | --- |
 | A pace of 1 ms for each link | 13.5 ms | 60 ms |
 | A pace of 3 ms for each link | 7.9 ms | 38 ms |
-| The whole loop works in [ticks](peer-loop.md) of 3 ms, with no pace | 10.3 ms | 16 ms |
+| The whole loop works in [ticks](ticks.md) of 3 ms, with no pace | 10.3 ms | 16 ms |
 
 The last row is from a later commit, which also has a leaner way of writing to clients. The tick alone was measured on 50
 machines at 50,000 edits/s: sending at once gave a p50 of 6.3 ms and a p99 of 36, and a tick of 2.3 ms gave 9.2 and 16 to

@@ -4,6 +4,8 @@ Unless it says otherwise, each figure is one run of `compare servers --rate N`: 
 documents, 600 typists. The machine had 32 cores and a load of 25 to 55 from other work, so the same binary gave a p99 of
 11 ms in one run and 40 in another. Profiles and collapses can be trusted; differences of a factor of two cannot.
 
+This is the first round of work. [ticks.md](ticks.md) has the second, and what limits a peer now.
+
 ## The shape
 
 A peer has one event-loop thread, and the node sits behind a mutex that is never contended. A handler calls the node
@@ -107,7 +109,7 @@ fragmentation.
 I expected mimalloc to win back a tenth of the CPU. Its share was the same, nearly all in its fast path, which suggests
 that the cost is touching cold memory. It was removed again (ba68b65).
 
-## What is left
+## What was left
 
-No function has over 6% of a busy peer. The kernel has a third, and each change is decoded, hashed, applied, logged and
-turned into JSON on each of its three replicas. The next step would be fewer allocations for each change.
+No function had over 6% of a busy peer. The kernel had a third, and each change was decoded, hashed, applied, logged and
+turned into JSON on each of its three replicas. I thought that the next step was fewer allocations for each change.

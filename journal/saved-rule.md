@@ -23,6 +23,11 @@ unsaved changes that nobody waits for fold into one counter per document, and a 
 A peer keeps no record of what was saved. Asked about a change that it does not have in flight, as after a retry or a
 restart, it runs a `Confirm` round. That costs one round trip, and cannot be wrong after an old disk.
 
+**Rows.** Changes written to one document in a row later came to share one push, one mark and one answer, to
+[save processor time](ticks.md#rows). They need not be each other's ancestors, so a replica answers only when it holds all
+of them, and what follows a change that lacks a parent waits with it. A row closes as soon as the logical clock moves for
+any other reason, because a `Confirm` sent meanwhile would cover the row's mark and not its later changes.
+
 ## Options
 
 These were decided by reasoning. Only the chosen one was built, except where there are figures.

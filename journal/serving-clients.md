@@ -29,7 +29,7 @@ leave on a beat that all sockets share.
 | --- | --: | --: | --: |
 | A gap for each socket, up to 6 ms | 13.5 | 35 | 60 |
 | One beat, up to 9 ms (b7ec2d3) | 10.7 | 23 | 41 |
-| The same, once the [whole loop worked in ticks](peer-loop.md) | 11.8 | 17.0 | 32 |
+| The same, once the [whole loop worked in ticks](ticks.md) | 11.8 | 17.0 | 32 |
 | Ticks, and a hold of 5 ms | 10.9 | 13.6 | 18.3 |
 | Ticks, and no hold | 10.3 | 12.4 | 16.1 |
 
