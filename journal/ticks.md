@@ -3,7 +3,7 @@
 The figures are single runs of `compare servers --rate N` unless it says otherwise: three peers on a core each, 200
 documents, 600 typists. Each peer handles every edit, so a peer's cost for one is its core's busy time over the rate.
 Builds ran on the machine's other cores, and the same binary gave a p99 of 14 ms in one run and 35 in another.
-[docs/throughput.md](../docs/throughput.md) has the result from a machine with nothing else on it.
+[docs/throughput.md](../docs/throughput.md) has the final comparison.
 
 ## The problem
 
@@ -89,12 +89,44 @@ Nor was a lighter path through TLS, which takes under 2%.
 
 ## The benchmark was unfair to the rivals
 
-- y-sweet had been put at 12,000 a second, from a sitting that it shared with other servers. Alone it is two thirds busy
-  at 16,000.
+- y-sweet had been put at 12,000 a second, from a sitting that it shared with other servers. Alone it has held
+  14,000 to 24,000.
 - Hocuspocus failed at 1,500 a second and then held 3,000. I took that for its compiler, which shares its one core, and
-  gave it 8 s to warm up. The search had stopped at the first failure. Now every rate gets two tries, for every server.
+  gave it 8 s to warm up. It still misses with half its core idle, so that was not the whole cause. The search had stopped
+  at the first failure, and now every rate gets two tries, for every server.
 - That keys never arrive from y-sweet in the hot document is not our doing. With 100 typists it has a p99 of 6 ms at 400
   keys a second and 19 ms at 1,000. At 2,000 its core is full and the typists' are 11% busy. It writes each key to each
   client separately, and its source drops a message when 1,024 wait for one client.
 
-Each trial now prints how busy the typists' cores were, which was never over 61% at up to 144,000 keys a second.
+Each trial now prints how busy the typists' cores were. On the idle machine that was at most 61%, at up to 144,000 keys a
+second.
+
+## What limits it now
+
+One profile at 72,000 keys a second, on the busy machine, by call stack:
+
+| Part | µs for each edit on each peer |
+| --- | --- |
+| The kernel's socket calls, which on one machine include delivering the packet | 3.3 |
+| Clients: WebSocket, JSON and rooms | 2.7 |
+| The engine, of which BLAKE3 is 0.3 | 2.2 |
+| The node: pushes, answers and saving | 1.4 |
+| Commits and new log segments | 1.1 |
+| The runtime and the rest | 1.1 |
+| All | 11.8 |
+
+That is half of what it was. y-sweet spent 37 to 60 µs of its core on a key, and our three peers spend 35 together. Three
+times its rate would leave each peer 4 to 7 µs. A peer cannot avoid reading and writing its clients' sockets or hashing the
+change, which is 3.6 µs at this batch size, and applying it makes 5.5. So the target needs nearly everything else to be
+free, or fewer than three replicas to handle each edit.
+
+The processor is not the whole limit. Three peers got through 144,000 a second with median waits of 60 to 500 ms, because
+longer ticks spread each socket's and document's cost over more edits. The 20 ms go first. By reasoning, a save takes up to
+five ticks when they run back to back, so it misses once a tick's work takes 4 ms.
+
+Two leads are left, and neither was built:
+
+- **Hops that overlap.** `baseline` fills its cores at 36,000 a second, but its short turns give it a median wait of 2.5 ms,
+  and in one trial it held 72,000. Ticks for clients alone, with links served in between, might have both gains.
+- **The hottest typists' TCP windows.** They send nearly 4 packets a millisecond, and `ss` showed congestion windows of 17
+  to 44 packets. A peer that is silent for 5 ms may therefore hold their next keys up for one more tick.
