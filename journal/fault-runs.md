@@ -65,3 +65,10 @@ Clusters of 3 and of 10 peers at `8e3022c` were filled with 204 documents, over 
 backed up, and then half were stopped and half killed. `1521525` opened the folders, and a new cluster the backups. The text,
 version, runs, reverts, authorship and up to eight reports of each document were the same as before: from any peer at once,
 and later from every replica.
+
+## The run after the work for speed
+
+The run at `122a03a` replaces one of 60 faults at `c3d10c8`, which also broke no promise (109,949 edits, longest lag 524 ms). It
+was made once. It had no full disk, and no outage longer than the grace period; local runs with a grace of 12 or 25 s had
+those outages. Its build had no prints, so that its partitions led to merges is inferred from the local runs, where cuts of the
+same length did. The join and the drain were not listed as faults, so they excused nothing.
