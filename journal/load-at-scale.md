@@ -138,6 +138,22 @@ Within the long run the link is weak, though: a second's p99 and its mean wait f
 The second set was given up for that reason, and the third was no better. We did not run the first set's commit beside the last on
 the same machines, which is the test that would settle it.
 
+## Code or hosts
+
+The keystroke p99 was 16 to 24 ms on the first fifty machines, and 36 to 53 on later ones with later code. To tell the two causes
+apart, `feb431e` (23 ms on the first set) and `96976ae` ran in turn on a fourth set, with one generator build. Each run had a
+fresh cluster, and 20 s at 50,000 edits/s.
+
+| Round | Keystroke p50, old / new | Keystroke p99 | Revert p99 | Connections given up |
+| --- | --- | --- | --- | --- |
+| 1 | 13.4 / 14.5 | 45 / 56 | 46 / 58 | 0 / 0 |
+| 2 | 13.5 / 13.0 | 84 / 78 | 98 / 98 | 27 / 1 |
+| 3 | 13.0 / 13.4 | 76 / 92 | 91 / 87 | 0 / 19 |
+
+The old code is two to four times as slow here as it was there, so most of the rise is the hosts'. The worst server waited for
+its host 64 to 88% of a core's time. The new code's p99 was higher in two rounds of three, so a difference of a fifth is not ruled out.
+Waits near a connection that was given up are counted apart, and had p99s of 178 to 434 ms. The text was right in all six.
+
 ## The hottest document on one core
 
 Fourteen one-core machines with five peers each carried the hottest document and a hundredth of the rest. Its three machines pass
