@@ -1,4 +1,4 @@
-//! Plays the cases in `tests/` on three real peers. The head of `cases.toml` explains their steps.
+//! Plays the cases in `tests/` on three real peers. The head of `semantics/cases.toml` explains their steps.
 
 use std::collections::HashMap;
 
@@ -64,7 +64,8 @@ struct Player<'a> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_case_holds_on_real_peers() {
-    let files = [include_str!("../../../../tests/cases.toml"), include_str!("../../../../tests/more-cases.toml")];
+    let files =
+        [include_str!("../../../../tests/semantics/cases.toml"), include_str!("../../../../tests/more-cases.toml")];
     let cases: Vec<_> = files.iter().flat_map(|file| toml::from_str::<File>(file).unwrap().case).collect();
     assert!(cases.len() > 51);
     let cluster = Cluster::start(REPLICAS).await;
