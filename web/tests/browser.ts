@@ -1,19 +1,10 @@
 // Chromium, and a tab of the editor as a person uses it.
 
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
 import type { EditorView } from "@codemirror/view";
 import { type Browser, chromium, type Page, type WebSocketRoute } from "playwright-core";
 import { afterEach, beforeEach, expect } from "vitest";
+import { launchOptions } from "./chromium";
 import { Cluster } from "./cluster";
-
-function findChromium(): string {
-  const names = ["chromium", "chromium-browser", "google-chrome"];
-  const candidates = (process.env.PATH ?? "").split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
-  const path = process.env.CHROMIUM ?? candidates.find(existsSync);
-  if (!path) throw new Error("The browser tests need Chromium on PATH, or named in CHROMIUM.");
-  return path;
-}
 
 /** Stands between a tab and the peers, to slow its sockets or cut it off. */
 export class Network {
@@ -129,7 +120,7 @@ export class World {
     this.errors = [];
     [this.cluster, this.browser] = await Promise.all([
       Cluster.start(machines, grace),
-      chromium.launch({ executablePath: findChromium() }),
+      launchOptions().then((options) => chromium.launch(options)),
     ]);
   }
 

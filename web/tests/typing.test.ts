@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import type { RunList } from "../src/api/types";
-import { World } from "./browser";
+import { type Content, World } from "./browser";
 import { CONTRACT, replaced } from "./contract";
 
 const world = World.forEachTest();
@@ -49,6 +49,22 @@ test("the line that one is typing holds still when paragraphs appear above it", 
   await run.replace("hire period.", "hire period.\n\nA new paragraph.\n\nAnd another.");
   await ana.shows("And another", ".cm-content");
   await expect.poll(async () => Math.abs((await ana.point()).y - y)).toBeLessThanOrEqual(1);
+});
+
+test.for(["types", "reads"])("nothing moves by even part of a pixel for one who %s far below", async (does) => {
+  const { doc, ana } = await twoTabs(CONTRACT + "\nA line.\n".repeat(90) + "\nSigned:\n" + "\nBlank.\n".repeat(40));
+  const run = await world.cluster.author("drafter", "agent").open(doc, "Expand");
+  await ana.place("Signed:");
+  await ana.shows("Signed:", ".cm-content");
+  const height = () =>
+    ana.content.evaluate(({ cmTile: { view } }: Content) => view.coordsAtPos(view.state.selection.main.head)!.top);
+  const before = await height();
+  for (let added = 0; added < 5; added++) {
+    if (does === "types") await ana.type("x");
+    await run.replace("Wales.", `Wales.\n\nParagraph ${added}.`);
+    await expect.poll(() => ana.text()).toContain(`Paragraph ${added}.`);
+    expect(await height()).toBeCloseTo(before, 1);
+  }
 });
 
 test("Ctrl-Z takes back only one's own typing, and redo brings it back", async () => {

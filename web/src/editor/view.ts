@@ -8,7 +8,6 @@ import {
   EditorSelection,
   EditorState,
   type Extension,
-  type StateEffect,
   StateField,
   type Text,
   Transaction,
@@ -18,6 +17,7 @@ import type { LiveDocument } from "../sync/document";
 import { notify } from "../ui/notices";
 import { lineEnds } from "./lineEnds";
 import { markdown } from "./markdown";
+import { dispatchSteadily } from "./steady";
 
 const fromPeer = Annotation.define<boolean>();
 const lastTyped = StateField.define<number>({
@@ -111,24 +111,13 @@ function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
   }
 }
 
-/** Scrolls so that the caret stays at its height in the window, if it is in the window and the changes may move it. */
-function steadyCaret(view: EditorView, changes: ChangeSet): StateEffect<unknown> | undefined {
-  const { head } = view.state.selection.main;
-  const caret = changes.touchesRange(view.viewport.from, head) && view.coordsAtPos(head);
-  if (!caret) return undefined;
-  const { top, bottom } = view.scrollDOM.getBoundingClientRect();
-  if (caret.top < top || caret.bottom > bottom) return undefined;
-  return EditorView.scrollIntoView(changes.mapPos(head), { y: "start", yMargin: caret.top - top });
-}
-
 /** Others' changes leave still the line that is being typed, or else the top one. Ctrl-Z goes to its place. */
 function showChanges(view: EditorView, changes: ChangeSet, own: boolean): void {
-  const effects = !own && Date.now() - view.state.field(lastTyped) < STEADY_MS ? steadyCaret(view, changes) : undefined;
+  const spec = { changes, annotations: fromPeer.of(true), filter: false };
+  if (!own) return dispatchSteadily(view, spec, Date.now() - view.state.field(lastTyped) < STEADY_MS);
   let selection: { anchor: number } | undefined;
-  if (own) changes.iterChangedRanges((_from, _to, _start, anchor) => (selection = { anchor }));
-  view.dispatch({ changes, selection, effects, scrollIntoView: own, annotations: fromPeer.of(true), filter: false });
-  // Reading the layout makes the scroll happen now. Inside the next frame it would cause another, for its event.
-  if (effects) view.lineBlockAtHeight(0);
+  changes.iterChangedRanges((_from, _to, _start, anchor) => (selection = { anchor }));
+  view.dispatch({ ...spec, selection, scrollIntoView: true });
 }
 
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
