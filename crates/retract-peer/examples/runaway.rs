@@ -9,7 +9,7 @@ mod support;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use retract_peer::access::{Claims, Kind};
+use retract_peer::access::{Kind, new_claims};
 use serde_json::{Value, json};
 use support::{CONTRACT, Client, Cluster, string};
 
@@ -71,7 +71,7 @@ fn main() {
         );
         let (done, counts) = (AtomicBool::new(false), [AtomicUsize::new(0), AtomicUsize::new(0)]);
         let waits = std::thread::scope(|scope| {
-            for agent in (0..connections).map(|_| cluster.claiming(0, &Claims::new("runaway", Kind::Agent))) {
+            for agent in (0..connections).map(|_| cluster.claiming(0, &new_claims("runaway", Kind::Agent))) {
                 let (doc, done, counts) = (&doc, &done, &counts);
                 scope.spawn(move || {
                     while !done.load(Ordering::Relaxed) {

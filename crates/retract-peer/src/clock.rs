@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use retract_service::Task;
 use retract_sync::Time;
 
 /// Milliseconds since 1970 on this machine's clock, which may jump.
@@ -22,11 +23,21 @@ impl Clock {
         Self(Instant::now())
     }
 
-    pub fn now(self) -> Time {
-        Time { steady_ms: self.0.elapsed().as_millis() as u64, unix_ms: now_ms() }
-    }
-
     pub fn instant(self, steady_ms: u64) -> Instant {
         self.0 + Duration::from_millis(steady_ms)
+    }
+}
+
+impl retract_service::Clock for Clock {
+    fn now(&self) -> Time {
+        Time { steady_ms: self.elapsed().as_millis() as u64, unix_ms: now_ms() }
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn sleep_until(&self, elapsed: Duration) -> Task {
+        Box::pin(tokio::time::sleep_until((self.0 + elapsed).into()))
     }
 }

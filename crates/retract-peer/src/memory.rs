@@ -1,6 +1,6 @@
 //! Gives the memory of evicted documents back to the system, which the GNU allocator does not do unasked.
 
-use crate::Core;
+use crate::Shell;
 
 /// Trimming walks the whole heap and holds up allocations meanwhile, so it waits until it is worth this much.
 const WORTH_BYTES: usize = 16 << 20;
@@ -19,8 +19,8 @@ pub struct Trimmer {
 
 impl Trimmer {
     /// A peer whose documents merely come and go reuses their memory, so only a fall by half counts, or a lull.
-    pub fn review(&mut self, core: &Core) {
-        let (bytes, evictions) = core.peek(|node| (node.memory_bytes(), node.counters().evictions));
+    pub fn review(&mut self, shell: &Shell) {
+        let (bytes, evictions) = shell.peek(|node| (node.memory_bytes(), node.counters().evictions));
         let lull = std::mem::replace(&mut self.reviewed_at, evictions) == evictions;
         self.peak_bytes = self.peak_bytes.max(bytes);
         if self.peak_bytes - bytes >= WORTH_BYTES.max(bytes) || (lull && evictions - self.trimmed_at >= WORTH_EVICTIONS)

@@ -13,9 +13,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use retract_service::Pattern;
 use retract_sync::Node;
 
-use crate::{Core, now_ms};
+use crate::{Shell, now_ms};
 
 /// A peer with the wrong key or version dials several times a second, which would otherwise flood both logs.
 const WARN_EVERY_MS: u64 = 10_000;
@@ -134,12 +135,12 @@ fn register_counters(registry: &mut Registry, node: &Node) {
 }
 
 /// `GET /metrics`, for any valid token.
-pub async fn scrape(State(core): State<Core>, headers: HeaderMap) -> Response {
+pub async fn scrape(State(shell): State<Shell>, headers: HeaderMap) -> Response {
     let token = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-    match core.gate().verify(token.unwrap_or_default(), now_ms()) {
+    match shell.gate().verify(token.unwrap_or_default(), now_ms()) {
         Ok(_) => {
             let format = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
-            (format, core.peek(|node| core.0.metrics.render(node, core.rooms().connections()))).into_response()
+            (format, shell.peek(|node| shell.0.metrics.render(node, shell.rooms().connections()))).into_response()
         }
         Err(denied) => {
             let error = serde_json::json!({ "error": { "code": "unauthorized", "message": denied.to_string() } });
@@ -149,16 +150,18 @@ pub async fn scrape(State(core): State<Core>, headers: HeaderMap) -> Response {
 }
 
 /// Times and logs each request by its route's pattern. The path and the query may hold a user's text.
-pub async fn time_request(State(core): State<Core>, request: Request, next: Next) -> Response {
+pub async fn time_request(State(shell): State<Shell>, request: Request, next: Next) -> Response {
     let started = Instant::now();
-    let route = request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
+    let page = request.extensions().get::<MatchedPath>().cloned();
     // A client can invent methods, and each would become a series.
     let method =
         ["GET", "POST", "PUT", "DELETE"].into_iter().find(|&known| request.method() == known).unwrap_or("other");
     let response = next.run(request).await;
+    let call = response.extensions().get().map(|Pattern(path)| *path);
+    let route = call.or(page.as_ref().map(MatchedPath::as_str)).unwrap_or("other").to_owned();
     let (status, elapsed) = (response.status(), started.elapsed());
     tracing::debug!(method, route, status = status.as_u16(), ms = elapsed.as_millis() as u64, "request");
     let labels = [("method", method.to_owned()), ("route", route), ("status", status.as_str().to_owned())];
-    core.0.metrics.requests.get_or_create(&labels).observe(elapsed.as_secs_f64());
+    shell.0.metrics.requests.get_or_create(&labels).observe(elapsed.as_secs_f64());
     response
 }

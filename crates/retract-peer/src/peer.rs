@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use axum::Router;
+use retract_service::{Clock as _, Service};
 use retract_store::{Completion, Folder, Recovered, Store};
 use retract_sync::{Node, PeerId, Profile};
 use tokio::net::TcpListener;
@@ -16,14 +17,14 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use crate::access::Claims;
 use crate::clock::{Clock, random};
 use crate::disk::Disk;
-use crate::handle::{Shared, State};
 use crate::metrics::{self, Metrics};
 use crate::net::forward::Forwarder;
 use crate::net::http::HttpServer;
 use crate::net::links::{Links, laptop_id};
 use crate::net::secure::Secure;
 use crate::rhythm::Rhythm;
-use crate::{Config, Core, StartError, driver, net};
+use crate::shell::{Shared, Tokio};
+use crate::{Config, Shell, StartError, driver, net};
 
 /// The blob that keeps a server's name when its address or its machine's label changes.
 const ID_BLOB: &str = "peer-id";
@@ -65,20 +66,20 @@ impl Peer {
                 .on_thread_start(yield_to_typing)
                 .build();
             runtime.expect("the system can start a runtime").block_on(async {
-                let (core, completions) = match assemble(config, pages).await {
+                let (shell, completions) = match assemble(config, pages).await {
                     Ok(assembled) => assembled,
                     Err(error) => return drop(report.send(Err(error))),
                 };
-                report.send(Ok(core.profile().clone())).ok();
+                report.send(Ok(shell.profile().clone())).ok();
                 // As a task, the driver takes its turn after those that were ready before it.
-                let mut driver = tokio::spawn(driver::run(core.clone(), rhythm, completions));
+                let mut driver = tokio::spawn(driver::run(shell.clone(), rhythm, completions));
                 tokio::select! {
                     ended = &mut driver => std::panic::resume_unwind(ended.expect_err("it never ends").into_panic()),
                     _ = stopped => driver.abort(),
                 }
-                core.with(|node, now| node.prepare_to_stop(now));
-                core.flush();
-                core.0.disk.stop();
+                shell.with(|node, now| node.prepare_to_stop(now));
+                shell.flush();
+                shell.0.disk.stop();
                 tracing::info!("stopped");
             });
         });
@@ -127,7 +128,7 @@ pub(crate) fn yield_to_typing() {
 async fn assemble(
     config: Config,
     pages: impl FnOnce(&str, Router) -> Router,
-) -> Result<(Core, UnboundedReceiver<Vec<Completion>>), StartError> {
+) -> Result<(Shell, UnboundedReceiver<Vec<Completion>>), StartError> {
     let laptop = config.credential.laptop_token();
     let in_folder = |error| StartError::Store(config.dir.clone(), error);
     let folder = lock(&config.dir).await.map_err(in_folder)?;
@@ -154,31 +155,31 @@ async fn assemble(
     let seed = u64::from_le_bytes(random());
     let settings = retract_sync::Config { me: profile.clone(), join: config.join, seed, tuning: config.tuning };
     let node = Node::new(clock.now(), settings, recovered);
-    let gate = config.credential.gate();
-    gate.revoke_all(node.revocations());
     let (disk, completions) = Disk::start(store, folder, metrics.commits.clone());
-    let core = Core(Arc::new(Shared {
-        state: Mutex::new(State { node, waiting: Default::default() }),
+    let shared = Arc::new(Shared {
         touched: Notify::new(),
-        rooms: Default::default(),
         links: Links::new(secure.clone(), profile.id),
         forwarder: Forwarder::new(secure.clone()),
         workers: Semaphore::new(WORKERS),
         urgent_workers: Semaphore::new(WORKERS),
-        profile,
         clock,
-        gate,
         disk,
         metrics,
-    }));
+    });
+    let host = Tokio(shared.clone());
+    let shell =
+        Shell(shared, retract_service::Core::new(node, profile, config.credential.gate(), Arc::new(clock), host));
+    // The runtime would otherwise make every socket after the 128th of a round look full.
+    tokio::spawn(tokio::task::unconstrained(shell.rooms().deliver()));
 
-    let scrape = axum::routing::get(metrics::scrape).with_state(core.clone());
-    let api = crate::api::router(core.clone(), |api| pages(&core.profile().url, api).route("/metrics", scrape));
+    let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
+    let service = Service::new(shell.1.clone());
+    let api = net::api::router(service, |api| pages(&shell.profile().url, api).route("/metrics", scrape));
     if let Some(listener) = listener {
-        tokio::spawn(net::serve_peers(core.clone(), listener, secure, api.clone()));
+        tokio::spawn(net::serve_peers(shell.clone(), listener, secure, api.clone()));
     }
-    tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(core.clone(), metrics::time_request))));
-    Ok((core, completions))
+    tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request))));
+    Ok((shell, completions))
 }
 
 /// Waits a moment for a predecessor that is still on its way out.

@@ -166,7 +166,7 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
-    use crate::access::Kind;
+    use crate::access::{Kind, new_claims};
 
     #[test]
     fn a_key_file_is_private_and_never_overwritten() {
@@ -192,7 +192,7 @@ mod tests {
     fn a_laptop_checks_tokens_but_cannot_mint_them() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("laptop");
-        let (key, claims) = (ClusterKey::generate(), Claims::new("ada", Kind::Person));
+        let (key, claims) = (ClusterKey::generate(), new_claims("ada", Kind::Person));
         key.enrol_laptop(&claims).write(&path).unwrap();
         assert!(matches!(ClusterKey::load(&path), Err(KeyError::Laptop(_))));
         let gate = Credential::load(&path).unwrap().gate();

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use super::frames::{Outbox, read_frame, read_frames, write_frame};
 use super::secure::{HANDSHAKE_TIMEOUT, Purpose, Secure, Stream, refusal};
-use crate::Core;
+use crate::Shell;
 use crate::access::{Claims, Gate, Revocation};
 use crate::clock::{now_ms, random};
 
@@ -140,41 +140,41 @@ impl Links {
 }
 
 /// Makes one attempt, and then carries the link for as long as it lasts.
-pub async fn dial(core: Core, address: String) {
-    let links = &core.0.links;
+pub async fn dial(shell: Shell, address: String) {
+    let links = &shell.0.links;
     let greeted = async {
-        let mut stream = links.secure.dial(&address, Purpose::Replication, core.peek(|node| node.is_ready())).await?;
+        let mut stream = links.secure.dial(&address, Purpose::Replication, shell.peek(|node| node.is_ready())).await?;
         links.greet(&mut stream, None, true).await.map(|link| (stream, link))
     };
     match Box::pin(greeted).await {
-        Ok((stream, link)) => carry(&core, stream, link, Some(&address)).await,
+        Ok((stream, link)) => carry(&shell, stream, link, Some(&address)).await,
         Err(error) => {
-            core.0.metrics.note_failed_handshake(&address, &error);
-            core.with(|node, now| node.handle_dial_failed(now, &address));
+            shell.0.metrics.note_failed_handshake(&address, &error);
+            shell.with(|node, now| node.handle_dial_failed(now, &address));
         }
     }
 }
 
-pub async fn answer(core: &Core, mut stream: Stream, laptop: Option<Arc<Claims>>) -> io::Result<()> {
-    let link = core.0.links.greet(&mut stream, laptop, false).await?;
-    carry(core, stream, link, None).await;
+pub async fn answer(shell: &Shell, mut stream: Stream, laptop: Option<Arc<Claims>>) -> io::Result<()> {
+    let link = shell.0.links.greet(&mut stream, laptop, false).await?;
+    carry(shell, stream, link, None).await;
     Ok(())
 }
 
-async fn carry(core: &Core, stream: Stream, link: Link, dialled: Option<&str>) {
+async fn carry(shell: &Shell, stream: Stream, link: Link, dialled: Option<&str>) {
     let (peer, link) = (link.peer, Arc::new(link));
     let credential = link.laptop.as_ref().map_or(Credential::Server, |claims| Credential::Laptop {
         owner: claims.author.clone(),
         id: Revocation::Id(claims.id.clone()).to_string(),
     });
     // Actions that are still waiting were meant for the link as it was, and a `Close` among them must not hit this one.
-    core.flush();
-    let adopted = core.0.links.adopt(&link);
-    core.with(|node, now| node.handle_link_up(now, peer, credential, dialled));
+    shell.flush();
+    let adopted = shell.0.links.adopt(&link);
+    shell.with(|node, now| node.handle_link_up(now, peer, credential, dialled));
     if !adopted {
         return;
     }
-    let bad_frames = || core.peek(|node| node.counters().bad_frames);
+    let bad_frames = || shell.peek(|node| node.counters().bad_frames);
     let bad_before = bad_frames();
     tracing::debug!(%peer, dialled, laptop = link.laptop.is_some(), "link up");
     let (reader, writer) = tokio::io::split(stream);
@@ -182,15 +182,15 @@ async fn carry(core: &Core, stream: Stream, link: Link, dialled: Option<&str>) {
         biased;
         () = link.closing.notified() => Ok(()),
         ended = link.outbox.drain_into(writer) => ended,
-        ended = read_frames(reader, |frame| core.with(|node, now| node.handle_message(now, peer, frame))) => ended,
+        ended = read_frames(reader, |frame| shell.with(|node, now| node.handle_message(now, peer, frame))) => ended,
     };
     if link.since.elapsed() >= CROSSING {
         let reason = ended.err().map_or("closed here".to_owned(), |error| error.to_string());
         tracing::info!(%peer, reason, "link down");
-    } else if bad_frames() > bad_before && core.0.metrics.may_warn() {
+    } else if bad_frames() > bad_before && shell.0.metrics.may_warn() {
         tracing::warn!(%peer, "a peer's messages cannot be understood; do both run the same version?");
     }
-    if core.0.links.retire(&link) {
-        core.with(|node, now| node.handle_link_down(now, peer));
+    if shell.0.links.retire(&link) {
+        shell.with(|node, now| node.handle_link_down(now, peer));
     }
 }

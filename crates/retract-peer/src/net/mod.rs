@@ -1,35 +1,38 @@
 //! Everything that touches a socket.
 
+pub mod api;
 pub mod forward;
 mod frames;
+mod headers;
 pub mod http;
 pub mod links;
 pub mod listen;
 pub mod secure;
+pub mod socket;
 
 use axum::Router;
 use tokio::net::TcpListener;
 
-use crate::{Core, now_ms};
+use crate::{Shell, now_ms};
 use secure::{Admitted, Purpose, Secure};
 
 /// Connections to the peers' port that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1_024;
 
 /// Answers other peers: their replication links, and the requests that they pass on to `api`.
-pub async fn serve_peers(core: Core, listener: TcpListener, secure: Secure, api: Router) {
+pub async fn serve_peers(shell: Shell, listener: TcpListener, secure: Secure, api: Router) {
     listen::accept_each(listener, MAX_HANDSHAKES, |socket, permit| {
-        let (core, secure, api) = (core.clone(), secure.clone(), api.clone());
+        let (shell, secure, api) = (shell.clone(), secure.clone(), api.clone());
         async move {
             let from = socket.peer_addr().map(|address| address.to_string()).unwrap_or_default();
-            let accepted = Box::pin(secure.accept(socket, core.gate())).await;
+            let accepted = Box::pin(secure.accept(socket, shell.gate())).await;
             drop(permit);
             let served = match accepted {
                 Ok(Admitted { stream, purpose: Purpose::Replication, laptop }) => {
-                    Box::pin(links::answer(&core, stream, laptop)).await
+                    Box::pin(links::answer(&shell, stream, laptop)).await
                 }
                 Ok(Admitted { stream, purpose: Purpose::Forwarding, laptop }) => {
-                    let gate = core.clone();
+                    let gate = shell.clone();
                     let welcome =
                         move || laptop.as_ref().is_none_or(|claims| gate.gate().recheck(claims, now_ms()).is_ok());
                     Box::pin(forward::serve(stream, api, welcome)).await;
@@ -38,7 +41,7 @@ pub async fn serve_peers(core: Core, listener: TcpListener, secure: Secure, api:
                 Err(error) => Err(error),
             };
             if let Err(error) = served {
-                core.0.metrics.note_failed_handshake(&from, &error);
+                shell.0.metrics.note_failed_handshake(&from, &error);
             }
         }
     })

@@ -120,7 +120,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::access::{ClusterKey, Kind, Revocation};
+    use crate::access::{ClusterKey, Kind, Revocation, new_claims};
 
     fn server(key: &ClusterKey) -> Secure {
         Secure::new(&Credential::Cluster(key.clone())).unwrap()
@@ -182,10 +182,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_laptop_passes_only_as_itself_only_when_dialling_and_only_until_revoked() {
-        let (key, claims) = (ClusterKey::generate(), Claims::new("ada", Kind::Person));
+        let (key, claims) = (ClusterKey::generate(), new_claims("ada", Kind::Person));
         let (ada, server, gate) = (laptop(&key, &claims), server(&key), key.gate());
         assert_eq!(meet(&ada, &server, &gate).await, (true, Ok(Some("ada".to_owned()))));
-        for token in [String::new(), key.sign(&Claims::new("bo", Kind::Person))] {
+        for token in [String::new(), key.sign(&new_claims("bo", Kind::Person))] {
             assert_eq!(meet(&Secure { token: token.into(), ..ada.clone() }, &server, &gate).await.1, REFUSED);
         }
         assert!(!meet(&server, &ada, &gate).await.0);

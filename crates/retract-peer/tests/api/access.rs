@@ -1,6 +1,6 @@
 //! Who may do what. The sweeps over routes take them from the spec, so a new route is covered without being listed.
 
-use retract_peer::access::{Claims, ClusterKey, Kind};
+use retract_peer::access::{Claims, ClusterKey, Kind, new_claims};
 use retract_peer::now_ms;
 use serde_json::{Value, json};
 
@@ -57,8 +57,8 @@ fn nothing_but_health_is_served_without_a_good_token() {
     let cluster = Cluster::start(4);
     let doc = cluster.document(CONTRACT);
     let (calls, outsider) = (calls(&cluster, &doc), cluster.holders(&doc).1[0]);
-    let foreign = ClusterKey::generate().sign(&Claims::new("ada", Kind::Admin));
-    let expired = cluster.claiming(0, &Claims { expires_ms: now_ms() - 1, ..Claims::new("ada", Kind::Admin) }).token;
+    let foreign = ClusterKey::generate().sign(&new_claims("ada", Kind::Admin));
+    let expired = cluster.claiming(0, &Claims { expires_ms: now_ms() - 1, ..new_claims("ada", Kind::Admin) }).token;
     for token in ["", "nonsense", &foreign, &expired] {
         let client = cluster.bearing(outsider, token);
         calls.iter().for_each(|each| drop(call(&client, each).refused(401, "unauthorized")));
@@ -99,7 +99,7 @@ fn a_read_only_token_changes_nothing() {
     let cluster = Cluster::start(3);
     let doc = cluster.document(CONTRACT);
     let calls = calls(&cluster, &doc);
-    let reader = cluster.claiming(0, &Claims { read_only: true, ..Claims::new("drafter", Kind::Admin) });
+    let reader = cluster.claiming(0, &Claims { read_only: true, ..new_claims("drafter", Kind::Admin) });
     let before = reader.version(&doc);
     calls
         .iter()
@@ -120,7 +120,7 @@ fn a_token_for_given_documents_reaches_no_other() {
     let cluster = Cluster::start(3);
     let (own, other) = (cluster.document(CONTRACT), cluster.document(CONTRACT));
     let (calls, id) = (calls(&cluster, &other), own.rsplit('/').next().unwrap());
-    let agent = cluster.claiming(1, &Claims { docs: Some(vec![id.to_owned()]), ..Claims::new("drafter", Kind::Agent) });
+    let agent = cluster.claiming(1, &Claims { docs: Some(vec![id.to_owned()]), ..new_claims("drafter", Kind::Agent) });
     calls
         .iter()
         .filter(|(_, path, _)| path.starts_with(&other))
@@ -167,7 +167,7 @@ fn an_open_socket_ends_when_its_bearer_loses_access() {
         (0..3).all(|peer| cluster.bearing(peer, &ada.token).get(&doc).code == 401).then_some(())
     });
 
-    let brief = cluster.claiming(0, &Claims { expires_ms: now_ms() + 3_000, ..Claims::new("cy", Kind::Person) });
+    let brief = cluster.claiming(0, &Claims { expires_ms: now_ms() + 3_000, ..new_claims("cy", Kind::Person) });
     assert_thrown_out(&mut brief.live(&doc), "unauthorized");
 
     admin.post(&format!("{doc}/share"), json!({"authors": []})).ok();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use retract_peer::access::{Claims, ClusterKey, Credential, Kind};
+use retract_peer::access::{Claims, ClusterKey, Credential, Kind, new_claims};
 use retract_peer::{Config, Peer};
 use serde_json::{Value, json};
 use tungstenite::{Message, WebSocket};
@@ -63,15 +63,15 @@ impl Cluster {
     }
 
     pub fn person(&self, peer: usize, author: &str) -> Client {
-        self.claiming(peer, &Claims::new(author, Kind::Person))
+        self.claiming(peer, &new_claims(author, Kind::Person))
     }
 
     pub fn agent(&self, peer: usize) -> Client {
-        self.claiming(peer, &Claims::new("drafter", Kind::Agent))
+        self.claiming(peer, &new_claims("drafter", Kind::Agent))
     }
 
     pub fn admin(&self, peer: usize) -> Client {
-        self.claiming(peer, &Claims::new("operator", Kind::Admin))
+        self.claiming(peer, &new_claims("operator", Kind::Admin))
     }
 
     pub fn claiming(&self, peer: usize, claims: &Claims) -> Client {

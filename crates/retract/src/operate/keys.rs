@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use retract_peer::access::{Claims, ClusterKey, Kind};
+use retract_peer::access::{Claims, ClusterKey, Kind, new_claims};
 
 const MAX_NAME_CHARS: usize = 100;
 
@@ -20,7 +20,7 @@ pub fn init(path: &Path) -> Result<()> {
 
 /// A token with no limits and the usual lifetime.
 pub fn mint(key_file: &Path, author: &str, kind: Kind) -> Result<String> {
-    Ok(ClusterKey::load(key_file)?.sign(&Claims::new(author, kind)))
+    Ok(ClusterKey::load(key_file)?.sign(&new_claims(author, kind)))
 }
 
 /// The author that a local cluster takes its user for.
@@ -46,7 +46,7 @@ impl Grant {
     fn claims(&self, kind: Kind) -> Result<Claims> {
         let century = Duration::from_secs(100 * 366 * 24 * 3_600);
         ensure!(!self.expires.is_zero() && self.expires <= century, "--expires must be above zero and at most 100y");
-        let claims = Claims::new(&self.author, kind);
+        let claims = new_claims(&self.author, kind);
         Ok(Claims { expires_ms: claims.issued_ms + self.expires.as_millis() as u64, ..claims })
     }
 

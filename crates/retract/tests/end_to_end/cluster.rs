@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use retract_client::{Client, Doc, api};
-use retract_peer::access::{Claims, ClusterKey, Kind};
+use retract_peer::access::{ClusterKey, Kind, new_claims};
 use tempfile::TempDir;
 
 use crate::relay::Relay;
@@ -192,7 +192,7 @@ impl Cluster {
             "agent" => Kind::Agent,
             _ => Kind::Person,
         };
-        ClusterKey::load(&self.key()).unwrap().sign(&Claims::new(author, kind))
+        ClusterKey::load(&self.key()).unwrap().sign(&new_claims(author, kind))
     }
 
     /// A client as users have it, which starts at this peer.

@@ -20,6 +20,7 @@ use hyper::client::conn::http2::SendRequest;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use retract_api::{Code, ErrorReply};
+use retract_service::{ForwardError, Forwarded, Repeat};
 use tokio::sync::OnceCell;
 use tower::ServiceExt;
 
@@ -42,28 +43,6 @@ const IDLE_FOR: Duration = Duration::from_secs(60);
 const STREAM_WINDOW: u32 = 256 << 10;
 const CONNECTION_WINDOW: u32 = 1 << 30;
 const MAX_STREAMS: u32 = 4_096;
-
-/// An extension on a request that another peer passed on. It must not be passed on again.
-#[derive(Clone, Copy, Debug)]
-pub struct Forwarded;
-
-/// Whether a request may go to a second peer when the first one dies without answering.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Repeat {
-    /// A read, or a write that takes effect once wherever it is repeated.
-    Safe,
-    Never,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ForwardError {
-    #[error("no peer that holds this document can be reached")]
-    Unreachable,
-    #[error(
-        "the peer that holds this document failed or stopped answering, and the write may or may not have taken effect"
-    )]
-    OutcomeUnknown,
-}
 
 pub struct Forwarder {
     secure: Secure,

@@ -1,0 +1,142 @@
+//! What a running peer has around its service, and lends to it: links, disk, threads and tasks.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use axum::http::Request;
+use axum::http::request::Parts;
+use bytes::Bytes;
+use retract_service::live::Socket;
+use retract_service::{Core, Failure, ForwardError, Host, Repeat, Response, Task};
+use retract_sync::{Action, Job, Node, PeerId};
+use tokio::sync::{Notify, Semaphore};
+
+use crate::clock::{Clock, random};
+use crate::disk::Disk;
+use crate::metrics::Metrics;
+use crate::net::api::payload;
+use crate::net::forward::Forwarder;
+use crate::net::links::{self, Links};
+use crate::net::socket;
+
+/// Cheap to clone. The [`Core`]'s methods can be called on it.
+#[derive(Clone)]
+pub struct Shell(pub Arc<Shared>, pub Core);
+
+pub struct Shared {
+    /// Tells the driver that the node may have actions, or an earlier deadline.
+    pub touched: Notify,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub links: Links,
+    pub forwarder: Forwarder,
+    pub workers: Semaphore,
+    pub urgent_workers: Semaphore,
+    pub metrics: Metrics,
+}
+
+impl Deref for Shell {
+    type Target = Core;
+
+    fn deref(&self) -> &Core {
+        &self.1
+    }
+}
+
+impl Shell {
+    /// Runs a job on a thread that yields the processor to typing, unless it is urgent. A few run at a time.
+    async fn work(self, job: Job) {
+        let result = if job.is_urgent() {
+            let _turn = self.0.urgent_workers.acquire().await;
+            // A worker that has lowered its priority cannot get it back.
+            let thread = std::thread::Builder::new().name("urgent".into()).spawn(|| job.run());
+            let thread = thread.expect("the system can start a thread");
+            on_worker(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
+        } else {
+            let _turn = self.0.workers.acquire().await;
+            on_worker(|| job.run()).await
+        };
+        self.with(|node, now| node.handle_job(now, result));
+    }
+}
+
+pub struct Tokio(pub Arc<Shared>);
+
+impl Host for Tokio {
+    fn touch(&self) {
+        self.0.touched.notify_one();
+    }
+
+    fn perform(&self, core: &Core, node: &Node, action: Action) {
+        let shell = || Shell(self.0.clone(), core.clone());
+        match action {
+            Action::Send { peer, bytes } => self.0.links.send(peer, &bytes),
+            Action::Dial { address } => drop(tokio::spawn(links::dial(shell(), address))),
+            Action::Close { peer } => {
+                self.0.links.close(peer);
+                if let Some(member) = node.member(peer) {
+                    self.0.forwarder.suspect(&member.profile.address);
+                }
+            }
+            Action::Work(job) => drop(tokio::spawn(shell().work(job))),
+            Action::Revoked => self.0.links.expel_laptops(core.gate()),
+            _ => unreachable!("the service carries out the other actions"),
+        }
+    }
+
+    fn submit(&self, requests: Vec<retract_store::Request>) {
+        self.0.disk.submit(requests);
+    }
+
+    fn spawn(&self, task: Task) {
+        tokio::spawn(task);
+    }
+
+    fn yield_now(&self) -> Task {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn off_loop(&self, work: Box<dyn FnOnce() + Send>) -> Task {
+        Box::pin(on_worker(work))
+    }
+
+    fn random(&self) -> [u8; 16] {
+        random()
+    }
+
+    fn forward(
+        &self,
+        core: &Core,
+        peers: &[PeerId],
+        request: Request<Bytes>,
+        repeat: Repeat,
+    ) -> Task<Result<Response, ForwardError>> {
+        let addresses: Vec<String> = core.peek(|node| {
+            let servers = peers.iter().filter_map(|&peer| node.member(peer)).filter(|member| !member.is_laptop());
+            servers.map(|member| member.profile.address.clone()).collect()
+        });
+        let shared = self.0.clone();
+        Box::pin(async move {
+            let result = shared.forwarder.forward(&addresses, request, repeat).await;
+            shared.metrics.count_forward(result.is_ok());
+            result.map(|response| response.map(payload))
+        })
+    }
+
+    fn accept(&self, core: &Core, request: &Parts) -> Result<(Response, Task<Option<Socket>>), Failure> {
+        let ((upgrade, accepted), core) = (socket::accept(request)?, core.clone());
+        Ok((
+            accepted.map(payload),
+            Box::pin(async move { Some(socket::open(upgrade.await.ok()?, core.rooms()).await) }),
+        ))
+    }
+}
+
+async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // Cancelled, so the runtime is stopping and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

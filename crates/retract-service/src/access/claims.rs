@@ -1,0 +1,130 @@
+//! What a token says about its bearer.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use retract_text::AuthorKind;
+use serde::{Deserialize, Serialize};
+
+use super::Denied;
+
+/// Starts every token, and carries the format's version.
+const PREFIX: &str = "rt1.";
+
+/// How long a token lasts unless its issuer says otherwise: 90 days.
+const DEFAULT_LIFE_MS: u64 = 90 * 24 * 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Person,
+    Agent,
+    /// May also read restricted documents and operate the cluster.
+    Admin,
+}
+
+impl From<Kind> for AuthorKind {
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::Person => Self::Person,
+            Kind::Agent => Self::Agent,
+            Kind::Admin => Self::Admin,
+        }
+    }
+}
+
+/// The signed content of a token. A field that this version does not know might be a limit, so it voids the token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claims {
+    /// Names this token in logs and revocations: 16 hex digits.
+    pub id: String,
+    pub author: String,
+    pub kind: Kind,
+    pub issued_ms: u64,
+    pub expires_ms: u64,
+    /// The only documents that the bearer may touch, by their full IDs. `None` sets no such limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub docs: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub read_only: bool,
+}
+
+impl Claims {
+    /// Claims with no limits, good for 90 days. `id` must be random.
+    pub fn issue(author: &str, kind: Kind, issued_ms: u64, id: u64) -> Self {
+        Self {
+            id: format!("{id:016x}"),
+            author: author.to_owned(),
+            kind,
+            issued_ms,
+            expires_ms: issued_ms + DEFAULT_LIFE_MS,
+            docs: None,
+            read_only: false,
+        }
+    }
+
+    /// Whether the token's own list of documents lets this one through. The document may still be restricted.
+    pub fn covers(&self, doc: &str) -> bool {
+        self.docs.as_ref().is_none_or(|docs| docs.iter().any(|listed| listed == doc))
+    }
+
+    /// Reads a token's claims without checking its signature, to name it in a revocation.
+    pub fn unverified(token: &str) -> Result<Self, Denied> {
+        Self::from_signed_part(split(token)?.0)
+    }
+
+    pub(super) fn from_signed_part(signed: &str) -> Result<Self, Denied> {
+        let json = signed.strip_prefix(PREFIX).and_then(|body| URL_SAFE_NO_PAD.decode(body).ok());
+        json.and_then(|json| serde_json::from_slice(&json).ok()).ok_or(Denied::Malformed)
+    }
+
+    /// `rt1.CLAIMS.SIGNATURE`, where the signature covers all that precedes its dot.
+    pub fn to_token(&self, key: &ring::signature::Ed25519KeyPair) -> String {
+        let json = serde_json::to_vec(self).expect("claims are plain data");
+        let signed = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(json));
+        format!("{signed}.{}", URL_SAFE_NO_PAD.encode(key.sign(signed.as_bytes())))
+    }
+}
+
+/// A token's signed part and its signature.
+pub(super) fn split(token: &str) -> Result<(&str, Vec<u8>), Denied> {
+    let (signed, signature) = token.rsplit_once('.').filter(|_| token.starts_with(PREFIX)).ok_or(Denied::Malformed)?;
+    Ok((signed, URL_SAFE_NO_PAD.decode(signature).map_err(|_| Denied::Malformed)?))
+}
+
+/// Withdraws tokens and laptop credentials for good. Peers spread and store it in its printed form.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Revocation {
+    /// The one with this [`Claims::id`].
+    Id(String),
+    /// All of an author's that were issued up to a time, for when nobody knows their IDs.
+    Author { author: String, until_ms: u64 },
+}
+
+impl fmt::Display for Revocation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Id(id) => write!(f, "id:{id}"),
+            Self::Author { author, until_ms } => write!(f, "author:{until_ms}:{author}"),
+        }
+    }
+}
+
+impl FromStr for Revocation {
+    type Err = Denied;
+
+    fn from_str(text: &str) -> Result<Self, Denied> {
+        let parse = || match text.split_once(':')? {
+            ("id", id) => Some(Self::Id(id.to_owned())),
+            ("author", rest) => {
+                let (until_ms, author) = rest.split_once(':')?;
+                Some(Self::Author { author: author.to_owned(), until_ms: until_ms.parse().ok()? })
+            }
+            _ => None,
+        };
+        parse().ok_or(Denied::Malformed)
+    }
+}

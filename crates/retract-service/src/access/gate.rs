@@ -1,0 +1,103 @@
+//! Checks tokens: the signature once, expiry and revocation every time.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ring::signature::{ED25519, UnparsedPublicKey};
+
+use super::claims::split;
+use super::{Claims, Revocation};
+
+/// Above the number of authors that one peer serves. A full cache is emptied, which costs each a new check.
+const CACHE_ENTRIES: usize = 16_384;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denied {
+    #[error("this is not a Retract token")]
+    Malformed,
+    #[error("this token was not issued by this cluster")]
+    Foreign,
+    #[error("this token has expired")]
+    Expired,
+    #[error("this token has been revoked")]
+    Revoked,
+}
+
+/// Holds only the public half of the signing key, so a laptop can check tokens that it could never mint.
+pub struct Gate {
+    public_key: UnparsedPublicKey<[u8; 32]>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By the hash of the token, so that neither memory nor the time of a look-up gives a token away.
+    verified: HashMap<blake3::Hash, Arc<Claims>>,
+    revoked_ids: HashSet<String>,
+    revoked_authors: HashMap<String, u64>,
+}
+
+impl Gate {
+    pub fn new(public_key: [u8; 32]) -> Self {
+        Self { public_key: UnparsedPublicKey::new(&ED25519, public_key), state: Mutex::default() }
+    }
+
+    /// The claims of a token that is good at `now_ms`.
+    pub fn verify(&self, token: &str, now_ms: u64) -> Result<Arc<Claims>, Denied> {
+        let name = blake3::hash(token.as_bytes());
+        let cached = self.state().verified.get(&name).cloned();
+        let claims = match cached {
+            Some(claims) => claims,
+            None => {
+                let claims = Arc::new(self.check_signature(token)?);
+                let mut state = self.state();
+                if state.verified.len() >= CACHE_ENTRIES {
+                    state.verified.clear();
+                }
+                state.verified.insert(name, claims.clone());
+                claims
+            }
+        };
+        self.recheck(&claims, now_ms).map(|()| claims)
+    }
+
+    /// Whether claims that were verified earlier still hold. Live connections ask this as they go.
+    pub fn recheck(&self, claims: &Claims, now_ms: u64) -> Result<(), Denied> {
+        let state = self.state();
+        let author_revoked = state.revoked_authors.get(&claims.author).is_some_and(|&until| claims.issued_ms <= until);
+        if author_revoked || state.revoked_ids.contains(&claims.id) {
+            Err(Denied::Revoked)
+        } else if now_ms >= claims.expires_ms {
+            Err(Denied::Expired)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes effect on this peer alone. The roster is what spreads and stores a revocation.
+    pub fn revoke(&self, revocation: Revocation) {
+        let mut state = self.state();
+        match revocation {
+            Revocation::Id(id) => drop(state.revoked_ids.insert(id)),
+            Revocation::Author { author, until_ms } => {
+                let until = state.revoked_authors.entry(author).or_default();
+                *until = until_ms.max(*until);
+            }
+        }
+    }
+
+    /// Takes over the roster's revocations, in their printed form.
+    pub(crate) fn revoke_all<'a>(&self, printed: impl Iterator<Item = &'a str>) {
+        printed.filter_map(|text| text.parse().ok()).for_each(|revocation| self.revoke(revocation));
+    }
+
+    fn check_signature(&self, token: &str) -> Result<Claims, Denied> {
+        let (signed, signature) = split(token)?;
+        self.public_key.verify(signed.as_bytes(), &signature).map_err(|_| Denied::Foreign)?;
+        Claims::from_signed_part(signed)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}

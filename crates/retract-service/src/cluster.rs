@@ -1,0 +1,188 @@
+//! The caller, the cluster's state, and what an operator does to it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use retract_api::{
+    ClusterStatus, Code, DocAtRisk, Drain, Draining, Health, Me, PeerStatus, Pins, Read, Revoke, Revoked,
+};
+use retract_sync::{DocId, MIN_REPLICAS, Member, MemberState, Need, Node, Outcome, PeerId, Query, Status, Survey};
+
+use super::extract::{Body, Caller, Name, Reply, check_name, parse_doc, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::{Handle, written};
+use super::{Api, views};
+use crate::access::{Claims, Revocation};
+
+/// How long a question to the whole cluster waits for a silent peer.
+const SURVEY_WAIT_MS: u64 = 2_000;
+/// Each peer answers such a question, so its asker pays by the size of the cluster.
+const SURVEY_COST_PER_PEER: Duration = Duration::from_micros(200);
+/// An edit that has waited this long for a second machine is at risk, rather than merely on its way.
+const UNSAVED_TOO_LONG_MS: u64 = 1_000;
+const MAX_AT_RISK: usize = 100;
+
+pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
+    Reply::ok(api.core.peek(|node| Health { ready: node.is_ready(), peers: node.members().count() as u32 }))
+}
+
+pub(super) async fn me(api: Api, Caller(claims): Caller) -> Result<Reply<Me>> {
+    let profile = api.core.profile().clone();
+    Reply::ok(Me {
+        author: claims.author.clone(),
+        kind: views::author_kind(claims.kind.into()),
+        token_id: claims.id.clone(),
+        expires_ms: Some(claims.expires_ms),
+        read_only: claims.read_only,
+        docs: claims.docs.clone(),
+        peer: profile.name,
+        machine: profile.machine,
+    })
+}
+
+pub(super) fn charge_survey(api: &Api, caller: &Caller) {
+    api.pace.account(caller).pay(SURVEY_COST_PER_PEER * api.core.peek(|node| node.members().count() as u32));
+}
+
+pub(super) async fn survey(api: &Api, caller: &Caller, query: Query) -> Result<Survey> {
+    charge_survey(api, caller);
+    match api.core.request(Need::Survey(query), SURVEY_WAIT_MS).await? {
+        Outcome::Surveyed(survey) => Ok(*survey),
+        other => unreachable!("a survey ended in {other:?}"),
+    }
+}
+
+pub(super) fn peer_names(api: &Api, peers: &[PeerId]) -> Vec<String> {
+    api.core.peek(|node| peers.iter().filter_map(|&peer| Some(node.member(peer)?.profile.name.clone())).collect())
+}
+
+pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStatus>> {
+    caller.require_unlimited()?;
+    let Survey { statuses, .. } = survey(&api, &caller, Query::Status).await?;
+    let by_peer: HashMap<PeerId, &Status> = statuses.iter().map(|status| (status.peer, status)).collect();
+    let (mut peers, at_risk): (Vec<_>, _) = api.core.peek(|node| {
+        let stuck = statuses.iter().flat_map(|status| &status.unsaved_examples);
+        let stuck: BTreeSet<DocId> = stuck.filter(|(_, ms)| *ms >= UNSAVED_TOO_LONG_MS).map(|(doc, _)| *doc).collect();
+        let short: BTreeSet<DocId> = statuses.iter().flat_map(|status| &status.short_examples).copied().collect();
+        let describe = |&doc| at_risk(node, &caller, doc, stuck.contains(&doc), &by_peer);
+        let at_risk = stuck.iter().chain(short.difference(&stuck)).filter_map(describe).take(MAX_AT_RISK).collect();
+        (node.members().map(|member| peer_status(member, by_peer.get(&member.id()).copied())).collect(), at_risk)
+    });
+    peers.sort_by(|a: &PeerStatus, b| (&a.machine, &a.peer).cmp(&(&b.machine, &b.peer)));
+    let is_well = |status: &Status| {
+        status.disk_failure.is_none() && status.damaged == 0 && status.oldest_unsaved_ms < UNSAVED_TOO_LONG_MS
+    };
+    let short_of_copies = peers.iter().map(|peer| peer.short_of_copies).sum();
+    Reply::ok(ClusterStatus {
+        safe: short_of_copies == 0 && statuses.iter().all(is_well) && peers.iter().all(|peer| peer.up || peer.laptop),
+        documents: statuses.iter().map(|status| status.first_home_of).sum(),
+        unsaved: peers.iter().map(|peer| peer.unsaved).sum(),
+        short_of_copies,
+        peers,
+        at_risk,
+    })
+}
+
+fn peer_status(member: &Member, status: Option<&Status>) -> PeerStatus {
+    let profile = member.profile.clone();
+    let figure = |of: fn(&Status) -> u64| status.map_or(0, of);
+    PeerStatus {
+        peer: profile.name,
+        machine: profile.machine,
+        office: profile.office,
+        url: profile.url,
+        up: status.is_some(),
+        draining: member.state == MemberState::Draining,
+        laptop: member.is_laptop(),
+        documents: figure(|status| status.documents),
+        unsaved: figure(|status| status.unsaved_changes),
+        short_of_copies: figure(|status| status.short_of_copies),
+        lag_ms: figure(|status| status.lag_ms.max(status.oldest_unsaved_ms)),
+        damaged: figure(|status| status.damaged),
+        disk_failure: status.and_then(|status| status.disk_failure.clone()),
+    }
+}
+
+/// Only a copy here tells a document's title and who may read it. An admin is shown the others by ID.
+fn at_risk(
+    node: &Node,
+    caller: &Caller,
+    doc: DocId,
+    unsaved: bool,
+    answered: &HashMap<PeerId, &Status>,
+) -> Option<DocAtRisk> {
+    let summary = node.summary(doc);
+    summary.map_or(caller.is_admin(), |summary| caller.may_read(doc, summary)).then(|| DocAtRisk {
+        id: doc.to_string(),
+        title: summary.map_or_else(String::new, |summary| summary.title.clone()),
+        copies: node.replicas(doc).iter().filter(|replica| answered.contains_key(&replica.peer)).count() as u32,
+        wanted: summary.map_or(MIN_REPLICAS as u32, |summary| summary.replicas.into()),
+        unsaved,
+    })
+}
+
+pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) -> Result<Reply<Draining>> {
+    caller.require_admin()?;
+    let peers = api.core.with(|node, now| {
+        let on_machine = node.members().filter(|member| member.profile.machine == request.machine);
+        let peers: Vec<_> = on_machine.map(|member| (member.id(), member.profile.name.clone())).collect();
+        peers.into_iter().map(|(peer, name)| node.drain(now, peer).map(|()| name)).collect::<Result<Vec<_>, _>>()
+    })?;
+    if peers.is_empty() {
+        return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));
+    }
+    Reply::ok(Draining { peers })
+}
+
+pub(super) async fn revoke(api: Api, caller: Caller, Body(request): Body<Revoke>) -> Result<Reply<Revoked>> {
+    caller.require_admin()?;
+    let revocation = match (request.token.trim(), request.author) {
+        ("", Some(author)) => {
+            check_name("author", &author)?;
+            Revocation::Author { author, until_ms: api.core.now().unix_ms }
+        }
+        (id, None) if id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
+            Revocation::Id(id.to_ascii_lowercase())
+        }
+        (token, None) => Revocation::Id(
+            Claims::unverified(token)
+                .map_err(|_| Failure::bad("`token` must be a token or its ID of 16 hex digits"))?
+                .id,
+        ),
+        _ => return Err(Failure::bad("give `token` or `author`, not both")),
+    };
+
+    let token_id = if let Revocation::Id(id) = &revocation { id.clone() } else { String::new() };
+    api.core.revoke(revocation).await?;
+    Reply::ok(Revoked { token_id })
+}
+
+pub(super) async fn pins(api: Api, caller: Caller) -> Result<Reply<Pins>> {
+    Reply::ok(api.core.peek(|node| {
+        let pinned = node
+            .summaries()
+            .filter(|(doc, summary)| summary.pins.contains(&node.id()) && caller.may_read(*doc, summary));
+        Pins { docs: pinned.map(|(doc, _)| doc.to_string()).collect() }
+    }))
+}
+
+pub(super) async fn pin(api: Api, caller: Caller, name: Name) -> Result<Reply<Pins>> {
+    set_pin(api, caller, &name, true).await
+}
+
+pub(super) async fn unpin(api: Api, caller: Caller, name: Name) -> Result<Reply<Pins>> {
+    set_pin(api, caller, &name, false).await
+}
+
+async fn set_pin(api: Api, caller: Caller, name: &Name, pinned: bool) -> Result<Reply<Pins>> {
+    caller.require_writer()?;
+    let doc = parse_doc(&name.0)?;
+    if api.core.profile().owner.is_none() {
+        return Err(Failure::new(Code::Conflict, "only a laptop pins documents, and this peer is a server"));
+    }
+    let handle = Handle::open(api.clone(), caller.clone(), doc, &Read { stale: !pinned, ..Read::default() }).await?;
+    let change = written(handle.request(Need::Pin { doc, pinned }, wait_ms(None)).await?);
+    let saved = handle.saved(change, wait_ms(None)).await?;
+    let Reply(_, pins) = pins(api, caller).await?;
+    Reply::written(saved, pins)
+}

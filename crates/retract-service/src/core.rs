@@ -1,0 +1,173 @@
+//! The handle through which everything in a peer reaches its [`Node`].
+//!
+//! All callers run on the peer's one event-loop thread, so the lock is never contended and a call costs no hop. What
+//! a call leaves for the outside world is carried out by the next flush, after the other tasks that were ready.
+//! So the edits of one turn of the loop share a frame per neighbour and one fsync, with no timer to wait for.
+
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use futures_util::future::{Either, select};
+use retract_sync::{Action, Error, Need, Node, Outcome, Profile, Ticket, Time};
+use rustc_hash::FxHashMap;
+
+use crate::access::{Gate, Revocation};
+use crate::host::{Clock, Host};
+use crate::live::Rooms;
+
+const STORE_WITHIN: Duration = Duration::from_secs(5);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Core(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    rooms: Rooms,
+    profile: Profile,
+    gate: Gate,
+    clock: Arc<dyn Clock>,
+    host: Box<dyn Host>,
+}
+
+struct State {
+    node: Node,
+    waiting: FxHashMap<Ticket, oneshot::Sender<Result<Outcome, Error>>>,
+}
+
+/// The answer to a [`Core::request`]. Dropping it does not withdraw the request.
+pub struct Pending(oneshot::Receiver<Result<Outcome, Error>>);
+
+impl Future for Pending {
+    type Output = Result<Outcome, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map(|answer| answer.unwrap_or(Err(Error::Busy("it is stopping"))))
+    }
+}
+
+impl Core {
+    pub fn new(node: Node, profile: Profile, gate: Gate, clock: Arc<dyn Clock>, host: impl Host + 'static) -> Self {
+        gate.revoke_all(node.revocations());
+        let state = Mutex::new(State { node, waiting: FxHashMap::default() });
+        Self(Arc::new(Shared { state, rooms: Rooms::new(&clock), profile, gate, clock, host: Box::new(host) }))
+    }
+
+    /// Calls the node. `call` must be quick, and must not use this handle.
+    pub fn with<T>(&self, call: impl FnOnce(&mut Node, Time) -> T) -> T {
+        let result = self.drive(call);
+        self.0.host.touch();
+        result
+    }
+
+    /// As [`Core::with`], for the host's own loop, which flushes afterwards without being told.
+    pub fn drive<T>(&self, call: impl FnOnce(&mut Node, Time) -> T) -> T {
+        call(&mut self.state().node, self.now())
+    }
+
+    /// As [`Core::with`], for look-ups that leave nothing to flush.
+    pub fn peek<T>(&self, look: impl FnOnce(&Node) -> T) -> T {
+        look(&self.state().node)
+    }
+
+    /// Makes the request now, not when the result is first polled. See [`Node::request`] for `wait_ms`.
+    pub fn request(&self, need: Need, wait_ms: u64) -> Pending {
+        let (answer, pending) = oneshot::channel();
+        let mut state = self.state();
+        let ticket = state.node.request(self.now(), need, wait_ms);
+        state.waiting.insert(ticket, answer);
+        self.0.host.touch();
+        Pending(pending)
+    }
+
+    /// Carries out the node's waiting actions now, so that the rooms have seen every change made so far.
+    /// A task calls it before joining a room; anywhere else it only makes batches smaller.
+    pub fn flush(&self) {
+        let (State { node, waiting }, now) = (&mut *self.state(), self.now());
+        let (rooms, host, mut requests) = (self.rooms(), self.host(), Vec::new());
+        while let Some(action) = node.poll_action() {
+            match action {
+                Action::Disk(request) => requests.push(request),
+                Action::Done { ticket, result } => match waiting.remove(&ticket) {
+                    Some(waiter) => drop(waiter.send(result)),
+                    None => rooms.done(node, now, ticket, result),
+                },
+                Action::Changed(changed) => rooms.changed(node, now, changed),
+                Action::Moved { doc } => rooms.moved(node, doc),
+                Action::Presence { doc, bytes, .. } => rooms.presence(doc, &bytes),
+                Action::Revoked => {
+                    self.gate().revoke_all(node.revocations());
+                    rooms.revoked(self.gate(), now);
+                    host.perform(self, node, action);
+                }
+                _ => host.perform(self, node, action),
+            }
+        }
+        rooms.flush();
+        if !requests.is_empty() {
+            host.submit(requests);
+        }
+    }
+
+    /// Takes effect here at once, and on every other peer as gossip reaches it. Returns when it is on this disk.
+    pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<(), Error> {
+        self.with(|node, now| node.revoke(now, &revocation.to_string()))?;
+        self.0.gate.revoke(revocation);
+        let stored = async {
+            while !self.peek(Node::is_roster_stored) {
+                self.clock().sleep(Duration::from_millis(1)).await;
+            }
+        };
+        self.within(STORE_WITHIN, stored).await.ok_or(Error::Busy("the revocation is not yet on its disk"))
+    }
+
+    /// Gives up on `work` once `patience` has run out.
+    pub(crate) async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.clock().sleep(patience))).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Starts a task that goes on even if the result, which tells of its end, is dropped.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> oneshot::Receiver<()> {
+        let (end, ended) = oneshot::channel();
+        self.host().spawn(Box::pin(futures_util::FutureExt::map(task, |()| end.send(()).unwrap_or(()))));
+        ended
+    }
+
+    pub(crate) fn random(&self) -> [u8; 16] {
+        self.host().random()
+    }
+
+    pub fn now(&self) -> Time {
+        self.0.clock.now()
+    }
+
+    pub fn profile(&self) -> &Profile {
+        &self.0.profile
+    }
+
+    pub fn rooms(&self) -> &Rooms {
+        &self.0.rooms
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.0.gate
+    }
+
+    pub(crate) fn clock(&self) -> &Arc<dyn Clock> {
+        &self.0.clock
+    }
+
+    pub(crate) fn host(&self) -> &dyn Host {
+        &*self.0.host
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().expect("a panic in the node stops the peer")
+    }
+}

@@ -1,0 +1,170 @@
+//! Making, listing, reading, renaming and sharing documents.
+
+use retract_api::{
+    Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, Share, limits,
+};
+use retract_sync::{
+    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Query, Summary, Time, attribute,
+};
+use retract_text::{ChangeId, Key, Version};
+
+use super::cluster::{peer_names, survey};
+use super::extract::{Body, Caller, Params, Reply, check_name, page_size, parse_version, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::{Handle, saved, written};
+use super::message::{IntoResponse, Response};
+use super::{Api, views};
+use crate::access::Kind;
+
+/// Enough for every document of a large firm, where a search cannot be cut short on the peers that answer it.
+pub const ALL_DOCUMENTS: u32 = 1_000_000;
+
+pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateDoc>) -> Result<Reply<DocCreated>> {
+    caller.require_writer()?;
+    caller.require_unlimited()?;
+    check_name("title", &request.title)?;
+    check_size(0, request.text.chars().count())?;
+    let replicas = request.replicas.unwrap_or(MIN_REPLICAS as u8);
+    if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&replicas.into()) {
+        return Err(Failure::bad(format!("`replicas` must be from {MIN_REPLICAS} to {MAX_REPLICAS}")));
+    }
+    let access = access_list(&caller, request.authors)?;
+    let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
+    let doc = match &request.key {
+        Some(key) => DocId::for_key(caller.author(), key),
+        None => api.core.with(|node, _| node.new_doc_id()),
+    };
+    let content = NewDocument { title: request.title, text: request.text, replicas, access };
+    let wait = wait_ms(request.wait_ms);
+    let change = written(api.core.request(Need::Create { doc, content, writer: caller.writer(), key }, wait).await?);
+    let saved = saved(&api, doc, change, wait).await?;
+    let replicas = api.core.peek(|node| views::replicas(node, doc));
+    Reply::created(
+        saved,
+        DocCreated { id: doc.to_string(), version: Version::from(change).to_string(), saved, replicas },
+    )
+}
+
+/// Refuses a text that would grow past the limit. One that merges or reverts have pushed past it can still shrink.
+pub fn check_size(chars_before: usize, chars_after: usize) -> Result<()> {
+    if chars_after > limits::DOCUMENT_CHARS && chars_after > chars_before {
+        let message = format!("a document may hold {} characters, not {chars_after}", limits::DOCUMENT_CHARS);
+        return Err(Failure::new(Code::TooLarge, message));
+    }
+    Ok(())
+}
+
+/// The names to store, the caller's among them so that nobody locks themselves out. None opens the document.
+fn access_list(caller: &Caller, authors: Option<Vec<String>>) -> Result<Vec<String>> {
+    let Some(mut authors) = authors else { return Ok(Vec::new()) };
+    if authors.len() > limits::READERS {
+        return Err(Failure::new(Code::TooLarge, format!("a document may name {} authors", limits::READERS)));
+    }
+    authors.push(caller.author().to_owned());
+    for author in &mut authors {
+        check_name("authors", author)?;
+        *author = author.trim().to_owned();
+        if author.is_empty() || author.contains('\n') {
+            return Err(Failure::bad("each of `authors` must be one name on one line"));
+        }
+    }
+    authors.sort();
+    authors.dedup();
+    Ok(authors)
+}
+
+pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Response> {
+    let at = query.at.map(|at| parse_version("at", &at)).transpose()?;
+    let mut past_text = None;
+    if let Some(at) = &at {
+        handle.await_version(at, wait_ms(None)).await?;
+        past_text = Some(if query.brief { String::new() } else { handle.text_at(at).await? });
+    }
+    let replicas = handle.with(|node, _| Ok(views::replicas(node, handle.doc))).await?;
+    let doc = handle.read(|document| {
+        let text = past_text.unwrap_or_else(|| if query.brief { String::new() } else { handle.text(document) });
+        let version = at.unwrap_or_else(|| document.version()).to_string();
+        let (title, authors) = (views::title(document), views::authors(document));
+        Ok(Doc { id: handle.doc.to_string(), title, text, version, replicas, authors })
+    });
+    let doc = doc.await?;
+    // Writing a text as JSON is much quicker than other passes over it.
+    Ok(handle.compute(doc.text.len() / 16, || Reply::ok(doc).into_response()).await)
+}
+
+pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDocs>) -> Result<Reply<DocList>> {
+    let limit = page_size(query.limit)?;
+    let title = query.q.unwrap_or_default();
+    check_name("q", &title)?;
+    let filter = Filter {
+        title,
+        id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
+        before: query.cursor.as_deref().map(parse_cursor).transpose()?,
+        // The other peers do not know a token's own list of documents, so they cannot tell where its page ends.
+        limit: if caller.0.docs.is_some() { ALL_DOCUMENTS } else { limit as u32 + 1 },
+        ..Filter::default()
+    };
+    let (mut found, unreachable) = find(&api, &caller, filter).await?;
+    let more = found.len() > limit;
+    found.truncate(limit);
+    let next = found.last().filter(|_| more).map(|(doc, summary)| format!("{}-{doc}", summary.changed_ms));
+    let view = |(doc, summary): (DocId, Summary)| DocSummary {
+        id: doc.to_string(),
+        restricted: !summary.access.is_empty(),
+        title: summary.title,
+        updated_ms: summary.changed_ms,
+    };
+    Reply::ok(DocList { docs: found.into_iter().map(view).collect(), next, unreachable })
+}
+
+/// The cluster's documents that pass the filter and that the caller may read, and the peers that did not answer.
+pub(super) async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<(Vec<(DocId, Summary)>, Vec<String>)> {
+    let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
+    let mut survey = survey(api, caller, Query::Documents(Filter { reader, ..filter })).await?;
+    survey.documents.retain(|(doc, summary)| caller.may_read(*doc, summary));
+    Ok((survey.documents, peer_names(api, &survey.silent)))
+}
+
+fn parse_cursor(cursor: &str) -> Result<(u64, DocId)> {
+    let parse = || cursor.split_once('-').and_then(|(time, doc)| Some((time.parse().ok()?, doc.parse().ok()?)));
+    parse().ok_or_else(|| Failure::bad("`cursor` must be the `next` of an earlier page"))
+}
+
+pub async fn rename(handle: Handle, Body(request): Body<Rename>) -> Result<Reply<Receipt>> {
+    check_name("title", &request.title)?;
+    let key = handle.caller.key(request.key.as_deref(), &("rename", &request.title))?;
+    set_attribute(&handle, attribute::TITLE, &request.title, key, request.wait_ms).await
+}
+
+pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<Receipt>> {
+    if handle.caller.0.kind == Kind::Agent {
+        return Err(Failure::new(Code::Forbidden, "an agent may not change who can open a document"));
+    }
+    let authors = access_list(&handle.caller, request.authors)?.join("\n");
+    let key = handle.caller.key(request.key.as_deref(), &("share", &authors))?;
+    set_attribute(&handle, attribute::ACCESS, &authors, key, request.wait_ms).await
+}
+
+pub fn write_attributes(
+    node: &mut Node,
+    now: Time,
+    handle: &Handle,
+    attributes: &[(&str, &str)],
+    key: Option<Key>,
+) -> Result<ChangeId> {
+    let signature = node.sign(now, &handle.caller.writer(), "");
+    Ok(node.write(now, handle.doc, |document| document.set_attributes(attributes, &signature, key))?)
+}
+
+async fn set_attribute(
+    handle: &Handle,
+    name: &str,
+    value: &str,
+    key: Option<Key>,
+    wait: Option<u64>,
+) -> Result<Reply<Receipt>> {
+    handle.caller.require_writer()?;
+    let change = handle.with(|node, now| write_attributes(node, now, handle, &[(name, value)], key)).await?;
+    let saved = handle.saved(change, wait_ms(wait)).await?;
+    Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
+}

@@ -1,0 +1,94 @@
+//! Turns every kind of refusal into the API's one form of error.
+
+use http::{HeaderValue, StatusCode, header};
+use retract_api::{Code, Error, ErrorReply};
+
+use super::extract::Reply;
+use super::message::{IntoResponse, Response};
+use crate::ForwardError;
+use crate::access::Denied;
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// Boxed, so that results stay small on the paths that succeed.
+#[derive(Clone, Debug)]
+pub struct Failure(pub Box<Error>);
+
+impl Failure {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self(Box::new(Error::new(code, message)))
+    }
+
+    pub fn bad(message: impl Into<String>) -> Self {
+        Self::new(Code::BadRequest, message)
+    }
+
+    pub fn with(mut self, add_details: impl FnOnce(&mut Error)) -> Self {
+        add_details(&mut self.0);
+        self
+    }
+
+    pub fn code(&self) -> Code {
+        self.0.code
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.code().status()).expect("every code has a valid status");
+        let retry_after_s = self.0.retry_after_ms.map(|ms| ms.div_ceil(1_000));
+        let mut response = Reply(status, ErrorReply { error: *self.0 }).into_response();
+        if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if let Some(seconds) = retry_after_s {
+            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        }
+        response
+    }
+}
+
+impl From<retract_text::Error> for Failure {
+    fn from(error: retract_text::Error) -> Self {
+        use retract_text::Error as Text;
+        let (code, edit) = match error {
+            Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
+            Text::OutOfRange { edit, .. } | Text::SplitsCharacter { edit } => (Code::BadRequest, Some(edit as u32)),
+            Text::Missing(_) => (Code::MissingChanges, None),
+            Text::UnknownRun(_) => (Code::NotFound, None),
+            Text::RunClosed(_) => (Code::RunClosed, None),
+            Text::RunReverted(_) => (Code::RunReverted, None),
+            Text::KeyReused => (Code::KeyReused, None),
+            Text::TooLarge(_) => (Code::TooLarge, None),
+        };
+        Self::new(code, error.to_string()).with(|details| details.edit = edit)
+    }
+}
+
+impl From<retract_sync::Error> for Failure {
+    fn from(error: retract_sync::Error) -> Self {
+        use retract_sync::Error as Sync;
+        let code = match error {
+            Sync::Text(error) => return error.into(),
+            Sync::NoSuchDocument | Sync::NothingSelected => Code::NotFound,
+            Sync::CatchingUp => Code::CatchingUp,
+            Sync::MissingChanges(_) => Code::MissingChanges,
+            Sync::NotYourRun(_) => Code::Forbidden,
+            Sync::NotOpen | Sync::DiskFailed(_) | Sync::Busy(_) => Code::Unavailable,
+            Sync::Refused(_) => Code::Conflict,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<Denied> for Failure {
+    fn from(denied: Denied) -> Self {
+        Self::new(Code::Unauthorized, denied.to_string())
+    }
+}
+
+impl From<ForwardError> for Failure {
+    fn from(error: ForwardError) -> Self {
+        Self::new(Code::Unavailable, error.to_string())
+    }
+}

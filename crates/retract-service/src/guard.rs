@@ -1,0 +1,105 @@
+//! What every call with a token goes through before its handler.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::request::Parts;
+use http::{HeaderMap, Method, header};
+use http_body::Body;
+use http_body_util::BodyExt;
+use retract_api::{Code, limits};
+
+use super::extract::{Caller, RawBody};
+use super::failure::{Failure, Result};
+use super::message::{Payload, Request, Response, payload};
+use super::pace::Held;
+use super::router::Route;
+use super::{Api, relay};
+
+/// A sender that pauses for this long in the middle of a body is given up.
+const BODY_SILENCE: Duration = Duration::from_secs(30);
+
+/// A reply of fewer bytes goes straight into the socket's buffer.
+const SMALL_REPLY: usize = 64 << 10;
+/// How long the rest of a refused body is read and thrown away.
+const LINGER: Duration = Duration::from_secs(10);
+
+pub(super) async fn guard(api: &Api, request: Request, route: &Route) -> Result<Response> {
+    let (parts, mut body) = request.into_parts();
+    let waits_to_send = parts.headers.contains_key(header::EXPECT);
+    let result = serve(api, parts, &mut body, route).await;
+    if result.is_err() && !waits_to_send && !body.is_end_stream() {
+        // Many clients send all of a body before they read. Hanging up would show them a reset in place of the reason.
+        let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
+        let core = api.core.clone();
+        drop(api.core.spawn(async move { core.within(LINGER, discard).await.unwrap_or(()) }));
+    }
+    result
+}
+
+async fn serve(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
+    let caller = Caller(api.core.gate().verify(bearer(&parts.headers)?, api.core.now().unix_ms)?);
+    let account = api.pace.account(&caller);
+    let mut held = account.hold()?;
+    account.admit().await?;
+    let bytes = body.size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
+    let answer = async {
+        let body = read_body(api, body, &mut held).await?;
+        if let Some(response) = relay::pass_on(api, &parts, &body).await? {
+            return Ok(response);
+        }
+        parts.extensions.insert(caller);
+        parts.extensions.insert(RawBody(body));
+        let is_read = parts.method == Method::GET;
+        let response = (route.handler)(api.clone(), parts).await?;
+        if is_read { hold_until_sent(response, held).await } else { Ok(response) }
+    };
+    account.meter(bytes, answer).await
+}
+
+/// Counts a large reply against its reader until its last byte is written, which a stalled reader puts off for good.
+async fn hold_until_sent(response: Response, mut held: Held) -> Result<Response> {
+    struct Counted {
+        bytes: Bytes,
+        _held: Held,
+    }
+    impl AsRef<[u8]> for Counted {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    let size = response.body().size_hint().lower() as usize;
+    if size < SMALL_REPLY {
+        return Ok(response);
+    }
+    held.grow(size)?;
+    let (head, body) = response.into_parts();
+    let bytes = body.collect().await.expect("a handler's reply is whole in memory").to_bytes();
+    Ok(Response::from_parts(head, payload(Bytes::from_owner(Counted { bytes, _held: held }))))
+}
+
+fn bearer(headers: &HeaderMap) -> Result<&str> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
+        _ => Err(Failure::new(Code::Unauthorized, "send a token as `Authorization: Bearer TOKEN`")),
+    }
+}
+
+async fn read_body(api: &Api, chunks: &mut Payload, held: &mut Held) -> Result<Bytes> {
+    let too_large = || Failure::new(Code::TooLarge, format!("a request may be {} MiB", limits::REQUEST_BYTES >> 20));
+    if chunks.size_hint().lower() > limits::REQUEST_BYTES as u64 {
+        return Err(too_large());
+    }
+    let mut whole = Vec::new();
+    let broken = || Failure::bad("the body broke off");
+    while let Some(chunk) = api.core.within(BODY_SILENCE, chunks.frame()).await.ok_or_else(broken)? {
+        let chunk = chunk.map_err(|_| broken())?.into_data().unwrap_or_default();
+        if whole.len() + chunk.len() > limits::REQUEST_BYTES {
+            return Err(too_large());
+        }
+        held.grow(chunk.len())?;
+        whole.extend_from_slice(&chunk);
+    }
+    Ok(whole.into())
+}

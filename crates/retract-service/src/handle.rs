@@ -1,0 +1,205 @@
+//! One caller's way to one document. Nothing else in the API touches a document, so access is checked here alone.
+
+use http::request::Parts;
+use retract_api::{Code, Read};
+use retract_sync::{DocId, Need, Node, Outcome, Time};
+use retract_text::{ChangeId, Document, RunId, Unit, Version};
+
+use super::extract::{Caller, Params, parse_version, wait_ms};
+use super::failure::{Failure, Result};
+use super::message::FromRequestParts;
+use super::{Api, relay, views};
+
+/// Work on a text shorter than this many bytes costs less than handing it to another thread.
+const SMALL_TEXT: usize = 16 << 10;
+
+/// Stepping back over fewer operations than this takes a millisecond or two.
+const MIN_FAR: u64 = 30_000;
+/// About how many times faster an operation is copied than stepped over.
+const COPY_SPEEDUP: u64 = 20;
+
+#[derive(Clone)]
+pub struct Handle {
+    pub(super) api: Api,
+    pub doc: DocId,
+    pub caller: Caller,
+    /// What offsets in the reply count, by the query.
+    pub unit: Unit,
+    stale: bool,
+}
+
+impl Handle {
+    /// Loads the document, and refuses a caller who may not read it.
+    pub(super) async fn open(api: Api, caller: Caller, doc: DocId, read: &Read) -> Result<Self> {
+        let handle = Self { api, doc, caller, unit: views::unit(read.unit), stale: read.stale };
+        if !handle.caller.covers(doc) {
+            return Err(Failure::new(Code::Forbidden, "this token is limited to other documents"));
+        }
+        handle.with(|_, _| Ok(())).await?;
+        if let Some(after) = &read.after {
+            handle.await_version(&parse_version("after", after)?, wait_ms(read.wait_ms)).await?;
+        }
+        Ok(handle)
+    }
+
+    /// Runs `work` with the document in memory. Access is checked each time, since it can change during a wait.
+    pub async fn with<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
+        let mut work = Some(work);
+        let mut checked = |node: &mut Node, now| {
+            check_access(node, self.doc, &self.caller)?;
+            work.take().expect("it runs once")(node, now)
+        };
+        if let Some(result) = self.api.core.with(|node, now| node.is_open(self.doc).then(|| checked(node, now))) {
+            return result;
+        }
+        let opened = self.request(Need::Open { doc: self.doc, stale: self.stale }, wait_ms(None)).await;
+        if opened.as_ref().is_err_and(|failure| failure.code() == Code::NotFound) {
+            // Every server was asked, so an agent that keeps trying a wrong ID must not do so at full speed.
+            super::cluster::charge_survey(&self.api, &self.caller);
+        }
+        opened?;
+        self.api.core.with(checked)
+    }
+
+    pub async fn read<T>(&self, look: impl FnOnce(&mut Document) -> Result<T>) -> Result<T> {
+        self.with(|node, now| node.read(now, self.doc, look)?).await
+    }
+
+    /// Makes one change. If it names a run or a version that has not arrived, waits for that and tries again.
+    pub async fn write<T>(
+        &self,
+        needs: (Option<RunId>, Option<&Version>),
+        wait_ms: u64,
+        mut make: impl FnMut(&mut Node, Time) -> Result<T>,
+    ) -> Result<T> {
+        self.caller.require_writer()?;
+        match self.with(&mut make).await {
+            Err(failure) if matches!(failure.code(), Code::MissingChanges | Code::NotFound) => {}
+            result => return result,
+        }
+        if let Some(version) = needs.1 {
+            self.await_version(version, wait_ms).await?;
+        }
+        if let Some(run) = needs.0 {
+            self.await_run(run, wait_ms).await?;
+        }
+        self.with(make).await
+    }
+
+    pub async fn request(&self, need: Need, wait_ms: u64) -> Result<Outcome> {
+        Ok(self.api.core.request(need, wait_ms).await?)
+    }
+
+    pub async fn await_version(&self, version: &Version, wait_ms: u64) -> Result<()> {
+        if !self.read(|document| Ok(document.holds(version))).await? {
+            self.request(Need::Version { doc: self.doc, version: version.clone() }, wait_ms).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for a run or a revert that may have begun on another peer a moment ago.
+    pub async fn await_run(&self, run: RunId, wait_ms: u64) -> Result<()> {
+        if self.read(|document| Ok(document.signature(run).is_none())).await? {
+            self.request(Need::Run { doc: self.doc, run }, wait_ms).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn saved(&self, change: ChangeId, wait_ms: u64) -> Result<bool> {
+        saved(&self.api, self.doc, change, wait_ms).await
+    }
+
+    /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.
+    pub async fn compute<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if bytes < SMALL_TEXT { work() } else { self.api.pace.turn(&self.caller).await.off_loop(work).await }
+    }
+
+    /// The present text. `document` must be this handle's.
+    pub fn text(&self, document: &mut Document) -> String {
+        self.api.texts.present(self.doc, document)
+    }
+
+    pub async fn text_at(&self, version: &Version) -> Result<String> {
+        if self.is_far(version).await? {
+            let version = version.clone();
+            return self.on_copy(move |copy| Ok(copy.text_at(&version)?)).await;
+        }
+        self.read(|document| Ok(self.api.texts.at(self.doc, document, version)?)).await
+    }
+
+    /// Runs `look`, which steps the document back to `version`, wherever that does not hold up typing. It must not
+    /// count on being back at the present afterwards.
+    pub async fn look_back<T: Send + 'static>(
+        &self,
+        version: &Version,
+        look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if self.is_far(version).await? { self.on_copy(look).await } else { self.read(look).await }
+    }
+
+    pub async fn is_far(&self, version: &Version) -> Result<bool> {
+        self.read(|document| Ok(is_far(document, version))).await
+    }
+
+    /// The same for an edit, which a document that has just taken in a long backlog has a quicker way to make.
+    pub async fn is_far_to_edit(&self, run: Option<RunId>, base: &Version) -> Result<bool> {
+        let Some(run) = run else { return self.is_far(base).await };
+        self.read(|document| Ok(is_too_many(document, || document.operations_behind(run, base).ok()))).await
+    }
+
+    /// Runs `work` off the event loop, on a [trailing copy](Document::trailing_copy) that is made only when its turn has come.
+    pub async fn on_copy<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let turn = self.api.pace.turn(&self.caller).await;
+        let mut copy = self.read(|document| Ok(document.trailing_copy())).await?;
+        turn.off_loop(move || work(&mut copy)).await
+    }
+}
+
+/// Whether stepping back to a version would keep the event loop longer than copying the document does.
+pub fn is_far(document: &Document, version: &Version) -> bool {
+    is_too_many(document, || document.operations_since(version).ok())
+}
+
+fn is_too_many(document: &Document, steps: impl FnOnce() -> Option<u64>) -> bool {
+    let limit = MIN_FAR.max(document.operations() / COPY_SPEEDUP);
+    document.operations() > limit && steps().is_some_and(|count| count > limit)
+}
+
+pub fn check_access(node: &Node, doc: DocId, caller: &Caller) -> Result<()> {
+    match node.summary(doc) {
+        Some(summary) if caller.may_read(doc, summary) => Ok(()),
+        Some(_) => Err(Failure::new(Code::Forbidden, "this document is restricted to other authors")),
+        None => Err(retract_sync::Error::NotOpen.into()),
+    }
+}
+
+/// Whether a change that this peer holds is on two machines, by the end of the wait.
+pub(super) fn saved(
+    api: &Api,
+    doc: DocId,
+    change: ChangeId,
+    wait_ms: u64,
+) -> impl Future<Output = Result<bool>> + use<> {
+    let outcome = api.core.request(Need::Saved { doc, change }, wait_ms);
+    async { Ok(outcome.await? == Outcome::Saved(true)) }
+}
+
+/// The change that a request to write ended in.
+pub fn written(outcome: Outcome) -> ChangeId {
+    match outcome {
+        Outcome::Written(change) => change,
+        other => unreachable!("a write ended in {other:?}"),
+    }
+}
+
+impl FromRequestParts for Handle {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let doc = relay::split_path(parts.uri.path()).expect("the route is a document's").0?;
+        let caller = Caller::from_request_parts(parts, api).await?;
+        let Params(read) = Params::from_request_parts(parts, api).await?;
+        Self::open(api.clone(), caller, doc, &read).await
+    }
+}

@@ -1,0 +1,90 @@
+//! All that the service asks of the world outside. A real peer answers with tokio, and the simulator from its seed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http::request::Parts;
+use retract_sync::{Action, Node, PeerId, Time};
+
+use crate::Core;
+use crate::failure::Result;
+use crate::live::Socket;
+use crate::message::Response;
+
+pub type Task<T = ()> = BoxFuture<'static, T>;
+
+pub trait Clock: Send + Sync {
+    /// The node's time.
+    fn now(&self) -> Time;
+
+    /// Its steady part, as finely as it is known.
+    fn elapsed(&self) -> Duration;
+
+    fn sleep_until(&self, elapsed: Duration) -> Task;
+}
+
+impl dyn Clock {
+    pub async fn sleep(&self, delay: Duration) {
+        // Even a sleep of no length would wait for the timer's next millisecond.
+        if !delay.is_zero() {
+            self.sleep_until(self.elapsed() + delay).await;
+        }
+    }
+}
+
+/// Every task runs on one thread, the event loop.
+pub trait Host: Send + Sync {
+    /// The node may have actions, or an earlier deadline. The host calls [`Core::flush`] after the tasks that are ready.
+    fn touch(&self);
+
+    /// Carries out an action that concerns the links or the workers. The node is locked meanwhile.
+    fn perform(&self, core: &Core, node: &Node, action: Action);
+
+    /// Hands the disk the requests of one flush.
+    fn submit(&self, requests: Vec<retract_store::Request>);
+
+    fn spawn(&self, task: Task);
+
+    /// Lets other tasks and the sockets have their turn.
+    fn yield_now(&self) -> Task;
+
+    /// Runs `work` where it does not hold up the event loop.
+    fn off_loop(&self, work: Box<dyn FnOnce() + Send>) -> Task;
+
+    fn random(&self) -> [u8; 16];
+
+    /// Passes a request on to the first of `peers` that takes it. A request for a live socket becomes a tunnel.
+    fn forward(
+        &self,
+        core: &Core,
+        peers: &[PeerId],
+        request: http::Request<Bytes>,
+        repeat: Repeat,
+    ) -> Task<Result<Response, ForwardError>>;
+
+    /// The reply that accepts a request for a live socket, and the socket once that reply has been sent.
+    fn accept(&self, core: &Core, request: &Parts) -> Result<(Response, Task<Option<Socket>>)>;
+}
+
+/// An extension on a request that another peer passed on. It must not be passed on again.
+#[derive(Clone, Copy, Debug)]
+pub struct Forwarded;
+
+/// Whether a request may go to a second peer when the first one dies without answering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeat {
+    /// A read, or a write that takes effect once wherever it is repeated.
+    Safe,
+    Never,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForwardError {
+    #[error("no peer that holds this document can be reached")]
+    Unreachable,
+    #[error(
+        "the peer that holds this document failed or stopped answering, and the write may or may not have taken effect"
+    )]
+    OutcomeUnknown,
+}

@@ -1,0 +1,55 @@
+//! The HTTP API and the live socket: who may call, where a call runs, and its JSON.
+//!
+//! A request passes `guard` (token, pace, size), then `relay` if another peer holds its document, and then a handler,
+//! which reaches the document only through a `Handle` that checks access each time.
+//!
+//! There are no sockets, clocks or threads here. A [`Host`] lends them, so the simulator runs the same handlers.
+
+pub mod access;
+mod cluster;
+mod core;
+mod docs;
+mod edits;
+mod extract;
+mod failure;
+mod guard;
+mod handle;
+mod host;
+mod lane;
+pub mod live;
+mod message;
+mod pace;
+mod places;
+mod reading;
+mod relay;
+mod resolve;
+mod reverts;
+mod router;
+mod routes;
+mod runs;
+mod spec;
+mod sweeps;
+#[cfg(test)]
+mod test_clock;
+mod texts;
+mod views;
+mod wording;
+
+use std::sync::Arc;
+
+pub use self::core::{Core, Pending};
+pub use self::failure::Failure;
+pub use self::host::{Clock, ForwardError, Forwarded, Host, Repeat, Task};
+pub use self::message::{IntoResponse, Payload, Request, Response, payload};
+use self::pace::Pace;
+pub use self::router::{Pattern, Service, no_such_route};
+pub use self::routes::openapi;
+use self::texts::Texts;
+
+/// What every handler shares.
+#[derive(Clone)]
+struct Api {
+    core: Core,
+    pace: Arc<Pace>,
+    texts: Arc<Texts>,
+}

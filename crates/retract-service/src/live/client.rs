@@ -1,0 +1,89 @@
+//! What a room keeps for one client: its answers until their turn, and its requests until they are saved.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use retract_api::live::Hello;
+use retract_sync::Ticket;
+use retract_text::{ChangeId, Unit};
+
+use super::lines;
+use super::outbox::Outbox;
+use super::post::Urgency;
+use crate::extract::Caller;
+use crate::views;
+
+pub struct Client {
+    pub outbox: Arc<Outbox>,
+    pub caller: Caller,
+    pub unit: Unit,
+    pub sparse: bool,
+    pub write_only: bool,
+    pub answers: VecDeque<Answer>,
+    pub unsaved: VecDeque<Unsaved>,
+    /// Its latest presence message, for those who join later.
+    pub presence: Option<String>,
+}
+
+pub enum Answer {
+    Change { n: u64, id: ChangeId },
+    Saved { n: u64 },
+    Line(String),
+}
+
+/// A request that is not yet confirmed, with those before it on which its change builds.
+pub struct Unsaved {
+    pub n: u64,
+    pub change: ChangeId,
+    /// The question to the node. None once the change is saved, and only waits for those before it.
+    pub ticket: Option<Ticket>,
+}
+
+impl Client {
+    pub fn new(outbox: Arc<Outbox>, caller: Caller, hello: &Hello) -> Self {
+        Self {
+            outbox,
+            caller,
+            unit: views::unit(hello.unit),
+            sparse: hello.sparse,
+            write_only: hello.write_only,
+            answers: VecDeque::new(),
+            unsaved: VecDeque::new(),
+            presence: None,
+        }
+    }
+
+    /// Passes on what others have done, unless the client has no use for that.
+    pub fn tell(&self, urgency: Urgency, line: &str) {
+        if !self.write_only {
+            self.outbox.push(urgency, line);
+        }
+    }
+
+    /// Sends the first `count` answers, none of which has a change still to come.
+    pub fn send_answers(&mut self, count: usize, version: &str) {
+        for answer in self.answers.drain(..count) {
+            match answer {
+                Answer::Line(line) => self.outbox.push(Urgency::Now, &line),
+                Answer::Saved { n } => self.outbox.saved(n),
+                Answer::Change { n, id } => {
+                    let (mut own, mut rest) = (String::new(), Vec::new());
+                    lines::own_fields(&mut own, n, id, true);
+                    let rest = lines::change_fields(&mut rest, id.run, self.caller.author(), &[], self.unit);
+                    let version = if self.write_only { "" } else { version };
+                    self.outbox.change(Urgency::Answer, &[lines::CHANGE, &own, version, rest]);
+                }
+            }
+        }
+    }
+
+    /// Confirms the oldest requests, as far as they are saved.
+    pub fn confirm(&mut self) {
+        let saved = std::iter::from_fn(|| self.unsaved.pop_front_if(|first| first.ticket.is_none())).last();
+        match saved {
+            Some(Unsaved { n, .. }) if self.answers.is_empty() => self.outbox.saved(n),
+            Some(Unsaved { n, .. }) => self.answers.push_back(Answer::Saved { n }),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The live socket. `retract_api::live` defines its messages.
+//!
+//! Each connection has a task, in which its [`session`] turns requests into changes. [`rooms`] turns each change that
+//! the node applies into one line for every [`outbox`] on the document, and the [`post`] writes those when they are due.
+
+mod chain;
+mod client;
+mod lines;
+mod outbox;
+mod pacer;
+mod post;
+mod rooms;
+mod session;
+mod socket;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use http::request::Parts;
+use retract_api::live::{ClientMessage, Hello};
+use retract_api::{Code, Read};
+use retract_sync::DocId;
+
+pub use self::outbox::Outbox;
+pub use self::rooms::Rooms;
+use self::session::Session;
+pub use self::socket::{FREE_BYTES, Frames, Intake, Reading, Socket, Writing};
+use super::extract::Caller;
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+use super::{Api, relay};
+use crate::{Core, Response, Task};
+
+const HELLO_WAIT: Duration = Duration::from_secs(10);
+/// How long a closing connection gets to take its last lines.
+const FAREWELL_WAIT: Duration = Duration::from_secs(2);
+/// The longest that a connection stays silent.
+const HEARTBEAT_MS: u64 = 5_000;
+
+pub(super) async fn connect(api: Api, parts: Parts) -> Result<Response> {
+    // A browser cannot read a refused handshake, so a malformed ID is reported on the socket.
+    let doc = relay::split_path(parts.uri.path()).expect("the route is a document's").0;
+    let (accepted, socket) = api.core.host().accept(&api.core, &parts)?;
+    if doc.is_ok()
+        && let Some(response) = relay::pass_on(&api, &parts, &Bytes::new()).await?
+    {
+        return Ok(response);
+    }
+    api.core.host().spawn(Box::pin(serve(api.clone(), doc, socket)));
+    Ok(accepted)
+}
+
+async fn serve(api: Api, doc: Result<DocId>, socket: Task<Option<Socket>>) {
+    let Some(Socket { outbox, mut frames }) = socket.await else { return };
+    let read = async {
+        let first = api.core.within(HELLO_WAIT, frames.next()).await;
+        let Some(first) = first.ok_or_else(|| Failure::new(Code::Unauthorized, "no hello came"))?? else {
+            return Ok(());
+        };
+        let first = socket::text(&first)?;
+        let (hello, rest) = first.split_once('\n').unwrap_or((first, ""));
+        let (handle, hello) = greet(api.clone(), doc?, hello).await?;
+        Session::join(handle, hello, outbox.clone()).await?.run(rest, &mut frames).await
+    };
+    match select(pin!(outbox.attend()), pin!(with_pulse(&api.core, &outbox, HEARTBEAT_MS, pin!(read)))).await {
+        Either::Left((Err(_), _)) => return,
+        Either::Right((Err(failure), _)) => outbox.fail(failure),
+        _ => {}
+    }
+    let farewell = async {
+        outbox.finish().await?;
+        frames.close().await;
+        outbox.finish().await?;
+        // Hanging up on unread data would reset the connection, and could destroy the last lines on their way.
+        while let Ok(Some(_)) = frames.next().await {}
+        std::io::Result::Ok(())
+    };
+    api.core.within(FAREWELL_WAIT, farewell).await;
+}
+
+async fn greet(api: Api, doc: DocId, line: &str) -> Result<(Handle, Hello)> {
+    let Ok(ClientMessage::Hello(hello)) = serde_json::from_str(line) else {
+        return Err(Failure::new(Code::Unauthorized, r#"the first message must be {"hello": {"token": ...}}"#));
+    };
+    let caller = Caller(api.core.gate().verify(&hello.token, api.core.now().unix_ms)?);
+    api.pace.account(&caller).admit().await?;
+    let read = Read { stale: hello.stale, unit: hello.unit, ..Read::default() };
+    Ok((Handle::open(api, caller, doc, &read).await?, hello))
+}
+
+/// Runs `work`, and meanwhile sends a `pong` whenever the client has been told nothing for `most_ms`.
+async fn with_pulse<T>(
+    core: &Core,
+    outbox: &Arc<Outbox>,
+    most_ms: u64,
+    mut work: impl Future<Output = T> + Unpin,
+) -> T {
+    let mut wait_ms = most_ms;
+    loop {
+        if let Some(result) = core.within(Duration::from_millis(wait_ms), &mut work).await {
+            return result;
+        }
+        let quiet_ms = outbox.show_life(most_ms);
+        wait_ms = if quiet_ms < most_ms { most_ms - quiet_ms } else { most_ms };
+    }
+}

@@ -1,0 +1,344 @@
+//! The lines that wait to be written to one client, and the socket that takes them.
+//!
+//! The [`Post`] writes each frame. Only when the socket is full does the connection's own task take over.
+
+use std::fmt::Write;
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker, ready};
+
+use retract_api::live::{self, PeerMessage};
+use retract_api::{Code, limits};
+
+use super::lines;
+use super::post::{Post, Urgency, Written};
+use super::socket::Writing;
+use crate::failure::Failure;
+
+/// A buffer that a large frame has grown past this is given back.
+const KEPT_BYTES: usize = 16 << 10;
+
+pub struct Outbox {
+    post: Arc<Post>,
+    state: Mutex<State>,
+}
+
+struct State {
+    next: Frame,
+    /// Whole control frames, which follow it.
+    control: Vec<u8>,
+    socket: Box<dyn Writing>,
+    /// The bytes on their way into the socket, of which it has taken `sent`.
+    sending: Vec<u8>,
+    sent: usize,
+    /// The socket did not take them all, so the connection's task has to go on.
+    stuck: bool,
+    /// That of the most urgent line, and when the post will come for it.
+    booked: Option<(Urgency, u64)>,
+    written: Written,
+    closed: bool,
+    task: Option<Waker>,
+}
+
+/// The text of a frame that is still gathering.
+#[derive(Default)]
+struct Frame {
+    lines: String,
+    /// If the last line is a change that lacks its version: where that belongs, unless another such change follows.
+    version_at: Option<usize>,
+    version: Option<Arc<str>>,
+    /// Each `saved` covers those before it, so a row of changes needs only the last.
+    saved: Option<u64>,
+}
+
+impl Frame {
+    fn begin_line(&mut self) {
+        if !self.lines.is_empty() {
+            self.lines.push('\n');
+        }
+    }
+
+    fn add(&mut self, pieces: &[&str]) {
+        self.begin_line();
+        pieces.iter().for_each(|piece| self.lines.push_str(piece));
+    }
+
+    fn end_row(&mut self) {
+        if let (Some(at), Some(version)) = (self.version_at.take(), self.version.take()) {
+            self.lines.insert_str(at, &version);
+        }
+    }
+
+    /// Writes out what has been put off.
+    fn settle(&mut self) {
+        self.end_row();
+        if let Some(n) = self.saved.take() {
+            self.begin_line();
+            write!(self.lines, r#"{{"saved":{{"n":{n}}}}}"#).expect("a string takes any length");
+        }
+    }
+}
+
+impl State {
+    /// Writes until nothing is left.
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            if self.sending.is_empty() {
+                self.seal();
+            }
+            if self.sending.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            while self.sent < self.sending.len() {
+                match ready!(self.socket.poll_write(context, &self.sending[self.sent..]))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    taken => self.sent += taken,
+                }
+            }
+            ready!(self.socket.poll_flush(context))?;
+            self.sent = 0;
+            self.sending.clear();
+            self.sending.shrink_to(KEPT_BYTES);
+        }
+    }
+
+    fn seal(&mut self) {
+        self.booked = None;
+        self.next.settle();
+        let lines = &mut self.next.lines;
+        if !lines.is_empty() {
+            self.socket.frame(lines, &mut self.sending);
+            lines.clear();
+            lines.shrink_to(KEPT_BYTES);
+        }
+        self.sending.append(&mut self.control);
+    }
+
+    fn wake(&mut self) {
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Outbox {
+    pub(super) fn new(post: Arc<Post>, socket: impl Writing + 'static) -> Arc<Self> {
+        let state = State {
+            next: Frame::default(),
+            control: Vec::new(),
+            socket: Box::new(socket),
+            sending: Vec::new(),
+            sent: 0,
+            stuck: false,
+            booked: None,
+            written: Written { any_ms: post.now_ms(), answer_ms: 0 },
+            closed: false,
+            task: None,
+        };
+        Arc::new(Self { post, state: Mutex::new(state) })
+    }
+
+    /// Adds a message. One of any size is taken unless the client is already too far behind.
+    pub(super) fn push(self: &Arc<Self>, urgency: Urgency, line: &str) {
+        self.add(urgency, |state| {
+            state.next.settle();
+            state.next.add(&[line]);
+        });
+    }
+
+    pub(super) fn send(self: &Arc<Self>, message: &PeerMessage) {
+        self.push(Urgency::Now, &lines::line(message));
+    }
+
+    /// Adds a change, given in pieces.
+    pub(super) fn change(self: &Arc<Self>, urgency: Urgency, pieces: &[&str]) {
+        self.add(urgency, |state| {
+            state.next.end_row();
+            state.next.add(pieces);
+        });
+    }
+
+    /// Adds a change that gets its version only if it ends a row of them. `fields` follow [`lines::CHANGE`].
+    pub(super) fn sparse_change(self: &Arc<Self>, urgency: Urgency, fields: [&str; 2], version: &Arc<str>) {
+        self.add(urgency, |State { next, .. }| {
+            next.add(&[lines::CHANGE]);
+            (next.version_at, next.version) = (Some(next.lines.len()), Some(version.clone()));
+            next.lines.extend(fields);
+        });
+    }
+
+    pub(super) fn saved(self: &Arc<Self>, n: u64) {
+        self.add(Urgency::Answer, |state| state.next.saved = Some(n));
+    }
+
+    /// Sends a `pong` if nothing has been written for so long. Returns how long nothing had been.
+    pub(super) fn show_life(self: &Arc<Self>, after_ms: u64) -> u64 {
+        let quiet_ms = self.post.now_ms().saturating_sub(self.state().written.any_ms);
+        if quiet_ms >= after_ms {
+            self.send(&PeerMessage::Pong {});
+        }
+        quiet_ms
+    }
+
+    /// Adds what the WebSocket library has to say. That may be a goodbye, so a closed outbox takes it too.
+    pub fn control(self: &Arc<Self>, frames: &[u8]) -> io::Result<()> {
+        let mut state = self.state();
+        if state.control.len() > KEPT_BYTES {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        state.control.extend_from_slice(frames);
+        self.book(&mut state, Urgency::Now);
+        Ok(())
+    }
+
+    fn add(self: &Arc<Self>, urgency: Urgency, write: impl FnOnce(&mut State)) {
+        let mut state = self.state();
+        if state.closed {
+            return;
+        }
+        if state.next.lines.len() > limits::LIVE_BACKLOG_BYTES {
+            state.next = Frame::default();
+            drop(state);
+            return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
+        }
+        write(&mut state);
+        self.book(&mut state, urgency);
+    }
+
+    fn book(self: &Arc<Self>, state: &mut State, urgency: Urgency) {
+        if !state.stuck && state.booked.is_none_or(|(most, _)| most < urgency) {
+            let booked_ms = state.booked.map(|(_, due_ms)| due_ms);
+            state.booked = Some((urgency, self.post.book(self, urgency, state.written, booked_ms)));
+        }
+    }
+
+    /// Writes one frame if one is due, and says whether it did.
+    pub(super) fn write_due(&self, now_ms: u64) -> bool {
+        let mut state = self.state();
+        let Some((urgency, _)) = state.booked.filter(|&(_, due_ms)| due_ms <= now_ms && !state.stuck) else {
+            return false;
+        };
+        state.written.any_ms = now_ms;
+        if urgency >= Urgency::Answer {
+            state.written.answer_ms = now_ms;
+        }
+        if !matches!(state.poll_write(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(()))) {
+            state.stuck = true;
+            state.wake();
+        }
+        true
+    }
+
+    /// Says why, and ends the connection.
+    pub(super) fn fail(self: &Arc<Self>, failure: Failure) {
+        self.close(&PeerMessage::Error(Box::new(live::Failure { n: None, error: *failure.0 })));
+    }
+
+    /// Nothing is sent after `last`.
+    pub(super) fn close(self: &Arc<Self>, last: &PeerMessage) {
+        self.send(last);
+        let mut state = self.state();
+        state.closed = true;
+        state.wake();
+    }
+
+    /// The part of the connection's task: writes what a full socket held up. Ends when the outbox is closed.
+    pub(super) async fn attend(&self) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut state = self.state();
+            if state.stuck {
+                state.stuck = state.poll_write(context)?.is_pending();
+            }
+            if state.closed {
+                return Poll::Ready(Ok(()));
+            }
+            state.task.get_or_insert_with(|| context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Takes no more messages, and writes those that are left.
+    pub(super) async fn finish(&self) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut state = self.state();
+            (state.closed, state.stuck) = (true, true);
+            state.poll_write(context)
+        })
+        .await
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::test_clock::test_clock;
+
+    /// Holds 64 bytes until the test takes them. Each frame ends in a zero.
+    #[derive(Clone, Default)]
+    struct Narrow(Arc<Mutex<Vec<u8>>>);
+
+    impl Writing for Narrow {
+        fn frame(&self, text: &str, bytes: &mut Vec<u8>) {
+            bytes.extend(text.bytes().chain([0]));
+        }
+
+        fn poll_write(&mut self, _: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+            let mut held = self.0.lock().unwrap();
+            let taken = bytes.len().min(64 - held.len());
+            held.extend(&bytes[..taken]);
+            if taken == 0 { Poll::Pending } else { Poll::Ready(Ok(taken)) }
+        }
+
+        fn poll_flush(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    fn connected() -> (Arc<Outbox>, Narrow) {
+        let socket = Narrow::default();
+        (Outbox::new(Post::new(&test_clock()), socket.clone()), socket)
+    }
+
+    /// Reads until the outbox has no more to write.
+    fn frames(outbox: &Outbox, socket: &Narrow) -> Vec<String> {
+        let mut bytes = Vec::new();
+        outbox.write_due(0);
+        while !socket.0.lock().unwrap().is_empty() {
+            bytes.append(&mut socket.0.lock().unwrap());
+            outbox.attend().now_or_never();
+        }
+        String::from_utf8(bytes).unwrap().split_terminator('\0').map(str::to_owned).collect()
+    }
+
+    #[test]
+    fn what_gathers_behind_a_full_socket_follows_as_one_frame_with_one_saved() {
+        let (outbox, socket) = connected();
+        let long = "x".repeat(1_000);
+        outbox.push(Urgency::Now, &long);
+        assert!(outbox.write_due(0) && outbox.state().stuck);
+        for n in 1..=2 {
+            outbox.sparse_change(Urgency::News, ["a", "}}"], &format!("v{n},").into());
+            outbox.saved(n);
+        }
+        let gathered = "{\"change\":{a}}\n{\"change\":{v2,a}}\n{\"saved\":{\"n\":2}}";
+        assert_eq!(frames(&outbox, &socket), [&long, gathered]);
+    }
+
+    #[test]
+    fn a_stalled_reader_is_dropped_with_its_backlog_and_told_why() {
+        let (outbox, socket) = connected();
+        let line = "x".repeat(1 << 20);
+        for _ in 0..100 {
+            outbox.push(Urgency::News, &line);
+        }
+        let last = serde_json::from_str(&frames(&outbox, &socket)[0]).unwrap();
+        assert!(matches!(last, PeerMessage::Error(failure) if failure.error.code == Code::Unavailable));
+        assert!(outbox.state().closed);
+    }
+}

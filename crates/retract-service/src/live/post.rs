@@ -1,0 +1,165 @@
+//! Writes to every live socket of a peer, from one task with one timer.
+//!
+//! A notice thus wakes no connection's task and sets no timer of its own, however many clients it is for.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use super::outbox::Outbox;
+use super::pacer::{Hold, Pacer};
+use crate::{Clock, Task};
+
+/// Longer than a save usually takes, so that a change and the news that it is saved share a packet.
+const ECHO_WAIT_MS: u64 = 10;
+/// A beat lasts this long after its time, since a loop that works in ticks gets to it that much later.
+const BEAT_MS: u64 = 2;
+
+/// How soon a line has to leave. A frame leaves with its most urgent line.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A client's own change, which is on its screen already.
+    Echo,
+    /// Others' cursors, which usually find a change to ride with.
+    Cursor,
+    /// News in a room with many clients.
+    Crowd,
+    /// Held if more is likely to follow soon.
+    News,
+    /// What the client is waiting for. It leaves at once, but not twice within one hold.
+    Answer,
+    /// A revert, a refusal, a sign of life.
+    Now,
+}
+
+/// When a socket was last written to, on the [`Post`]'s clock.
+#[derive(Clone, Copy, Default)]
+pub struct Written {
+    pub any_ms: u64,
+    pub answer_ms: u64,
+}
+
+pub struct Post {
+    clock: Arc<dyn Clock>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    pacer: Pacer,
+    ready: Vec<Weak<Outbox>>,
+    /// By when they are due. An outbox that was written sooner stays listed, and is skipped.
+    held: BTreeMap<u64, Vec<Weak<Outbox>>>,
+    task: Option<Waker>,
+}
+
+impl Post {
+    pub fn new(clock: &Arc<dyn Clock>) -> Arc<Self> {
+        Arc::new(Self { clock: clock.clone(), state: Mutex::default() })
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.clock.elapsed().as_millis() as u64
+    }
+
+    /// Books a write for a line of this urgency, unless the one booked for `booked_ms` is soon enough. Returns its time.
+    pub fn book(&self, outbox: &Arc<Outbox>, urgency: Urgency, written: Written, booked_ms: Option<u64>) -> u64 {
+        let (now_ms, mut state) = (self.now_ms(), self.state());
+        let due_ms = due_ms(urgency, written, now_ms, state.pacer.hold(now_ms));
+        if let Some(booked_ms) = booked_ms.filter(|&booked_ms| booked_ms <= due_ms) {
+            return booked_ms;
+        }
+        let is_first = due_ms <= now_ms || state.held.first_key_value().is_none_or(|(&first_ms, _)| due_ms < first_ms);
+        let list = if due_ms <= now_ms { &mut state.ready } else { state.held.entry(due_ms).or_default() };
+        list.push(Arc::downgrade(outbox));
+        if let Some(task) = state.task.take_if(|_| is_first) {
+            task.wake();
+        }
+        due_ms
+    }
+
+    /// Never ends.
+    pub async fn deliver(self: Arc<Self>) {
+        let mut alarm: Option<(u64, Task)> = None;
+        let mut due = Vec::new();
+        poll_fn(|context| {
+            // The alarm rings at the start of a turn of the loop, and that turn's news should still catch the beat.
+            if alarm.take_if(|(_, rung)| rung.as_mut().poll(context).is_ready()).is_some() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let now_ms = self.now_ms();
+            let late_ms = self.take_due(now_ms, &mut due);
+            let frames = due.drain(..).filter(|outbox| outbox.upgrade().is_some_and(|it| it.write_due(now_ms))).count();
+            let mut state = self.state();
+            state.pacer.count(now_ms, frames as u64, late_ms);
+            state.task = Some(context.waker().clone());
+            if let Some((&next_ms, _)) = state.held.first_key_value() {
+                alarm.take_if(|(alarm_ms, _)| *alarm_ms != next_ms);
+                let set = || (next_ms, self.clock.sleep_until(Duration::from_millis(next_ms)));
+                if alarm.get_or_insert_with(set).1.as_mut().poll(context).is_ready() {
+                    alarm = None;
+                    context.waker().wake_by_ref();
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Returns how long the oldest is overdue.
+    fn take_due(&self, now_ms: u64, due: &mut Vec<Weak<Outbox>>) -> u64 {
+        let (mut state, mut late_ms) = (self.state(), 0);
+        due.append(&mut state.ready);
+        while let Some(first) = state.held.first_entry().filter(|first| *first.key() <= now_ms) {
+            late_ms = late_ms.max(now_ms - first.key());
+            due.extend(first.remove());
+        }
+        late_ms
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// Held frames leave on a beat that all sockets share, since a burst of packets costs less than as many apart.
+fn due_ms(urgency: Urgency, written: Written, now_ms: u64, hold: Hold) -> u64 {
+    let hold_ms = if urgency <= Urgency::Crowd { hold.crowded_ms } else { hold.usual_ms };
+    let beat_after = |wait_ms: u64| (now_ms + wait_ms).next_multiple_of(hold_ms.max(1));
+    let beat_since = |last_ms: u64| now_ms.saturating_sub(BEAT_MS).max(last_ms + 1).next_multiple_of(hold_ms);
+    match urgency {
+        // Most of these bookings are overtaken, so they share few alarms.
+        Urgency::Echo if hold_ms == 0 => (now_ms + ECHO_WAIT_MS).next_multiple_of(ECHO_WAIT_MS),
+        Urgency::Echo => beat_after(ECHO_WAIT_MS),
+        Urgency::Cursor if hold_ms > 0 => beat_after(2 * hold_ms),
+        Urgency::Crowd | Urgency::News if now_ms < written.any_ms + 2 * hold_ms => {
+            beat_since(written.any_ms).max(now_ms)
+        }
+        Urgency::Answer if now_ms < written.answer_ms + hold_ms => beat_since(written.answer_ms).max(now_ms),
+        _ => now_ms,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_socket_of_a_busy_peer_waits() {
+        let wait = |urgency, any_ms, answer_ms, hold_ms| {
+            due_ms(urgency, Written { any_ms, answer_ms }, 100, Hold { usual_ms: hold_ms, crowded_ms: 2 * hold_ms })
+                - 100
+        };
+        assert_eq!(wait(Urgency::News, 100, 100, 0), 0);
+        assert_eq!(wait(Urgency::News, 99, 0, 9), 8);
+        assert_eq!(wait(Urgency::News, 91, 0, 9), 0, "the beat of 99 ms is still going on");
+        assert_eq!(wait(Urgency::Crowd, 99, 0, 8), 12);
+        assert_eq!(wait(Urgency::News, 50, 0, 9), 0);
+        assert_eq!(wait(Urgency::Answer, 99, 50, 9), 0);
+        assert_eq!(wait(Urgency::Answer, 99, 99, 9), 8);
+        assert_eq!(wait(Urgency::Now, 100, 100, 9), 0);
+    }
+}

@@ -1,0 +1,297 @@
+//! Who is connected to each document, and what each is sent when the node applies a change.
+//!
+//! The node reports changes in order, but only when its driver next drains it. So the answer to a request waits here
+//! for its change to come by, and whatever is still waiting after a drain had no change of its own.
+
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use retract_api::limits;
+use retract_api::live::{Attributes, Elsewhere, PeerMessage};
+use retract_sync::{Changed, DocId, Need, Node, Outcome, Ticket, Time};
+use retract_text::{Document, RunId, Version};
+use rustc_hash::FxHashMap;
+
+use super::client::{Answer, Client, Unsaved};
+use super::lines;
+use super::outbox::Outbox;
+use super::post::{Post, Urgency};
+use super::socket::Writing;
+use crate::Clock;
+use crate::access::Gate;
+use crate::handle::check_access;
+use crate::pace::Account;
+use crate::views;
+
+/// With so many clients on one document, each of its changes costs this peer more in packets than in anything else.
+const CROWD: usize = 12;
+/// Encoding a large change leaves no more than this behind.
+const SCRATCH_BYTES: usize = 16 << 10;
+
+pub struct Rooms {
+    /// Locked only while the node is, or alone.
+    state: Mutex<State>,
+    post: Arc<Post>,
+    /// Pays for every welcome and resend, so that a crowd at the door leaves time for those inside.
+    pub(super) door: Account,
+}
+
+#[derive(Default)]
+struct State {
+    rooms: FxHashMap<DocId, Room>,
+    /// Documents on which an answer has been queued since the last flush.
+    answering: Vec<DocId>,
+    /// Whose request each question to the node is about. A question may outlast its client, but not keep its socket.
+    saving: FxHashMap<Ticket, (DocId, Weak<Outbox>)>,
+    scratch: Scratch,
+}
+
+/// The pieces of the change that is being announced, kept to save allocating them.
+#[derive(Default)]
+struct Scratch {
+    text: String,
+    digest: String,
+    by_unit: [Vec<u8>; 2],
+}
+
+struct Room {
+    clients: Vec<Client>,
+    /// The version that every client's mirror has reached, as a field of a change.
+    version: Arc<str>,
+}
+
+impl Room {
+    fn client(&mut self, outbox: &Arc<Outbox>) -> Option<&mut Client> {
+        self.clients.iter_mut().find(|client| Arc::ptr_eq(&client.outbox, outbox))
+    }
+}
+
+impl Rooms {
+    pub(crate) fn new(clock: &Arc<dyn Clock>) -> Self {
+        Self { state: Mutex::default(), post: Post::new(clock), door: Account::for_crowd(clock) }
+    }
+
+    /// Makes the outbox of a new connection.
+    pub fn outbox(&self, socket: impl Writing + 'static) -> Arc<Outbox> {
+        Outbox::new(self.post.clone(), socket)
+    }
+
+    /// Writes to the clients' sockets, for as long as the peer runs.
+    pub fn deliver(&self) -> impl Future<Output = ()> + use<> {
+        self.post.clone().deliver()
+    }
+
+    /// Tells everyone on the document of a change.
+    pub(crate) fn changed(&self, node: &mut Node, now: Time, changed: Changed) {
+        let State { rooms, scratch, .. } = &mut *self.state();
+        let Some(room) = rooms.get_mut(&changed.doc) else { return };
+        // Only a change without patches can restrict the document, and nothing after it may reach those shut out.
+        if changed.patches.is_empty() {
+            check_all(node, changed.doc, &room.clients);
+        }
+        if let Err(error) = node.read(now, changed.doc, |document| announce(document, &changed, room, scratch)) {
+            room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
+        }
+        scratch
+            .by_unit
+            .iter_mut()
+            .filter(|fields| fields.capacity() > SCRATCH_BYTES)
+            .for_each(|fields| *fields = Vec::new());
+    }
+
+    /// Takes the node's word on whether a client's request is saved. That may take as long as a laptop is offline.
+    pub(crate) fn done(
+        &self,
+        node: &mut Node,
+        now: Time,
+        ticket: Ticket,
+        result: Result<Outcome, retract_sync::Error>,
+    ) {
+        let State { rooms, saving, .. } = &mut *self.state();
+        let Some((doc, Some(outbox))) = saving.remove(&ticket).map(|(doc, outbox)| (doc, outbox.upgrade())) else {
+            return;
+        };
+        let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(&outbox)) else { return };
+        let Some(request) = client.unsaved.iter_mut().find(|request| request.ticket == Some(ticket)) else { return };
+        match result {
+            Ok(Outcome::Saved(true)) => {
+                request.ticket = None;
+                client.confirm();
+            }
+            Ok(_) => {
+                let ticket = node.request(now, Need::Saved { doc, change: request.change }, limits::WAIT_MS);
+                request.ticket = Some(ticket);
+                saving.insert(ticket, (doc, Arc::downgrade(&outbox)));
+            }
+            Err(error) => outbox.fail(error.into()),
+        }
+    }
+
+    /// Sends the answers that are still waiting. Call it after each drain of the node.
+    pub(crate) fn flush(&self) {
+        let State { rooms, answering, .. } = &mut *self.state();
+        for doc in answering.drain(..) {
+            let Some(Room { clients, version }) = rooms.get_mut(&doc) else { continue };
+            clients.iter_mut().for_each(|client| client.send_answers(client.answers.len(), version));
+        }
+    }
+
+    /// The document's access list has changed, or this peer is no longer one of its replicas.
+    pub(crate) fn moved(&self, node: &Node, doc: DocId) {
+        let state = self.state();
+        let Some(Room { clients, .. }) = state.rooms.get(&doc) else { return };
+        check_all(node, doc, clients);
+        if !node.route(doc).local {
+            let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::replicas(node, doc) });
+            clients.iter().for_each(|client| client.outbox.close(&elsewhere));
+        }
+    }
+
+    /// Passes on a line that another replica broadcast, if it is what it should be.
+    pub(crate) fn presence(&self, doc: DocId, bytes: &[u8]) {
+        if let Some(room) = self.state().rooms.get(&doc)
+            && let Ok(message @ PeerMessage::Presence(_)) = serde_json::from_slice(bytes)
+        {
+            let line = lines::line(&message);
+            room.clients.iter().for_each(|client| client.tell(Urgency::Cursor, &line));
+        }
+    }
+
+    /// Ends the connections whose tokens the gate no longer accepts.
+    pub(crate) fn revoked(&self, gate: &Gate, now: Time) {
+        for client in self.state().rooms.values().flat_map(|room| &room.clients) {
+            if let Err(denied) = gate.recheck(&client.caller.0, now.unix_ms) {
+                client.outbox.fail(denied.into());
+            }
+        }
+    }
+
+    /// How many clients are connected.
+    pub fn connections(&self) -> usize {
+        self.state().rooms.values().map(|room| room.clients.len()).sum()
+    }
+
+    /// The node must have been drained, and `version` be its present one.
+    pub(super) fn join(&self, doc: DocId, version: &Version, client: Client) {
+        let State { rooms, scratch, .. } = &mut *self.state();
+        let new = || Room { clients: Vec::new(), version: lines::version_field(&mut scratch.text, version) };
+        let Room { clients, .. } = rooms.entry(doc).or_insert_with(new);
+        clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.tell(Urgency::Cursor, line));
+        clients.push(client);
+    }
+
+    pub(super) fn leave(&self, doc: DocId, outbox: &Arc<Outbox>) {
+        let mut state = self.state();
+        let Some(Room { clients, .. }) = state.rooms.get_mut(&doc) else { return };
+        clients.retain(|client| !Arc::ptr_eq(&client.outbox, outbox));
+        if clients.is_empty() {
+            state.rooms.remove(&doc);
+        }
+    }
+
+    /// Queues an answer. One with a change must be queued while the node is still locked from making it.
+    pub(super) fn answer(&self, doc: DocId, outbox: &Arc<Outbox>, answer: Answer) {
+        let State { rooms, answering, .. } = &mut *self.state();
+        let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return };
+        match answer {
+            Answer::Line(line) if client.answers.is_empty() => outbox.push(Urgency::Now, &line),
+            answer => {
+                if client.answers.is_empty() {
+                    answering.push(doc);
+                }
+                client.answers.push_back(answer);
+            }
+        }
+    }
+
+    /// Has the client told, in order, as these requests become saved. Returns how many confirmations it is owed.
+    pub(super) fn confirm(&self, doc: DocId, outbox: &Arc<Outbox>, requests: impl Iterator<Item = Unsaved>) -> usize {
+        let State { rooms, saving, .. } = &mut *self.state();
+        let Some(client) = rooms.get_mut(&doc).and_then(|room| room.client(outbox)) else { return 0 };
+        for request in requests {
+            saving.extend(request.ticket.map(|ticket| (ticket, (doc, Arc::downgrade(outbox)))));
+            client.unsaved.push_back(request);
+        }
+        client.confirm();
+        client.unsaved.len()
+    }
+
+    /// Shows one client's cursor to the others on this peer.
+    pub(super) fn show(&self, doc: DocId, outbox: &Arc<Outbox>, line: &str) {
+        for client in self.state().rooms.get_mut(&doc).into_iter().flat_map(|room| &mut room.clients) {
+            if Arc::ptr_eq(&client.outbox, outbox) {
+                client.presence = Some(line.to_owned());
+            } else {
+                client.tell(Urgency::Cursor, line);
+            }
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
+    for client in clients {
+        if let Err(failure) = check_access(node, doc, &client.caller) {
+            client.outbox.fail(failure);
+        }
+    }
+}
+
+fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &mut Scratch) {
+    let (Changed { id, patches, .. }, Scratch { text, digest, by_unit }) = (changed, scratch);
+    let version = lines::version_field(text, &changed.version);
+    let author = document.signature(id.run).map_or("", |signature| &signature.author);
+    let notices = notices(document, id.run, patches.is_empty());
+    let usual = if room.clients.len() >= CROWD { Urgency::Crowd } else { Urgency::News };
+    // Only a revert has both, and somebody is watching for it.
+    let urgency = if patches.is_empty() || notices.is_empty() { usual } else { Urgency::Now };
+    let (mut buffers, mut encoded) = (by_unit.each_mut().map(Some), [""; 2]);
+    digest.clear();
+    for client in &mut room.clients {
+        let unit = client.unit;
+        if let Some(buffer) = buffers[unit as usize].take() {
+            encoded[unit as usize] = lines::change_fields(buffer, id.run, author, patches, unit);
+        }
+        let fields = encoded[unit as usize];
+        let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
+            Answer::Change { n, id: asked } if asked == id => Some((index, *n)),
+            _ => None,
+        });
+        match own {
+            Some((index, n)) => {
+                client.send_answers(index, &room.version);
+                client.answers.pop_front();
+                lines::own_fields(text, n, *id, false);
+                let version = if client.write_only { "" } else { &version };
+                client.outbox.change(Urgency::Echo, &[lines::CHANGE, text, version, fields]);
+            }
+            None if client.write_only => {}
+            None if client.sparse => {
+                if digest.is_empty() {
+                    lines::digest_field(digest, &version);
+                }
+                client.outbox.sparse_change(urgency, [digest, fields], &version);
+            }
+            None => client.outbox.change(urgency, &[lines::CHANGE, &version, fields]),
+        }
+        notices.iter().for_each(|notice| client.tell(urgency, notice));
+    }
+    room.version = version;
+}
+
+/// What a change means besides its patches.
+fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String> {
+    let run_notice = |run| views::run(document, run).ok().map(|run| PeerMessage::Run(Box::new(run)));
+    let messages = if let Some(info) = document.revert_info(run) {
+        let revert = views::revert(document, run).ok().map(|revert| PeerMessage::Revert(Box::new(revert)));
+        revert.into_iter().chain(info.runs.into_iter().filter_map(run_notice)).collect()
+    } else if without_patches {
+        let attributes = || Attributes { title: views::title(document), authors: views::authors(document) };
+        vec![run_notice(run).unwrap_or_else(|| PeerMessage::Attributes(attributes()))]
+    } else {
+        Vec::new()
+    };
+    messages.iter().map(lines::line).collect()
+}

@@ -1,0 +1,342 @@
+//! One client's requests, from its welcome until it leaves.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retract_api::live::{
+    self, ClientMessage, Cursor, Hello, LiveEdit, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
+};
+use retract_api::{Code, limits};
+use retract_sync::{EditRequest, Need, Node, Time, Writer};
+use retract_text::{Change, ChangeId, Edit, OwnUndo, RunId, Version, Written};
+
+use super::chain::Chain;
+use super::client::{Answer, Client, Unsaved};
+use super::outbox::Outbox;
+use super::socket::{self, Frames};
+use super::{lines, with_pulse};
+use crate::access::Denied;
+use crate::extract::{parse_change, parse_run, parse_version, wait_ms};
+use crate::failure::{Failure, Result};
+use crate::handle::{Handle, check_access, is_far};
+use crate::{edits, runs, views};
+
+/// Confirmations that one connection may be waiting for. Past this its socket is not read.
+const MAX_UNSAVED: usize = 100_000;
+/// Messages taken in one turn of the event loop.
+const TURN: usize = 64;
+/// How long a new run may take to be saved before its writer may use it anyway, as on a laptop that is offline.
+const OPEN_WAIT_MS: u64 = 300;
+/// How long a peer waits for the version that a returning client names, before it sends the whole text instead.
+const SINCE_WAIT_MS: u64 = 30;
+/// How long after its return a client's requests are taken for resends, which cost more than new ones.
+const RESENDING: Duration = Duration::from_secs(1);
+/// While a request is held up, its client hears a sign of life this often, and so does not take the peer for dead.
+const PULSE_MS: u64 = 50;
+
+pub struct Session {
+    handle: Handle,
+    outbox: Arc<Outbox>,
+    writer: Writer,
+    /// Names this connection in presence messages.
+    name: String,
+    shows_cursor: bool,
+    run: Option<RunId>,
+    /// The last edit, unless it failed.
+    previous: Option<ChangeId>,
+    /// Whether its base was far in the past. Then so is that of an edit which carries on from it.
+    previous_was_far: bool,
+    chain: Chain,
+    /// The newest requests of this turn, whose saving nobody has asked for yet.
+    written: Vec<(u64, ChangeId)>,
+    /// When it came back with `since`, if just now. Its first requests may be ones that another peer has had.
+    returned: Option<Duration>,
+}
+
+impl Session {
+    /// Sends the welcome and enters the room in one step, so that no change falls between them.
+    pub async fn join(handle: Handle, hello: Hello, outbox: Arc<Outbox>) -> Result<Self> {
+        let since = hello.since.as_deref().map(|since| parse_version("since", since)).transpose()?;
+        if let Some(since) = since.as_ref().filter(|_| !hello.write_only && !hello.stale) {
+            // The client's last peer was probably only a moment ahead of this one. If not, it gets the whole text.
+            handle.await_version(since, SINCE_WAIT_MS).await.ok();
+        }
+        let returned = since.is_some().then(|| handle.api.core.clock().elapsed());
+        let (doc, unit) = (handle.doc, handle.unit);
+        let enter = |node: &mut Node, now| {
+            check_access(node, doc, &handle.caller)?;
+            let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
+            let (version, welcome) = node.read(now, doc, |document| {
+                let since = since.filter(|since| !hello.write_only && !is_far(document, since));
+                let hunks = since.and_then(|since| document.hunks_since(&since).ok());
+                let version = document.version();
+                let welcome = Welcome {
+                    version: version.to_string(),
+                    text: (hunks.is_none() && !hello.write_only).then(|| handle.text(document)),
+                    patches: lines::patches(hunks.unwrap_or_default(), unit),
+                    title: views::title(document),
+                    authors: views::authors(document),
+                    replicas,
+                    peer,
+                    read_only: handle.caller.0.read_only,
+                };
+                (version, welcome)
+            })?;
+            node.watch(doc)?;
+            outbox.send(&PeerMessage::Welcome(Box::new(welcome)));
+            handle.api.core.rooms().join(doc, &version, Client::new(outbox.clone(), handle.caller.clone(), &hello));
+            Ok::<_, Failure>(())
+        };
+        let enter = async {
+            // Changes that the node has yet to report will be in the welcome, so they must not follow it.
+            handle.api.core.flush();
+            handle.api.core.with(enter)
+        };
+        handle.api.pace.account(&handle.caller).meter(0, handle.api.core.rooms().door.meter(0, enter)).await?;
+        let (writer, name) =
+            (handle.caller.writer(), format!("{:016x}", u128::from_le_bytes(handle.api.core.random()) as u64));
+        Ok(Self {
+            handle,
+            outbox,
+            writer,
+            name,
+            shows_cursor: false,
+            run: None,
+            previous: None,
+            previous_was_far: false,
+            chain: Chain::default(),
+            written: Vec::new(),
+            returned,
+        })
+    }
+
+    /// Takes requests, starting with those that shared the hello's frame, until the client leaves or must.
+    pub async fn run(mut self, first: &str, frames: &mut Frames) -> Result<()> {
+        let (handle, outbox) = (self.handle.clone(), self.outbox.clone());
+        let (core, account) = (&handle.api.core, handle.api.pace.account(&handle.caller));
+        let _held = account.hold()?;
+        frames.charge_to(account.clone());
+        // A revocation that came during the welcome found nobody in the room.
+        core.gate().recheck(&handle.caller.0, core.now().unix_ms)?;
+        let read = async {
+            let mut frame = Bytes::copy_from_slice(first.as_bytes());
+            loop {
+                let mut messages = socket::text(&frame)?.lines().peekable();
+                while messages.peek().is_some() {
+                    self.returned.take_if(|returned| core.clock().elapsed() > *returned + RESENDING);
+                    let returning = self.returned.is_some();
+                    let turn = async {
+                        account.wait_turn().await;
+                        let turn = account.meter(frame.len(), self.take_turn(&mut messages));
+                        if returning { Box::pin(core.rooms().door.meter(0, turn)).await } else { turn.await }
+                    };
+                    with_pulse(core, &outbox, PULSE_MS, pin!(turn)).await?;
+                    if messages.peek().is_some() {
+                        core.host().yield_now().await;
+                    }
+                }
+                drop(frame);
+                let Some(next) = frames.next().await? else { return Ok(()) };
+                frame = next;
+            }
+        };
+        let life = Duration::from_millis(handle.caller.0.expires_ms.saturating_sub(core.now().unix_ms));
+        core.within(life, pin!(read)).await.unwrap_or(Err(Denied::Expired.into()))
+    }
+
+    async fn take_turn(&mut self, messages: &mut std::iter::Peekable<std::str::Lines<'_>>) -> Result<()> {
+        for line in messages.take(TURN) {
+            if line.trim().is_empty() {
+                continue;
+            }
+            let message =
+                serde_json::from_str(line).map_err(|error| Failure::bad(format!("a message is not valid: {error}")));
+            self.take(message?).await?;
+        }
+        while self.confirm() >= MAX_UNSAVED {
+            self.handle.api.core.clock().sleep(Duration::from_millis(PULSE_MS)).await;
+        }
+        Ok(())
+    }
+
+    /// Asks for word of the saving of this turn's requests. Returns how many the client is still waiting for.
+    fn confirm(&mut self) -> usize {
+        let (core, doc) = (&self.handle.api.core, self.handle.doc);
+        core.with(|node, now| {
+            let ask = |(n, change)| Unsaved {
+                n,
+                change,
+                ticket: Some(node.request(now, Need::Saved { doc, change }, limits::WAIT_MS)),
+            };
+            core.rooms().confirm(doc, &self.outbox, self.written.drain(..).map(ask))
+        })
+    }
+
+    async fn take(&mut self, message: ClientMessage) -> Result<()> {
+        let (n, result) = match message {
+            ClientMessage::Edit(edit) => (edit.n, self.edit(&edit).await),
+            ClientMessage::Undo(undo) => (undo.n, Box::pin(self.undo(&undo)).await),
+            ClientMessage::Open(open) => (open.n, Box::pin(self.open(&open)).await),
+            ClientMessage::Cursor(cursor) => {
+                self.show(cursor);
+                return Ok(());
+            }
+            ClientMessage::Ping {} => {
+                self.outbox.send(&PeerMessage::Pong {});
+                return Ok(());
+            }
+            ClientMessage::Hello(_) => return Err(Failure::bad("a connection takes one hello")),
+        };
+        match result {
+            // The request may be fine on another peer, so the client must go there with it and all that follow.
+            Err(failure) if failure.code().status() >= 500 => return Err(failure),
+            Err(failure) => self.say(&PeerMessage::Error(Box::new(live::Failure { n: Some(n), error: *failure.0 }))),
+            Ok(()) => {}
+        }
+        Ok(())
+    }
+
+    /// A run that dies with this peer would have its edits sent again in another, and shown twice if the peer came
+    /// back. So its name is held until a second machine has it.
+    async fn open(&mut self, open: &Open) -> Result<()> {
+        let (handle, label) = (&self.handle, (!open.automatic).then_some(open.label.as_str()));
+        handle.caller.require_writer()?;
+        let opening = handle.with(|node, now| runs::begin(node, now, handle.doc, &self.writer, label, None)).await?;
+        let is_saved = handle.saved(opening, OPEN_WAIT_MS).await?;
+        self.run = Some(opening.run);
+        self.say(&PeerMessage::Opened(Opened { n: open.n, run: opening.run.to_string() }));
+        if is_saved && self.written.is_empty() {
+            let saved = Unsaved { n: open.n, change: opening, ticket: None };
+            handle.api.core.rooms().confirm(handle.doc, &self.outbox, [saved].into_iter());
+        } else {
+            self.written.push((open.n, opening));
+        }
+        Ok(())
+    }
+
+    async fn edit(&mut self, edit: &LiveEdit) -> Result<()> {
+        let previous = self.previous.take();
+        edits::check_count(edit.splices.len())?;
+        let (run, base) = self.place(edit.run.as_deref(), edit.base.as_deref(), edit.merge, previous)?;
+        let splices: Vec<_> = edit.splices.iter().map(edits::splice).collect();
+        let (doc, unit) = (self.handle.doc, self.handle.unit);
+        let request = EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit, key: None };
+        let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
+        let is_chained = previous.is_some_and(|previous| previous.run == run && base.heads() == [previous.head()]);
+        let drafted = if is_chained {
+            let edit = Edit { run, base: Some(&base), splices: &splices, unit, key: None };
+            self.chain.draft(&self.handle, &edit, self.previous_was_far).await?
+        } else {
+            self.chain = Chain::default();
+            None
+        };
+        let (drafted, repeats) = match drafted {
+            Some(Written { id, change, .. }) => {
+                // Should the branch be lost, the next edit has to be looked at.
+                self.previous_was_far = true;
+                (change, Some(id))
+            }
+            None => (self.draft_if_far(&request, is_chained || builds_on.is_some()).await?, None),
+        };
+        let make = |node: &mut Node, now, writer: &Writer| match repeats.filter(|_| drafted.is_none()) {
+            Some(id) => Ok(id),
+            None => edits::apply(node, now, doc, writer, &request, drafted.as_ref()),
+        };
+        self.write(edit.n, run, &base, builds_on, make).await
+    }
+
+    /// Makes the change off the event loop if its base is far in the past.
+    async fn draft_if_far(&mut self, request: &EditRequest<'_>, carries_on: bool) -> Result<Option<Change>> {
+        let base = request.base.expect("a live edit has a base");
+        self.previous_was_far =
+            (self.previous_was_far || !carries_on) && self.handle.is_far_to_edit(request.run, base).await?;
+        if self.previous_was_far {
+            Box::pin(edits::draft(&self.handle, request, wait_ms(None))).await
+        } else {
+            Ok(None)
+        }
+    }
+
+    async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
+        let previous = self.previous.take();
+        self.chain = Chain::default();
+        self.previous_was_far &= undo.base.is_none();
+        let (run, base) = self.place(undo.run.as_deref(), undo.base.as_deref(), false, previous)?;
+        let (first, last) = (parse_change("first", &undo.first)?, parse_change("last", &undo.last)?);
+        let (doc, request) =
+            (self.handle.doc, OwnUndo { run, base: Some(&base), first, last, redo: undo.redo, key: None });
+        self.write(undo.n, run, &base, None, |node, now, writer| edits::apply_undo(node, now, doc, writer, &request))
+            .await
+    }
+
+    /// The run and the base of a request, from what it names and what came before it.
+    fn place(
+        &mut self,
+        run: Option<&str>,
+        base: Option<&str>,
+        merge: bool,
+        previous: Option<ChangeId>,
+    ) -> Result<(RunId, Version)> {
+        self.handle.caller.require_writer()?;
+        if let Some(run) = run {
+            self.run = Some(parse_run(run)?);
+        }
+        let run = self.run.ok_or_else(|| Failure::bad("open a run first, or name one"))?;
+        let broken =
+            || Failure::new(Code::Conflict, "there is no previous edit to build on, or it failed; name a `base`");
+        let base = match base.map(|base| parse_version("base", base)).transpose()? {
+            Some(base) if merge => base.heads().iter().copied().chain([previous.ok_or_else(broken)?.head()]).collect(),
+            Some(base) => base,
+            None => previous.ok_or_else(broken)?.into(),
+        };
+        Ok((run, base))
+    }
+
+    async fn write(
+        &mut self,
+        n: u64,
+        run: RunId,
+        base: &Version,
+        builds_on: Option<ChangeId>,
+        make: impl Fn(&mut Node, Time, &Writer) -> Result<ChangeId>,
+    ) -> Result<()> {
+        let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
+        let make = |node: &mut Node, now| {
+            let id = make(node, now, writer)?;
+            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change { n, id });
+            Ok(id)
+        };
+        let change = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;
+        self.previous = Some(change);
+        // A change is saved only with all its ancestors, so one confirmation covers a chain.
+        self.written.pop_if(|(_, last)| Some(*last) == builds_on);
+        self.written.push((n, change));
+        Ok(())
+    }
+
+    fn say(&self, message: &PeerMessage) {
+        self.handle.api.core.rooms().answer(self.handle.doc, &self.outbox, Answer::Line(lines::line(message)));
+    }
+
+    fn show(&mut self, cursor: Option<Cursor>) {
+        self.shows_cursor = cursor.is_some();
+        let (author, kind) = (self.writer.author.clone(), views::author_kind(self.writer.kind));
+        let line = lines::line(&PeerMessage::Presence(Presence { client: self.name.clone(), author, kind, cursor }));
+        let (core, doc) = (&self.handle.api.core, self.handle.doc);
+        core.rooms().show(doc, &self.outbox, &line);
+        core.with(|node, _| node.broadcast(doc, line.into_bytes()));
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if self.shows_cursor {
+            self.show(None);
+        }
+        let (core, doc) = (&self.handle.api.core, self.handle.doc);
+        core.rooms().leave(doc, &self.outbox);
+        core.with(|node, _| node.unwatch(doc));
+    }
+}

@@ -1,0 +1,115 @@
+//! A client's connection as the host lends it, and the bound on what its unfinished frames may hold.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use retract_api::{Code, limits};
+
+use super::outbox::Outbox;
+use crate::failure::{Failure, Result};
+use crate::pace::{Account, Held};
+
+/// So many bytes of a frame are not counted against anyone.
+pub const FREE_BYTES: usize = 2 << 10;
+
+pub struct Socket {
+    pub outbox: Arc<Outbox>,
+    pub frames: Frames,
+}
+
+/// The half of a connection that an [`Outbox`] writes to.
+pub trait Writing: Send {
+    /// Appends the bytes that carry `text` as one frame.
+    fn frame(&self, text: &str, bytes: &mut Vec<u8>);
+
+    fn poll_write(&mut self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>>;
+
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>>;
+}
+
+/// The other half.
+pub trait Reading: Send {
+    /// The next frame, which must be UTF-8, or `None` once the client has gone.
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>>>;
+
+    /// Adds the closing frame to the outbox.
+    fn poll_close(&mut self, context: &mut Context<'_>) -> Poll<()>;
+}
+
+pub struct Frames {
+    reading: Box<dyn Reading>,
+    intake: Arc<Intake>,
+}
+
+impl Frames {
+    /// `reading` must count each byte in `intake` as it arrives.
+    pub fn new(reading: impl Reading + 'static, intake: Arc<Intake>) -> Self {
+        Self { reading: Box::new(reading), intake }
+    }
+
+    /// Allows frames of full size from now on, at this author's expense.
+    pub(super) fn charge_to(&self, account: Arc<Account>) {
+        self.intake.state().account = Some(account);
+    }
+
+    pub(super) async fn close(&mut self) {
+        poll_fn(|context| self.reading.poll_close(context)).await;
+    }
+
+    /// The next frame, or `None` once the client has gone. It counts as held until this is called again.
+    pub(super) async fn next(&mut self) -> Result<Option<Bytes>> {
+        self.intake.reset();
+        match poll_fn(|context| self.reading.poll_next(context)).await? {
+            None => self.intake.state().refusal.take().map_or(Ok(None), Err),
+            frame => Ok(frame),
+        }
+    }
+}
+
+pub(super) fn text(frame: &[u8]) -> Result<&str> {
+    str::from_utf8(frame).map_err(|_| Failure::bad("frames must be text"))
+}
+
+#[derive(Default)]
+pub struct Intake(Mutex<IntakeState>);
+
+#[derive(Default)]
+struct IntakeState {
+    /// Since the last whole frame.
+    bytes: usize,
+    account: Option<Arc<Account>>,
+    held: Option<Held>,
+    refusal: Option<Failure>,
+}
+
+impl Intake {
+    pub fn reset(&self) {
+        let mut state = self.state();
+        (state.bytes, state.held) = (0, None);
+    }
+
+    pub fn count(&self, bytes: usize) -> io::Result<()> {
+        let state = &mut *self.state();
+        state.bytes += bytes;
+        let counted = match (&state.account, &mut state.held) {
+            _ if state.bytes <= FREE_BYTES => Ok(()),
+            (None, _) if state.bytes <= limits::HELLO_BYTES => Ok(()),
+            (None, _) => {
+                Err(Failure::new(Code::TooLarge, format!("the first frame may be {} KiB", limits::HELLO_BYTES >> 10)))
+            }
+            (Some(_), Some(held)) => held.grow(bytes),
+            (Some(account), held) => account.hold().map(|new| *held = Some(new)),
+        };
+        counted.map_err(|refusal| {
+            state.refusal = Some(refusal);
+            io::ErrorKind::QuotaExceeded.into()
+        })
+    }
+
+    fn state(&self) -> MutexGuard<'_, IntakeState> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}

@@ -1,0 +1,140 @@
+//! Reads that give a part of a document, so that a caller need not fetch it all.
+
+use retract_api::{
+    Authorship, Changes, ClauseText, Code, Excerpt, Matches, Outline, ReadChanges, Search, Stretch, Writer,
+};
+use retract_prose::{Clause, ClauseError};
+use retract_text::{Document, Hunk, Unit};
+use rustc_hash::FxHashMap;
+
+use super::extract::{Name, Params, Reply, check_name, page_size, parse_version, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+use super::message::{IntoResponse, Response};
+use super::views::{self, Side, Slice, Text};
+
+/// The present text with its outline.
+pub struct Outlined {
+    pub version: String,
+    pub text: Text,
+    pub outline: Vec<Clause>,
+}
+
+impl Outlined {
+    pub fn new(version: String, text: String) -> Self {
+        Self { version, outline: retract_prose::outline(&text), text: Text::new(text) }
+    }
+    /// Takes `more` from the document in the same moment as its text, and has `work` use both off the event loop.
+    pub async fn read<M: Send + 'static, T: Send + 'static>(
+        handle: &Handle,
+        more: impl FnOnce(&mut Document) -> Result<M>,
+        work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (more, version, text) =
+            handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)))).await?;
+        handle.compute(text.len(), move || work(Self::new(version, text), more)).await
+    }
+}
+
+/// The clause with this name, or an error that lists the likely ones.
+pub fn find_clause<'a>(text: &str, outline: &'a [Clause], name: &str, unit: Unit) -> Result<&'a Clause> {
+    check_name("clause", name)?;
+    retract_prose::find_clause(outline, name).map_err(|error| {
+        let message = error.to_string();
+        let (code, clauses) = match error {
+            ClauseError::NotFound { nearest } => (Code::NotFound, nearest),
+            ClauseError::Ambiguous { candidates } => (Code::Ambiguous, candidates),
+        };
+        let text = Text::new(text.to_owned());
+        let heading = |clause: &Clause| Excerpt {
+            at: text.offset(clause.span.chars.start, unit),
+            text: clause.title.clone(),
+            before: String::new(),
+            after: String::new(),
+            clause: Some(clause.name.clone()),
+        };
+        Failure::new(code, message).with(|error| error.passages = clauses.iter().map(heading).collect())
+    })
+}
+
+pub async fn outline(handle: Handle) -> Result<Reply<Outline>> {
+    let unit = handle.unit;
+    let more = |document: &mut Document| Ok((views::title(document), document.size().get(unit)));
+    Outlined::read(&handle, more, move |Outlined { version, text, outline }, (title, len)| {
+        Reply::ok(Outline {
+            version,
+            title,
+            len,
+            clauses: outline.iter().map(|each| text.clause(each, unit)).collect(),
+        })
+    })
+    .await
+}
+
+pub async fn clause(handle: Handle, Name(name): Name) -> Result<Reply<ClauseText>> {
+    let unit = handle.unit;
+    let work = move |Outlined { version, text, outline }, ()| {
+        let clause = find_clause(&text.string, &outline, &name, unit)?;
+        let words = text.string[clause.span.bytes.clone()].to_owned();
+        Reply::ok(ClauseText { version, clause: text.clause(clause, unit), text: words })
+    };
+    Outlined::read(&handle, |_| Ok(()), work).await
+}
+
+pub async fn search(handle: Handle, Params(query): Params<Search>) -> Result<Reply<Matches>> {
+    check_name("q", &query.q)?;
+    if query.q.is_empty() {
+        return Err(Failure::bad("`q` is empty"));
+    }
+    let (limit, unit) = (page_size(query.limit)?, handle.unit);
+    let work = move |Outlined { version, text, outline }, ()| {
+        let found = retract_prose::search(&text.string, &query.q, limit);
+        let matches = found.first.into_iter().map(|each| text.excerpt(each, &outline, unit)).collect();
+        Reply::ok(Matches { version, matches, total: found.total as u32 })
+    };
+    Outlined::read(&handle, |_| Ok(()), work).await
+}
+
+pub async fn changes(handle: Handle, Params(query): Params<ReadChanges>) -> Result<Response> {
+    let since = parse_version("since", &query.since)?;
+    handle.await_version(&since, wait_ms(None)).await?;
+    let (unit, skip, limit) = (handle.unit, query.skip.unwrap_or(0) as usize, query.limit);
+    let reply = move |document: &Document, mut hunks: Vec<Hunk>, present: Slice| {
+        let total = hunks.len() as u32;
+        hunks.truncate(limit.map_or(usize::MAX, |limit| skip + limit as usize));
+        let hunks = views::hunks_from(skip, hunks, unit, Side::Newer, present);
+        Ok(Reply::ok(Changes { version: document.version().to_string(), hunks, total }).into_response())
+    };
+    if handle.is_far(&since).await? {
+        let compare = move |copy: &mut Document| {
+            let (present, hunks) = (Text::new(copy.text()), copy.hunks_since(&since)?);
+            reply(copy, hunks, &|range| present.slice(range))
+        };
+        return handle.on_copy(compare).await;
+    }
+    let compare = |document: &mut Document| {
+        let hunks = document.hunks_since(&since)?;
+        reply(document, hunks, &|range| document.slice(range))
+    };
+    handle.read(compare).await
+}
+
+pub async fn authorship(handle: Handle) -> Result<Response> {
+    let unit = handle.unit;
+    let describe = move |document: &mut Document| {
+        let (mut writers, mut indexes) = (Vec::new(), FxHashMap::default());
+        let stretch = |(size, run): (retract_text::Size, _)| {
+            let writer = *indexes.entry(run).or_insert_with(|| {
+                let signature = document.signature(run).expect("a run that wrote text has begun");
+                let (author, kind) = (signature.author.clone(), views::author_kind(signature.kind));
+                writers.push(Writer { run: run.to_string(), author, kind });
+                writers.len() as u32 - 1
+            });
+            Stretch { len: size.get(unit), writer }
+        };
+        let stretches = document.authorship().into_iter().map(stretch).collect();
+        Ok(Authorship { version: document.version().to_string(), stretches, writers })
+    };
+    let authorship = handle.read(describe).await?;
+    Ok(handle.compute(authorship.stretches.len() * 4, || Reply::ok(authorship).into_response()).await)
+}

@@ -1,0 +1,64 @@
+//! Decides which peer answers a request about one document.
+
+use bytes::Bytes;
+use http::request::Parts;
+use http::{Method, Request, StatusCode};
+use retract_sync::DocId;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::Api;
+use super::extract::parse_doc;
+use super::failure::Result;
+use super::message::{IntoResponse, Response};
+use crate::{ForwardError, Forwarded, Repeat};
+
+/// The document that a path is about, and the rest of the path.
+pub fn split_path(path: &str) -> Option<(Result<DocId>, &str)> {
+    let rest = path.strip_prefix("/v1/docs/")?;
+    let (doc, rest) = rest.split_once('/').unwrap_or((rest, ""));
+    Some((parse_doc(doc), rest))
+}
+
+/// A replica's answer, or `None` if this peer should answer: it is a replica, or must try to fetch a copy itself.
+pub(super) async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
+    let Some((doc, call)) = split_path(parts.uri.path()) else { return Ok(None) };
+    let doc = doc?;
+    let route = api.core.peek(|node| node.route(doc));
+    if route.local {
+        return Ok(None);
+    }
+    if parts.extensions.get::<Forwarded>().is_some() {
+        return Ok(Some(StatusCode::MISDIRECTED_REQUEST.into_response()));
+    }
+    let request = Request::from_parts(parts.clone(), with_key(api, call, body).unwrap_or_else(|| body.clone()));
+    match api.core.host().forward(&api.core, &route.peers, request, repeat(&parts.method, call, body)).await {
+        Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
+        Ok(response) => Ok(Some(response)),
+        Err(ForwardError::Unreachable) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// A copy of a request that a silent replica takes up much later must not revert again what has been undone since, nor
+/// lift a newer restriction. With a key, that replica knows it for a repeat.
+fn with_key(api: &Api, call: &str, body: &[u8]) -> Option<Bytes> {
+    let body = Some(body).filter(|_| matches!(call, "reverts" | "share" | "rename"))?;
+    let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).ok()?;
+    let key = Some(fields.entry("key").or_insert(serde_json::Value::Null)).filter(|key| key.is_null())?;
+    *key = format!("{:032x}", u128::from_le_bytes(api.core.random())).into();
+    serde_json::to_vec(&fields).ok().map(Bytes::from)
+}
+
+/// Whether a second replica may get the request if the first dies with it. Reverts merge by level, attributes by
+/// time, and a spare run is empty. Only text can double, unless the edit names its run and base.
+fn repeat(method: &Method, call: &str, body: &[u8]) -> Repeat {
+    #[derive(Deserialize)]
+    struct Anchors {
+        run: Option<IgnoredAny>,
+        base: Option<IgnoredAny>,
+    }
+    let writes_text = method == Method::POST && (call.starts_with("edits") || call.starts_with("places"));
+    let anchored = || matches!(serde_json::from_slice(body), Ok(Anchors { run: Some(_), base: Some(_) }));
+    if !writes_text || anchored() { Repeat::Safe } else { Repeat::Never }
+}

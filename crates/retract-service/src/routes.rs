@@ -1,0 +1,130 @@
+//! Every call of the API.
+
+use retract_api::live::{ClientMessage, PeerMessage};
+use retract_api::*;
+use serde_json::Value;
+
+use super::extract::Reply;
+use super::spec::Table;
+use super::{Api, cluster, docs, edits, live, places, reading, reverts, runs, sweeps};
+
+/// The OpenAPI spec. `docs/openapi.json` is a copy.
+pub fn openapi() -> Value {
+    table().into_spec()
+}
+
+pub(super) fn table() -> Table {
+    let mut table = Table::default();
+    for add in [documents, parts, editing, taking_back, sweeping, operating] {
+        add(&mut table);
+    }
+    table
+}
+
+#[rustfmt::skip]
+fn documents(table: &mut Table) {
+    table.call("GET /v1/docs", "listDocs", docs::list)
+        .about("List or search the cluster's documents").query::<ListDocs>().reply::<DocList>();
+    table.call("POST /v1/docs", "createDoc", docs::create)
+        .about("Create a document").body::<CreateDoc>().saves::<DocCreated>(201);
+    table.call("GET /v1/docs/{doc}", "readDoc", docs::read)
+        .about("Read a document, now or as it was").query::<ReadDoc>().reply::<Doc>();
+    table.call("POST /v1/docs/{doc}/rename", "renameDoc", docs::rename)
+        .about("Change the title").body::<Rename>().saves::<Receipt>(200);
+    table.call("POST /v1/docs/{doc}/share", "shareDoc", docs::share)
+        .about("Restrict a document to named authors, or open it").body::<Share>().saves::<Receipt>(200);
+}
+
+#[rustfmt::skip]
+fn parts(table: &mut Table) {
+    table.call("GET /v1/docs/{doc}/changes", "readChanges", reading::changes)
+        .about("What changed since a version").query::<ReadChanges>().reply::<Changes>();
+    table.call("GET /v1/docs/{doc}/outline", "readOutline", reading::outline)
+        .about("The headings and numbered clauses").reply::<Outline>();
+    table.call("GET /v1/docs/{doc}/clauses/{clause}", "readClause", reading::clause)
+        .about("One clause, by number or heading").reply::<ClauseText>();
+    table.call("GET /v1/docs/{doc}/search", "searchDoc", reading::search)
+        .about("Find a phrase").query::<Search>().reply::<Matches>();
+    table.call("GET /v1/docs/{doc}/authorship", "readAuthorship", reading::authorship)
+        .about("Who wrote each stretch").reply::<Authorship>();
+}
+
+#[rustfmt::skip]
+fn editing(table: &mut Table) {
+    table.call("POST /v1/docs/{doc}/edits", "edit", edits::edit)
+        .about("Edit by offset, quote or whole text").body::<EditRequest>().saves::<EditReply>(200);
+    table.call("POST /v1/docs/{doc}/edits/undo", "undoOwn", edits::undo_own)
+        .about("Undo or redo one's own changes").body::<UndoOwn>().saves::<EditReply>(200);
+    table.call("POST /v1/docs/{doc}/runs", "openRun", runs::open)
+        .about("Open a run").body::<OpenRun>().saves::<RunOpened>(201);
+    table.call("GET /v1/docs/{doc}/runs", "listRuns", runs::list)
+        .about("List runs, newest first").query::<Page>().reply::<RunList>();
+    table.call("GET /v1/docs/{doc}/runs/{run}", "readRun", runs::read)
+        .about("One run").reply::<Run>();
+    table.call("GET /v1/docs/{doc}/runs/{run}/passages", "readRedline", runs::passages)
+        .about("A run as readable passages").reply::<Redline>();
+    table.call("POST /v1/docs/{doc}/runs/{run}/close", "closeRun", runs::close)
+        .about("Close a run").body::<Write>().saves::<RunClosed>(200);
+    table.call("GET /v1/docs/{doc}/live", "live", live::connect)
+        .about("A WebSocket, whose first message carries the token").without_token()
+        .socket::<ClientMessage, PeerMessage>();
+}
+
+#[rustfmt::skip]
+fn taking_back(table: &mut Table) {
+    table.call("POST /v1/docs/{doc}/reverts", "revert", reverts::revert)
+        .about("Take edits back, or preview that").body::<RevertRequest>().saves::<RevertReply>(200);
+    table.call("GET /v1/docs/{doc}/reverts", "listReverts", reverts::list)
+        .about("List reverts and undos, newest first").query::<Page>().reply::<RevertList>();
+    table.call("GET /v1/docs/{doc}/reverts/{revert}", "readReport", reverts::report)
+        .about("A revert's state and what it kept").reply::<Report>();
+    table.call("GET /v1/docs/{doc}/reverts/{revert}/effect", "readEffect", reverts::effect)
+        .about("What a revert removed and restored").reply::<Effect>();
+    table.call("POST /v1/docs/{doc}/reverts/{revert}/undo", "undoRevert", reverts::undo)
+        .about("Undo a revert or an undo").body::<UndoRevert>().saves::<RevertReply>(200);
+    table.call("GET /v1/docs/{doc}/places", "listPlaces", places::list)
+        .about("The kept and stranded places that nobody has settled").reply::<Places>();
+    table.call("POST /v1/docs/{doc}/places/{place}/settle", "settlePlace", places::settle)
+        .about("Settle a place for everyone").body::<Settle>().saves::<Receipt>(200);
+}
+
+#[rustfmt::skip]
+fn sweeping(table: &mut Table) {
+    table.call("POST /v1/sweeps", "sweep", sweeps::start)
+        .about("Take back an author's runs in every document, or preview that").body::<SweepRequest>().saves::<Sweep>(200);
+    table.call("GET /v1/sweeps/{sweep}", "readSweep", sweeps::read)
+        .about("A sweep's progress and report").reply::<Sweep>();
+    table.call("POST /v1/sweeps/{sweep}/resume", "resumeSweep", sweeps::resume)
+        .about("Do what is left of a sweep").body::<Wait>().saves::<Sweep>(200);
+    table.call("POST /v1/sweeps/{sweep}/undo", "undoSweep", sweeps::undo)
+        .about("Undo a sweep").body::<Wait>().saves::<Sweep>(200);
+    table.call("POST /v1/docs/{doc}/sweeps/{sweep}", "sweepDoc", sweeps::step)
+        .about("One document's part of a sweep").body::<SweepStep>().saves::<SweptDoc>(200);
+}
+
+#[rustfmt::skip]
+fn operating(table: &mut Table) {
+    table.call("GET /v1/health", "health", cluster::health)
+        .about("Whether this peer is ready").without_token().reply::<Health>();
+    table.call("GET /v1/openapi.json", "readSpec", async |_: Api| Reply::ok(openapi()))
+        .about("This spec").reply::<Spec>();
+    table.call("GET /v1/me", "me", cluster::me)
+        .about("What the token allows").reply::<Me>();
+    table.call("GET /v1/cluster", "readCluster", cluster::status)
+        .about("Whether everything is safe").reply::<ClusterStatus>();
+    table.call("POST /v1/cluster/drain", "drain", cluster::drain)
+        .about("Move every document off a machine").body::<Drain>().reply::<Draining>();
+    table.call("POST /v1/tokens/revoke", "revoke", cluster::revoke)
+        .about("Revoke a token, or all of an author's").body::<Revoke>().reply::<Revoked>();
+    table.call("GET /v1/pins", "listPins", cluster::pins)
+        .about("The documents that this laptop keeps").reply::<Pins>();
+    table.call("PUT /v1/pins/{doc}", "pin", cluster::pin)
+        .about("Keep a copy on this laptop").saves::<Pins>(200);
+    table.call("DELETE /v1/pins/{doc}", "unpin", cluster::unpin)
+        .about("Stop keeping a copy on this laptop").saves::<Pins>(200);
+}
+
+/// An OpenAPI 3.1 document.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = Object)]
+struct Spec(#[expect(dead_code, reason = "only its schema is used")] Value);
