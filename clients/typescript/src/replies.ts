@@ -2,6 +2,7 @@
 // Generated from docs/openapi.json by `npm run generate`. The editor in web/ uses these types too.
 
 export type Reply =
+  | Access
   | Authorship
   | Changes
   | ClauseText
@@ -29,9 +30,11 @@ export type Reply =
   | RunClosed
   | RunList
   | RunOpened
+  | Shared
   | Spec
   | Sweep
   | SweptDoc;
+export type AccessAction = "restrict" | "amend" | "open";
 /**
  * What kind of author a token stands for.
  */
@@ -78,6 +81,36 @@ export type Report = Revert & {
 export type State = "reverted" | "restored";
 export type SweptState = "pending" | "reverted" | "restored" | "failed";
 
+export interface Access {
+  /**
+   * Who can open the document. Null for everyone with a token.
+   */
+  authors: string[] | null;
+  /**
+   * Newest first.
+   */
+  changes: AccessChange[];
+  /**
+   * Only an admin can shut this author out.
+   */
+  creator: string;
+  /**
+   * Who could open it before the first of `changes`.
+   */
+  initial: string[] | null;
+  next: string | null;
+  /**
+   * Pass this as `seen` when sharing.
+   */
+  revision: string;
+}
+export interface AccessChange {
+  action: AccessAction;
+  added: string[];
+  author: string;
+  removed: string[];
+  time_ms: number;
+}
 /**
  * Who wrote each stretch of the present text.
  */
@@ -606,6 +639,19 @@ export interface RunOpened {
   /**
    * The document's present version, which can be the first edit's `base`.
    */
+  version: string;
+}
+export interface Shared {
+  /**
+   * Who can open the document now. Null for everyone with a token.
+   */
+  authors: string[] | null;
+  revision: string;
+  saved: boolean;
+  /**
+   * Added names that no peer has seen write or sign in. They may be misspelt.
+   */
+  unknown: string[];
   version: string;
 }
 /**

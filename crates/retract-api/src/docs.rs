@@ -102,19 +102,6 @@ pub struct Rename {
     pub wait_ms: Option<u64>,
 }
 
-/// Only a person or an admin may change who can open a document.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Share {
-    /// Restricts the document to these authors and the caller. Null opens it to everyone with a token.
-    // Must be present, so that a body without it cannot lift a restriction.
-    #[serde(deserialize_with = "Option::deserialize")]
-    #[schema(required = true)]
-    pub authors: Option<Vec<String>>,
-    pub key: Option<String>,
-    pub wait_ms: Option<u64>,
-}
-
 /// The parameters of [`crate::Read`] apply too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -18,7 +18,8 @@
 //! | `POST /v1/docs` | [`CreateDoc`] | [`DocCreated`] |
 //! | `GET /v1/docs/{doc}` | [`ReadDoc`] | [`Doc`] |
 //! | `POST /v1/docs/{doc}/rename` | [`Rename`] | [`Receipt`] |
-//! | `POST /v1/docs/{doc}/share` | [`Share`] | [`Receipt`] |
+//! | `POST /v1/docs/{doc}/share` | [`Share`] | [`Shared`] |
+//! | `GET /v1/docs/{doc}/access` | [`ReadAccess`] | [`Access`] |
 //! | `GET /v1/docs/{doc}/changes` | [`ReadChanges`] | [`Changes`] |
 //! | `GET /v1/docs/{doc}/outline` | [`Read`] | [`Outline`] |
 //! | `GET /v1/docs/{doc}/clauses/{clause}` | [`Read`] | [`ClauseText`] |
@@ -50,6 +51,7 @@
 //! | `POST /v1/cluster/drain` (admin) | [`Drain`] | [`Draining`] |
 //! | `POST /v1/tokens/revoke` (admin) | [`Revoke`] | [`Revoked`] |
 
+mod access;
 mod cluster;
 mod common;
 mod docs;
@@ -61,6 +63,7 @@ mod reverts;
 mod runs;
 mod sweeps;
 
+pub use access::*;
 pub use cluster::*;
 pub use common::*;
 pub use docs::*;

@@ -92,9 +92,14 @@ impl Doc {
         self.post(&["rename"], &request, Retry::Anywhere).await
     }
 
-    pub async fn share(&self, mut request: api::Share) -> Result<api::Receipt> {
+    pub async fn share(&self, mut request: api::Share) -> Result<api::Shared> {
         ensure_key(&mut request.key);
         self.post(&["share"], &request, Retry::Anywhere).await
+    }
+
+    /// Who can open the document, and a page of the history of that.
+    pub async fn access(&self, query: &api::ReadAccess) -> Result<api::Access> {
+        self.get(&["access"], query).await
     }
 
     /// Only an edit that names its `run` and `base` can move to another peer once it is sent. [`Run`] sees to that.

@@ -14,7 +14,7 @@ use futures_util::future::{Either, select};
 use retract_sync::{Action, Error, Need, Node, Outcome, Profile, Ticket, Time};
 use rustc_hash::FxHashMap;
 
-use crate::access::{Gate, Revocation};
+use crate::access::{Claims, Denied, Gate, Revocation};
 use crate::host::{Clock, Host};
 use crate::live::Rooms;
 
@@ -110,6 +110,13 @@ impl Core {
         if !requests.is_empty() {
             host.submit(requests);
         }
+    }
+
+    /// Checks a client's token, and has the node remember who has signed in.
+    pub fn admit(&self, token: &str) -> Result<Arc<Claims>, Denied> {
+        let claims = self.gate().verify(token, self.now().unix_ms)?;
+        self.drive(|node, _| node.note_bearer(&claims.author, claims.issued_ms));
+        Ok(claims)
     }
 
     /// Takes effect here at once, and on every other peer as gossip reaches it. Returns when it is on this disk.

@@ -1,8 +1,6 @@
 //! Making, listing, reading, renaming and sharing documents.
 
-use retract_api::{
-    Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, Share, limits,
-};
+use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
     DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Query, Summary, Time, attribute,
 };
@@ -13,8 +11,7 @@ use super::extract::{Body, Caller, Params, Reply, check_name, page_size, parse_v
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
-use super::{Api, views};
-use crate::access::Kind;
+use super::{Api, sharing, views};
 
 /// Enough for every document of a large firm, where a search cannot be cut short on the peers that answer it.
 pub const ALL_DOCUMENTS: u32 = 1_000_000;
@@ -28,7 +25,8 @@ pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateD
     if !(MIN_REPLICAS..=MAX_REPLICAS).contains(&replicas.into()) {
         return Err(Failure::bad(format!("`replicas` must be from {MIN_REPLICAS} to {MAX_REPLICAS}")));
     }
-    let access = access_list(&caller, request.authors)?;
+    let access = sharing::listed(&caller, request.authors)?.unwrap_or_default();
+    sharing::check_names(&api, &caller, &access).await?;
     let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
     let doc = match &request.key {
         Some(key) => DocId::for_key(caller.author(), key),
@@ -52,25 +50,6 @@ pub fn check_size(chars_before: usize, chars_after: usize) -> Result<()> {
         return Err(Failure::new(Code::TooLarge, message));
     }
     Ok(())
-}
-
-/// The names to store, the caller's among them so that nobody locks themselves out. None opens the document.
-fn access_list(caller: &Caller, authors: Option<Vec<String>>) -> Result<Vec<String>> {
-    let Some(mut authors) = authors else { return Ok(Vec::new()) };
-    if authors.len() > limits::READERS {
-        return Err(Failure::new(Code::TooLarge, format!("a document may name {} authors", limits::READERS)));
-    }
-    authors.push(caller.author().to_owned());
-    for author in &mut authors {
-        check_name("authors", author)?;
-        *author = author.trim().to_owned();
-        if author.is_empty() || author.contains('\n') {
-            return Err(Failure::bad("each of `authors` must be one name on one line"));
-        }
-    }
-    authors.sort();
-    authors.dedup();
-    Ok(authors)
 }
 
 pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Response> {
@@ -133,16 +112,11 @@ fn parse_cursor(cursor: &str) -> Result<(u64, DocId)> {
 pub async fn rename(handle: Handle, Body(request): Body<Rename>) -> Result<Reply<Receipt>> {
     check_name("title", &request.title)?;
     let key = handle.caller.key(request.key.as_deref(), &("rename", &request.title))?;
-    set_attribute(&handle, attribute::TITLE, &request.title, key, request.wait_ms).await
-}
-
-pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<Receipt>> {
-    if handle.caller.0.kind == Kind::Agent {
-        return Err(Failure::new(Code::Forbidden, "an agent may not change who can open a document"));
-    }
-    let authors = access_list(&handle.caller, request.authors)?.join("\n");
-    let key = handle.caller.key(request.key.as_deref(), &("share", &authors))?;
-    set_attribute(&handle, attribute::ACCESS, &authors, key, request.wait_ms).await
+    handle.caller.require_writer()?;
+    let title = [(attribute::TITLE, request.title.as_str())];
+    let change = handle.with(|node, now| write_attributes(node, now, &handle, &title, key)).await?;
+    let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
+    Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
 }
 
 pub fn write_attributes(
@@ -154,17 +128,4 @@ pub fn write_attributes(
 ) -> Result<ChangeId> {
     let signature = node.sign(now, &handle.caller.writer(), "");
     Ok(node.write(now, handle.doc, |document| document.set_attributes(attributes, &signature, key))?)
-}
-
-async fn set_attribute(
-    handle: &Handle,
-    name: &str,
-    value: &str,
-    key: Option<Key>,
-    wait: Option<u64>,
-) -> Result<Reply<Receipt>> {
-    handle.caller.require_writer()?;
-    let change = handle.with(|node, now| write_attributes(node, now, handle, &[(name, value)], key)).await?;
-    let saved = handle.saved(change, wait_ms(wait)).await?;
-    Reply::written(saved, Receipt { version: Version::from(change).to_string(), saved })
 }

@@ -38,7 +38,7 @@ pub(super) async fn guard(api: &Api, request: Request, route: &Route) -> Result<
 }
 
 async fn serve(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
-    let caller = Caller(api.core.gate().verify(bearer(&parts.headers)?, api.core.now().unix_ms)?);
+    let caller = Caller(api.core.admit(bearer(&parts.headers)?)?);
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
     account.admit().await?;

@@ -27,6 +27,7 @@ mod reverts;
 mod router;
 mod routes;
 mod runs;
+mod sharing;
 mod spec;
 mod sweeps;
 #[cfg(test)]

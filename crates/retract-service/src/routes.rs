@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use super::extract::Reply;
 use super::spec::Table;
-use super::{Api, cluster, docs, edits, live, places, reading, reverts, runs, sweeps};
+use super::{Api, cluster, docs, edits, live, places, reading, reverts, runs, sharing, sweeps};
 
 /// The OpenAPI spec. `docs/openapi.json` is a copy.
 pub fn openapi() -> Value {
@@ -31,8 +31,10 @@ fn documents(table: &mut Table) {
         .about("Read a document, now or as it was").query::<ReadDoc>().reply::<Doc>();
     table.call("POST /v1/docs/{doc}/rename", "renameDoc", docs::rename)
         .about("Change the title").body::<Rename>().saves::<Receipt>(200);
-    table.call("POST /v1/docs/{doc}/share", "shareDoc", docs::share)
-        .about("Restrict a document to named authors, or open it").body::<Share>().saves::<Receipt>(200);
+    table.call("POST /v1/docs/{doc}/share", "shareDoc", sharing::share)
+        .about("Restrict a document to named authors, or open it").body::<Share>().saves::<Shared>(200);
+    table.call("GET /v1/docs/{doc}/access", "readAccess", sharing::read)
+        .about("Who can open a document, and who changed that").query::<ReadAccess>().reply::<Access>();
 }
 
 #[rustfmt::skip]

@@ -2,7 +2,7 @@
 
 use retract_api as api;
 use retract_prose::{Clause, Span};
-use retract_sync::{DocId, Node, attribute};
+use retract_sync::{Access, DocId, Node, attribute};
 use retract_text::{AuthorKind, Document, Hunk, Kept, KeptKind, Passage, RevertInfo, RunId, Size, Unit};
 
 use super::failure::Result;
@@ -45,8 +45,7 @@ pub fn title(document: &Document) -> String {
 }
 
 pub fn authors(document: &Document) -> Option<Vec<String>> {
-    let list = document.attribute(attribute::ACCESS).filter(|list| !list.is_empty())?;
-    Some(list.split('\n').map(str::to_owned).collect())
+    Access::of(document).authors()
 }
 
 pub fn run(document: &Document, run: RunId) -> Result<api::Run> {

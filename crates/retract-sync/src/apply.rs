@@ -260,7 +260,9 @@ impl Node {
             if let Some(signature) = live.document.signature(id.run) {
                 entry.summary.note_author(&signature.author, signature.time_ms);
             }
-            moved = entry.summary.read_attributes(&live.document);
+            // Of the runs that edit text, only the import sets any.
+            let edits_text = !matches!(live.document.check_open(id.run), Err(retract_text::Error::UnknownRun(_)));
+            moved = (partial || !edits_text) && entry.summary.read_attributes(&live.document);
         }
         let changed = (live.watchers > 0).then(|| Changed { doc, id, patches, version: live.document.version() });
         if moved {

@@ -3,7 +3,7 @@
 use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Splice, Unit, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, Job, PeerId, Summary};
+use crate::{DocId, Job, Names, PeerId, Summary};
 
 /// Something for the caller to do.
 pub enum Action {
@@ -176,6 +176,8 @@ pub struct Replica {
 pub enum Query {
     Status,
     Documents(Filter),
+    /// The known authors whose names [fold](crate::fold_name) as one of these does.
+    Authors(Vec<String>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,7 +201,11 @@ pub struct Survey {
     pub statuses: Vec<Status>,
     /// For `Query::Documents`: each once, last changed first.
     pub documents: Vec<(DocId, Summary)>,
-    /// The servers that did not answer.
+    /// For `Query::Authors`.
+    pub authors: Names,
+    /// The median of the answering peers' clocks, which a minority of wrong ones cannot move.
+    pub clock_ms: u64,
+    /// The servers that did not answer, or whose failed disk leaves them no answer worth having.
     pub silent: Vec<PeerId>,
 }
 

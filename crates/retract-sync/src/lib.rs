@@ -10,12 +10,14 @@
 //! | --- | --- |
 //! | Who is in the cluster, and where a document lives | `roster`, `gossip`, `placement` |
 //! | Links | `contacts`, `links`, `wire`, `laptops` |
+//! | Who may open a document, and which authors exist | `access`, `names` |
 //! | A change's way in, and the saved rule | `apply`, `push`, `saving`, `runs` |
 //! | Finding and fetching what is missing | `entropy`, `pull`, `transfer`, `merge`, `catch_up`, `handoff` |
 //! | Documents in and out of memory | `catalog`, `residency`, `jobs` |
 //! | Clients' requests that wait | `requests`, `reverts`, `survey`, `status` |
 //! | What is left for the caller to do | `actions` |
 
+mod access;
 mod actions;
 mod apply;
 mod catalog;
@@ -32,6 +34,7 @@ mod laptops;
 mod links;
 mod member;
 mod merge;
+mod names;
 mod node;
 mod placement;
 mod pull;
@@ -48,11 +51,13 @@ mod survey;
 mod transfer;
 mod wire;
 
+pub use access::{Access, AccessAction, AccessChange};
 pub use config::{Config, Tuning};
 pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;
 pub use jobs::{Job, JobResult};
 pub use member::{Credential, Member, MemberState, Profile};
+pub use names::{Names, fold_name};
 pub use node::Node;
 pub use placement::Ring;
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};

@@ -22,7 +22,7 @@ use crate::saving::Saving;
 use crate::survey::Surveys;
 use crate::transfer::Transfers;
 use crate::wire::{self, DocMessage, Mark, Message};
-use crate::{Action, Config, Counters, DocId, PeerId, Ring, Time, Tuning};
+use crate::{Action, Config, Counters, DocId, Names, PeerId, Ring, Time, Tuning};
 
 /// How often timers are looked at while anything is in progress, and while nothing is.
 const BUSY_TICK_MS: u64 = 40;
@@ -84,6 +84,7 @@ pub struct Node {
     pub(crate) handoffs: Handoffs,
     pub(crate) requests: Requests,
     pub(crate) surveys: Surveys,
+    pub(crate) bearers: Names,
 }
 
 impl Node {
@@ -125,6 +126,7 @@ impl Node {
             handoffs: Handoffs::default(),
             requests: Requests::default(),
             surveys: Surveys::default(),
+            bearers: Names::new(),
         };
         node.first_mark = node.random() >> 9;
         node.clock = node.first_mark;

@@ -208,5 +208,6 @@ impl Node {
 fn resizes(patches: &[Patch]) -> bool {
     let written = |patch: &Patch| patch.insert.chars().count() as u32;
     let mut places = patches.chunk_by(|patch, next| patch.at.chars + written(patch) == next.at.chars);
-    places.any(|place| place.iter().map(written).sum::<u32>() != place.iter().map(|patch| patch.delete.chars).sum())
+    let deleted = |patch: &Patch| patch.delete.chars;
+    places.any(|place| place.iter().map(written).sum::<u32>() != place.iter().map(deleted).sum::<u32>())
 }

@@ -3,16 +3,18 @@
 use retract_text::{Document, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::PeerId;
+use crate::{Access, PeerId};
 
 /// The document attributes that this crate reads.
 pub mod attribute {
     pub const TITLE: &str = "title";
     /// How many homes the document has, in decimal.
     pub const REPLICAS: &str = "replicas";
-    /// The authors who may open the document, one to a line. Empty or absent: the whole firm.
+    /// The authors who could open the document at first, one to a line. Empty or absent: the whole firm.
     pub const ACCESS: &str = "access";
-    /// First in the `ACCESS` of a [record](super::Summary::is_record). No caller can set this name.
+    /// Followed by the name of a later change to that. See [`crate::Access`].
+    pub const ACCESS_CHANGE: &str = "access/";
+    /// In the `ACCESS` of a [record](super::Summary::is_record). No caller can set this name.
     pub const RECORD: &str = " ";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
@@ -27,7 +29,7 @@ pub struct Summary {
     pub title: String,
     /// How many homes the document should have.
     pub replicas: u8,
-    /// Who may open it. Empty: everyone.
+    /// Who may open it. Empty: everyone. Where merged removals have left nobody, it holds the empty name.
     pub access: Vec<String>,
     pub pins: Vec<PeerId>,
     pub version: Version,
@@ -47,7 +49,7 @@ impl Summary {
 
     /// The document is the cluster's own record of something, and is in no list.
     pub fn is_record(&self) -> bool {
-        self.access.first().is_some_and(|name| name == attribute::RECORD)
+        self.access.iter().any(|name| name == attribute::RECORD)
     }
 
     /// Looks at every run, so it belongs off the event loop.
@@ -88,8 +90,8 @@ impl Summary {
         }
         let replicas = document.attribute(attribute::REPLICAS).and_then(|count| count.parse().ok());
         let replicas = replicas.unwrap_or(MIN_REPLICAS).clamp(MIN_REPLICAS, MAX_REPLICAS) as u8;
-        let access = document.attribute(attribute::ACCESS).unwrap_or_default();
-        let access: Vec<String> = access.split('\n').filter(|name| !name.is_empty()).map(str::to_owned).collect();
+        let or_nobody = |names: Vec<String>| if names.is_empty() { vec![String::new()] } else { names };
+        let access = Access::of(document).authors().map(or_nobody).unwrap_or_default();
         let pins: Vec<PeerId> = (document.attributes(attribute::PIN))
             .filter(|(_, value)| !value.is_empty())
             .filter_map(|(name, _)| name.strip_prefix(attribute::PIN)?.parse().ok())

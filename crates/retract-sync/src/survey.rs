@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
 use crate::wire::{Footing, Mark, Message, Question, Report};
-use crate::{DocId, Filter, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
+use crate::{DocId, Filter, Names, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
 
 const MAX_LIMIT: usize = 100_000;
 const MAX_RELAYS: usize = 10_000;
@@ -61,6 +61,10 @@ struct Inquiry {
     awaited: BTreeSet<PeerId>,
     statuses: BTreeMap<PeerId, Status>,
     documents: BTreeMap<DocId, Summary>,
+    frozen: BTreeSet<PeerId>,
+    authors: Names,
+    /// How far each peer's clock is ahead of this one's.
+    leads_ms: BTreeMap<PeerId, i64>,
     found: Found,
 }
 
@@ -140,6 +144,9 @@ impl Node {
             awaited: servers().filter(|member| !member.down).map(|member| member.id()).collect(),
             statuses: BTreeMap::new(),
             documents: BTreeMap::new(),
+            frozen: BTreeSet::new(),
+            authors: Names::new(),
+            leads_ms: BTreeMap::new(),
             question: question.clone(),
             found,
         };
@@ -161,7 +168,9 @@ impl Node {
     fn report(&mut self, question: &Question) -> Report {
         self.refresh_summaries();
         let mut documents = Vec::new();
-        if let Question::Client(Query::Documents(filter)) = question {
+        // Any of its documents may have been restricted since its disk failed.
+        let frozen = self.disk.failure.is_some() && matches!(question, Question::Client(Query::Documents(_)));
+        if !frozen && let Question::Client(Query::Documents(filter)) = question {
             let title = filter.title.to_lowercase();
             let words: Vec<&str> = title.split_whitespace().collect();
             // A partial copy may lack the change that restricted the document, and a guest's is sent no changes.
@@ -178,6 +187,12 @@ impl Node {
             unreachable: self.neighbours().into_iter().filter(|peer| self.reach(*peer) == Reach::Unreachable).collect(),
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status()),
             documents: documents.into_iter().map(|(doc, summary)| (doc, summary.clone())).collect(),
+            frozen,
+            authors: match question {
+                Question::Client(Query::Authors(names)) => self.spellings(names),
+                _ => Names::new(),
+            },
+            unix_ms: self.now.unix_ms,
             holds: matches!(question, Question::WhoHolds(doc) if self.summary(*doc).is_some()),
             footing: self.footing(),
         }
@@ -237,6 +252,12 @@ impl Node {
         inquiry.found.silent.extend(report.unreachable.iter().filter(|peer| self.roster.get(**peer).is_none()));
         inquiry.found.footing = inquiry.found.footing.max(report.footing);
         inquiry.statuses.extend(report.status.map(|status| (report.from, status)));
+        inquiry.frozen.extend(report.frozen.then_some(report.from));
+        inquiry.leads_ms.insert(report.from, report.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed());
+        for (name, issued_ms) in report.authors {
+            let latest = inquiry.authors.entry(name).or_default();
+            *latest = issued_ms.max(*latest);
+        }
         for (doc, summary) in report.documents {
             if inquiry.documents.get(&doc).is_none_or(|known| known.changed_ms < summary.changed_ms) {
                 inquiry.documents.insert(doc, summary);
@@ -265,8 +286,16 @@ impl Node {
         };
         let mut documents: Vec<(DocId, Summary)> = inquiry.documents.into_iter().collect();
         newest_first(&mut documents, limit_of(&inquiry.question));
-        let (statuses, silent) = (inquiry.statuses.into_values().collect(), inquiry.unheard.into_iter().collect());
-        self.finish(ticket, Ok(Outcome::Surveyed(Box::new(Survey { statuses, documents, silent }))));
+        let mut leads_ms: Vec<i64> = inquiry.leads_ms.into_values().collect();
+        leads_ms.sort_unstable();
+        let survey = Survey {
+            statuses: inquiry.statuses.into_values().collect(),
+            documents,
+            authors: inquiry.authors,
+            clock_ms: self.now.unix_ms.saturating_add_signed(leads_ms.get(leads_ms.len() / 2).copied().unwrap_or(0)),
+            silent: inquiry.unheard.union(&inquiry.frozen).copied().collect(),
+        };
+        self.finish(ticket, Ok(Outcome::Surveyed(Box::new(survey))));
     }
 
     pub(crate) fn review_surveys(&mut self) {

@@ -6,9 +6,9 @@ use retract_text::{Change, Head, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
-use crate::{DocId, Member, PeerId, Query, Status, Summary};
+use crate::{DocId, Member, Names, PeerId, Query, Status, Summary};
 
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Mark = u64;
@@ -156,6 +156,10 @@ pub(crate) struct Report {
     pub unreachable: Vec<PeerId>,
     pub status: Option<Status>,
     pub documents: Vec<(DocId, Summary)>,
+    /// Its disk has failed, so it has taken no change since and lists no documents.
+    pub frozen: bool,
+    pub authors: Names,
+    pub unix_ms: u64,
     /// The sender has a copy of the document that is searched for.
     pub holds: bool,
     pub footing: Footing,

@@ -73,7 +73,7 @@ fn a_restriction_holds_on_every_route_and_peer() {
     let doc = cluster.document(CONTRACT);
     let (calls, (holders, others)) = (calls(&cluster, &doc), cluster.holders(&doc));
     cluster.agent(0).post(&format!("{doc}/share"), json!({"authors": []})).refused(403, "forbidden");
-    cluster.person(0, "ada").post(&format!("{doc}/share"), json!({"authors": ["ben"]})).ok();
+    cluster.person(0, "ada").post(&format!("{doc}/share"), json!({"authors": ["ben", "clerk"]})).ok();
     let before = (cluster.settled_text(&doc), cluster.admin(0).version(&doc));
     for peer in [holders[0], others[0]] {
         let eve = cluster.person(peer, "eve");
@@ -84,7 +84,7 @@ fn a_restriction_holds_on_every_route_and_peer() {
         assert_not_welcome(&eve, &doc, "forbidden");
         assert_eq!(eve.get("/v1/docs?q=Services").ok()["docs"], json!([]));
         assert_eq!(eve.post("/v1/sweeps", json!({"author": "drafter"})).ok()["docs"], json!([]));
-        assert_eq!(cluster.person(peer, "ben").get(&doc).ok()["authors"], json!(["ada", "ben"]));
+        assert_eq!(cluster.person(peer, "ben").get(&doc).ok()["authors"], json!(["ada", "ben", "clerk"]));
         assert_eq!(column(&cluster.person(peer, "ada").get("/v1/docs").ok()["docs"], "restricted"), json!([true]));
     }
     assert_eq!((cluster.settled_text(&doc), cluster.admin(0).version(&doc)), before);

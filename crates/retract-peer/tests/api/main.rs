@@ -6,6 +6,7 @@ mod documents;
 mod edits;
 mod live;
 mod reverts;
+mod sharing;
 mod spec;
 mod support;
 mod sweeps;

@@ -13,7 +13,7 @@ fn a_sweep_is_previewed_made_followed_and_undone_on_different_peers() {
         agent.replace(doc, None, "30", "60").ok();
         ada.replace(doc, None, "England", "Wales").ok();
     }
-    cluster.person(0, "ben").post(&format!("{}/share", docs[9]), json!({"authors": ["drafter"]})).ok();
+    cluster.person(0, "ben").post(&format!("{}/share", docs[9]), json!({"authors": ["clerk", "drafter"]})).ok();
     let with_both = CONTRACT.replace("England", "Wales").replace("30", "60");
     let all_are = |docs: &[String], text: &str| docs.iter().for_each(|doc| assert_eq!(cluster.settled_text(doc), text));
     all_are(&docs[..10], &with_both);

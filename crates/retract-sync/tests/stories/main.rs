@@ -9,3 +9,4 @@ mod offices;
 mod regressions;
 mod reverting;
 mod saving;
+mod sharing;

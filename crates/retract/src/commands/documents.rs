@@ -278,31 +278,3 @@ impl Action for Rename {
             .receipt(&receipt, receipt.saved, |_| say!("Renamed “{}” to “{}”.", line(&about.title), line(&self.title)))
     }
 }
-
-#[derive(clap::Args)]
-pub struct Share {
-    #[command(flatten)]
-    doc: DocName,
-    /// Restrict it to you and these authors
-    #[arg(long, value_name = "AUTHORS", value_delimiter = ',', conflicts_with = "everyone")]
-    only: Option<Vec<String>>,
-    /// Open it to everyone with a token
-    #[arg(long)]
-    everyone: bool,
-}
-
-impl Action for Share {
-    async fn run(self, context: &Context) -> Result<ExitCode> {
-        let (doc, mut about) = context.find(&self.doc).await?;
-        let mut saved = true;
-        if self.everyone || self.only.is_some() {
-            let receipt = doc.share(api::Share { authors: self.only, ..Default::default() }).await?;
-            (about, saved) = (doc.after(&receipt.version).brief().await?, receipt.saved);
-        }
-        context.receipt(&about, saved, |about| {
-            let who = about.authors.as_ref().map_or("everyone with a token".into(), |names| line(&names.join(", ")));
-            say!("“{}” is open to {who}.", line(&about.title));
-            say!("{}", line(&crate::editor::link(&context.client.url(), &[("doc", &about.id)])));
-        })
-    }
-}

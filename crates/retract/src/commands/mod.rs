@@ -4,6 +4,7 @@ mod documents;
 mod places;
 pub mod render;
 mod review;
+mod share;
 mod status;
 mod sweep;
 mod when;
@@ -44,7 +45,7 @@ pub enum Command {
     /// Change a document's title
     Rename(Call<documents::Rename>),
     /// Show or change who can open a document
-    Share(Call<documents::Share>),
+    Share(Call<share::Share>),
     /// List a document's runs, the newest first
     Runs(Call<review::Runs>),
     /// Show what a run changed, as a redline

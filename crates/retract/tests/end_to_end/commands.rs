@@ -170,7 +170,7 @@ async fn a_document_can_be_renamed_and_restricted() {
     let id = cluster.import("Terms", TERMS).await.id().to_owned();
     let command = |author, arguments: &[&str]| cluster.command(0, author, arguments);
     succeed(&mut command("Rosa", &["rename", &id, "Merger"]));
-    assert_has(&succeed(&mut command("Rosa", &["share", "merger", "--only", "Lee"])), &["Lee", "Rosa"]);
+    assert_has(&succeed(&mut command("Rosa", &["share", "merger", "--only", "Lee,importer"])), &["Lee", "Rosa"]);
     cluster.agreed(&id, 0..3, SOON).await;
     assert_eq!(succeed(&mut command("Lee", &["print", "Merger"])), TERMS);
     assert!(!succeed(&mut command("Eve", &["list"])).contains("Merger"));

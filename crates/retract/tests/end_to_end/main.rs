@@ -9,5 +9,6 @@ mod forwarding;
 mod operating;
 mod relay;
 mod settings;
+mod sharing;
 mod startup;
 mod under_faults;

@@ -1,0 +1,173 @@
+//! Changing who can open a document, and the history of that. [`Access`] has the rules by which changes merge.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_api::{self as api, Code, ReadAccess, Share, Shared, limits};
+use retract_sync::{Access, AccessAction, AccessChange, Need, Node, Query, Time, fold_name};
+use retract_text::{AuthorKind, ChangeId, Document, Key, Version};
+
+use super::Api;
+use super::cluster::survey;
+use super::extract::{Body, Caller, Params, Reply, check_name, page_size, wait_ms};
+use super::failure::{Failure, Result};
+use super::handle::Handle;
+use crate::access::Kind;
+
+/// What people put between names. A name may hold one too, as in `Smith, Jo`.
+const SEPARATORS: [char; 6] = [',', ';', '\t', '，', '；', '、'];
+
+/// A page of history ends with the change that takes it past this many names.
+const PAGE_NAMES: usize = 10_000;
+
+/// The names to store, in order, the caller's among them so that nobody locks themselves out.
+pub fn listed(caller: &Caller, authors: Option<Vec<String>>) -> Result<Option<Vec<String>>> {
+    let Some(mut authors) = authors else { return Ok(None) };
+    if authors.len() > limits::READERS {
+        return Err(Failure::new(Code::TooLarge, format!("a document may name {} authors", limits::READERS)));
+    }
+    authors.push(caller.author().to_owned());
+    for author in &mut authors {
+        check_name("authors", author)?;
+        *author = author.trim().to_owned();
+        if author.is_empty() || author.contains(['\n', '\r']) {
+            return Err(Failure::bad("each of `authors` must be one name on one line"));
+        }
+    }
+    authors.sort();
+    authors.dedup();
+    Ok(Some(authors))
+}
+
+/// Refuses a name that nobody bears where it is plainly meant for someone who exists. Returns the other unknown names,
+/// since a colleague can be added before they first sign in.
+pub(super) async fn check_names(api: &Api, caller: &Caller, names: &[String]) -> Result<Vec<String>> {
+    let is_new_here = |node: &Node, name: &String| name != caller.author() && !node.has_seen_bearer(name);
+    let mut unknown: Vec<String> =
+        api.core.peek(|node| names.iter().filter(|it| is_new_here(node, it)).cloned().collect());
+    if unknown.is_empty() {
+        return Ok(unknown);
+    }
+    // The first two parts are enough to tell a list, and keep the question in proportion to the request's names.
+    let parts = |name: &str| name.split(SEPARATORS).take(2).map(str::to_owned).collect::<Vec<_>>();
+    let asked: BTreeSet<String> = unknown.iter().flat_map(|name| parts(name)).chain(unknown.iter().cloned()).collect();
+    let known = survey(api, caller, Query::Authors(asked.into_iter().collect())).await?.authors;
+    unknown.retain(|name| !known.contains_key(name));
+    let spellings: BTreeMap<String, &String> = known.keys().map(|name| (fold_name(name), name)).collect();
+    for name in &unknown {
+        if let Some(spelling) = spellings.get(&fold_name(name)) {
+            return Err(Failure::bad(format!("nobody is called {name:?}; names must be exact, so write {spelling:?}")));
+        }
+        if parts(name).iter().any(|part| spellings.contains_key(&fold_name(part))) {
+            return Err(Failure::bad(format!("nobody is called {name:?}; give each name as an entry of its own")));
+        }
+    }
+    Ok(unknown)
+}
+
+pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<Shared>> {
+    if handle.caller.0.kind == Kind::Agent {
+        return Err(Failure::new(Code::Forbidden, "an agent may not change who can open a document"));
+    }
+    handle.caller.require_writer()?;
+    let (wanted, wait) = (listed(&handle.caller, request.authors)?, wait_ms(request.wait_ms));
+    let content = wanted.as_deref().unwrap_or_default().join("\n");
+    let key = handle.caller.key(request.key.as_deref(), &("share", content))?;
+    // The change is the difference from this copy, so a name that only another replica has would not be removed.
+    handle.request(Need::CaughtUp { doc: handle.doc }, wait).await?;
+    let before = handle.read(|document| Ok(Access::of(document).authors().unwrap_or_default())).await?;
+    let added: Vec<String> = wanted.iter().flatten().filter(|it| before.binary_search(it).is_err()).cloned().collect();
+    let unknown = check_names(&handle.api, &handle.caller, &added).await?;
+    let (change, access) = handle
+        .with(|node, now| {
+            let change = write(node, now, &handle, wanted.as_deref(), request.seen.as_deref(), key)?;
+            Ok((change, node.read(now, handle.doc, |document| Access::of(document))?))
+        })
+        .await?;
+    let (saved, version) = (handle.saved(change, wait).await?, Version::from(change).to_string());
+    Reply::written(saved, Shared { version, saved, authors: access.authors(), revision: access.revision(), unknown })
+}
+
+fn write(
+    node: &mut Node,
+    now: Time,
+    handle: &Handle,
+    wanted: Option<&[String]>,
+    seen: Option<&str>,
+    key: Option<Key>,
+) -> Result<ChangeId> {
+    let earlier = node.read(now, handle.doc, |document| key.map(|key| document.written_with(key)).transpose())??;
+    if let Some(change) = earlier.flatten() {
+        return Ok(change);
+    }
+    let signature = node.sign(now, &handle.caller.writer(), "");
+    let change = node.read(now, handle.doc, |document| {
+        let access = Access::of(document);
+        let change = access.change_to(wanted, &signature);
+        if let Some(change) = &change {
+            check_seen(&access, seen)?;
+            check_creator(document, change)?;
+        }
+        Ok::<_, Failure>(change)
+    })??;
+    Ok(node.write(now, handle.doc, |document| Access::write(document, change.as_ref(), &signature, key))?)
+}
+
+fn check_seen(access: &Access, seen: Option<&str>) -> Result<()> {
+    if seen.is_none_or(|seen| seen == access.revision()) {
+        return Ok(());
+    }
+    let latest = access.history().next_back().map(|(_, change)| format!(", last by {}", change.author));
+    let message = format!("who can open this document has changed{}; look again first", latest.unwrap_or_default());
+    Err(Failure::new(Code::Conflict, message))
+}
+
+/// The import has no time, so it is the first run.
+fn creator(document: &Document) -> Option<(&str, AuthorKind)> {
+    document.runs().next().map(|(_, import)| (import.author.as_str(), import.kind))
+}
+
+/// People may shut out an agent that made a document, since it cannot look after the list itself.
+fn check_creator(document: &Document, change: &AccessChange) -> Result<()> {
+    let Some((creator, kind)) = creator(document) else { return Ok(()) };
+    let holds = |names: &[String]| names.iter().any(|name| name == creator);
+    let shuts_out = holds(&change.removed) || (change.action == AccessAction::Restrict && !holds(&change.added));
+    if shuts_out && kind != AuthorKind::Agent && !change.by_admin {
+        let message = format!("{creator} created this document, so only an admin can shut them out; list them too");
+        return Err(Failure::new(Code::Forbidden, message));
+    }
+    Ok(())
+}
+
+pub async fn read(handle: Handle, Params(query): Params<ReadAccess>) -> Result<Reply<api::Access>> {
+    let limit = page_size(query.limit)?;
+    let (access, creator) =
+        handle.read(|document| Ok((Access::of(document), creator(document).map(|(name, _)| name.to_owned())))).await?;
+    let mut history = access.history().rev().peekable();
+    if query.cursor.is_some_and(|cursor| !history.any(|(name, _)| name == cursor)) {
+        return Err(Failure::bad("`cursor` must be the `next` of an earlier page"));
+    }
+    let (mut changes, mut names, mut next) = (Vec::new(), 0, None);
+    while let Some((name, change)) = history.next_if(|_| changes.len() < limit && names < PAGE_NAMES) {
+        names += change.added.len() + change.removed.len();
+        changes.push(view(change));
+        next = history.peek().map(|_| name);
+    }
+    Reply::ok(api::Access {
+        authors: access.authors(),
+        revision: access.revision(),
+        creator: creator.unwrap_or_default(),
+        initial: access.initial().map(<[String]>::to_vec),
+        changes,
+        next,
+    })
+}
+
+fn view(change: &AccessChange) -> api::AccessChange {
+    let action = match change.action {
+        AccessAction::Restrict => api::AccessAction::Restrict,
+        AccessAction::Amend => api::AccessAction::Amend,
+        AccessAction::Open => api::AccessAction::Open,
+    };
+    let AccessChange { author, time_ms, added, removed, .. } = change.clone();
+    api::AccessChange { author, time_ms, action, added, removed }
+}

@@ -1,0 +1,186 @@
+//! Who may open a document, as a function of the changes to that which a replica holds.
+//!
+//! The `access` attribute is where a document starts. Every later change is an attribute of its own, named by its hash,
+//! so none overwrites another. It lists the changes that its author had seen. The rules use only that order:
+//!
+//! - A removal stands until the name is added by someone who had seen it.
+//! - Restricting an open document removes every name that it does not list.
+//! - Opening a document works only if it has seen every removal and restriction.
+//! - An addition counts for nothing if its author was being removed at the same time.
+
+mod order;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_text::{AuthorKind, Document, Key, Signature, Written};
+use serde::{Deserialize, Serialize};
+
+use self::order::Order;
+use crate::attribute;
+
+/// The first 128 bits of the hash of a change's stored form.
+type EntryId = u128;
+
+/// Starts every stored change.
+const FORMAT: &str = "1";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AccessAction {
+    /// From open to only those `added`.
+    Restrict,
+    /// Adds to and removes from the list of a restricted document.
+    Amend,
+    Open,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessChange {
+    pub author: String,
+    /// An admin's rights do not come from the list.
+    pub by_admin: bool,
+    /// By its peer's clock. It is shown, and decides nothing.
+    pub time_ms: u64,
+    pub action: AccessAction,
+    pub added: Vec<String>,
+    pub removed: Vec<String>,
+    /// The latest changes that its author had seen, in hex.
+    after: Vec<String>,
+    nonce: u64,
+}
+
+/// One replica's view. Making it costs in proportion to the document's changes of access.
+pub struct Access {
+    /// The starting point, and then the changes, each after all that it had seen.
+    changes: Vec<AccessChange>,
+    ids: Vec<EntryId>,
+    order: Order,
+}
+
+fn id_of(stored: &str) -> EntryId {
+    u128::from_be_bytes(*blake3::hash(stored.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn attribute_name(id: EntryId) -> String {
+    format!("{}{id:032x}", attribute::ACCESS_CHANGE)
+}
+
+impl AccessChange {
+    /// `None` unless the attribute is a change of access under its right name.
+    pub(crate) fn read(name: &str, stored: &str) -> Option<Self> {
+        let json = stored.strip_prefix(FORMAT).filter(|_| name == attribute_name(id_of(stored)))?;
+        serde_json::from_str(json).ok()
+    }
+
+    fn starting_from(list: &str) -> Self {
+        let added: Vec<String> = list.split('\n').filter(|name| !name.is_empty()).map(str::to_owned).collect();
+        let action = if added.is_empty() { AccessAction::Open } else { AccessAction::Restrict };
+        let (author, removed, after) = Default::default();
+        Self { author, by_admin: true, time_ms: 0, action, added, removed, after, nonce: 0 }
+    }
+}
+
+impl Access {
+    pub fn of(document: &Document) -> Self {
+        let start = document.attribute(attribute::ACCESS).unwrap_or_default();
+        let stored = document.attributes(attribute::ACCESS_CHANGE);
+        let read = stored.filter_map(|(name, value)| Some((id_of(value), AccessChange::read(name, value)?)));
+        let all: Vec<_> = std::iter::once((id_of(start), AccessChange::starting_from(start))).chain(read).collect();
+        let index: BTreeMap<EntryId, usize> = all.iter().enumerate().map(|(at, (id, _))| (*id, at)).collect();
+        // A parent is missing only where an earlier release has since rewritten the starting point.
+        let find = |hex: &String| index.get(&u128::from_str_radix(hex, 16).ok()?).copied();
+        let parents: Vec<Vec<usize>> = all.iter().map(|(_, it)| it.after.iter().filter_map(find).collect()).collect();
+        let (sorted, order) = Order::of(&parents, |at| all[at].1.time_ms);
+        let mut all: Vec<_> = all.into_iter().map(Some).collect();
+        let (ids, changes) = sorted.into_iter().filter_map(|at| all[at].take()).unzip();
+        Self { changes, ids, order }
+    }
+
+    /// The authors that the document is restricted to, in order. `None` if it is open to all.
+    pub fn authors(&self) -> Option<Vec<String>> {
+        let order = &self.order;
+        let mut removals: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+        let (mut narrowings, mut restrictions, mut openings) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, change) in self.changes.iter().enumerate() {
+            change.removed.iter().for_each(|name| removals.entry(name).or_default().push(at));
+            match change.action {
+                AccessAction::Open => order.keep_latest(&mut openings, at),
+                AccessAction::Restrict => order.keep_latest(&mut restrictions, at),
+                AccessAction::Amend => {}
+            }
+            if change.action == AccessAction::Restrict || !change.removed.is_empty() {
+                order.keep_latest(&mut narrowings, at);
+            }
+        }
+        let is_seen = |earlier: &usize, by: &[usize]| by.iter().any(|&later| order.saw(later, *earlier));
+        if narrowings.iter().all(|narrowing| is_seen(narrowing, &openings)) {
+            return None;
+        }
+        let removals_of = |name: &str| removals.get(name).into_iter().flatten();
+        let mut additions: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+        for (at, change) in self.changes.iter().enumerate().filter(|(_, change)| !change.added.is_empty()) {
+            if change.by_admin || !removals_of(&change.author).any(|&removal| order.are_concurrent(at, removal)) {
+                change.added.iter().for_each(|name| order.keep_latest(additions.entry(name).or_default(), at));
+            }
+        }
+        // A restriction that lists the name is one of its additions, and a change has seen itself.
+        additions.retain(|name, adds| removals_of(name).chain(&restrictions).all(|denial| is_seen(denial, adds)));
+        Some(additions.into_keys().map(str::to_owned).collect())
+    }
+
+    /// The list before the first recorded change. `None` if the document was open.
+    pub fn initial(&self) -> Option<&[String]> {
+        let start = self.changes.iter().find(|change| change.after.is_empty())?;
+        (start.action == AccessAction::Restrict).then_some(&start.added)
+    }
+
+    /// The recorded changes with their names, oldest first. Replicas that hold the same ones agree on the order.
+    pub fn history(&self) -> impl DoubleEndedIterator<Item = (String, &AccessChange)> {
+        let recorded = self.ids.iter().zip(&self.changes).filter(|(_, change)| !change.after.is_empty());
+        recorded.map(|(id, change)| (format!("{id:032x}"), change))
+    }
+
+    /// Differs after every change, also after one that leads back to an earlier list.
+    pub fn revision(&self) -> String {
+        format!("{:032x}", id_of(&self.heads().concat()))
+    }
+
+    fn heads(&self) -> Vec<String> {
+        let mut heads = Vec::new();
+        (0..self.ids.len()).for_each(|at| self.order.keep_latest(&mut heads, at));
+        heads.into_iter().map(|at| format!("{:032x}", self.ids[at])).collect()
+    }
+
+    /// What leads from this view to `wanted`, if they differ.
+    pub fn change_to(&self, wanted: Option<&[String]>, signature: &Signature) -> Option<AccessChange> {
+        let lacking = |from: &[String], other: &[String]| -> Vec<String> {
+            let other: BTreeSet<&String> = other.iter().collect();
+            from.iter().filter(|name| !other.contains(name)).cloned().collect()
+        };
+        let (action, added, removed) = match (self.authors(), wanted) {
+            (None, None) => return None,
+            (Some(_), None) => (AccessAction::Open, Vec::new(), Vec::new()),
+            (None, Some(wanted)) => (AccessAction::Restrict, wanted.to_vec(), Vec::new()),
+            (Some(now), Some(wanted)) => (AccessAction::Amend, lacking(wanted, &now), lacking(&now, wanted)),
+        };
+        let Signature { author, kind, time_ms, nonce, .. } = signature.clone();
+        let by_admin = kind == AuthorKind::Admin;
+        let changes_nothing = action == AccessAction::Amend && added.is_empty() && removed.is_empty();
+        let after = self.heads();
+        (!changes_nothing).then_some(AccessChange { author, by_admin, time_ms, action, added, removed, after, nonce })
+    }
+
+    /// Writes a change that [`Access::change_to`] gave for this document. With none, only the key is stored.
+    pub fn write(
+        document: &mut Document,
+        change: Option<&AccessChange>,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, retract_text::Error> {
+        let Some(change) = change else { return document.set_attributes(&[], signature, key) };
+        let stored = format!("{FORMAT}{}", serde_json::to_string(change).expect("a change is plain data"));
+        document.set_attributes(&[(&attribute_name(id_of(&stored)), &stored)], signature, key)
+    }
+}

@@ -1,0 +1,48 @@
+//! The authors that a peer knows of. There is no list of users, so a name is known once it has written or signed in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use unicode_normalization::UnicodeNormalization;
+
+use crate::Node;
+
+/// Far above any firm's staff. Only whoever holds the cluster's key can make names.
+const MAX_BEARERS: usize = 100_000;
+
+/// The same for names that differ only in case, spacing or how their letters are encoded. Revocations store its hash.
+pub fn fold_name(name: &str) -> String {
+    let plain: String = name.nfkc().collect();
+    // Going through upper case gives `ß` and `ss`, and the two small sigmas, one form.
+    plain.to_uppercase().to_lowercase().split_whitespace().collect::<Vec<_>>().join(" ").nfc().collect()
+}
+
+/// Authors, each with the greatest time of issue among their tokens that were seen, or else zero.
+pub type Names = BTreeMap<String, u64>;
+
+impl Node {
+    /// Remembers, until this peer stops, that a good token with these claims was shown.
+    pub fn note_bearer(&mut self, author: &str, issued_ms: u64) {
+        if let Some(latest) = self.bearers.get_mut(author) {
+            *latest = issued_ms.max(*latest);
+        } else if self.bearers.len() < MAX_BEARERS {
+            self.bearers.insert(author.to_owned(), issued_ms);
+        }
+    }
+
+    /// Whether exactly this name has signed in here.
+    pub fn has_seen_bearer(&self, author: &str) -> bool {
+        self.bearers.contains_key(author)
+    }
+
+    /// The known spellings of these names. Costs in proportion to this peer's documents.
+    pub(crate) fn spellings(&self, asked: &[String]) -> Names {
+        let asked: BTreeSet<String> = asked.iter().map(|name| fold_name(name)).collect();
+        let mut known: BTreeMap<&str, u64> = self.bearers.iter().map(|(name, ms)| (name.as_str(), *ms)).collect();
+        let writers = self.summaries().flat_map(|(_, summary)| &summary.authors).map(|(name, _)| name);
+        for name in writers.chain(self.members().filter_map(|member| member.profile.owner.as_ref())) {
+            known.entry(name).or_default();
+        }
+        let matching = known.into_iter().filter(|(name, _)| asked.contains(&fold_name(name)));
+        matching.map(|(name, ms)| (name.to_owned(), ms)).collect()
+    }
+}
