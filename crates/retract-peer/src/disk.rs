@@ -12,6 +12,10 @@ use prometheus_client::metrics::histogram::Histogram;
 use retract_store::{Completion, Finished, Folder, Job, Request, Store};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+/// How often a job that cannot open or name a file tries again, and after how many tries the node is told.
+const RETRY: Duration = Duration::from_millis(50);
+const QUIET_TRIES: u64 = 5;
+
 enum Work {
     /// The sender is dropped when they have been committed.
     Requests(Vec<Request>, Option<mpsc::SyncSender<()>>),
@@ -44,9 +48,7 @@ impl Disk {
             spawn("commit", move || commit_until_stopped(store, &arrivals, &jobs, &completions, observe)),
             spawn("bulk", move || {
                 crate::peer::yield_to_typing();
-                for job in waiting_jobs {
-                    results.send(Work::Finished(job.run(&folder))).ok();
-                }
+                waiting_jobs.into_iter().try_for_each(|job| see_through(job, &folder, &results));
             }),
         ];
         (Self { work, usual_us, threads: threads.into() }, completed)
@@ -78,6 +80,25 @@ impl Disk {
 
 fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     thread::Builder::new().name(name.to_owned()).spawn(body).expect("the system can start a thread")
+}
+
+/// Waits out any obstacle, since jobs run in order. Gives `None` if it is still there when the store has stopped.
+fn see_through(mut job: Job, folder: &Folder, results: &mpsc::Sender<Work>) -> Option<()> {
+    let mut tries = 0;
+    let finished = loop {
+        let blocked = match job.attempt(folder) {
+            Ok(finished) => break finished,
+            Err(blocked) => blocked,
+        };
+        tries += 1;
+        if tries > QUIET_TRIES {
+            results.send(Work::Finished(blocked.report())).ok()?;
+        }
+        thread::sleep(RETRY);
+        job = *blocked.job;
+    };
+    results.send(Work::Finished(finished)).ok();
+    Some(())
 }
 
 fn commit_until_stopped(

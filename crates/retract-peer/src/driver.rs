@@ -63,8 +63,15 @@ fn commit_first(shell: &Shell, completions: &mut UnboundedReceiver<Vec<Completio
 
 fn take_completions(shell: &Shell, completions: Vec<Completion>) {
     for completion in completions {
-        if let Completion::Failed { reason } = &completion {
-            tracing::error!(reason, "the disk failed; this peer confirms nothing more until it is started again");
+        match &completion {
+            Completion::Failed { reason } => {
+                tracing::error!(reason, "the disk failed; this peer confirms nothing more until it is started again");
+            }
+            Completion::Blocked { reason } => {
+                tracing::error!(reason, "this peer confirms nothing until it can use its files")
+            }
+            Completion::Unblocked => tracing::info!("this peer can use its files again"),
+            _ => {}
         }
         shell.drive(|node, now| node.handle_disk(now, completion));
     }

@@ -89,8 +89,8 @@ impl Metrics {
 fn register_gauges(registry: &mut Registry, node: &Node) {
     let status = node.status();
     let counts = [
-        ("ready", "1 once this peer has joined its cluster", status.ready.into()),
-        ("disk_failed", "1 after a failed write or fsync", status.disk_failure.is_some().into()),
+        ("ready", "1 while this peer is in its cluster and can use its disk", status.ready.into()),
+        ("disk_failed", "1 while this peer cannot use its disk", status.disk_failure.is_some().into()),
         ("members", "Peers in the roster", node.members().count() as u64),
         ("links", "Open links to other peers", status.links),
         ("unreachable_peers", "Neighbours that cannot be reached", status.unreachable.len() as u64),

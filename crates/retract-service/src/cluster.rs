@@ -23,7 +23,7 @@ const UNSAVED_TOO_LONG_MS: u64 = 1_000;
 const MAX_AT_RISK: usize = 100;
 
 pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
-    Reply::ok(api.core.peek(|node| Health { ready: node.is_ready(), peers: node.members().count() as u32 }))
+    Reply::ok(api.core.peek(|node| Health { ready: node.can_serve(), peers: node.members().count() as u32 }))
 }
 
 pub(super) async fn me(api: Api, Caller(claims): Caller) -> Result<Reply<Me>> {

@@ -35,6 +35,32 @@ pub trait DiskFile {
     }
 }
 
+/// The system would not let a file be opened or named. Nothing was written and nothing is known to be lost, so this
+/// says nothing about the disk, and the same call can be made again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Obstacle(String);
+
+pub(crate) fn obstacle(kind: io::ErrorKind, reason: String) -> io::Error {
+    io::Error::new(kind, Obstacle(reason))
+}
+
+pub(crate) fn is_obstacle(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Obstacle>())
+}
+
+/// For calls that only open or name a file. The same error from a write or an fsync leaves data in doubt.
+fn at_path<T>(path: &Path, call: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{OutOfMemory, PermissionDenied, ReadOnlyFilesystem};
+    /// `ENFILE` and `EMFILE`, which have no `ErrorKind`, and the same numbers on every Unix.
+    const OUT_OF_DESCRIPTORS: [Option<i32>; 2] = [Some(23), Some(24)];
+    call(path).map_err(|error| {
+        let passes = matches!(error.kind(), PermissionDenied | OutOfMemory | ReadOnlyFilesystem)
+            || OUT_OF_DESCRIPTORS.contains(&error.raw_os_error());
+        if passes { obstacle(error.kind(), format!("{error}, at {}", path.display())) } else { error }
+    })
+}
+
 /// A folder of the real file system. What it creates is readable by its owner alone.
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -83,23 +109,25 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<File> {
-        File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(self.writable(name)?)
+        let create =
+            |path: &Path| File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(path);
+        at_path(&self.writable(name)?, create)
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
-        File::options().read(true).write(self.lock.is_some()).open(self.path.join(name))
+        at_path(&self.path.join(name), |path| File::options().read(true).write(self.lock.is_some()).open(path))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.writable(from)?, self.writable(to)?)
+        at_path(&self.writable(to)?, |to| fs::rename(self.path.join(from), to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.writable(name)?)
+        at_path(&self.writable(name)?, |path| fs::remove_file(path))
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        at_path(&self.path, |path| File::open(path))?.sync_all()
     }
 }
 

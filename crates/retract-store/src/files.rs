@@ -5,6 +5,7 @@ use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use crate::disk::is_obstacle;
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
 pub(crate) const VERSION: u32 = 1;
@@ -116,9 +117,20 @@ pub(crate) fn write_sealed(disk: &impl Disk, name: &Name, body: &[u8]) -> io::Re
     })
 }
 
-/// `None` if the file is missing, unreadable or damaged.
-pub(crate) fn read_sealed(disk: &impl Disk, name: &Name) -> Option<Vec<u8>> {
-    let mut bytes = disk.open(&name.to_string()).and_then(|file| file.read_all()).ok()?;
+/// `None` if the file is lost. An obstacle is an error, since the file behind it may be whole, and the only copy.
+pub(crate) fn open_unless_lost<D: Disk>(disk: &D, name: &Name) -> io::Result<Option<D::File>> {
+    match disk.open(&name.to_string()) {
+        Err(error) if is_obstacle(&error) => Err(error),
+        opened => Ok(opened.ok()),
+    }
+}
+
+/// `None` if the file is lost or damaged.
+pub(crate) fn read_sealed(disk: &impl Disk, name: &Name) -> io::Result<Option<Vec<u8>>> {
+    Ok(open_unless_lost(disk, name)?.and_then(|file| unseal(name, file.read_all().ok()?)))
+}
+
+fn unseal(name: &Name, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
     check_header(name, &bytes).ok().filter(|&whole| whole)?;
     let (body, stored) = bytes[HEADER_BYTES..].split_last_chunk()?;
     if *stored != checksum(name, body) {
@@ -156,12 +168,13 @@ fn write_gently<'a>(file: &impl DiskFile, mut at: u64, parts: impl Iterator<Item
     Ok(())
 }
 
-pub(crate) fn read_blobs(disk: &impl Disk, names: &[Name], recovered: &mut Recovered) {
+pub(crate) fn read_blobs(disk: &impl Disk, names: &[Name], recovered: &mut Recovered) -> io::Result<()> {
     for file in names {
         let Name::Blob(name) = file else { continue };
-        match read_sealed(disk, file) {
+        match read_sealed(disk, file)? {
             Some(bytes) => _ = recovered.blobs.insert(name.clone(), bytes),
             None => recovered.damage.push(format!("{file} is damaged")),
         }
     }
+    Ok(())
 }

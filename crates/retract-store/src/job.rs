@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
 use crate::record;
@@ -39,6 +40,7 @@ pub(crate) enum Outcome {
     Snapshot { doc: DocKey, through: Ticket, note: Note },
     Segment,
     Nothing,
+    Blocked(String),
 }
 
 #[derive(Debug)]
@@ -49,26 +51,61 @@ pub(crate) struct Load {
     damaged: bool,
 }
 
+/// A job that could not open or name a file, for want of permission or descriptors. No write is in doubt.
+#[derive(Debug)]
+pub struct Blocked {
+    /// To be attempted again before any later job.
+    pub job: Box<Job>,
+    cause: io::Error,
+}
+
+impl Blocked {
+    /// Has the store answer [`Completion::Blocked`], and [`Completion::Unblocked`] when the job gets through.
+    pub fn report(&self) -> Finished {
+        Finished(Ok(Outcome::Blocked(self.cause.to_string())))
+    }
+}
+
 impl Job {
+    pub fn attempt<D: Disk>(self, disk: &D) -> Result<Finished, Blocked> {
+        match self.perform(disk) {
+            Err(cause) if is_obstacle(&cause) => Err(Blocked { job: Box::new(self), cause }),
+            outcome => Ok(self.end(outcome)),
+        }
+    }
+
+    /// For a caller that cannot wait: an obstacle fails the store like any other error.
     pub fn run<D: Disk>(self, disk: &D) -> Finished {
-        let outcome = match self.work {
-            Work::Load(load) => Ok(Outcome::Answer(Completion::Loaded { doc: load.doc, stored: load.run(disk) })),
-            Work::Check(load) if load.run(disk).damaged => {
-                Ok(Outcome::Answer(Completion::SnapshotWanted { doc: load.doc }))
-            }
-            Work::Check(_) => Ok(Outcome::Nothing),
-            _ if self.broken.load(Ordering::Relaxed) => Err(io::Error::other("an earlier write failed")),
-            Work::Snapshot { doc, through, note, bytes } => {
-                let name = Name::Snapshot { doc, generation: note.generation };
-                files::write_sealed(disk, &name, &bytes).map(|()| Outcome::Snapshot { doc, through, note })
-            }
-            Work::Blob { name, bytes } => files::write_sealed(disk, &Name::Blob(name.clone()), &bytes)
-                .map(|()| Outcome::Answer(Completion::BlobStored { name })),
-            Work::Segment { number, bytes } => files::write_segment(disk, number, bytes).map(|()| Outcome::Segment),
-            Work::Remove(name) => remove(disk, &name).map(|()| Outcome::Nothing),
-        };
+        self.end(self.perform(disk))
+    }
+
+    fn end(&self, outcome: io::Result<Outcome>) -> Finished {
         self.broken.fetch_or(outcome.is_err(), Ordering::Relaxed);
         Finished(outcome)
+    }
+
+    /// Safe to repeat from wherever it stopped: a file is always written anew, and a missing one counts as removed.
+    fn perform(&self, disk: &impl Disk) -> io::Result<Outcome> {
+        Ok(match &self.work {
+            Work::Load(load) => Outcome::Answer(Completion::Loaded { doc: load.doc, stored: load.run(disk)? }),
+            Work::Check(load) if load.run(disk)?.damaged => {
+                Outcome::Answer(Completion::SnapshotWanted { doc: load.doc })
+            }
+            Work::Check(_) => Outcome::Nothing,
+            _ if self.broken.load(Ordering::Relaxed) => return Err(io::Error::other("an earlier write failed")),
+            Work::Snapshot { doc, through, note, bytes } => {
+                files::write_sealed(disk, &Name::Snapshot { doc: *doc, generation: note.generation }, bytes)?;
+                Outcome::Snapshot { doc: *doc, through: *through, note: note.clone() }
+            }
+            Work::Blob { name, bytes } => {
+                files::write_sealed(disk, &Name::Blob(name.clone()), bytes)?;
+                Outcome::Answer(Completion::BlobStored { name: name.clone() })
+            }
+            Work::Segment { number, bytes } => {
+                files::write_segment(disk, *number, *bytes).map(|()| Outcome::Segment)?
+            }
+            Work::Remove(name) => remove(disk, name).map(|()| Outcome::Nothing)?,
+        })
     }
 }
 
@@ -87,20 +124,20 @@ impl Load {
     }
 
     /// Checks every checksum again, since the disk may have gone bad after the start.
-    pub fn run(&self, disk: &impl Disk) -> Stored {
-        let snapshot = self.snapshot.as_ref().and_then(|name| files::read_sealed(disk, name));
+    pub fn run(&self, disk: &impl Disk) -> io::Result<Stored> {
+        let snapshot = self.snapshot.as_ref().map_or(Ok(None), |name| files::read_sealed(disk, name))?;
         let damaged = self.damaged || snapshot.is_none() != self.snapshot.is_none();
         let mut stored = Stored { snapshot, changes: Vec::new(), damaged };
         for in_segment in self.tail.chunk_by(|a, b| a.place.segment == b.place.segment) {
-            let file = disk.open(&Name::Segment(in_segment[0].place.segment).to_string());
+            let file = files::open_unless_lost(disk, &Name::Segment(in_segment[0].place.segment))?;
             for appended in in_segment {
-                match file.as_ref().ok().and_then(|file| self.read_changes(file, appended)) {
+                match file.as_ref().and_then(|file| self.read_changes(file, appended)) {
                     Some(changes) => stored.changes.extend(changes),
                     None => stored.damaged = true,
                 }
             }
         }
-        stored
+        Ok(stored)
     }
 
     fn read_changes(&self, file: &impl DiskFile, appended: &Appended) -> Option<Vec<Vec<u8>>> {

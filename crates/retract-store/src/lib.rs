@@ -2,7 +2,7 @@
 //!
 //! The *commit lane* owns the [`Store`]. It calls [`Store::submit`] for every waiting [`Request`] and
 //! [`Store::finish`] for every [`Finished`] job, then [`Store::commit`], which makes them durable with one fsync.
-//! It passes what [`Store::poll_job`] gives to the *bulk lane*, which calls [`Job::run`] **one at a time, in order**
+//! It passes what [`Store::poll_job`] gives to the *bulk lane*, which calls [`Job::attempt`] **one at a time, in order**
 //! and sends each result back. Snapshots are read and written there, so that they never hold up a commit.
 
 mod appends;
@@ -25,7 +25,7 @@ pub use appends::Appends;
 pub use backup::{Copied, backup, restore};
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{Verified, verify};
-pub use job::{Finished, Job};
+pub use job::{Blocked, Finished, Job};
 pub use memory::MemoryDisk;
 pub use messages::*;
 pub use store::{Options, Store};

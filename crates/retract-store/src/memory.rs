@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 
+use crate::disk::obstacle;
 use crate::{Disk, DiskFile};
 
 /// Far smaller than a real sector, so that small records tear too.
@@ -39,6 +40,7 @@ struct State {
     /// How many more operations may change the disk.
     fails_after: Option<u64>,
     full: bool,
+    blocked: bool,
 }
 
 /// One step that happens whole or not at all: a name goes, a name comes, or both.
@@ -100,6 +102,11 @@ impl MemoryDisk {
         self.0.borrow_mut().full = full;
     }
 
+    /// While it is blocked no file can be opened or named, as in a process without descriptors. Open files still work.
+    pub fn set_blocked(&self, blocked: bool) {
+        self.0.borrow_mut().blocked = blocked;
+    }
+
     /// Changes a file behind its owner's back, as a bad medium does.
     pub fn tamper(&self, name: &str, change: impl Fn(&mut Vec<u8>)) {
         if let Some(file) = self.0.borrow().names.get(name) {
@@ -107,6 +114,13 @@ impl MemoryDisk {
             change(&mut file.cached);
             change(&mut file.durable);
         }
+    }
+
+    fn check_unblocked(&self) -> io::Result<()> {
+        if self.0.borrow().blocked {
+            return Err(obstacle(io::ErrorKind::Other, "simulated lack of descriptors".into()));
+        }
+        Ok(())
     }
 
     fn spend(&self) -> io::Result<()> {
@@ -136,11 +150,13 @@ impl Disk for MemoryDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<MemoryFile> {
+        self.check_unblocked()?;
         self.change_names(None, Some((name, Shared::default())))?;
         self.open(name)
     }
 
     fn open(&self, name: &str) -> io::Result<MemoryFile> {
+        self.check_unblocked()?;
         let contents = self.0.borrow().names.get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         Ok(MemoryFile { disk: self.clone(), contents })
     }
@@ -155,6 +171,7 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
+        self.check_unblocked()?;
         self.spend()?;
         let state = &mut *self.0.borrow_mut();
         state.unsynced_names.drain(..).for_each(|renaming| renaming.apply(&mut state.durable_names));

@@ -57,6 +57,12 @@ pub enum Completion {
     SnapshotWanted {
         doc: DocKey,
     },
+    /// A file cannot be opened or named, for want of permission or descriptors. Loads, snapshots and blobs wait, and
+    /// nothing is lost. Ended by [`Completion::Unblocked`] or [`Completion::Failed`].
+    Blocked {
+        reason: String,
+    },
+    Unblocked,
     /// A write or an fsync failed, or the disk is full. Until it is opened again the store confirms nothing more and
     /// ignores writes. It still answers loads, with what was durable.
     Failed {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use crate::cleaner::Cleaner;
+use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Index, Note};
 use crate::job::{self, Load, Outcome, Work};
@@ -54,6 +55,7 @@ pub struct Store<D: Disk> {
     /// What no longer depends on it.
     answers: Vec<Completion>,
     jobs: VecDeque<Work>,
+    blocked: bool,
     failed: bool,
     jobs_broken: Arc<AtomicBool>,
 }
@@ -77,7 +79,7 @@ impl<D: Disk> Store<D> {
 
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
         let mut recovered = Recovered { docs, torn_bytes, damage, ..Recovered::default() };
-        files::read_blobs(&disk, &names, &mut recovered);
+        files::read_blobs(&disk, &names, &mut recovered)?;
         let unnoted = index.iter().filter(|(_, entry)| entry.note.generation != 0 && entry.noted_in.is_none());
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
@@ -94,6 +96,7 @@ impl<D: Disk> Store<D> {
             staged_jobs: Vec::new(),
             answers: Vec::new(),
             jobs: VecDeque::new(),
+            blocked: false,
             failed: false,
             jobs_broken: Arc::default(),
         };
@@ -139,13 +142,18 @@ impl<D: Disk> Store<D> {
 
     /// Does no I/O. The answer, if there is one, comes from the next commit.
     pub fn finish(&mut self, finished: Finished) {
+        let was_blocked = std::mem::replace(&mut self.blocked, matches!(finished.0, Ok(Outcome::Blocked(_))));
+        if was_blocked && !self.blocked && !self.failed && finished.0.is_ok() {
+            self.answers.push(Completion::Unblocked);
+        }
         match finished.0 {
             Ok(Outcome::Answer(answer @ Completion::Loaded { .. })) => self.answers.push(answer),
             _ if self.failed => {}
             Ok(Outcome::Answer(answer)) => self.answers.push(answer),
             Ok(Outcome::Snapshot { doc, through, note }) => self.adopt_snapshot(doc, through, note),
             Ok(Outcome::Segment) => self.next_segment = NextSegment::Ready,
-            Ok(Outcome::Nothing) => {}
+            Ok(Outcome::Blocked(reason)) if !was_blocked => self.answers.push(Completion::Blocked { reason }),
+            Ok(Outcome::Blocked(_) | Outcome::Nothing) => {}
             Err(error) => self.fail(&error),
         }
     }
@@ -197,7 +205,7 @@ impl<D: Disk> Store<D> {
         self.advance_segments()
     }
 
-    /// A segment whose successor is not ready in time just grows, so a commit never waits for a job.
+    /// A segment whose successor is not ready, or cannot be opened yet, just grows, so a commit never waits for a job.
     fn advance_segments(&mut self) -> io::Result<()> {
         let end = self.log.durable;
         match self.next_segment {
@@ -206,7 +214,10 @@ impl<D: Disk> Store<D> {
                 self.next_segment = NextSegment::Writing;
             }
             NextSegment::Ready if end.offset >= self.options.segment_bytes && !self.log.is_unused() => {
-                self.log = Log::begin(&self.disk, end.segment + 1, end.offset)?;
+                self.log = match Log::begin(&self.disk, end.segment + 1, end.offset) {
+                    Err(error) if is_obstacle(&error) => return Ok(()),
+                    begun => begun?,
+                };
                 self.closed_segments.push_back(end.segment);
                 self.next_segment = NextSegment::Absent;
                 self.cleaner = Cleaner::plan(&self.index, end.segment + 1, &self.options);

@@ -29,7 +29,7 @@ pub fn for_each_document(
                 continue;
             }
             // Compaction may have replaced the document's files since the replay, which looks the same as damage.
-            let stored = Load::new(doc, entry).run(disk);
+            let stored = Load::new(doc, entry).run(disk)?;
             if stored.damaged && attempts_left > 0 {
                 unfinished = true;
             } else {
@@ -39,7 +39,7 @@ pub fn for_each_document(
         }
         if !unfinished {
             let mut recovered = Recovered { damage: replayed.damage, ..Recovered::default() };
-            files::read_blobs(disk, &names, &mut recovered);
+            files::read_blobs(disk, &names, &mut recovered)?;
             return Ok(recovered.damage);
         }
     }

@@ -107,9 +107,18 @@ fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng
             // A failure can pass before the store has heard of it.
             disk.fail_after(Some(rng.u64(..150)));
         }
+        if flaky && rng.u8(..8) == 0 {
+            disk.set_blocked(rng.u8(..4) == 0);
+        }
         match rng.u8(..8) {
             0..3 => store.submit(model.request(rng)),
-            3..5 => finished.extend(jobs.pop_front().map(|job| job.run(disk))),
+            3..5 => finished.extend(jobs.pop_front().map(|job| job.attempt(disk)).map(|attempt| {
+                attempt.unwrap_or_else(|blocked| {
+                    let report = blocked.report();
+                    jobs.push_front(*blocked.job);
+                    report
+                })
+            })),
             5..7 => finished.pop_front().into_iter().for_each(|finished| store.finish(finished)),
             _ => {
                 for answer in store.commit() {
@@ -122,6 +131,7 @@ fn work(store: &mut Store<MemoryDisk>, disk: &MemoryDisk, model: &mut Model, rng
                         Completion::SnapshotWanted { doc } => store.submit(model.snapshot(doc)),
                         Completion::SnapshotStored { .. } => model.snapshots_stored += 1,
                         Completion::BlobStored { .. } => unreachable!(),
+                        Completion::Blocked { .. } | Completion::Unblocked => {}
                         Completion::Failed { .. } => return,
                     }
                 }
@@ -141,6 +151,7 @@ fn no_crash_loses_what_was_confirmed_or_looks_like_damage() {
             let mut store = reopen(&disk, &options, &mut model, seed);
             disk.fail_after(Some(rng.u64(..150)));
             work(&mut store, &disk, &mut model, &mut rng, 600, seed % 2 == 0);
+            disk.set_blocked(false);
             // Sometimes only the process dies, and sometimes recovery is cut short too.
             for _ in 0..rng.u8(1..4) {
                 if rng.u8(..3) > 0 {

@@ -197,6 +197,39 @@ fn a_failed_fsync_stops_confirmations_but_not_loads() {
 }
 
 #[test]
+fn a_file_that_cannot_be_opened_is_waited_for_and_is_neither_damage_nor_a_failure() {
+    let snapshot = Request::Snapshot { doc: A, through: 1, bytes: "one".into(), summary: vec![] };
+    let blob = Request::PutBlob { name: "roster".into(), bytes: vec![1] };
+    for request in [Request::Load { doc: A }, Request::Check { doc: A }, snapshot, blob] {
+        let [mut peer, mut unhindered] = [Peer::new(), Peer::new()];
+        _ = (peer.commit(&[(A, "one")]), unhindered.commit(&[(A, "one")]));
+        peer.disk.set_blocked(true);
+        peer.store.submit(request.clone());
+        peer.store.commit();
+        let blocked = peer.store.poll_job().unwrap().attempt(&peer.disk).unwrap_err();
+        (0..2).for_each(|_| peer.store.finish(blocked.report()));
+        assert!(matches!(peer.store.commit()[..], [Completion::Blocked { .. }]));
+
+        peer.disk.set_blocked(false);
+        peer.store.finish(blocked.job.attempt(&peer.disk).unwrap());
+        assert_eq!(peer.store.settle(), [vec![Completion::Unblocked], unhindered.ask(request)].concat());
+        assert_eq!(peer.commit(&[(A, "two")]), [Completion::Durable { through: 2 }]);
+        assert_eq!(peer.restart().read(A), "one two");
+    }
+}
+
+#[test]
+fn a_segment_grows_while_the_next_cannot_be_opened() {
+    let (mut peer, half) = (Peer::new(), "x".repeat(200));
+    peer.commit(&[(A, &half)]);
+    peer.disk.set_blocked(true);
+    (2..5).for_each(|through| assert_eq!(peer.commit(&[(A, &half)]), [Completion::Durable { through }]));
+    peer.disk.set_blocked(false);
+    (0..2).for_each(|_| _ = peer.commit(&[(A, &half)]));
+    assert_eq!(peer.restart().read(A), [&*half; 6].join(" "));
+}
+
+#[test]
 fn a_full_disk_stops_confirmations() {
     let mut peer = Peer::new();
     peer.disk.set_full(true);

@@ -254,6 +254,14 @@ impl Node {
         self.adopt(Member { incarnation, ..truth });
     }
 
+    /// A peer accepts being called down only while its disk cannot be used.
+    pub(crate) fn deny_being_down(&mut self) {
+        let own = Member::clone(self.own_entry());
+        if own.down {
+            self.adopt(Member { down: false, incarnation: own.incarnation.saturating_add(1), ..own });
+        }
+    }
+
     fn merge_revocations(&mut self, revoked: Vec<String>) {
         let known = self.gossip.revoked_news.len();
         self.gossip.revoked_news.extend(revoked.into_iter().filter(|credential| self.roster.revoke(credential)));

@@ -144,7 +144,7 @@ pub enum Error {
     NotYourRun(RunId),
     #[error("the author began no run in that time")]
     NothingSelected,
-    #[error("this peer's disk has failed: {0}")]
+    #[error("this peer cannot use its disk: {0}")]
     DiskFailed(String),
     #[error("this peer is overloaded: {0}")]
     Busy(&'static str),

@@ -36,6 +36,7 @@ const CHORES_MS: u64 = 500;
 pub(crate) struct DiskState {
     pub appended: u64,
     pub durable: u64,
+    /// Why the disk cannot be used: for good after a failed write, and otherwise until it is unblocked.
     pub failure: Option<String>,
 }
 
@@ -244,19 +245,26 @@ impl Node {
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { .. } => {}
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
-            Completion::Failed { reason } => {
-                self.disk.failure.get_or_insert(reason);
-                self.stop_confirming();
-                self.beat_soon();
-                self.advance_all_requests();
-                self.live
-                    .keys()
-                    .copied()
-                    .collect::<Vec<_>>()
-                    .into_iter()
-                    .for_each(|doc| self.tell_watchers_to_check(doc));
-            }
+            Completion::Blocked { reason } | Completion::Failed { reason } => self.on_disk_unusable(reason),
+            Completion::Unblocked => self.on_disk_usable(),
         }
+    }
+
+    fn on_disk_unusable(&mut self, reason: String) {
+        self.disk.failure = Some(reason);
+        self.stop_confirming();
+        self.beat_soon();
+        self.advance_all_requests();
+        for doc in self.live.keys().copied().collect::<Vec<_>>() {
+            self.tell_watchers_to_check(doc);
+        }
+    }
+
+    /// Pushes were dropped meanwhile, so every neighbour's documents are compared afresh.
+    fn on_disk_usable(&mut self) {
+        self.disk.failure = None;
+        self.deny_being_down();
+        self.doubt_all_links();
     }
 
     /// Frames may be lost, repeated or reordered. A bad one closes the link.

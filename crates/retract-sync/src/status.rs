@@ -25,7 +25,7 @@ impl Node {
         let failing = |peer: &PeerId| !self.is_healthy(*peer) && self.member(*peer).is_some_and(|it| !it.is_laptop());
         Status {
             peer: self.me,
-            ready: self.is_ready(),
+            ready: self.can_serve(),
             disk_failure: self.disk.failure.clone(),
             documents: held().count() as u64,
             first_home_of: held().filter(|(_, entry)| self.reports_on(entry)).count() as u64,
@@ -47,6 +47,11 @@ impl Node {
             links: self.links.open.len() as u64,
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
         }
+    }
+
+    /// It has joined its cluster, and can use its disk.
+    pub fn can_serve(&self) -> bool {
+        self.is_ready() && self.disk.failure.is_none()
     }
 
     /// An estimate of what the loaded documents take.

@@ -1,5 +1,6 @@
 //! What "saved" means.
 
+use retract_store::Completion;
 use retract_sync::*;
 use retract_text::{ChangeId, Key, RunId, Splice, Unit, Version};
 
@@ -214,4 +215,27 @@ fn a_push_is_not_answered_while_part_of_it_lacks_a_parent() {
     cluster.power_off("cyd");
     cluster.start("cyd");
     assert_eq!(cluster.own_text("cyd", doc), "21Pay. Now.");
+}
+
+#[test]
+fn a_peer_whose_files_were_out_of_reach_catches_up_and_confirms_again() {
+    for blocked_ms in [100, 5_000, Tuning::default().grace_ms + 20_000] {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ada", "Pay.");
+        let now = cluster.now();
+        cluster.node("ben").handle_disk(now, Completion::Blocked { reason: "too many open files".into() });
+        cluster.append_saved("ada", doc, " Now.");
+        let made_meanwhile = cluster.create("ada", "Wait.");
+        cluster.pass(blocked_ms);
+        assert!(!cluster.node("ben").can_serve());
+        assert!(matches!(cluster.read("ben", doc), Err(Error::DiskFailed(_))));
+
+        let now = cluster.now();
+        cluster.node("ben").handle_disk(now, Completion::Unblocked);
+        cluster.pass(5_000);
+        assert!(cluster.node("ben").can_serve());
+        assert_eq!([cluster.own_text("ben", doc), cluster.own_text("ben", made_meanwhile)], ["Pay. Now.", "Wait."]);
+        cluster.isolate("cyd");
+        cluster.append_saved("ada", doc, " Please.");
+    }
 }

@@ -175,9 +175,12 @@ impl Cluster {
         self.signal(index, rustix::process::Signal::CONT);
     }
 
+    pub fn pid(&self, index: usize) -> rustix::process::Pid {
+        rustix::process::Pid::from_child(self.peers[index].process.as_ref().unwrap())
+    }
+
     fn signal(&self, index: usize, signal: rustix::process::Signal) {
-        let pid = rustix::process::Pid::from_child(self.peers[index].process.as_ref().unwrap());
-        rustix::process::kill_process(pid, signal).unwrap();
+        rustix::process::kill_process(self.pid(index), signal).unwrap();
     }
 
     /// Cuts every link between peers, or mends them. Clients still reach each peer.

@@ -155,3 +155,30 @@ async fn a_laptop_works_offline_through_a_restart_and_merges() {
         .await;
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_without_descriptors_says_that_it_is_not_ready_and_recovers_by_itself() {
+    use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+    let cluster = Cluster::start(3).await;
+    // Its one connection is made while the peer can still accept it.
+    let client = cluster.only(0, "importer");
+    client.health().await.unwrap();
+    let none = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(Some(cluster.pid(0)), Resource::Nofile, none).unwrap();
+    // Enough for every peer's log to need a new file.
+    let text = "Pay within thirty days. ".repeat(100_000);
+    let long = || api::CreateDoc { title: "Long".into(), text: text.clone(), ..Default::default() };
+    let (_, meanwhile) = cluster.client(1, "importer").create(long()).await.unwrap();
+    let says_ready = async |ready| match client.health().await {
+        Ok(health) if health.ready == ready => Ok(()),
+        other => Err(other),
+    };
+    eventually(SOON, async || says_ready(false).await).await;
+
+    prlimit(Some(cluster.pid(0)), Resource::Nofile, usual).unwrap();
+    eventually(SOON, async || says_ready(true).await).await;
+    assert_eq!(cluster.agreed(&meanwhile.id, 0..3, SOON).await.text, text);
+    assert!(client.create(long()).await.unwrap().1.saved);
+    status_where(&cluster, 0, |status| status.safe).await;
+}
