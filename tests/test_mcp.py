@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import anyio
 import httpx2
 import pytest
 from conftest import BINARY, Cluster
@@ -218,6 +219,42 @@ async def test_a_token_limits_what_the_tools_can_do(cluster: Cluster) -> None:
     async with agent_on(cluster, "http", CONTRACT, "--read-only") as agent:
         await agent.call("outline")
         assert (await agent.refused("start_run", label="x"))["error"] == "forbidden"
+
+
+async def test_a_cancelled_edit_is_not_made(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio") as agent:
+        run = await agent.start()
+        for pid in cluster.pids:
+            os.kill(pid, signal.SIGSTOP)
+        with anyio.move_on_after(0.3):
+            await agent.call("edit", run=run, edits=change("48 hours", "72 hours"))
+        # Messages are handled in order, so this answer shows that the cancellation has arrived.
+        await agent.client.list_tools()
+        for pid in cluster.pids:
+            os.kill(pid, signal.SIGCONT)
+        await agent.call("outline")
+        await agent.call("outline")
+        assert (await agent.call("finish_run", run=run))["changes"]["total"] == 0
+    assert cluster.command("Rosa", "print", agent.doc) == CONTRACT
+
+
+async def test_every_tool_that_can_delete_text_says_so(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http") as agent:
+        hints = {tool.name: tool.annotations for tool in (await agent.client.list_tools()).tools}
+    harmless = {name for name, hint in hints.items() if hint and not hint.read_only_hint and not hint.destructive_hint}
+    assert harmless == {"start_run", "finish_run"}
+
+
+async def test_a_page_of_another_origin_is_refused(cluster: Cluster) -> None:
+    url = cluster.urls[0]
+    headers = {
+        "Authorization": f"Bearer {cluster.token('drafter', 'agent')}",
+        "Accept": "application/json, text/event-stream",
+    }
+    ping = {"jsonrpc": "2.0", "id": 1, "method": "ping"}
+    async with httpx2.AsyncClient(headers=headers) as http:
+        for origin, status in [(url, 200), ("https://other.example", 403), ("null", 403), (cluster.urls[1], 403)]:
+            assert (await http.post(f"{url}/mcp", json=ping, headers={"Origin": origin})).status_code == status, origin
 
 
 async def test_the_agent_carries_on_when_its_peer_dies(cluster: Cluster) -> None:

@@ -9,8 +9,12 @@ mod writing;
 
 use anyhow::Result;
 use retract_client::{Client, Doc, api};
-use rmcp::model::{CallToolResult, Implementation, ServerCapabilities, ServerConfig};
-use rmcp::{ServerHandler, tool_handler};
+use rmcp::handler::server::tool::{ToolCallContext, ToolRouter};
+use rmcp::model::{
+    CallToolRequestParams, CallToolResponse, CallToolResult, Implementation, ServerCapabilities, ServerConfig,
+};
+use rmcp::service::RequestContext;
+use rmcp::{ErrorData, RoleServer, ServerHandler, tool_handler};
 use serde_json::{Value, json};
 
 use crate::connect::find_doc;
@@ -33,16 +37,34 @@ struct Tools {
     author: String,
 }
 
-#[tool_handler(router = (Self::reading() + Self::writing() + Self::reviewing()))]
+#[tool_handler(router = Self::all())]
 impl ServerHandler for Tools {
     fn get_info(&self) -> ServerConfig {
         ServerConfig::new(ServerCapabilities::builder().enable_tools().build())
             .with_server_info(Implementation::new("retract", env!("CARGO_PKG_VERSION")))
             .with_instructions(INSTRUCTIONS)
     }
+
+    /// A cancelled call sends nothing more. A write that it has sent already cannot be called back.
+    async fn call_tool(
+        &self,
+        request: CallToolRequestParams,
+        context: RequestContext<RoleServer>,
+    ) -> Result<CallToolResponse, ErrorData> {
+        let (tools, cancellation) = (Self::all(), context.ct.clone());
+        tokio::select! {
+            biased;
+            () = cancellation.cancelled() => Err(ErrorData::internal_error("the call was cancelled", None)),
+            result = tools.call(ToolCallContext::new(self, request, context)) => result,
+        }
+    }
 }
 
 impl Tools {
+    fn all() -> ToolRouter<Self> {
+        Self::reading() + Self::writing() + Self::reviewing()
+    }
+
     /// Fails unless the cluster accepts the client's token.
     async fn new(client: Client) -> retract_client::Result<Self> {
         Ok(Self { author: client.me().await?.author, client })

@@ -37,7 +37,14 @@ impl Serve {
 /// They do not go through the peer's URL, whose certificate the peer itself may have no reason to trust.
 pub fn routes(own_url: &str, api: Router) -> Router {
     let pool = Client::in_process(own_url, move |request| call(api.clone(), request));
-    Router::new().route("/mcp", axum::routing::any(async move |request| serve(&pool, request).await))
+    // Agents send no `Origin`, and reach a peer by any of its names. A page must be one of the peer's own.
+    let config = StreamableHttpServerConfig::default()
+        .disable_allowed_hosts()
+        .with_allowed_origins([own_url])
+        .with_legacy_session_mode(false)
+        .with_json_response(true)
+        .with_max_request_body_bytes(api::limits::REQUEST_BYTES);
+    Router::new().route("/mcp", axum::routing::any(async move |request| serve(&pool, config.clone(), request).await))
 }
 
 async fn call(api: Router, request: Request<Bytes>) -> Response<Bytes> {
@@ -48,7 +55,11 @@ async fn call(api: Router, request: Request<Bytes>) -> Response<Bytes> {
     Response::from_parts(head, body.unwrap_or_default())
 }
 
-async fn serve(pool: &retract_client::Result<Client>, request: Request) -> Response {
+async fn serve(
+    pool: &retract_client::Result<Client>,
+    config: StreamableHttpServerConfig,
+    request: Request,
+) -> Response {
     let bearer = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let token = bearer.and_then(|value| value.split_once(' ')).map_or("", |(_, token)| token);
     let tools = match async { Tools::new(pool.clone()?.with_token(token)).await }.await {
@@ -59,12 +70,6 @@ async fn serve(pool: &retract_client::Result<Client>, request: Request) -> Respo
             return (status, [(header::WWW_AUTHENTICATE, "Bearer")], Json(api::ErrorReply { error })).into_response();
         }
     };
-    // A browser never adds a bearer token by itself, so a page that rebinds a host name gains nothing.
-    let config = StreamableHttpServerConfig::default()
-        .disable_allowed_hosts()
-        .with_legacy_session_mode(false)
-        .with_json_response(true)
-        .with_max_request_body_bytes(api::limits::REQUEST_BYTES);
     let service =
         StreamableHttpService::new(move || Ok(tools.clone()), Arc::new(NeverSessionManager::default()), config);
     service.handle(request).await.into_response()

@@ -24,7 +24,7 @@ impl Tools {
 
     /// Change the text by quoting it. Quotation marks and spaces match in any style; words and digits must be exact.
     /// Others' edits elsewhere do not matter. If a quote fails, the reply has the passages to quote instead.
-    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn edit(&self, Parameters(call): Parameters<arguments::Edit>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, about| {
             let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
@@ -36,7 +36,7 @@ impl Tools {
 
     /// Replace a whole clause. Only the words that differ are changed, so the others keep their authors.
     /// It is refused if someone has edited the clause since you read it, and the reply has the clause as it is now.
-    #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn rewrite_clause(&self, Parameters(call): Parameters<arguments::RewriteClause>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause) })];
