@@ -6,26 +6,45 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context as _, Result, ensure};
+use encoding_rs::Encoding;
 use retract_client::api;
 
 use super::{Action, Context, DocName, render};
 use crate::connect::short;
 use crate::terminal::{self, brief, count, line, say};
 
-/// A file's text, unchanged, so that exporting it gives the same bytes. `-` is standard input.
-pub fn read_text(path: &Path) -> Result<String> {
+/// A file's text, with its line ends unchanged. `-` is standard input.
+pub fn read_text(path: &Path, encoding: &'static Encoding) -> Result<String> {
     let read = || {
         let file: Box<dyn Read> = if path == "-" { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
         let mut bytes = Vec::new();
         file.take(api::limits::REQUEST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() <= api::limits::REQUEST_BYTES, "it is over {} MiB", api::limits::REQUEST_BYTES >> 20);
-        const REMEDY: &str = "save it as plain text or Markdown in UTF-8";
-        let text =
-            String::from_utf8(bytes).map_err(|error| anyhow::anyhow!("it is not UTF-8 text ({error}); {REMEDY}"))?;
-        ensure!(!text.contains('\0'), "it holds NUL bytes, as UTF-16 and binary files do; {REMEDY}");
-        Ok(text)
+        decode(&bytes, encoding)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A byte-order mark outranks `encoding`. That of UTF-8 is kept, so that an export gives the same bytes.
+fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
+    let (text, encoding, malformed) = encoding.decode(bytes);
+    ensure!(
+        !text.contains('\0'),
+        "it holds NUL bytes. If it is a Word file or a PDF, save it as plain text or Markdown in UTF-8. \
+         If it is UTF-16 without a byte-order mark, import it with `--encoding utf-16le`"
+    );
+    ensure!(
+        !malformed,
+        "line {} is not {}. Word saves plain text in the code page of Windows, which for western languages is \
+         Windows-1252: import that with `--encoding windows-1252`, or save it again as UTF-8",
+        text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default().split('\n').count(),
+        encoding.name()
+    );
+    Ok(if bytes.starts_with("\u{feff}".as_bytes()) { format!("\u{feff}{text}") } else { text.into() })
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes()).ok_or("use a name such as windows-1252, utf-16le or shift_jis")
 }
 
 /// The heading that the text starts with, or else the file's name.
@@ -44,8 +63,11 @@ pub fn title_of(text: &str, path: &Path) -> String {
 
 #[derive(clap::Args)]
 pub struct Import {
-    /// A UTF-8 file, or - for standard input
+    /// A plain text or Markdown file, or - for standard input
     file: PathBuf,
+    /// The file's encoding, such as windows-1252, unless it starts with a byte-order mark
+    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
+    encoding: &'static Encoding,
     /// [default: the heading that the file starts with, or else its name]
     #[arg(long)]
     title: Option<String>,
@@ -59,7 +81,7 @@ pub struct Import {
 
 impl Action for Import {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let text = read_text(&self.file)?;
+        let text = read_text(&self.file, self.encoding)?;
         let title = self.title.unwrap_or_else(|| title_of(&text, &self.file));
         let summary = format!("“{}” ({})", line(&title), count(text.chars().count(), "character"));
         let request = api::CreateDoc { title, text, replicas: self.replicas, authors: self.only, ..Default::default() };
@@ -146,6 +168,10 @@ impl Action for Print {
     }
 }
 
+/// Endings that promise a format which an export does not write.
+const OTHER_FORMATS: [&str; 12] =
+    ["doc", "docm", "docx", "dotm", "dotx", "htm", "html", "odt", "pages", "pdf", "rtf", "wpd"];
+
 #[derive(clap::Args)]
 pub struct Export {
     #[command(flatten)]
@@ -159,6 +185,11 @@ pub struct Export {
 
 impl Action for Export {
     async fn run(self, context: &Context) -> Result<ExitCode> {
+        let ending = self.file.extension().unwrap_or_default().to_string_lossy().to_lowercase();
+        ensure!(
+            !OTHER_FORMATS.contains(&&*ending),
+            "cannot write a .{ending} file: an export is plain text or Markdown, so give it a name that ends in .txt or .md"
+        );
         let mut doc = self.source.read(context).await?;
         let text = std::mem::take(&mut doc.text);
         if self.file == Path::new("-") {

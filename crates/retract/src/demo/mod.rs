@@ -41,7 +41,10 @@ pub struct Demo {
 }
 
 pub fn run(demo: Demo) -> Result<()> {
-    let text = demo.file.as_deref().map_or_else(|| Ok(include_str!("sample.md").into()), read_text)?;
+    let text = demo
+        .file
+        .as_deref()
+        .map_or_else(|| Ok(include_str!("sample.md").into()), |file| read_text(file, encoding_rs::UTF_8))?;
     let title = title_of(&text, &demo.file.unwrap_or_default());
     let script = Script::new(&text)?;
     let temporary = (demo.exit && demo.dir.is_none()).then(tempfile::tempdir).transpose()?;

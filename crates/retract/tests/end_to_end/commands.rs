@@ -120,11 +120,44 @@ async fn files_come_back_byte_for_byte_or_are_refused_with_the_cause() {
     let kept = fail(&mut cluster.command(0, "Rosa", &["export", &id_beside(&listed, "Records"), output]), 1);
     assert_has(&kept, &["exists", "--force"]);
 
-    let utf16: Vec<u8> = "Fees".encode_utf16().flat_map(u16::to_le_bytes).collect();
-    for bytes in [&b"caf\xe9"[..], &utf16] {
-        std::fs::write(input, bytes).unwrap();
-        assert_has(&fail(&mut cluster.command(0, "Rosa", &["import", input]), 1), &["in.md", "UTF-8"]);
+    for name in ["out.docx", "OUT.DOC", "out.pdf", "out.rtf"] {
+        let file = cluster.dir.path().join(name);
+        let mut export = cluster.command(0, "Rosa", &["export", &id_beside(&listed, "Records"), "--force"]);
+        assert_has(&fail(export.arg(&file), 1), &["cannot write a .", ".md"]);
+        assert!(!file.exists());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_from_windows_is_read_as_a_clean_file_or_refused_with_its_encoding() {
+    let cluster = Cluster::start(3).await;
+    let file = cluster.dir.path().join("in.txt");
+    let import = |bytes: &[u8], flags: &[&str]| {
+        std::fs::write(&file, bytes).unwrap();
+        cluster.command(0, "Rosa", &[&["import", file.to_str().unwrap(), "--json"], flags].concat())
+    };
+    let text = "# Fees\r\nThe “Café” pays €5.";
+    let utf16 = |mark: &str, order: fn(u16) -> [u8; 2]| -> Vec<u8> {
+        mark.encode_utf16().chain(text.encode_utf16()).flat_map(order).collect()
+    };
+    let (notepad, unmarked) = (utf16("\u{feff}", u16::to_le_bytes), utf16("", u16::to_le_bytes));
+    let word = b"# Fees\r\nThe \x93Caf\xe9\x94 pays \x805.";
+    let readable: [(&[u8], &[&str]); 5] = [
+        (&notepad, &[]),
+        (&utf16("\u{feff}", u16::to_be_bytes), &[]),
+        (&notepad, &["--encoding", "windows-1252"]),
+        (&unmarked, &["--encoding", "utf-16le"]),
+        (word, &["--encoding", "windows-1252"]),
+    ];
+    for (bytes, flags) in readable {
+        let created = json(&succeed(&mut import(bytes, flags)));
+        let doc = cluster.agreed(created["id"].as_str().unwrap(), [0], SOON).await;
+        assert_eq!((&*doc.title, &*doc.text), ("Fees", text));
+    }
+    assert_has(&fail(&mut import(word, &[]), 1), &["in.txt", "line 2 is not UTF-8", "--encoding windows-1252"]);
+    assert_has(&fail(&mut import(&unmarked, &[]), 1), &["in.txt", "--encoding utf-16le"]);
+    assert_has(&fail(&mut import(&notepad[..notepad.len() - 1], &[]), 1), &["line 2 is not UTF-16LE"]);
+    assert_has(&fail(&mut import(b"PK\x03\x04\x14\0\x06\0\xdf\xa4", &[]), 1), &["Word file"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
