@@ -1,13 +1,15 @@
 """The Python package, on a real cluster."""
 
+import multiprocessing
 import os
 import re
+import runpy
 import signal
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass, fields, is_dataclass
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -16,6 +18,7 @@ import pytest
 import urllib3
 from conftest import Cluster
 from retract import Client, Refused, Splice, Unreachable, Unsaved, replies
+from retract.decoding import decode
 
 TEXT = "1. Fees. Pay 💶 within 30 days.\n2. Notices. Give 30 days by post.\n"
 PACKAGE = Path(__file__).parent.parent / "clients/python"
@@ -167,19 +170,31 @@ def test_a_span_and_an_author_are_taken_back_in_a_renamed_and_restricted_documen
     assert doc.read().text == TEXT
 
 
-def test_every_field_of_a_reply_is_in_the_spec(cluster: Cluster) -> None:
-    headers = {"Authorization": f"Bearer {cluster.token('ann', 'person')}"}
-    schemas = urllib3.request("GET", f"{cluster.urls[0]}/v1/openapi.json", headers=headers).json()["components"][
-        "schemas"
-    ]
+def test_the_reply_types_are_those_of_the_spec() -> None:
+    generated = runpy.run_path(str(PACKAGE / "generate.py"))["generate"]()
+    assert Path(replies.__file__).read_text(encoding="utf-8") == generated, "run clients/python/generate.py"
 
-    def properties(name: str) -> set[str]:
-        parts = schemas[name].get("allOf", [schemas[name]])
-        return {each for part in parts for each in part.get("properties") or properties(part["$ref"].split("/")[-1])}
 
-    for name, kind in vars(replies).items():
-        if is_dataclass(kind):
-            assert {field.name for field in fields(kind)} <= properties("Run" if name == "RunInfo" else name), name
+def test_kinds_and_fields_that_are_newer_than_the_client_pass() -> None:
+    json = {"revert": "r", "author": "ann", "kind": "notary", "reason": "", "time_ms": 1, "seal": True}
+    assert decode(replies.Signed, json).kind == "notary"
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork")
+def test_forked_processes_each_read_their_own_replies(cluster: Cluster) -> None:
+    client = lawyer(cluster)
+    docs = {f"No. {number}": client.create("Terms", f"No. {number}") for number in range(30)}
+
+    def read_all() -> None:
+        assert [doc.read().text for doc in docs.values()] == list(docs)
+
+    workers = [multiprocessing.get_context("fork").Process(target=read_all, daemon=True) for _ in range(4)]
+    for worker in workers:
+        worker.start()
+    for worker in workers:
+        worker.join(30)
+    assert [worker.exitcode for worker in workers] == [0] * 4
+    read_all()
 
 
 def test_the_built_package_runs_the_readme(cluster: Cluster, tmp_path: Path) -> None:

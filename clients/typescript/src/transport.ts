@@ -1,4 +1,5 @@
 // Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer.
+// The editor uses it too, so it needs nothing that a browser lacks, also on a page served without TLS.
 
 import { Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
 import type { Failure, Replica } from "./replies.js";
@@ -10,15 +11,21 @@ const PULSE_MARGIN = 4;
 const QUICKEST_PULSE_MS = 100;
 const LONGEST_PAUSE_MS = 500;
 const ATTEMPT_MS = 90_000;
+const PROXY_REFUSALS: Record<number, [Failure["code"], string] | undefined> = {
+  413: ["too_large", "the request is too large"],
+  429: ["rate_limited", "there are too many requests"],
+};
 
 export interface Options {
   /** How long a call goes on trying peers. The default is 15,000. */
   patienceMs?: number;
   /** Settles for a write that is on one machine, as on a laptop that is offline. */
   acceptUnsaved?: boolean;
+  /** Hears of each change to the peers or their order, for a caller that remembers them. */
+  onPeers?: (urls: readonly string[]) => void;
 }
 
-export type Query = Record<string, string | number | undefined>;
+export type Query = Record<string, string | number | boolean | undefined>;
 
 /** The parts of any reply that decide what happens next. */
 interface Reply {
@@ -52,6 +59,16 @@ export class Transport {
     if (!/^[!-~]+$/.test(token.trim())) throw new TypeError("that is not a token; `retract token` prints one");
     this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
     this.#options = options;
+  }
+
+  /** In the order in which they are tried. */
+  get peers(): readonly string[] {
+    return this.#urls;
+  }
+
+  /** Tries these first from now on. */
+  prefer(urls: readonly string[]): void {
+    this.#reorder([...this.#usable(urls), ...this.#urls]);
   }
 
   async get<T>(path: string[], query: Query = {}): Promise<T> {
@@ -102,11 +119,11 @@ export class Transport {
       } else {
         const earned = Math.ceil((performance.now() - began) * PULSE_MARGIN);
         this.#last = { url, pulse: Math.min(PULSE_MS, Math.max(QUICKEST_PULSE_MS, earned)) };
-        this.#learn(answer.reply.replicas ?? []);
+        this.#reorder([...this.#urls, ...this.#usable(answer.reply.replicas?.map(({ url }) => url) ?? [])]);
         if (answer.status !== 202 || answer.reply.saved !== false || this.#options.acceptUnsaved) return answer.reply;
         unsaved = new Unsaved(answer.reply);
       }
-      if (!asked) this.#urls = [...this.#urls.filter((each) => each !== url), url];
+      if (!asked) this.#reorder([...this.#urls.filter((each) => each !== url), url]);
       if (asked || tried >= peers) {
         // At random, so that clients that failed together do not try again together.
         const wait = asked || pause * (0.5 + Math.random());
@@ -121,12 +138,17 @@ export class Transport {
     const abort = new AbortController();
     const giveUp = () => abort.abort(new Error("it has gone silent"));
     const probe = () => fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(limit) }).then((reply) => reply.text());
-    const probes = setInterval(() => void probe().catch(giveUp), pulse);
+    // A reply may fill a slow line and leave no room for a probe, so one that is still arriving counts as an answer.
+    let parts = 0;
+    const probes = setInterval(() => {
+      const before = parts;
+      probe().catch(() => parts === before && giveUp());
+    }, pulse);
     const timer = setTimeout(giveUp, ATTEMPT_MS);
     try {
       const request = { method: body === undefined ? "GET" : "POST", headers: this.#headers, body };
       const response = await fetch(url + route, { ...request, redirect: "manual", signal: abort.signal });
-      return read(url, response.status, await response.text());
+      return read(url, response.status, await textOf(response, () => parts++));
     } catch (error) {
       if (error instanceof RetractError) throw error;
       const cause = ((error as Error).cause ?? error) as Error & { code?: string };
@@ -137,22 +159,40 @@ export class Transport {
     }
   }
 
-  /** Adds peers to fall back on, but never sends the token in the clear where it began with TLS. */
-  #learn(replicas: Replica[]): void {
+  /** Never sends the token in the clear where it began with TLS. */
+  #usable(urls: readonly string[]): string[] {
     const scheme = new URL(this.#urls[0]!).protocol;
-    this.#urls = [
-      ...new Set([...this.#urls, ...replicas.map(({ url }) => url).filter((url) => url.startsWith(scheme))]),
-    ];
+    return urls.filter((url) => url.startsWith(scheme));
   }
+
+  #reorder(urls: string[]): void {
+    const before = this.#urls;
+    this.#urls = [...new Set(urls)];
+    if (this.#urls.some((url, at) => url !== before[at])) this.#options.onPeers?.(this.#urls);
+  }
+}
+
+async function textOf(response: Response, onPart: () => void): Promise<string> {
+  const reader = response.body?.getReader();
+  const decoder = new TextDecoder();
+  let text = "";
+  for (let part = await reader?.read(); part?.value; part = await reader?.read()) {
+    onPart();
+    text += decoder.decode(part.value, { stream: true });
+  }
+  return text + decoder.decode();
 }
 
 function read(url: string, status: number, text: string): { status: number; reply: Reply } | Lost {
   try {
     const reply = JSON.parse(text) as Reply;
-    if (status < 300 !== Boolean(reply.error)) return { status, reply };
+    const isFailure = typeof reply.error?.code === "string" && typeof reply.error.message === "string";
+    if (status < 300 ? typeof reply === "object" && !reply.error : isFailure) return { status, reply };
   } catch {
     // Not a peer's answer, as below.
   }
+  const [code, cause] = PROXY_REFUSALS[status] ?? [];
+  if (code) return { status, reply: { error: { code, message: `${cause} for a proxy in front of ${url}` } } };
   // A proxy in front of a dead peer answers so.
   if (status >= 500) return new Lost(`status ${status}`, true);
   throw new RetractError(`${url} is not a Retract peer: it answered with status ${status}`);

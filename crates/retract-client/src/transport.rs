@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
-use reqwest::{Method, Response};
+use reqwest::{Method, Response, StatusCode};
 use retract_api as api;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -271,8 +271,20 @@ impl Transport {
 /// The error in a reply that is not a success.
 pub(crate) async fn refusal(url: &str, response: Response) -> Error {
     let status = response.status();
+    let from_proxy = |code, cause| api::Error::new(code, format!("{cause} for a proxy in front of {url}")).into();
     match serde_json::from_slice::<api::ErrorReply>(&response.bytes().await.unwrap_or_default()) {
+        // A code that is newer than this client reads as `Internal`, but with such a status it is final.
+        Ok(api::ErrorReply { error }) if error.code == api::Code::Internal && status.is_client_error() => {
+            let code = if status == StatusCode::CONFLICT { api::Code::Conflict } else { api::Code::BadRequest };
+            api::Error { code, ..error }.into()
+        }
         Ok(reply) => reply.error.into(),
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
+            from_proxy(api::Code::TooLarge, "the request is too large")
+        }
+        Err(_) if status == StatusCode::TOO_MANY_REQUESTS => {
+            from_proxy(api::Code::RateLimited, "there are too many requests")
+        }
         // A proxy in front of a dead peer answers so.
         Err(_) if status.is_server_error() => {
             Error::Unreachable { url: url.into(), cause: status.to_string(), sent: true }

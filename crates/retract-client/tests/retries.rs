@@ -2,22 +2,21 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use retract_client::api::{self, Code};
-use retract_client::{Client, Error};
+use retract_client::{Client, Error, api};
+use serde_json::{Value, json};
 
 const SAVED: Option<(u16, &str)> =
     Some((200, r#"{"change":"c","run":"r","version":"v","saved":true,"changed":true,"repeated":false}"#));
 const CATCHING_UP: Option<(u16, &str)> = Some((503, r#"{"error":{"code":"catching_up","message":""}}"#));
-const NO_MATCH: Option<(u16, &str)> = Some((409, r#"{"error":{"code":"no_match","message":""}}"#));
-const BUSY: Option<(u16, &str)> = Some((429, r#"{"error":{"code":"rate_limited","message":"","retry_after_ms":1}}"#));
 /// Takes the request, and dies before it answers.
 const HANGS_UP: Option<(u16, &str)> = None;
 
 /// A peer that gives these replies in turn and then stops listening. Returns its URL and the bodies that it gets.
-fn peer(replies: Vec<Option<(u16, &'static str)>>) -> (String, Receiver<String>) {
+fn peer(replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 'static) -> (String, Receiver<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (sender, bodies) = channel();
@@ -70,8 +69,36 @@ async fn any_edit_moves_on_from_a_peer_that_did_not_take_it() {
     assert_eq!((result.is_ok(), second.len()), (true, 1));
 }
 
+/// The table of scripted replies that every client plays.
+static TABLE: LazyLock<Value> =
+    LazyLock::new(|| serde_json::from_str(include_str!("../../../clients/retries.json")).unwrap());
+
+fn scripted(script: &Value) -> (String, Receiver<String>) {
+    let reply = |name: &Value| {
+        let reply = TABLE["replies"][name.as_str().unwrap()].as_object()?;
+        Some((reply["status"].as_u64().unwrap() as u16, reply["body"].as_str().unwrap()))
+    };
+    let replies: Vec<_> = script.as_array().unwrap().iter().map(reply).collect();
+    let last = replies[replies.len() - 1];
+    peer(replies.into_iter().chain(std::iter::repeat(last)))
+}
+
 #[tokio::test]
-async fn a_refusal_is_final_and_a_rate_limit_is_not_dodged() {
-    let (result, [first, second]) = edit(true, [vec![BUSY, NO_MATCH], vec![SAVED]]).await;
-    assert_eq!((result.unwrap_err().code(), first.len(), second.len()), (Some(Code::NoMatch), 2, 0));
+async fn scripted_replies_end_as_for_every_client() {
+    for case in TABLE["cases"].as_array().unwrap() {
+        let peers = [0, 1].map(|index| scripted(&case["peers"][index]));
+        let patience = Duration::from_millis(if case["sent"].is_null() { 100 } else { 15_000 });
+        let client = Client::new(peers.iter().map(|(url, _)| url), "token").unwrap().patience(patience);
+        let (outcome, code) = match client.doc("d").rename(api::Rename::default()).await {
+            Ok(_) => ("saved", None),
+            Err(error) if error.is_transient() => ("gave up", None),
+            Err(Error::Invalid(cause)) if cause.contains("is not a Retract peer") => ("not a peer", None),
+            Err(error) => ("refused", Some(error.code().unwrap())),
+        };
+        assert_eq!(case["outcome"], outcome, "{case}");
+        assert!(case["code"].is_null() || case["code"] == json!(code), "{case}: {code:?}");
+        let bodies = peers.map(|(_, bodies)| bodies.try_iter().collect::<Vec<_>>());
+        assert!(bodies.concat().iter().all(|body| *body == bodies[0][0]), "{case}");
+        assert!(case["sent"].is_null() || case["sent"] == json!(bodies.each_ref().map(Vec::len)), "{case}: {bodies:?}");
+    }
 }

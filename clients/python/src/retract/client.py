@@ -4,8 +4,9 @@ import os
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 
+from .decoding import decode
 from .document import Document
-from .replies import DocSummary, Sweep, decode
+from .replies import DocSummary, Sweep
 from .transport import Transport
 
 

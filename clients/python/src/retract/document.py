@@ -5,7 +5,7 @@ from datetime import datetime
 from typing import Any
 
 from . import replies
-from .replies import decode
+from .decoding import decode
 from .run import Run
 from .transport import Json, Transport
 

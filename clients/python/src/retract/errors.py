@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from .replies import Excerpt, Signed, decode
+from .decoding import decode
+from .replies import Excerpt, Signed
 
 
 class RetractError(Exception):

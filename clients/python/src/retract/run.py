@@ -5,8 +5,9 @@ from dataclasses import asdict, dataclass
 from types import TracebackType
 from typing import Self
 
+from .decoding import decode
 from .errors import Refused, RetractError, Unsaved
-from .replies import ClauseText, Doc, EditReply, RunClosed, decode
+from .replies import ClauseText, Doc, EditReply, RunClosed
 from .transport import Json
 
 

@@ -1,6 +1,7 @@
 """Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer."""
 
 import json
+import os
 import random
 import re
 import secrets
@@ -11,6 +12,7 @@ from concurrent.futures import Future, wait
 from datetime import datetime
 from typing import Any
 from urllib.parse import quote, urlencode
+from weakref import WeakSet
 
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, SSLError
@@ -26,6 +28,7 @@ PULSE_MARGIN = 4
 QUICKEST_PULSE = 0.1
 LONGEST_PAUSE = 0.5
 TIMEOUT = urllib3.Timeout(connect=5, read=90)
+PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
 
 
 class Transport:
@@ -38,12 +41,17 @@ class Transport:
         if not re.fullmatch(r"[!-~]+", token.strip()):
             raise ValueError("that is not a token; `retract token` prints one")
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        self._pool = urllib3.PoolManager(maxsize=8, retries=False, ca_certs=ca_file)
+        self._ca_file = ca_file
+        self._start_afresh()
+        _TRANSPORTS.add(self)
         # The peer that gave the last answer, and the pulse that this has earned it.
         self._last = "", PULSE
-        self._lock = threading.Lock()
         self._patience = patience
         self._accept_unsaved = accept_unsaved
+
+    def _start_afresh(self) -> None:
+        self._pool = urllib3.PoolManager(maxsize=8, retries=False, ca_certs=self._ca_file)
+        self._lock = threading.Lock()
 
     def get(self, path: Sequence[str], **query: Any) -> Json:
         return self._call("GET", f"{_route(path)}?{urlencode(_given(query))}", None)
@@ -134,17 +142,35 @@ class Transport:
             self._urls = list(dict.fromkeys([*self._urls, *(url for url in urls if url.startswith(scheme))]))
 
 
+def _after_fork() -> None:
+    """Processes that shared a connection would read each other's replies, and a lock may be held by a lost thread."""
+    for transport in _TRANSPORTS:
+        transport._start_afresh()
+
+
+_TRANSPORTS: WeakSet[Transport] = WeakSet()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
+
+
 def _read(url: str, response: urllib3.BaseHTTPResponse) -> Json:
     try:
         reply = response.json()
     except ValueError:
         reply = None
-    if isinstance(reply, dict) and (response.status < 300 or isinstance(reply.get("error"), dict)):
+    if isinstance(reply, dict) and (response.status < 300 or _is_failure(reply.get("error"))):
         return reply
+    if response.status in PROXY_REFUSALS:
+        code, cause = PROXY_REFUSALS[response.status]
+        return {"error": {"code": code, "message": f"{cause} for a proxy in front of {url}"}}
     if response.status >= 500:
         # A proxy in front of a dead peer answers so.
         raise HTTPError(f"status {response.status}")
     raise RetractError(f"{url} is not a Retract peer: it answered with status {response.status}")
+
+
+def _is_failure(error: object) -> bool:
+    return isinstance(error, dict) and all(isinstance(error.get(field), str) for field in ("code", "message"))
 
 
 def _marked(error: RetractError, uncertain: bool) -> RetractError:

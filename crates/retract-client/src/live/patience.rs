@@ -6,6 +6,8 @@ const LEAST: Duration = Duration::from_millis(200);
 const MOST: Duration = Duration::from_secs(5);
 /// The limit is this many times the longest silence that a living peer has lately kept.
 const MARGIN: u32 = 3;
+/// A ping gets half of the limit, so this leaves its answer twice the time that it needs.
+const ROUND_TRIPS: u32 = 4;
 const PER_RESEND: Duration = Duration::from_millis(20);
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -15,18 +17,25 @@ const HALF_LIFE: Duration = Duration::from_secs(10);
 /// The limit is short on a punctual cluster, grows with the silences that turned out to end, and doubles with each move.
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
+    /// What the distance to the peer alone calls for.
+    least: Duration,
     limit: Duration,
     set_at: Instant,
 }
 
 impl Patience {
     pub fn new(now: Instant) -> Self {
-        Self { limit: LEAST, set_at: now }
+        Self { least: LEAST, limit: LEAST, set_at: now }
+    }
+
+    /// A connection was made, with this [round trip](super::Receiver::round_trip).
+    pub fn connected(&mut self, round_trip: Duration) {
+        self.least = (round_trip * ROUND_TRIPS).clamp(LEAST, MOST);
     }
 
     fn limit(&self, now: Instant) -> Duration {
         let halvings = now.saturating_duration_since(self.set_at).div_duration_f32(HALF_LIFE);
-        self.limit.mul_f32(0.5_f32.powf(halvings)).max(LEAST)
+        self.limit.mul_f32(0.5_f32.powf(halvings)).max(self.least)
     }
 
     /// The limit while so many requests are answered but unsaved. A move sends them all again, to a peer that may lack
@@ -37,7 +46,7 @@ impl Patience {
 
     /// A frame came after the peer had owed one for `silence`.
     pub fn heard(&mut self, now: Instant, silence: Duration) {
-        if silence * MARGIN > LEAST {
+        if silence * MARGIN > self.least {
             self.raise(now, silence * MARGIN);
         }
     }
@@ -47,17 +56,30 @@ impl Patience {
     pub fn lost(&mut self, now: Instant) -> Duration {
         let limit = self.limit(now);
         self.raise(now, limit * 2);
-        crate::transport::jitter((limit - LEAST) / 4)
+        crate::transport::jitter((limit - self.least) / 4)
     }
 
     fn raise(&mut self, now: Instant, limit: Duration) {
-        *self = Self { limit: limit.clamp(self.limit(now), MOST), set_at: now };
+        (self.limit, self.set_at) = (limit.clamp(self.limit(now), MOST), now);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_ping_always_has_time_to_reach_the_peer_and_come_back() {
+        let now = Instant::now();
+        let mut patience = Patience::new(now);
+        for round_trip in [260, 1_000, 100, 1].map(Duration::from_millis) {
+            patience.connected(round_trip);
+            for later in [now, now + Duration::from_secs(600)] {
+                assert!(patience.limit_holding(later, 0) / 2 >= 2 * round_trip);
+            }
+        }
+        assert_eq!(patience.limit_holding(now + HALF_LIFE, 0), LEAST);
+    }
 
     #[test]
     fn it_grows_with_slowness_and_with_each_move_and_then_comes_back() {

@@ -43,6 +43,8 @@ impl Session {
     /// `run` is an open run of this client's author, and `base` a version that is saved.
     pub async fn start(doc: &Doc, run: &str, base: &str) -> Result<Self> {
         let (_, sender, receiver) = doc.live(hello(None)).await?;
+        let mut patience = Patience::new(Instant::now());
+        patience.connected(receiver.round_trip());
         Ok(Self {
             doc: doc.clone(),
             sender,
@@ -51,7 +53,7 @@ impl Session {
             base: base.into(),
             unsaved: [].into(),
             saved: 0,
-            patience: Patience::new(Instant::now()),
+            patience,
             quiet_since: Instant::now(),
         })
     }
@@ -154,6 +156,7 @@ impl Session {
             }
             sleep(error.retry_after().unwrap_or_else(|| self.patience.lost(Instant::now()))).await;
             (_, self.sender, self.receiver) = self.doc.live(hello(Some(&self.base))).await?;
+            self.patience.connected(self.receiver.round_trip());
             self.quiet_since = Instant::now();
             let messages: Vec<_> = (0..self.unsaved.len()).map(|index| self.message(index)).collect();
             match self.sender.send(&messages).await {

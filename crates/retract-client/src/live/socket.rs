@@ -1,6 +1,6 @@
 //! One live connection to one replica.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
@@ -32,6 +32,7 @@ pub struct Receiver {
     frame: Utf8Bytes,
     /// How much of `frame` has been handed out.
     taken: usize,
+    round_trip: Duration,
 }
 
 impl Doc {
@@ -48,8 +49,10 @@ impl Doc {
 
     async fn greet(&self, url: String, hello: &ClientMessage) -> Result<(Welcome, Sender, Receiver)> {
         let (mut sender, mut receiver) = self.upgrade(&url).await?;
+        let asked = Instant::now();
         sender.send([hello]).await?;
         let mut answer = receiver.next().await?;
+        receiver.round_trip = receiver.round_trip.min(asked.elapsed());
         // A document that is slow to load outlasts the peer's heartbeat.
         while matches!(answer, PeerMessage::Pong {}) {
             answer = receiver.next().await?;
@@ -76,7 +79,9 @@ impl Doc {
             .header(header::UPGRADE, "websocket")
             .header(header::SEC_WEBSOCKET_VERSION, "13")
             .header(header::SEC_WEBSOCKET_KEY, generate_key());
+        let asked = Instant::now();
         let response = request.send().await.map_err(|error| Error::lost(url, &error))?;
+        let round_trip = asked.elapsed();
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return Err(refusal(url, response).await);
         }
@@ -86,7 +91,10 @@ impl Doc {
         let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
         let config = config.max_frame_size(most).max_message_size(most);
         let (sink, stream) = WebSocketStream::from_raw_socket(socket, Role::Client, Some(config)).await.split();
-        Ok((Sender { sink, url: url.into() }, Receiver { stream, url: url.into(), frame: "".into(), taken: 0 }))
+        Ok((
+            Sender { sink, url: url.into() },
+            Receiver { stream, url: url.into(), frame: "".into(), taken: 0, round_trip },
+        ))
     }
 }
 
@@ -108,6 +116,12 @@ impl Receiver {
     /// The peer at the other end.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// The quicker of the two exchanges that made the connection. The first may include a TLS handshake, and the
+    /// second the loading of the document.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// The next message. Any error ends the connection. Safe to cancel.

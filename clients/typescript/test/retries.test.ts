@@ -1,0 +1,83 @@
+// The retry loop, on the table of scripted replies that every client plays.
+
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { text } from "node:stream/consumers";
+import { expect, onTestFinished, test } from "vitest";
+import { Client, Refused, Unreachable } from "../src/index.js";
+import { Transport } from "../src/transport.js";
+
+interface Table {
+  replies: Record<string, { status: number; body: string } | null>;
+  cases: { peers: string[][]; outcome: string; code?: string; sent?: number[] }[];
+}
+
+const table = JSON.parse(readFileSync(join(import.meta.dirname, "../../retries.json"), "utf8")) as Table;
+
+async function listen(listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  onTestFinished(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+async function scripted(script: string[]): Promise<{ url: string; bodies: string[] }> {
+  const bodies: string[] = [];
+  const url = await listen((request, response) => {
+    if (request.method === "GET") return void response.end();
+    void text(request).then((body) => {
+      const reply = table.replies[script[Math.min(bodies.push(body), script.length) - 1]!];
+      if (reply) response.writeHead(reply.status).end(reply.body);
+      else response.destroy();
+    });
+  });
+  return { url, bodies };
+}
+
+function outcomeOf(error: Error): { outcome: string; code?: string } {
+  if (error instanceof Refused) return { outcome: "refused", code: error.code };
+  if (error instanceof Unreachable) return { outcome: "gave up" };
+  return { outcome: error.message.includes("is not a Retract peer") ? "not a peer" : error.message };
+}
+
+test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, ...expected }) => {
+  const peers = await Promise.all(scripts.map(scripted));
+  const urls = peers.map(({ url }) => url);
+  const client = new Client(urls, "token", { patienceMs: sent ? 15_000 : 100 });
+  const renamed = client.document("d").rename("Terms");
+  expect(await renamed.then(() => ({ outcome: "saved" }), outcomeOf)).toMatchObject(expected);
+  expect(new Set(peers.flatMap(({ bodies }) => bodies)).size).toBe(1);
+  if (sent) expect(peers.map(({ bodies }) => bodies.length)).toEqual(sent);
+});
+
+test("a page is told of each change to the order of peers, and can set it", async () => {
+  const [a, b] = [(await scripted(["hangs up"])).url, (await scripted(["saved"])).url];
+  const orders: (readonly string[])[] = [];
+  const transport = new Transport([a, b], "token", { onPeers: (urls) => orders.push(urls) });
+  await transport.write(["docs"], {});
+  await transport.write(["docs"], {});
+  transport.prefer([a]);
+  expect(orders).toEqual([
+    [b, a],
+    [a, b],
+  ]);
+  expect(transport.peers).toEqual([a, b]);
+});
+
+test("a reply that is still arriving outranks a failed health call", async () => {
+  let probed = () => {};
+  const slow = await listen((request, response) => {
+    if (request.url === "/v1/health") return probed();
+    response.write('{"text":"');
+    const drip = setInterval(() => response.write("é"), 10);
+    let probes = 0;
+    // The first of the unanswered health calls has timed out by the third.
+    probed = () => void (++probes === 3 && (clearInterval(drip), response.end('"}')));
+    response.on("close", () => clearInterval(drip));
+  });
+  const transport = new Transport([slow, (await scripted([])).url], "token", {});
+  expect((await transport.get<{ text: string }>(["docs", "d"])).text).toMatch(/^é+$/);
+});

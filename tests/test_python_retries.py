@@ -1,0 +1,56 @@
+"""The Python client's retry loop, on the table of scripted replies that every client plays."""
+
+import json
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+from retract import Client, Refused, RetractError, Unreachable
+
+TABLE = json.loads((Path(__file__).parent.parent / "clients/retries.json").read_text())
+
+
+@contextmanager
+def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes]]]:
+    """A peer's URL, and the bodies that it gets."""
+    bodies: list[bytes] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+            if reply := TABLE["replies"][script[min(len(bodies), len(script)) - 1]]:
+                self.send_response(reply["status"])
+                self.end_headers()
+                self.wfile.write(reply["body"].encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}", bodies
+        server.shutdown()
+
+
+def outcome(client: Client) -> tuple[str, str | None]:
+    try:
+        client.document("d").rename("Terms")
+    except Refused as error:
+        return "refused", error.code
+    except Unreachable:
+        return "gave up", None
+    except RetractError as error:
+        return "not a peer" if "is not a Retract peer" in str(error) else str(error), None
+    return "saved", None
+
+
+@pytest.mark.parametrize("case", TABLE["cases"], ids=lambda case: str(case["peers"]))
+def test_scripted_replies(case: dict[str, Any]) -> None:
+    with ExitStack() as stack:
+        urls, bodies = zip(*(stack.enter_context(scripted(script)) for script in case["peers"]), strict=True)
+        ended, code = outcome(Client(urls, "token", patience=15 if "sent" in case else 0.1))
+    assert (ended, code) == (case["outcome"], case.get("code", code))
+    assert len({body for each in bodies for body in each}) == 1
+    if "sent" in case:
+        assert [len(each) for each in bodies] == case["sent"]
