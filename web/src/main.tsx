@@ -9,6 +9,7 @@ import { SweepPage } from "./pages/sweep";
 import { replace, route } from "./route";
 import "./styles/index.css";
 import { LiveDocument } from "./sync/document";
+import { guardDoubleClicks } from "./ui/clicks";
 import { attempt, Notices } from "./ui/notices";
 
 const signingIn = signal(false);
@@ -24,6 +25,7 @@ function Page() {
   return <HomePage key={who.client.token} account={who} />;
 }
 
+guardDoubleClicks();
 if (!route.value.token) resume();
 
 effect(() => {

@@ -121,7 +121,11 @@ export function ReceiptCard({ review, receipt }: { review: Review; receipt: Rece
         <IconButton icon="close" label="Close the receipt" onClick={() => (review.receipt.value = undefined)} />
       </div>
       {reply.moved && (
-        <p>The text changed between your preview and your click, so the result differs from the preview.</p>
+        <p>
+          {receipt.outrun
+            ? "The run went on after your preview, and what it wrote then was taken back too."
+            : "The text changed between your preview and your click, so the result differs from the preview."}
+        </p>
       )}
       {standing && (
         <p>

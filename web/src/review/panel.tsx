@@ -17,9 +17,7 @@ const TABS = { runs: "Runs", history: "History" };
 function Places({ space: { review, doc } }: { space: Workspace }) {
   const places = review.places.value;
   if (!places.length) return null;
-  // The next card moves up under the pointer, where the second half of a double click would settle it unread.
-  const settle = (place: Spot, action: Settlement) => (event: MouseEvent) =>
-    event.detail < 2 && review.settle(place, action);
+  const settle = (place: Spot, action: Settlement) => () => review.settle(place, action);
   return (
     <section class="stack" aria-label="Places to settle">
       <h3 class="label">{count(places.length, "place")} to settle</h3>

@@ -6,6 +6,7 @@ import { batch, signal } from "@preact/signals";
 import { ApiError, messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
 import type {
+  Kept,
   Passage,
   Places,
   Receipt as Written,
@@ -36,6 +37,8 @@ export interface Study {
   changes: number;
   /** The version that the preview saw. */
   version: string;
+  /** Names what the preview would keep. */
+  keptIds: string;
 }
 
 export interface Receipt {
@@ -46,12 +49,18 @@ export interface Receipt {
   reverting: boolean;
   /** It kept places at the time. `reply` has those of now. */
   keptAny: boolean;
+  /** The run was still being written, and the revert kept just what its preview did. */
+  outrun?: boolean;
 }
 
 /** Why the last request changed nothing, and how to insist if that is possible. */
 export interface Refusal {
   message: string;
   insist?: () => void;
+}
+
+function idsOf(kept: Kept[]): string {
+  return kept.map(({ id }) => id).join();
 }
 
 const runLayer = new Marks();
@@ -66,6 +75,8 @@ export class Review {
   readonly places = signal<Spot[]>([]);
   readonly receipt = signal<Receipt | undefined>(undefined);
   readonly refusal = signal<Refusal | undefined>(undefined);
+  /** For the next revert, of the whole run or a part. */
+  readonly reason = signal("");
   readonly busy = signal(false);
   readonly extension: Extension = [runLayer.field, previewLayer.field, placeLayer.field, access.of([])];
   private view!: EditorView;
@@ -102,6 +113,7 @@ export class Review {
     if (run === this.selected.value) return;
     batch(() => {
       this.selected.value = run;
+      this.reason.value = "";
       this.study.value = this.refusal.value = undefined;
       if (run) this.receipt.value = undefined;
     });
@@ -112,6 +124,7 @@ export class Review {
   show(mode: Mode): void {
     this.mode.value = mode;
     this.setAccess();
+    if (mode !== "after") this.doc.session.stopAt(undefined);
     this.studying.poke(true);
   }
 
@@ -123,15 +136,23 @@ export class Review {
   }
 
   private async loadStudy(): Promise<boolean> {
-    const { client, route } = this.doc;
+    const { client, route, session } = this.doc;
     const run = this.selected.value;
     if (!run) return true;
     try {
       // With `include_unseen` the preview shows what this peer holds, and never waits for the writer's.
+      const passages = client.get<Redline>(route + path`/runs/${run}/passages`, { unit: "utf16" });
+      // A preview is true of one version, so the page stops there, and must have passed the redline's by then.
+      const stopping = this.mode.value === "after";
+      if (stopping) {
+        session.stopAt(null);
+        await passages;
+      }
       const [redline, preview] = await Promise.all([
-        client.get<Redline>(route + path`/runs/${run}/passages`, { unit: "utf16" }),
+        passages,
         client.post<RevertReply>(`${route}/reverts`, { run, include_unseen: true, dry_run: true, unit: "utf16" }),
       ]);
+      if (stopping && this.mode.value === "after") session.stopAt(preview.version);
       const versions = [redline.version, preview.version];
       return await this.doc.at(versions, ([way, previewWay]) => this.setStudy(redline, way!, preview, previewWay!));
     } catch (error) {
@@ -161,7 +182,7 @@ export class Review {
     const marked = new Set(this.places.value.map((spot) => spot.kept.id));
     previewLayer.set(this.view, spotMarks(spots.filter((spot) => mode !== "now" && !marked.has(spot.kept.id))));
     batch(() => {
-      this.study.value = { run, version, passages, spots, changes };
+      this.study.value = { run, version, passages, spots, changes, keptIds: idsOf(preview.kept) };
       if (first) this.refusal.value = undefined;
     });
     if (first) this.bringIntoView(passages);
@@ -206,15 +227,17 @@ export class Review {
     reveal(this.view, at, "center");
   }
 
-  takeBack(selection: Selection, subject: string, reason = ""): void {
-    const body = { ...selection, reason, previewed: this.study.value?.version };
+  takeBack(selection: Selection, subject: string): void {
+    const study = this.study.value;
+    const body = { ...selection, reason: this.reason.value, previewed: study?.version };
     const insist = selection.passages
       ? undefined
-      : () => this.takeBack({ ...selection, include_unseen: true }, subject, reason);
+      : () => this.takeBack({ ...selection, include_unseen: true }, subject);
     this.act(async () => {
       const reply = await this.doc.client.write<RevertReply>(`${this.doc.route}/reverts`, body);
       if (!selection.passages) this.select(undefined);
-      this.receipt.value = { reply, subject, reverting: true, keptAny: reply.kept.length > 0 };
+      const outrun = study?.run.open && !selection.passages && study.keptIds === idsOf(reply.kept);
+      this.receipt.value = { reply, subject, reverting: true, keptAny: reply.kept.length > 0, outrun };
     }, insist);
   }
 

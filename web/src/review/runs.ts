@@ -12,6 +12,11 @@ const PAGE = 30;
 /** Reading the passages of a larger run only to name its clauses is not worth the transfer. */
 const MOST_CHARACTERS = 100_000;
 
+/** The run that holds the text which the document was created with. */
+export function isImport({ label }: Pick<Run, "label">): boolean {
+  return label === "Import";
+}
+
 /** The newest entries of a list, as many as the user has asked for. */
 export class Feed<Entry> {
   readonly entries = signal<Entry[] | undefined>(undefined);
@@ -118,7 +123,7 @@ export class Runs {
   private async nameClauses(): Promise<void> {
     for (const { run, edits, inserted, deleted, open, automatic, label } of this.all) {
       // Every viewer would otherwise read the passages of every typist, all the time.
-      if ((open && automatic) || label === "Import") continue;
+      if ((open && automatic) || isImport({ label })) continue;
       if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
       const { passages } = await this.doc.client.get<Redline>(this.doc.route + path`/runs/${run}/passages`);
       const names = [

@@ -10,6 +10,7 @@ import { count, when } from "../ui/format";
 import { Icon, IconButton, Switch } from "../ui/parts";
 import { Difference, RunSummary, SpotCard } from "./cards";
 import { MODES, type Review, type Study } from "./review";
+import { isImport } from "./runs";
 
 const FIRST_ROWS = 100;
 
@@ -81,7 +82,6 @@ function Changes({
 
 function Confirm({ review, study }: { review: Review; study: Study }) {
   const { run, spots: kept } = study;
-  const reason = useSignal("");
   const holder = run.reverted ? run.reverted_by.at(-1) : undefined;
   if (holder) {
     return (
@@ -99,18 +99,25 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   const changes = count(study.changes, "change");
   const submit = (event: Event) => {
     event.preventDefault();
-    review.takeBack({ run: run.run }, `${changes} by ${run.author}`, reason.value);
+    review.takeBack({ run: run.run }, `${changes} by ${run.author}`);
   };
   return (
     <form class="confirm" onSubmit={submit}>
       {run.open && !run.automatic && (
         <p>{run.author} is still working. Taking the run back stops it, and tells it why.</p>
       )}
+      {isImport(run) && (
+        <label class="choice caution">
+          <input type="checkbox" required />
+          Remove all the text that this document began with. Only what was written later stays.
+        </label>
+      )}
       <input
         aria-label="Reason (optional)"
         placeholder="Reason (optional)"
         maxLength={1000}
-        onInput={(event) => (reason.value = event.currentTarget.value)}
+        value={review.reason}
+        onInput={(event) => (review.reason.value = event.currentTarget.value)}
       />
       <button class="primary" aria-disabled={review.busy.value}>
         {review.busy.value ? "Taking back…" : `Take back ${changes}${kept.length ? `, keep ${kept.length}` : ""}`}

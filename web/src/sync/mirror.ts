@@ -75,17 +75,34 @@ export class Mirror {
   /** Replaces every prediction with what the peer did. Returns the way from the old `sent` to the new. */
   catchUp(): ChangeSet {
     const correction = this.correction();
-    this.trail.push(...this.behind);
-    if (this.trail.length > 2 * TRAIL) this.trail = this.trail.slice(-TRAIL);
-    this.behind = [];
-    this.shown = this.sent = this.latest;
-    this.ahead = ChangeSet.empty(this.latest.length);
+    this.show(this.behind.splice(0), this.latest);
     return correction;
   }
 
+  /** Shows others' changes only as far as a version. Nothing if that has not arrived. Needs all predictions replaced. */
+  stepTo(digest: number): ChangeSet | undefined {
+    const steps = this.behind.splice(0, this.behind.findIndex((step) => step.digest === digest) + 1);
+    if (!steps.length) return undefined;
+    const changes = this.compose(steps);
+    this.show(steps, changes.apply(this.shown));
+    return changes;
+  }
+
+  /** The screen differs from the peer's text only by others' changes. */
+  get isPlain(): boolean {
+    return this.ahead.empty && !this.behind.some((step) => step.own);
+  }
+
+  private show(steps: Step[], text: Text): void {
+    this.trail.push(...steps);
+    if (this.trail.length > 2 * TRAIL) this.trail = this.trail.slice(-TRAIL);
+    this.shown = this.sent = text;
+    this.ahead = ChangeSet.empty(text.length);
+  }
+
   private correction(): ChangeSet {
+    if (this.isPlain) return this.compose(this.behind);
     const firstOwn = this.behind.findIndex((step) => step.own);
-    if (firstOwn < 0 && this.ahead.empty) return this.compose(this.behind);
     // Usually one edit crossed a few by others, and the peer's result is one of the two ways to break their ties.
     if (firstOwn === this.behind.length - 1) {
       const others = this.compose(this.behind.slice(0, -1));

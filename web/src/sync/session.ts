@@ -4,7 +4,7 @@
 // that is unsaved forms one chain from one version, which any replica can replay exactly. See journal/editor-sync.md.
 
 import type { ChangeDesc, ChangeSet, Text } from "@codemirror/state";
-import type { Change, Cursor, PeerMessage, Welcome } from "../api/live";
+import { type Change, type Cursor, digestOf, type PeerMessage, type Welcome } from "../api/live";
 import type { Failure } from "../api/types";
 import { textOf } from "./changes";
 import type { LinkEvents, Wire } from "./link";
@@ -59,6 +59,7 @@ export class Session implements LinkEvents {
   /** After a reconnection drafts go at their own old base, so that the peer merges them and nothing is guessed. */
   private recovering = false;
   private holding = false;
+  private stop?: string | null;
   private undoing = false;
   private timer?: ReturnType<typeof setTimeout>;
   private typing?: ReturnType<typeof setTimeout>;
@@ -138,6 +139,12 @@ export class Session implements LinkEvents {
   hold(holding: boolean): void {
     this.holding = holding;
     if (!holding) this.advance();
+  }
+
+  /** Lets the screen go no further than a version, or with null than it is. For a screen that takes no typing. */
+  stopAt(version: string | null | undefined): void {
+    this.stop = version;
+    this.advance();
   }
 
   point(cursor: Cursor | null): void {
@@ -332,7 +339,10 @@ export class Session implements LinkEvents {
     this.recovering = false;
     this.obstacle = undefined;
     this.wire.settle();
-    const changes = this.outbox.rebase(mirror.catchUp(), mirror.version!);
+    const stop = mirror.isPlain ? this.stop : undefined;
+    const step = stop === undefined ? mirror.catchUp() : stop && mirror.stepTo(digestOf(stop));
+    if (!step) return;
+    const changes = this.outbox.rebase(step, stop ?? mirror.version!);
     if (!this.showing) this.show();
     else if (!changes.empty) {
       this.history.map(changes);

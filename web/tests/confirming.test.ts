@@ -1,0 +1,72 @@
+// A button does what was previewed, once, and the screen says truly what it did.
+
+import { expect, test } from "vitest";
+import type { RevertList } from "../src/api/types";
+import { World } from "./browser";
+import { CONTRACT, REWRITE } from "./contract";
+
+const world = World.forEachTest();
+const PAY = "Pay within 30 days";
+
+async function rewritten(text = PAY, pairs: [string, string][] = [["30", "60"]]) {
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const run = await world.cluster.author("drafter", "agent", 2).rewrite(doc, "Longer terms", pairs);
+  const { client } = world.cluster.author("Ben");
+  const history = async () => (await client.get<RevertList>(`/docs/${doc}/reverts`)).reverts;
+  return { doc, run, client, history };
+}
+
+test("a double click on Undo does not press the button that takes its place", async () => {
+  const { doc, run, client, history } = await rewritten();
+  await client.write(`/docs/${doc}/reverts`, { run });
+  const ana = await world.open("Ana", 0, { doc, run });
+  await ana.button("Undo the revert").click();
+  const { x, y } = (await ana.button("Take back 1 change").boundingBox())!;
+  await ana.page.mouse.move(x + 50, y + 15);
+  await ana.page.mouse.down({ clickCount: 2 });
+  await ana.page.mouse.up({ clickCount: 2 });
+  expect(await ana.button("Take back 1 change").count()).toBe(1);
+  await world.agreeOn("Pay within 60 days", doc, [ana]);
+  expect(await history()).toHaveLength(2);
+});
+
+test("the import is taken back only after a warning has been ticked", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", PAY);
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.button(/^Ines Import/).click();
+  await ana.button("Take back 1 change").click();
+  await ana.shows("Remove all the text that this document began with", ".confirm");
+  await world.agreeOn(PAY, doc, [ana]);
+  await ana.page.getByRole("checkbox", { name: /^Remove all/ }).check();
+  await ana.button("Take back 1 change").click();
+  await world.agreeOn("", doc, [ana]);
+});
+
+test.for(["Take back clause 4 Liability", "Take back this change"])("“%s” keeps the reason", async (name) => {
+  const { doc, run, history } = await rewritten(CONTRACT, REWRITE);
+  const ana = await world.open("Ana", 0, { doc, run });
+  await ana.page.getByLabel("Reason").fill("Not agreed");
+  await ana.button(name).first().click();
+  await expect.poll(history).toMatchObject([{ reason: "Not agreed" }]);
+});
+
+test("the preview of a run that is still being written never shows its words as staying", async () => {
+  const text = "One two three four five six seven eight nine ten. ".repeat(8);
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const run = await world.cluster.author("drafter", "agent").open(doc, "Stream");
+  await run.splice([{ at: 0, insert: "new " }]);
+  const ana = await world.open("Ana", 0, { doc, run: run.id });
+  await ana.page.getByRole("radio", { name: "After revert" }).check();
+  const page = async () => (await ana.content.innerText()).replace(/\s+/g, " ").trim();
+  await expect.poll(page).toBe(text.trim());
+  for (let words = 1; words <= 40; words++) {
+    await run.splice([{ at: 4 * words, delete: 4, insert: "new " }]);
+    await ana.page.waitForTimeout(40);
+    expect(await page()).toBe(text.trim());
+  }
+  await run.splice([{ at: 0, insert: "last " }]);
+  await ana.button(/^Take back \d/).click();
+  await ana.shows("Took back", ".receipt");
+  expect(await ana.page.locator(".receipt").innerText()).not.toContain("differs");
+  await world.agreeOn(text, doc, [ana]);
+});
