@@ -1,6 +1,5 @@
 """The Python package, on a real cluster."""
 
-import multiprocessing
 import os
 import re
 import runpy
@@ -178,23 +177,6 @@ def test_the_reply_types_are_those_of_the_spec() -> None:
 def test_kinds_and_fields_that_are_newer_than_the_client_pass() -> None:
     json = {"revert": "r", "author": "ann", "kind": "notary", "reason": "", "time_ms": 1, "seal": True}
     assert decode(replies.Signed, json).kind == "notary"
-
-
-@pytest.mark.filterwarnings("ignore:.*use of fork")
-def test_forked_processes_each_read_their_own_replies(cluster: Cluster) -> None:
-    client = lawyer(cluster)
-    docs = {f"No. {number}": client.create("Terms", f"No. {number}") for number in range(30)}
-
-    def read_all() -> None:
-        assert [doc.read().text for doc in docs.values()] == list(docs)
-
-    workers = [multiprocessing.get_context("fork").Process(target=read_all, daemon=True) for _ in range(4)]
-    for worker in workers:
-        worker.start()
-    for worker in workers:
-        worker.join(30)
-    assert [worker.exitcode for worker in workers] == [0] * 4
-    read_all()
 
 
 def test_the_built_package_runs_the_readme(cluster: Cluster, tmp_path: Path) -> None:

@@ -54,11 +54,13 @@ class Module:
         if "$ref" in schema:
             return self.fields(self.schemas[schema["$ref"].rpartition("/")[2]])
         fields = {name: it for part in schema.get("allOf", []) for name, it in self.fields(part).items()}
-        for name, field in sorted(schema.get("properties", {}).items()):
-            annotation = self.annotation(field)
+        required, properties = schema.get("required", []), schema.get("properties", {})
+        # Only `required` has the order in which the API declares its fields.
+        for name in [*required, *(name for name in properties if name not in required)]:
+            annotation = self.annotation(properties[name])
             # A missing list is decoded as empty, and a missing flag as false.
             has_default = annotation == "bool" or annotation.startswith("list[") or annotation.endswith(" | None")
-            fields[name] = annotation if has_default or name in schema.get("required", []) else f"{annotation} | None"
+            fields[name] = annotation if has_default or name in required else f"{annotation} | None"
         return fields
 
 

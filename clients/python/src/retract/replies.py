@@ -6,6 +6,7 @@ Generated from docs/openapi.json by generate.py. A newer peer may name a kind th
 from dataclasses import dataclass
 from typing import Literal
 
+AccessAction = Literal["restrict", "amend", "open"] | str
 AuthorKind = Literal["person", "agent", "admin"] | str
 Code = (
     Literal[
@@ -35,6 +36,25 @@ SweptState = Literal["pending", "reverted", "restored", "failed"] | str
 
 
 @dataclass(frozen=True)
+class AccessChange:
+    author: str
+    time_ms: int
+    action: AccessAction
+    added: list[str]
+    removed: list[str]
+
+
+@dataclass(frozen=True)
+class Access:
+    authors: list[str] | None
+    revision: str
+    creator: str
+    initial: list[str] | None
+    changes: list[AccessChange]
+    next: str | None
+
+
+@dataclass(frozen=True)
 class Stretch:
     len: int
     writer: int
@@ -42,17 +62,17 @@ class Stretch:
 
 @dataclass(frozen=True)
 class Writer:
+    run: str
     author: str
     kind: AuthorKind
-    run: str
 
 
 @dataclass(frozen=True)
 class Authorship:
     """Who wrote each stretch of the present text."""
 
-    stretches: list[Stretch]
     version: str
+    stretches: list[Stretch]
     writers: list[Writer]
 
 
@@ -60,112 +80,112 @@ class Authorship:
 class Hunk:
     """One difference between two texts. Hunks are in document order, and `at` is an offset into the older text."""
 
-    after: str
     at: int
-    before: str
-    inserted: str
     removed: str
+    inserted: str
+    before: str
+    after: str
 
 
 @dataclass(frozen=True)
 class Changes:
     """How the present text differs from an earlier one."""
 
+    version: str
     hunks: list[Hunk]
     total: int
-    version: str
 
 
 @dataclass(frozen=True)
 class Clause:
     """A heading or a numbered clause, with all that is under it."""
 
-    at: int
-    len: int
-    level: int
     name: str
     title: str
+    level: int
+    at: int
+    len: int
 
 
 @dataclass(frozen=True)
 class ClauseText:
+    version: str
     clause: Clause
     text: str
-    version: str
-
-
-@dataclass(frozen=True)
-class DocAtRisk:
-    copies: int
-    id: str
-    title: str
-    unsaved: bool
-    wanted: int
 
 
 @dataclass(frozen=True)
 class PeerStatus:
-    damaged: int
-    disk_failure: str | None
-    documents: int
-    draining: bool
-    lag_ms: int
-    laptop: bool
+    peer: str
     machine: str
     office: str
-    peer: str
-    short_of_copies: int
-    unsaved: int
-    up: bool
     url: str
+    up: bool
+    draining: bool
+    laptop: bool
+    documents: int
+    unsaved: int
+    short_of_copies: int
+    lag_ms: int
+    damaged: int
+    disk_failure: str | None
+
+
+@dataclass(frozen=True)
+class DocAtRisk:
+    id: str
+    title: str
+    copies: int
+    wanted: int
+    unsaved: bool
 
 
 @dataclass(frozen=True)
 class ClusterStatus:
     """Answers "is everything safe?"."""
 
-    at_risk: list[DocAtRisk]
-    documents: int
-    peers: list[PeerStatus]
     safe: bool
-    short_of_copies: int
+    documents: int
     unsaved: int
+    short_of_copies: int
+    peers: list[PeerStatus]
+    at_risk: list[DocAtRisk]
 
 
 @dataclass(frozen=True)
 class Replica:
     """A peer that holds a document."""
 
-    in_touch: bool
-    machine: str
     peer: str
+    machine: str
     url: str
+    in_touch: bool
 
 
 @dataclass(frozen=True)
 class Doc:
-    authors: list[str] | None
     id: str
-    replicas: list[Replica]
-    text: str
     title: str
+    text: str
     version: str
+    replicas: list[Replica]
+    authors: list[str] | None
 
 
 @dataclass(frozen=True)
 class DocCreated:
     id: str
-    replicas: list[Replica]
-    saved: bool
     version: str
+    saved: bool
+    replicas: list[Replica]
 
 
 @dataclass(frozen=True)
 class DocSummary:
     id: str
-    restricted: bool
     title: str
     updated_ms: int
+    restricted: bool
 
 
 @dataclass(frozen=True)
@@ -186,22 +206,22 @@ class Draining:
 class Signed:
     """Who made a revert or an undo, when and why."""
 
+    revert: str
     author: str
     kind: AuthorKind
     reason: str
-    revert: str
     time_ms: int
 
 
 @dataclass(frozen=True)
 class EditReply:
     change: str
+    run: str
+    version: str
+    saved: bool
     changed: bool
     repeated: bool
     reverted_by: list[Signed]
-    run: str
-    saved: bool
-    version: str
 
 
 @dataclass(frozen=True)
@@ -215,18 +235,18 @@ class Effect:
 class Excerpt:
     """A stretch of a document, with a few words on each side."""
 
-    after: str
     at: int
-    before: str
-    clause: str | None
     text: str
+    before: str
+    after: str
+    clause: str | None
 
 
 @dataclass(frozen=True)
 class Failure:
     code: Code
-    edit: int | None
     message: str
+    edit: int | None
     passages: list[Excerpt]
     retry_after_ms: int | None
     reverted_by: Signed | None
@@ -242,15 +262,15 @@ class ErrorReply:
 
 @dataclass(frozen=True)
 class Health:
-    peers: int
     ready: bool
+    peers: int
 
 
 @dataclass(frozen=True)
 class Matches:
+    version: str
     matches: list[Excerpt]
     total: int
-    version: str
 
 
 @dataclass(frozen=True)
@@ -258,21 +278,21 @@ class Me:
     """What the caller's token allows, and which peer answered."""
 
     author: str
-    docs: list[str] | None
-    expires_ms: int | None
     kind: AuthorKind
-    machine: str
-    peer: str
-    read_only: bool
     token_id: str
+    expires_ms: int | None
+    read_only: bool
+    docs: list[str] | None
+    peer: str
+    machine: str
 
 
 @dataclass(frozen=True)
 class Outline:
-    clauses: list[Clause]
-    len: int
-    title: str
     version: str
+    title: str
+    len: int
+    clauses: list[Clause]
 
 
 @dataclass(frozen=True)
@@ -292,142 +312,142 @@ class Responsible:
 class Passage:
     """One change that a run made, in whole words. It can be taken back alone."""
 
-    after: str
-    at: int
-    before: str
-    clause: str | None
     id: str
+    at: int
     len: int
     original: str
-    present: str
-    reverted: bool
     written: str
+    present: str
+    before: str
+    after: str
+    clause: str | None
+    reverted: bool
 
 
 @dataclass(frozen=True)
 class Place:
-    at: int
-    by: list[Responsible]
     id: str
     kind: KeptKind
-    len: int
-    settled_by: str | None
     text: str
-    passage: Passage | None
+    at: int
+    len: int
+    by: list[Responsible]
+    settled_by: str | None
     revert: str
+    passage: Passage | None
 
 
 @dataclass(frozen=True)
 class Places:
     """The places that standing reverts left alone and nobody has settled, in document order."""
 
-    places: list[Place]
     version: str
+    places: list[Place]
 
 
 @dataclass(frozen=True)
 class Receipt:
     """The reply to a write that has nothing else to tell."""
 
-    saved: bool
     version: str
+    saved: bool
 
 
 @dataclass(frozen=True)
 class RunInfo:
+    run: str
     author: str
-    automatic: bool
-    closed_ms: int | None
-    deleted: int
-    edits: int
-    first: str | None
-    inserted: int
     kind: AuthorKind
     label: str
+    first: str | None
     last: str | None
+    edits: int
+    inserted: int
+    deleted: int
     open: bool
     reverted: bool
     reverted_by: list[Signed]
-    run: str
+    automatic: bool
     started_ms: int
+    closed_ms: int | None
 
 
 @dataclass(frozen=True)
 class Redline:
     """A run as readable passages, in document order."""
 
-    passages: list[Passage]
-    run: RunInfo
     version: str
+    run: RunInfo
+    passages: list[Passage]
 
 
 @dataclass(frozen=True)
 class Kept:
     """A place that a revert left alone."""
 
-    at: int
-    by: list[Responsible]
     id: str
     kind: KeptKind
-    len: int
-    settled_by: str | None
     text: str
+    at: int
+    len: int
+    by: list[Responsible]
+    settled_by: str | None
 
 
 @dataclass(frozen=True)
 class Report:
     """A revert with what it leaves alone as things stand now. An undo's report is that of the revert it undoes."""
 
-    author: str
+    revert: str
     change: str
+    author: str
     kind: AuthorKind
     reason: str
-    revert: str
-    runs: list[str]
-    state: State
     time_ms: int
+    state: State
+    runs: list[str]
+    whole: bool
     undoes: str | None
     undone_by: Signed | None
-    whole: bool
-    kept: list[Kept]
     version: str
+    kept: list[Kept]
 
 
 @dataclass(frozen=True)
 class Revert:
     """A revert or an undo, as history lists it."""
 
-    author: str
+    revert: str
     change: str
+    author: str
     kind: AuthorKind
     reason: str
-    revert: str
-    runs: list[str]
-    state: State
     time_ms: int
+    state: State
+    runs: list[str]
+    whole: bool
     undoes: str | None
     undone_by: Signed | None
-    whole: bool
 
 
 @dataclass(frozen=True)
 class RevertList:
-    next: str | None
     reverts: list[Revert]
+    next: str | None
 
 
 @dataclass(frozen=True)
 class RevertReply:
+    revert: str | None
+    state: State
+    version: str
+    saved: bool
+    kept: list[Kept]
+    runs: list[str]
     changed: bool
     hunks: list[Hunk]
-    kept: list[Kept]
     moved: bool
-    revert: str | None
-    runs: list[str]
-    saved: bool
-    state: State
     undone_by: Signed | None
-    version: str
 
 
 @dataclass(frozen=True)
@@ -437,44 +457,53 @@ class Revoked:
 
 @dataclass(frozen=True)
 class RunClosed:
+    run: str
     first: str | None
     last: str | None
-    reverted_by: list[Signed]
-    run: str
     saved: bool
+    reverted_by: list[Signed]
 
 
 @dataclass(frozen=True)
 class RunList:
-    next: str | None
     runs: list[RunInfo]
+    next: str | None
 
 
 @dataclass(frozen=True)
 class RunOpened:
     run: str
-    saved: bool
     version: str
+    saved: bool
+
+
+@dataclass(frozen=True)
+class Shared:
+    version: str
+    saved: bool
+    authors: list[str] | None
+    revision: str
+    unknown: list[str]
 
 
 @dataclass(frozen=True)
 class SweptDoc:
     doc: str
-    edits: int
-    error: Failure | None
-    kept: list[Kept]
+    title: str
+    state: SweptState
     revert: str | None
     runs: list[str]
+    edits: int
+    kept: list[Kept]
     saved: bool
-    state: SweptState
-    title: str
+    error: Failure | None
 
 
 @dataclass(frozen=True)
 class Sweep:
     """The progress and the report of a sweep, over the documents that the caller may read."""
 
+    sweep: str | None
     complete: bool
     docs: list[SweptDoc]
-    sweep: str | None
     unreachable: list[str]

@@ -1,6 +1,7 @@
-"""The Python client's retry loop, on the table of scripted replies that every client plays."""
+"""The Python client's connections, and its retry loop on the table of scripted replies that every client plays."""
 
 import json
+import multiprocessing
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -12,6 +13,14 @@ import pytest
 from retract import Client, Refused, RetractError, Unreachable
 
 TABLE = json.loads((Path(__file__).parent.parent / "clients/retries.json").read_text())
+
+
+@contextmanager
+def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
 
 
 @contextmanager
@@ -27,10 +36,8 @@ def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes]]]:
                 self.end_headers()
                 self.wfile.write(reply["body"].encode())
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        yield f"http://127.0.0.1:{server.server_port}", bodies
-        server.shutdown()
+    with serving(Handler) as url:
+        yield url, bodies
 
 
 def outcome(client: Client) -> tuple[str, str | None]:
@@ -54,3 +61,29 @@ def test_scripted_replies(case: dict[str, Any]) -> None:
     assert len({body for each in bodies for body in each}) == 1
     if "sent" in case:
         assert [len(each) for each in bodies] == case["sent"]
+
+
+class NamesTheConnection(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self) -> None:
+        body = json.dumps({"text": str(self.client_address)}).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork")
+def test_a_forked_process_never_shares_its_parents_connection() -> None:
+    with serving(NamesTheConnection) as url:
+        doc = Client(url, "token").document("d")
+        parents = doc.read().text
+
+        def read_in_child() -> None:
+            assert doc.read().text != parents
+
+        child = multiprocessing.get_context("fork").Process(target=read_in_child)
+        child.start()
+        child.join()
+        assert (child.exitcode, doc.read().text) == (0, parents)
