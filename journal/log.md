@@ -67,3 +67,14 @@ Losing every segment also lost every snapshot, because a start took the files fo
 the log is damaged or missing.
 
 The fuzzer's first run found an underflow on a file named `log-0000000000`.
+
+## Errors that leave no write in doubt
+
+At first every I/O error stopped the store until a restart, by the rule for fsync. A peer that ran out of descriptors
+for a moment thus stayed useless. Reading the code for that showed a worse case: a load that could not open its file
+reported the document as damaged, and mending would then have replaced a sound snapshot.
+
+Errors are now told apart where they arise, not by their number alone: `EACCES` from `open` changes nothing, while the
+same from `write` on a network file system leaves data in doubt. A job that meets one is repeated in place, since later
+jobs depend on its order. The first version also closed all links on recovery, to reuse the path for a healed partition.
+That was dropped, since a peer that is short of descriptors may be unable to dial again. It compares digests instead.

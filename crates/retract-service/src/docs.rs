@@ -2,7 +2,7 @@
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Query, Summary, Time, attribute,
+    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Query, Summary, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -28,13 +28,22 @@ pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateD
     let access = sharing::listed(&caller, request.authors)?.unwrap_or_default();
     sharing::check_names(&api, &caller, &access).await?;
     let key = caller.key(request.key.as_deref(), &("create", &request.title, &request.text, replicas, &access))?;
-    let doc = match &request.key {
-        Some(key) => DocId::for_key(caller.author(), key),
+    let content = NewDocument { title: request.title, text: request.text, replicas, access };
+    let key_id = request.key.map(|key| DocId::for_key(caller.author(), &key));
+    let mut doc = match key_id {
+        Some(key_id) => key_id.with_content(&content),
         None => api.core.with(|node, _| node.new_doc_id()),
     };
-    let content = NewDocument { title: request.title, text: request.text, replicas, access };
     let wait = wait_ms(request.wait_ms);
-    let change = written(api.core.request(Need::Create { doc, content, writer: caller.writer(), key }, wait).await?);
+    let change = loop {
+        let need = Need::Create { doc, content: content.clone(), writer: caller.writer(), key };
+        match api.core.request(need, wait).await? {
+            // The first release named a document by its key alone. That document can tell whether this is a retry.
+            Outcome::KeyTaken(first) if Some(first) == key_id => doc = first,
+            Outcome::KeyTaken(_) => return Err(retract_text::Error::KeyReused.into()),
+            outcome => break written(outcome),
+        }
+    };
     let saved = saved(&api, doc, change, wait).await?;
     let replicas = api.core.peek(|node| views::replicas(node, doc));
     Reply::created(

@@ -177,6 +177,7 @@ impl Node {
         let Note { summary, unsaved_changes, open_runs } = note.unwrap_or_default();
         let (summary, damaged) = (summary.into_owned(), listed.damaged);
         self.docs.insert(doc, Entry { summary, summary_is_old, partial, damaged, fetched: partial, ..Entry::empty() });
+        self.twins.insert(doc);
         self.recover_unsaved(doc, unsaved_changes);
         if summary_is_old || open_runs {
             self.residency.to_examine.push_back(doc);
@@ -299,6 +300,7 @@ impl Node {
     pub(crate) fn drop_copy(&mut self, doc: DocId) {
         self.unload(doc);
         let Some(entry) = self.docs.remove(&doc) else { return };
+        self.twins.remove(doc);
         self.digests.replace(doc, &entry.others, entry.fingerprint, 0);
         self.mending.remove(doc);
         self.resuming.remove(doc);

@@ -56,14 +56,19 @@ pub(crate) fn all_peers_of(doc: DocId) -> RangeInclusive<(DocId, PeerId)> {
 }
 
 impl DocId {
-    /// The document that an author creates with a key, so that a retry on any peer names the same one.
+    /// Stands for an author's key, the same on every peer. A document whose content may vary needs
+    /// [`Self::with_content`] too.
     pub fn for_key(author: &str, key: &str) -> Self {
         Self(digest("retract document for key", author, key))
     }
 
     pub(crate) fn scrambled(self) -> u64 {
+        mix(self.folded())
+    }
+
+    pub(crate) fn folded(self) -> u64 {
         let value = u128::from_be_bytes(self.0);
-        mix(mix((value >> 64) as u64) ^ value as u64)
+        mix((value >> 64) as u64) ^ value as u64
     }
 }
 

@@ -60,8 +60,8 @@ pub enum Need {
     Select { doc: DocId, target: Target },
     /// Waits as `Select` does, then writes the revert. Ends in `Written`. On an error nothing was written.
     Revert { doc: DocId, target: Target, writer: Writer, reason: String, key: Option<Key> },
-    /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::for_key`; without,
-    /// `Node::new_doc_id`. Ends in `Written`.
+    /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::with_content`;
+    /// without, `Node::new_doc_id`. Ends in `Written` or `KeyTaken`.
     Create { doc: DocId, content: NewDocument, writer: Writer, key: Option<Key> },
     /// On a laptop: keep a copy of the document, or stop. Ends in `Written`.
     Pin { doc: DocId, pinned: bool },
@@ -76,6 +76,8 @@ pub enum Outcome {
     Selected(Selection),
     /// The change to wait on with `Need::Saved`. A revert's name is its `run`.
     Written(ChangeId),
+    /// Nothing was created, because this other document was made with the key.
+    KeyTaken(DocId),
     Surveyed(Box<Survey>),
 }
 

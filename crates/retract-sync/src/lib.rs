@@ -49,6 +49,7 @@ mod status;
 mod summary;
 mod survey;
 mod transfer;
+mod twins;
 mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};

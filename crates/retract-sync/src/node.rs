@@ -21,6 +21,7 @@ use crate::roster::{self, Roster};
 use crate::saving::Saving;
 use crate::survey::Surveys;
 use crate::transfer::Transfers;
+use crate::twins::Twins;
 use crate::wire::{self, DocMessage, Mark, Message};
 use crate::{Action, Config, Counters, DocId, Names, PeerId, Ring, Time, Tuning};
 
@@ -70,6 +71,7 @@ pub struct Node {
     /// Every document here. Those in memory are also in `live`.
     pub(crate) docs: BTreeMap<DocId, Entry>,
     pub(crate) live: BTreeMap<DocId, Box<Live>>,
+    pub(crate) twins: Twins,
     pub(crate) residency: Residency,
     /// Of changes that wait for parents, and messages that wait for a load.
     pub(crate) queued_bytes: usize,
@@ -114,6 +116,7 @@ impl Node {
             contacts: Contacts::default(),
             docs: BTreeMap::new(),
             live: BTreeMap::new(),
+            twins: Twins::default(),
             residency: Residency::default(),
             queued_bytes: 0,
             changes: Changes::default(),
@@ -328,7 +331,7 @@ impl Node {
             DocMessage::Part { mark, offset, total, part } => self.on_part(from, doc, mark, (offset, total), part),
             DocMessage::More { two } => (0..=u8::from(two)).for_each(|_| self.on_more(from, doc)),
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
-            DocMessage::Absent { mark, homes } => self.on_absent(from, doc, mark, homes),
+            DocMessage::Absent { mark, homes, twin } => self.on_absent(from, doc, mark, homes, twin),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.live.get(&doc).is_some_and(|live| live.watchers > 0) {

@@ -29,6 +29,7 @@ pub(crate) struct Answer {
     /// The answer is to a question asked at this time.
     pub mark: Mark,
     pub has_copy: bool,
+    pub twin: Option<DocId>,
 }
 
 pub(crate) enum Consulted {
@@ -293,7 +294,7 @@ impl Node {
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, from)), self.live.get(&doc)) else { return };
         match slice.end {
             Some(end) if live.document.holds(&end) => {
-                self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true }, slice.quality);
+                self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true, twin: None }, slice.quality);
             }
             // The disk is behind, so some of the slice was refused. That is no reason to back off from the sender.
             _ if !writable => pull.repeat_ms = 1,
@@ -310,10 +311,10 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_absent(&mut self, from: PeerId, doc: DocId, mark: Mark, homes: u64) {
+    pub(crate) fn on_absent(&mut self, from: PeerId, doc: DocId, mark: Mark, homes: u64, twin: Option<DocId>) {
         // With different rosters, this peer may be asking in the wrong place. It asks again until they agree.
         if self.is_awaited(doc, from, mark) && homes == self.homes_digest(doc) {
-            self.end_pull(doc, from, Answer { mark, has_copy: false }, Quality::Partial);
+            self.end_pull(doc, from, Answer { mark, has_copy: false, twin }, Quality::Partial);
         }
     }
 
@@ -347,7 +348,7 @@ impl Node {
     }
 
     pub(crate) fn say_absent(&mut self, to: PeerId, doc: DocId, mark: Mark) {
-        self.links.tell(to, doc, DocMessage::Absent { mark, homes: self.homes_digest(doc) });
+        self.links.tell(to, doc, DocMessage::Absent { mark, homes: self.homes_digest(doc), twin: self.twin_of(doc) });
     }
 
     /// Whether the answer needs the document in memory. Most pulls at a start do not: the asker has it all.

@@ -217,13 +217,16 @@ impl Node {
         }
         if key.is_some() && (self.summary(doc).is_none() || self.docs[&doc].partial) {
             // The key may have been used with other content. If nobody who knows can be reached, go on regardless:
-            // a true retry builds the same change.
+            // a true retry builds the same change, and other content has another ID.
             let homes = self.ring.homes(doc, MIN_REPLICAS);
             let mut peers = self.ring.likely_holders(doc);
             peers.retain(|peer| homes.contains(peer) || self.links.open.contains_key(peer));
             let patient = self.now.steady_ms - request.started_ms < self.tuning.patience_ms;
             if self.poll_peers(doc, &peers, request.asked).waiting && (patient || !self.is_overdue(request)) {
                 return None;
+            }
+            if let Some(twin) = self.known_twin_of(doc).filter(|_| self.summary(doc).is_none()) {
+                return Some(Ok(Outcome::KeyTaken(twin)));
             }
         }
         Some(self.create(doc, content, writer, key))

@@ -114,6 +114,7 @@ impl Node {
         }
         if let btree_map::Entry::Vacant(place) = self.docs.entry(doc) {
             place.insert(Entry::empty());
+            self.twins.insert(doc);
             let (touched_ms, snapshot_ms) = (self.now.steady_ms, self.now.steady_ms);
             let live = Live { touched_ms, snapshot_ms, summary_is_stored: true, unasked_for: true, ..Live::default() };
             self.live.insert(doc, Box::new(live));

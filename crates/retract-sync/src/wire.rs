@@ -102,10 +102,12 @@ pub(crate) enum DocMessage<'a> {
         #[serde(borrow)]
         part: &'a Bytes,
     },
-    /// The sender has no copy. `homes` digests where it thinks the document lives.
+    /// The sender has no copy. `homes` digests where it thinks the document lives, and `twin` is one that it
+    /// holds which was made with the same key.
     Absent {
         mark: Mark,
         homes: u64,
+        twin: Option<DocId>,
     },
     /// An editor has opened the document, so edits will follow: load it.
     Warm,

@@ -31,6 +31,27 @@ fn creating_twice_with_one_key_makes_one_document_on_any_peer() {
 }
 
 #[test]
+fn racing_creates_with_one_key_never_join_their_texts() {
+    let cluster = Cluster::start(3);
+    for round in 0..20 {
+        let replies = std::thread::scope(|scope| {
+            let send = |(peer, text)| {
+                let (ada, body) =
+                    (cluster.person(peer, "ada"), json!({"title": "", "text": text, "key": round.to_string()}));
+                scope.spawn(move || (text, ada.post("/v1/docs", body)))
+            };
+            [(0, "Pay."), (1, "Wait.")].map(send).map(|sent| sent.join().unwrap())
+        });
+        let (made, refused): (Vec<_>, Vec<_>) = replies.into_iter().partition(|(_, reply)| reply.code == 201);
+        assert!(!made.is_empty());
+        refused.into_iter().for_each(|(_, reply)| drop(reply.refused(409, "key_reused")));
+        for (text, reply) in made {
+            assert_eq!(cluster.settled_text(&format!("/v1/docs/{}", string(&reply.status(201)["id"]))), text);
+        }
+    }
+}
+
+#[test]
 fn the_version_of_a_new_document_is_the_one_that_reads_give() {
     let cluster = Cluster::start(3);
     let ada = cluster.person(0, "ada");

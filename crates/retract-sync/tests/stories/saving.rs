@@ -239,3 +239,41 @@ fn a_peer_whose_files_were_out_of_reach_catches_up_and_confirms_again() {
         cluster.append_saved("ada", doc, " Please.");
     }
 }
+
+#[test]
+fn creations_with_one_key_and_different_texts_are_refused_or_kept_apart() {
+    let names = ["ada", "ben", "cyd", "dan", "eve"];
+    let mut cluster = Cluster::of(&names);
+    let create = |key: &str, text: &str| {
+        let content = NewDocument { title: "Terms".into(), text: text.into(), replicas: 3, access: Vec::new() };
+        let doc = DocId::for_key("clerk", key).with_content(&content);
+        let key = Some(Key::new("clerk", key, text.as_bytes()));
+        (doc, Need::Create { doc, content, writer: writer("clerk"), key })
+    };
+    let [(pay, first), (wait, second)] = [create("raced", "Pay."), create("raced", "Wait.")];
+    cluster.isolate("ada");
+    cluster.written("ada", first, 50).unwrap();
+    cluster.written("ben", second, 50).unwrap();
+    cluster.heal();
+    cluster.pass(5_000);
+    let (used, need) = create("used", "Pay.");
+    cluster.written("cyd", need, 1_000).unwrap();
+    let named_by_key_alone = DocId::for_key("clerk", "old");
+    cluster
+        .written("cyd", creation(named_by_key_alone, "Pay.", Some(Key::new("clerk", "old", b"Pay."))), 1_000)
+        .unwrap();
+    cluster.pass(3_000);
+    names.iter().for_each(|name| cluster.power_off(name));
+    names.iter().for_each(|name| cluster.start(name));
+    cluster.pass(3_000);
+    for name in names {
+        assert_eq!([pay, wait].map(|doc| cluster.read(name, doc).unwrap()), ["Pay.", "Wait."]);
+        for (key, text) in [("raced", "Pay."), ("raced", "Wait."), ("used", "Pay.")] {
+            cluster.written(name, create(key, text).1, 1_000).unwrap();
+        }
+        for (key, first) in [("used", used), ("old", named_by_key_alone)] {
+            let outcome = cluster.ask(name, create(key, "Other.").1, 1_000);
+            assert!(matches!(outcome, Ok(Outcome::KeyTaken(twin)) if twin == first), "{name}: {outcome:?}");
+        }
+    }
+}
