@@ -42,8 +42,8 @@ impl Pair {
     pub fn work(&mut self) {
         self.ask(Need::Open { doc: DOC, stale: false });
         let (now, node) = (self.now, &mut self.nodes[1].0);
-        let splices = &[Splice { at: 7, delete: 2, insert: "60" }];
-        let edit = EditRequest { run: None, base: None, splices, unit: Unit::Scalar, key: None };
+        let steps = &[retract_text::Step::Typed(Splice { at: 7, delete: 2, insert: "60" })];
+        let edit = EditRequest { run: None, base: None, steps, unit: Unit::Scalar, key: None };
         let run = node.edit(now, DOC, &writer(), &edit).unwrap().run;
         node.broadcast(DOC, b"cursor".into());
         node.revoke(now, "token").unwrap();

@@ -10,8 +10,8 @@ fn signature(author: &str, nonce: u64) -> Signature {
 }
 
 fn edit(document: &mut Document, run: RunId, base: Option<&Version>, splices: &[(usize, usize, &str)]) -> Written {
-    let splices: Vec<_> = splices.iter().map(|&(at, delete, insert)| Splice { at, delete, insert }).collect();
-    document.edit(&Edit { run, base, splices: &splices, unit: Unit::Scalar, key: None }).unwrap()
+    let splices: Vec<_> = splices.iter().map(|&(at, delete, insert)| retract_text::Step::Typed(Splice { at, delete, insert })).collect();
+    document.edit(&Edit { run, base, steps: &splices, unit: Unit::Scalar, key: None }).unwrap()
 }
 
 pub fn sample() -> Document {
@@ -60,8 +60,8 @@ pub fn exercise(document: &mut Document) {
         let _ = document.undo(revert, &signature("rita", 8), None);
     }
     for run in document.runs().map(|(run, _)| run).collect::<Vec<_>>() {
-        let splices = &[Splice { at: 0, delete: document.size().chars as usize / 2, insert: "x" }];
-        let _ = document.edit(&Edit { run, base: None, splices, unit: Unit::Scalar, key: None });
+        let steps = &[retract_text::Step::Typed(Splice { at: 0, delete: document.size().chars as usize / 2, insert: "x" })];
+        let _ = document.edit(&Edit { run, base: None, steps, unit: Unit::Scalar, key: None });
         let _ = (document.run(run), document.redline(run), document.preview(&Selection::Runs(vec![run])));
         let _ = document.revert(&Selection::Runs(vec![run]), &signature("rita", 9), None);
     }

@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use retract_text::{AuthorKind, Change, Document, Edit, Error, RunId, Selection, Signature, Unit, Written};
+use retract_text::{AuthorKind, Change, Document, Edit, Error, RunId, Selection, Signature, Step, Unit, Written};
 use retract_traffic::signature;
 
 use super::{Engine, Splice, Update};
@@ -48,8 +48,8 @@ impl Retract {
         *self.run.insert(run)
     }
 
-    fn change(&mut self, splices: &[Splice]) {
-        let edit = Edit { run: self.run(), base: None, splices, unit: Unit::Scalar, key: None };
+    fn change(&mut self, steps: &[Step]) {
+        let edit = Edit { run: self.run(), base: None, steps, unit: Unit::Scalar, key: None };
         let written = self.document.edit(&edit);
         self.wrote(written);
     }
@@ -78,12 +78,12 @@ impl Engine for Retract {
     }
 
     fn edit(&mut self, splice: Splice) {
-        self.change(&[splice]);
+        self.change(&[Step::Typed(splice)]);
     }
 
     fn rewrite(&mut self, new: &str) -> Option<()> {
         let diff = retract_prose::diff(&self.text(), new);
-        let splices: Vec<_> = diff.iter().map(|s| Splice { at: s.at, delete: s.delete, insert: &s.insert }).collect();
+        let splices: Vec<_> = diff.iter().map(|s| Step::Compared(Splice { at: s.at, delete: s.delete, insert: &s.insert })).collect();
         self.change(&splices);
         Some(())
     }

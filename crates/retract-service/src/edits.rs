@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use retract_api::{Code, Edit, EditReply, EditRequest, UndoOwn, limits};
 use retract_sync::{DocId, Node, Time, Writer};
-use retract_text::{Change, ChangeId, Document, Key, OwnUndo, Received, Splice, Version, Written};
+use retract_text::{Change, ChangeId, Document, Key, OwnUndo, Received, Splice, Step, Version, Written};
 
 use super::docs::check_size;
 use super::extract::{Body, Reply, parse_change, parse_run, parse_version, to_json, wait_ms};
@@ -38,7 +38,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
         request.edits.iter().map(|edit| if let Edit::Splice(each) = edit { Some(splice(each)) } else { None });
     let outcome = match splices.collect::<Option<Vec<_>>>() {
         Some(splices) => {
-            let edit = retract_sync::EditRequest { run, base: base.as_ref(), splices: &splices, unit, key };
+            let edit = retract_sync::EditRequest { run, base: base.as_ref(), steps: &splices, unit, key };
             write(&handle, &edit, wait).await?
         }
         None => {
@@ -63,8 +63,8 @@ pub fn check_count(edits: usize) -> Result<()> {
     }
 }
 
-pub fn splice(splice: &retract_api::Splice) -> Splice<'_> {
-    Splice { at: splice.at as usize, delete: splice.delete as usize, insert: &splice.insert }
+pub fn splice(splice: &retract_api::Splice) -> Step<'_> {
+    Step::Typed(Splice { at: splice.at as usize, delete: splice.delete as usize, insert: &splice.insert })
 }
 
 /// Applies splices within the limit on a document's size. `drafted` is their change, if [`draft`] has made it.
@@ -77,11 +77,15 @@ pub fn apply(
     drafted: Option<&Change>,
 ) -> Result<ChangeId> {
     // A character takes a byte at least, so the exact count is needed only near the limit.
-    let most_added: usize = edit.splices.iter().map(|splice| splice.insert.len()).sum();
+    let most_added: usize = edit.steps.iter().filter_map(Step::splice).map(|splice| splice.insert.len()).sum();
     let chars = node.read(now, doc, |document| document.size().chars as usize)?;
     if chars + most_added > limits::DOCUMENT_CHARS {
-        let added: usize = edit.splices.iter().map(|splice| splice.insert.chars().count()).sum();
-        check_size(chars, (chars + added).saturating_sub(edit.splices.iter().map(|splice| splice.delete).sum()))?;
+        let added: usize = edit.steps.iter().filter_map(Step::splice).map(|splice| splice.insert.chars().count()).sum();
+        check_size(
+            chars,
+            (chars + added)
+                .saturating_sub(edit.steps.iter().filter_map(Step::splice).map(|splice| splice.delete).sum()),
+        )?;
     }
     let written = match drafted {
         None => node.edit(now, doc, writer, edit),
@@ -99,15 +103,18 @@ pub async fn draft(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: 
         Some(run) => handle.await_run(run, wait).await.map(|()| run)?,
         None => handle.with(|node, now| Ok(node.automatic_run(now, doc, &writer)?)).await?,
     };
-    let owned: Vec<_> = edit.splices.iter().map(|each| (each.at, each.delete, each.insert.to_owned())).collect();
+    let owned: Vec<_> = edit
+        .steps
+        .iter()
+        .map(|step| (step.inserting(""), step.splice().map_or("", |splice| splice.insert).to_owned()))
+        .collect();
     let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
     let make = move |copy: &mut Document| {
         if copy.signature(run).is_none_or(|signature| signature.author != writer.author) {
             return Ok(None);
         }
-        let splices: Vec<_> =
-            owned.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect();
-        let edit = retract_text::Edit { run, base: base.as_ref(), splices: &splices, unit, key };
+        let splices: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
+        let edit = retract_text::Edit { run, base: base.as_ref(), steps: &splices, unit, key };
         Ok(copy.edit(&edit).ok().and_then(|written| written.change))
     };
     handle.on_copy(make).await

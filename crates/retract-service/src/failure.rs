@@ -52,11 +52,11 @@ impl From<retract_text::Error> for Failure {
     fn from(error: retract_text::Error) -> Self {
         use retract_text::Error as Text;
         let (code, edit) = match error {
-            Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
+            Text::NeedsUpgrade | Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
             Text::OutOfRange { edit, .. } | Text::SplitsCharacter { edit } => (Code::BadRequest, Some(edit as u32)),
             Text::Missing(_) => (Code::MissingChanges, None),
             Text::UnknownRun(_) => (Code::NotFound, None),
-            Text::RunClosed(_) => (Code::RunClosed, None),
+            Text::RunClosed(_) | Text::OtherRules(_) => (Code::RunClosed, None),
             Text::RunReverted(_) => (Code::RunReverted, None),
             Text::KeyReused => (Code::KeyReused, None),
             Text::TooLarge(_) => (Code::TooLarge, None),

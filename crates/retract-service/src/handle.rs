@@ -147,13 +147,13 @@ impl Handle {
         self.read(|document| Ok(is_too_many(document, || document.operations_behind(run, base).ok()))).await
     }
 
-    /// Runs `work` off the event loop, on a [trailing copy](Document::trailing_copy) that is made only when its turn has come.
+    /// Runs `work` off the event loop, on a copy that is made only when its turn has come.
     pub async fn on_copy<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let turn = self.api.pace.turn(&self.caller).await;
-        let mut copy = self.read(|document| Ok(document.trailing_copy())).await?;
+        let mut copy = self.read(|document| Ok(document.clone())).await?;
         turn.off_loop(move || work(&mut copy)).await
     }
 }

@@ -143,9 +143,11 @@ impl Rewrite {
             Self::Splices(splices) => {
                 let splices: Vec<_> = splices
                     .iter()
-                    .map(|each| Splice { at: each.at, delete: each.delete, insert: &each.insert })
+                    .map(|each| {
+                        retract_text::Step::Compared(Splice { at: each.at, delete: each.delete, insert: &each.insert })
+                    })
                     .collect();
-                let request = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+                let request = EditRequest { run: None, base: None, steps: &splices, unit: Unit::Scalar, key: None };
                 edits::apply(node, now, doc, &writer, &request, None).map(Some)
             }
             Self::PutBack(of, passage) => {

@@ -110,7 +110,15 @@ mod tests {
             let at = step * 7_919 % len;
             let insert = ["a", "\u{e9} ", "\u{1f600}", "\u{6f22}\u{5b57}"][step % 4];
             let splices = [Splice { at, delete: (step % 3).min(len - at), insert }];
-            document.edit(&Edit { run, base: None, splices: &splices, unit: Unit::Scalar, key: None }).unwrap();
+            document
+                .edit(&Edit {
+                    run,
+                    base: None,
+                    steps: &splices.map(retract_text::Step::Typed),
+                    unit: Unit::Scalar,
+                    key: None,
+                })
+                .unwrap();
             if document.operations() > MIN_OPERATIONS && step % 97 == 0 {
                 assert!(texts.present(doc, &mut document) == document.text());
                 assert!(texts.at(doc, &mut document, &earlier) == document.text_at(&earlier));

@@ -45,11 +45,11 @@ impl Wording<'_> {
         };
         let borrow = |each| {
             let &retract_prose::Splice { at, delete, ref insert } = each;
-            Splice { at, delete, insert }
+            retract_text::Step::Compared(Splice { at, delete, insert })
         };
         let splices: Vec<_> = resolved.splices.iter().map(borrow).collect();
         let (run, key) = (self.run, self.key);
-        let edit = retract_sync::EditRequest { run, base: Some(&base), splices: &splices, unit: Unit::Scalar, key };
+        let edit = retract_sync::EditRequest { run, base: Some(&base), steps: &splices, unit: Unit::Scalar, key };
         write(self.handle, &edit, self.wait).await
     }
 

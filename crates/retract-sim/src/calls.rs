@@ -210,8 +210,11 @@ impl Call {
     async fn edit(&self, writer: &Writer, key: Option<Key>, edit: &Edit) -> Result<ChangeId, Failed> {
         use retract_text::Error::{Missing, UnknownRun};
         let (doc, Edit { run, base, splices, expected }) = (self.doc, edit);
-        let splices: Vec<_> = splices.iter().map(|&(at, delete, ref insert)| Splice { at, delete, insert }).collect();
-        let request = EditRequest { run: Some(*run), base: Some(base), splices: &splices, unit: Unit::Scalar, key };
+        let splices: Vec<_> = splices
+            .iter()
+            .map(|&(at, delete, ref insert)| retract_text::Step::Typed(Splice { at, delete, insert }))
+            .collect();
+        let request = EditRequest { run: Some(*run), base: Some(base), steps: &splices, unit: Unit::Scalar, key };
         let apply = |node: &mut Node, now| {
             let change = node.edit(now, doc, writer, &request)?;
             let text = node.read(now, doc, |document| document.text_at(&change.into()))??;

@@ -52,7 +52,13 @@ impl<D: Disk> Replica<D> {
     fn run(&mut self, author: &str, at: usize, delete: usize, insert: &str) -> RunId {
         let signature = signature(author, self.ticket);
         let run = self.write(|document| document.open_run(&signature, None).unwrap());
-        let edit = Edit { run, base: None, splices: &[Splice { at, delete, insert }], unit: Unit::Scalar, key: None };
+        let edit = Edit {
+            run,
+            base: None,
+            steps: &[retract_text::Step::Typed(Splice { at, delete, insert })],
+            unit: Unit::Scalar,
+            key: None,
+        };
         self.write(|document| document.edit(&edit).unwrap())
     }
 }

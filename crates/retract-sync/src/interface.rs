@@ -1,6 +1,6 @@
 //! What a caller asks of a node, and what the node asks of its caller.
 
-use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Splice, Unit, Version};
+use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Step, Unit, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{DocId, Job, Names, PeerId, Summary};
@@ -126,7 +126,7 @@ pub enum Target {
 pub struct EditRequest<'a> {
     pub run: Option<RunId>,
     pub base: Option<&'a Version>,
-    pub splices: &'a [Splice<'a>],
+    pub steps: &'a [Step<'a>],
     pub unit: Unit,
     pub key: Option<Key>,
 }

@@ -123,14 +123,14 @@ impl Node {
                 Some(first) => return Ok(first),
                 None => {
                     if self.current_run(doc, writer).is_none() {
-                        self.document(doc)?.check_edit(edit.base, edit.splices, edit.unit)?;
+                        self.document(doc)?.check_edit(edit.base, edit.steps, edit.unit)?;
                     }
                     self.automatic_run(now, doc, writer)?
                 }
             },
         };
-        let EditRequest { base, splices, unit, key, .. } = *edit;
-        self.write(now, doc, |document| document.edit(&Edit { run, base, splices, unit, key }))
+        let EditRequest { base, steps, unit, key, .. } = *edit;
+        self.write(now, doc, |document| document.edit(&Edit { run, base, steps, unit, key }))
     }
 
     fn is_due(&self, recent: &Recent) -> bool {

@@ -37,6 +37,21 @@ impl Sink for Vec<u8> {
     }
 }
 
+/// Counts the bytes that would be written.
+pub(crate) struct Length(pub u64);
+
+impl Sink for Length {
+    #[inline(always)]
+    fn byte(&mut self, _: u8) {
+        self.0 += 1;
+    }
+
+    #[inline(always)]
+    fn raw(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len() as u64;
+    }
+}
+
 /// A keystroke that names two other writers' changes fits.
 const INLINE_BYTES: usize = 144;
 

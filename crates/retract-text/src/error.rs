@@ -15,6 +15,13 @@ pub enum Error {
     RunClosed(RunId),
     #[error("run {0} has been taken back")]
     RunReverted(RunId),
+    /// The edit may be a retry of one that was planned by other rules, and has not arrived. Planning it again could
+    /// show it twice. Once every replica has been heard from, this means the same as `RunClosed`.
+    #[error("run {0} was begun by another release")]
+    OtherRules(RunId),
+    /// The bytes are sound, and must be kept.
+    #[error("a later release of Retract wrote this, so upgrade to read it")]
+    NeedsUpgrade,
     #[error("edit {edit} reaches offset {end}, but the text ends at {len}")]
     OutOfRange { edit: usize, end: usize, len: usize },
     #[error("edit {edit} would split a surrogate pair")]

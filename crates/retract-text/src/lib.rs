@@ -1,7 +1,7 @@
 //! A replicated text in which anyone can take back one author's run of edits. No I/O, clocks or randomness.
 //!
 //! ```
-//! use retract_text::{AuthorKind, Document, Edit, Selection, Signature, Splice, Unit};
+//! use retract_text::{AuthorKind, Document, Edit, Selection, Signature, Splice, Step, Unit};
 //!
 //! let by = |author: &str, nonce| Signature {
 //!     author: author.into(),
@@ -15,8 +15,8 @@
 //! let (mut here, mut there) = (Document::new(), Document::new());
 //! here.create(&by("ann", 1), "Pay within 30 days.", &[], None)?;
 //! let run = here.open_run(&by("agent", 2), None)?.id.run;
-//! let splices = [Splice { at: 11, delete: 2, insert: "60" }];
-//! here.edit(&Edit { run, base: None, splices: &splices, unit: Unit::Scalar, key: None })?;
+//! let steps = [Step::Typed(Splice { at: 11, delete: 2, insert: "60" })];
+//! here.edit(&Edit { run, base: None, steps: &steps, unit: Unit::Scalar, key: None })?;
 //!
 //! let mut backlog = here.backlog(&there.landmarks());
 //! for change in here.next_changes(&mut backlog, usize::MAX) {
@@ -30,28 +30,31 @@
 
 mod branch;
 mod change;
+mod checkout;
 mod codec;
 mod document;
+mod draft;
 mod edit;
 mod error;
 mod history;
 mod ids;
 mod local;
-mod policy;
+mod own_undo;
+mod pool;
 mod receive;
-mod repeat;
 mod requests;
+mod resend;
 mod revert;
 mod review;
+mod rules;
 mod runs;
 mod selection;
 mod snapshot;
 mod snug;
-mod state;
+mod steps;
 mod succession;
 #[cfg(test)]
 mod tests;
-mod trail;
 mod views;
 mod words;
 

@@ -120,11 +120,121 @@ pub(crate) enum Effect {
     },
     /// Only in a chain's stored effects: the right origin of the operation's text.
     Right(Slot),
+    Op(Link, Op),
+    Slot(Link, Slot),
+    Target(Link, u32),
+    Number(Link, u32),
+    /// A place's name and what was done there, as an index into the log of attribute writes.
+    Settles(u32),
+}
+
+/// What an effect says of the one thing that it names. The numbers are the effects' tags in a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Link {
+    /// Withdraws one operation, while this one is in effect.
+    Release = 10,
+    /// This operation is in effect only while that one is.
+    Needs,
+    /// The opening of the run whose replacement this claim is about.
+    Judges,
+    /// One end of the span that a revert selected.
+    SpanEnd,
+    /// The markers of a move: where its text shows, and then the start and the end of each part.
+    Destination,
+    Opens,
+    Closes,
+    /// Withdraws some edits while this operation is in effect, as Ctrl-Z does.
+    Withdraw,
+    /// The same, but also while this operation is taken back: it says again what those edits came to.
+    Restates,
+    /// This operation is in effect only while that target's level is odd.
+    While,
+    /// The choice `keep`: no revert holds these edits.
+    Spares,
+    /// The choice `original` for these edits. Concurrent reverts that chose otherwise put this operation out of effect.
+    Original,
+    /// Only as stored and sent: [`Origins::lean`].
+    Lean,
+    /// The first character of the text is a soft space (bit 1), or the last (bit 2).
+    Soft,
+    /// The text is one marker, which never shows.
+    Marker,
+    /// This operation belongs to the edit before it. The number is an [`Aside`].
+    Aside,
+    /// The change did not leave the text that its request spelt out.
+    Adjusted,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Payload {
+    Op,
+    Slot,
+    Target,
+    Number,
+}
+
+impl Link {
+    #[inline]
+    pub fn from_tag(tag: u32) -> Option<(Self, Payload)> {
+        const ALL: [(Link, Payload); 17] = [
+            (Link::Release, Payload::Op),
+            (Link::Needs, Payload::Op),
+            (Link::Judges, Payload::Op),
+            (Link::SpanEnd, Payload::Op),
+            (Link::Destination, Payload::Slot),
+            (Link::Opens, Payload::Slot),
+            (Link::Closes, Payload::Slot),
+            (Link::Withdraw, Payload::Target),
+            (Link::Restates, Payload::Target),
+            (Link::While, Payload::Target),
+            (Link::Spares, Payload::Target),
+            (Link::Original, Payload::Target),
+            (Link::Lean, Payload::Number),
+            (Link::Soft, Payload::Number),
+            (Link::Marker, Payload::Number),
+            (Link::Aside, Payload::Number),
+            (Link::Adjusted, Payload::Number),
+        ];
+        ALL.get(tag.checked_sub(Self::Release as u32)? as usize).copied()
+    }
+
+    /// Whether it can change what shows.
+    pub fn shows(self) -> bool {
+        !matches!(self, Self::Judges | Self::SpanEnd | Self::Aside | Self::Adjusted)
+    }
+}
+
+/// Why the rules added an operation to an edit. Only origins and reports read this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Aside {
+    /// A soft space, a release, a marker, or letters that are put right.
+    Upkeep,
+    /// A claim that holds a changed value whole.
+    Value,
+    /// A claim that holds a replacement, or keeps its original away.
+    Replacement,
+    /// A claim that stops a soft space from coming or going with the edit.
+    Pin,
+    /// A claim on the words of a sentence that a paste has supplied.
+    Supplied,
+}
+
+impl Aside {
+    pub fn effect(self) -> Effect {
+        Effect::Number(Link::Aside, self as u32)
+    }
 }
 
 impl Effect {
     pub fn close(time_ms: u64) -> Self {
         Self::Close { time_ms: [(time_ms >> 32) as u32, time_ms as u32] }
+    }
+
+    /// Whether it ties the standing of its operation to that of others.
+    #[inline(always)]
+    pub fn binds(self) -> bool {
+        matches!(self, Self::Op(Link::Release | Link::Needs, _) | Self::Target(..))
     }
 
     pub fn closing_time(self) -> Option<u64> {
@@ -144,6 +254,8 @@ pub(crate) struct Origins {
     pub right: Option<Slot>,
     /// It sorts before its concurrent siblings, to stay beside the text that it replaces.
     pub replaces: bool,
+    /// Siblings sort by this first.
+    pub lean: u16,
 }
 
 /// One operation with everything that the policy decided about it.
@@ -151,7 +263,8 @@ pub(crate) struct Origins {
 pub(crate) struct Operation<'a> {
     pub text: Cow<'a, str>,
     pub origins: Origins,
-    /// It belongs to the same burst as the operation before it.
+    /// In format 2, more typing at its end cannot change a claim on a replacement. In format 1, it belongs to the same
+    /// burst of keys as the operation before it.
     pub continues: bool,
     pub effects: SmallVec<[Effect; 2]>,
 }
@@ -159,6 +272,10 @@ pub(crate) struct Operation<'a> {
 impl Operation<'_> {
     pub fn with(effects: impl IntoIterator<Item = Effect>) -> Self {
         Self { effects: effects.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn soft_space(origins: Origins) -> Self {
+        Self { text: " ".into(), origins, ..Self::with([Aside::Upkeep.effect(), Effect::Number(Link::Soft, 1)]) }
     }
 }
 
@@ -168,7 +285,7 @@ pub(crate) struct Target {
     pub run: RunIx,
     /// Normalized. Empty means the whole run, with edits that arrive later.
     pub edits: SmallVec<[Ops; 1]>,
-    /// It stands for its author's own withdrawal, as by Ctrl-Z or retyping, and not for a revert.
+    /// It stands for its author's own withdrawal, as by Ctrl-Z, and not for a revert.
     pub own: bool,
 }
 

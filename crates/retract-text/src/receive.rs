@@ -2,15 +2,13 @@
 
 use smallvec::SmallVec;
 
-use crate::change::{Header, Opening, Place, WireOp};
+use crate::change::{Header, Place, WireOp};
+use crate::checkout::{Unsettled, Watch};
 use crate::codec::Reader;
-use crate::document::RunState;
 use crate::history::graph::Lvs;
 use crate::history::{Path, Resolver};
 use crate::local::{Lv, Operation};
-use crate::snug::Snug;
-use crate::state::Watch;
-use crate::{Change, ChangeId, Document, Error, Key, Patches, Received, RunId};
+use crate::{Change, ChangeId, Document, Error, Key, Patches, Received};
 
 /// A change whose names have been found in this replica.
 pub(crate) struct Resolved<'a> {
@@ -28,33 +26,42 @@ impl Document {
     pub fn receive(&mut self, change: &Change) -> Result<Received, Error> {
         let (id, mut reader, mut parents) = (&change.id(), Reader::new(change.bytes()), Lvs::new());
         let header = Header::read(&mut reader)?;
-        let (path, edits_text) = match &header.place {
-            Place::Opens(opening) => (Path::opening(&self.history), opening.role.edits_text()),
+        let (path, edits_text, format) = match &header.place {
+            Place::Opens(opening) => (Path::opening(&self.history), opening.role.edits_text(), opening.format),
             Place::Follows { prev, is_parent } => {
                 let (op, lv) = self.history.find_change(prev)?;
                 if *is_parent {
                     parents.push(lv);
                 }
-                (Path::after(&self.history, op), self.history.chain(op.chain).edits_text)
+                (
+                    Path::after(&self.history, op),
+                    self.history.chain(op.chain).edits_text,
+                    self.history.chain(op.chain).format,
+                )
             }
         };
         let opens = path.prev.is_none();
         if (opens || path.forks()) && self.history.find_change(id).is_ok() {
             return Ok(Received::Duplicate);
         }
-        let key =
+        let fields =
             header.read_rest(&mut reader, |parent| self.history.find_change(parent).map(|(_, lv)| parents.push(lv)))?;
+        if fields.needs_upgrade {
+            return Err(Error::NeedsUpgrade);
+        }
         if opens && self.history.find_run(id.run).is_ok() {
             return Err(Error::Malformed("two different changes open runs of the same name"));
         }
-        if !opens && (!edits_text || parents.is_empty()) {
+        if format != header.format() || (!opens && (!edits_text || parents.is_empty())) {
             return Err(Error::Malformed("a change cannot follow this one"));
         }
         let known = (self.history.targets.len(), self.history.attributes.len());
         let mut resolver = Resolver::new(&mut self.history, path, &parents, edits_text);
         let mut operations = SmallVec::<[Operation; 1]>::new();
         while !reader.is_empty() {
-            match WireOp::read(&mut reader, (!opens).then_some(id.run)).and_then(|wire| resolver.operation(&wire)) {
+            match WireOp::read(&mut reader, format, (!opens).then_some(id.run))
+                .and_then(|wire| resolver.operation(&wire))
+            {
                 Ok(operation) => operations.push(operation),
                 Err(error) => {
                     self.history.forget_after(known.0, known.1);
@@ -62,44 +69,28 @@ impl Document {
                 }
             }
         }
-        let (verbatim, mut patches) = (resolver.irregular.then(|| change.bytes()), Patches::new());
+        let (verbatim, mut patches) = ((resolver.irregular || fields.unknown).then(|| change.bytes()), Patches::new());
         if let Place::Opens(opening) = header.place {
-            self.add_run(id.run, opening);
+            self.history.add_run(id.run, opening);
         }
-        let resolved = Resolved { id, path, parents: &parents, key, operations: &operations, verbatim };
-        self.commit(&resolved, self.trails, &mut patches);
+        let resolved = Resolved { id, path, parents: &parents, key: fields.key, operations: &operations, verbatim };
+        self.commit(&resolved, &mut patches);
         Ok(Received::Applied(patches))
     }
 
-    /// Adds a run, whose opening must be committed next.
-    pub(crate) fn add_run(&mut self, id: RunId, opening: Box<Opening>) {
-        self.history.add_run(id, opening);
-        self.runs.push_snug(RunState::default());
-    }
-
     /// Applies a change that is known to be new and sound.
-    pub(crate) fn commit(&mut self, resolved: &Resolved, absent: bool, patches: &mut Patches) {
+    pub(crate) fn commit(&mut self, resolved: &Resolved, patches: &mut Patches) {
         let Resolved { id, ref path, parents, key, operations, verbatim } = *resolved;
-        self.begin(path, operations.len() as u32, parents);
+        self.history.begin(path, operations.len() as u32, parents);
         self.history.hashes.unsealed = id.hash;
-        if absent {
-            self.leave_absent(path);
-        }
-        let mut watch = if self.trails { Watch::Nothing } else { Watch::patches(patches) };
+        let (mut watch, mut unsettled) = (Watch::patches(patches), Unsettled::new());
         for operation in operations {
-            self.apply(path.chain, operation, &mut watch);
+            let pushed = self.history.push(path.chain, operation);
+            self.present.apply(&self.history, pushed, operation, &mut unsettled, &mut watch);
         }
-        self.history.seal(path, id, key, verbatim);
-    }
-
-    #[inline(always)]
-    pub(crate) fn begin(&mut self, path: &Path, count: u32, parents: &[Lv]) {
-        if path.chain as usize == self.history.chains.len() {
-            self.history.add_chain(path.run, path.prev, path.n);
-            self.tree.add_chain();
-        }
-        self.history.begin(path, count, parents);
-        self.trail.age(self.history.graph.len);
+        self.present.finish(&self.history, unsettled, &mut watch);
+        self.history.seal(path, parents, id, key, verbatim);
+        self.pool.age(self.history.graph.len);
     }
 
     /// Rehashes the whole history, replays it, and compares the result with this state.
@@ -111,12 +102,7 @@ impl Document {
                 replayed.receive(&Change::decode(change.bytes())?).map_err(|_| DAMAGED)?;
             }
         }
-        let slots = |document: &'_ Self| {
-            let fragments = document.tree.fragments();
-            let mut spans: Vec<_> = fragments.map(|fragment| (fragment.slots, fragment.visible())).collect();
-            spans.dedup_by(|next, last| last.1 == next.1 && last.0.join(next.0));
-            spans
-        };
-        if replayed.version() == self.version() && slots(&replayed) == slots(self) { Ok(()) } else { Err(DAMAGED) }
+        let same = replayed.version() == self.version() && replayed.present.shows_as(&self.present);
+        if same { Ok(()) } else { Err(DAMAGED) }
     }
 }

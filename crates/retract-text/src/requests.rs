@@ -100,7 +100,36 @@ pub struct Splice<'a> {
     pub insert: &'a str,
 }
 
-/// Splices that become one change. Each sees the text as those before it left it.
+/// One part of an edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step<'a> {
+    /// Typing or a paste. A paste over several sentences is compared with them, and a cut and a paste make a move.
+    Typed(Splice<'a>),
+    /// What [`retract_prose`] has found to differ in a quote or a whole text.
+    Compared(Splice<'a>),
+    /// `to` is an offset into the text before the move, and is not inside what moves.
+    Move { at: usize, len: usize, to: usize },
+}
+
+impl<'a> Step<'a> {
+    pub fn splice(&self) -> Option<&Splice<'a>> {
+        match self {
+            Self::Typed(splice) | Self::Compared(splice) => Some(splice),
+            Self::Move { .. } => None,
+        }
+    }
+
+    /// The same step with another text to insert.
+    pub fn inserting(self, insert: &str) -> Step<'_> {
+        match self {
+            Self::Typed(Splice { at, delete, .. }) => Step::Typed(Splice { at, delete, insert }),
+            Self::Compared(Splice { at, delete, .. }) => Step::Compared(Splice { at, delete, insert }),
+            Self::Move { at, len, to } => Step::Move { at, len, to },
+        }
+    }
+}
+
+/// Steps that become one change. Each sees the text as those before it left it.
 ///
 /// The change is a function of this request and of the history at `base`, so every replica builds the same one.
 #[derive(Clone, Copy, Debug)]
@@ -108,7 +137,7 @@ pub struct Edit<'a> {
     pub run: RunId,
     /// `None` means everything that this replica holds.
     pub base: Option<&'a Version>,
-    pub splices: &'a [Splice<'a>],
+    pub steps: &'a [Step<'a>],
     pub unit: Unit,
     pub key: Option<Key>,
 }

@@ -3,8 +3,8 @@
 use smallvec::SmallVec;
 
 use crate::change::Role;
+use crate::checkout::{Standing, View, Watch};
 use crate::local::{Effect, Op, Operation, Ops, RunIx, Target};
-use crate::state::{Standing, Watch};
 use crate::{Document, Error, Hunk, Key, Preview, RevertInfo, RunId, Selection, Signature, Written};
 
 /// The attribute in which a revert notes the ends of its span.
@@ -18,48 +18,56 @@ impl Document {
             let lifted = document.lifted_by(selection, &targets);
             for target in targets {
                 let target = document.history.intern(target);
-                operation.effects.push(Effect::Level { target, level: document.level(target) | 1 });
+                operation.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
             }
-            let lift = |target| Effect::Level { target, level: document.level(target).next_multiple_of(2) };
+            let lift = |target| Effect::Level { target, level: document.present.level(target).next_multiple_of(2) };
             operation.effects.extend(lifted.into_iter().map(lift));
             if let Some(ends) = Self::ends_of(selection) {
                 operation.effects.extend(document.attribute_writes(&[(SPAN, &ends)]).effects);
             }
-            document.open(Role::Revert, signature, &operation, key)
+            document.open(Role::Revert, signature, &[operation], key)
         })
     }
 
     /// Undoes a revert or an undo, by writing its levels plus one.
     pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
-            let run = document.find_revert(revert)?;
-            let mut levels = document.selected_levels(run);
-            let twins: Vec<_> = levels.iter().flat_map(|&(target, level)| document.twins(run, target, level)).collect();
+            let run = document.view().find_revert(revert)?;
+            let mut levels = document.view().selected_levels(run);
+            let twins: Vec<_> =
+                levels.iter().flat_map(|&(target, level)| document.view().twins(run, target, level)).collect();
             levels.extend(twins);
             let is_lifted = |(target, _): &(u32, u32)| document.history.targets[*target as usize].own;
-            levels.extend(document.levels_written(run).into_iter().filter(is_lifted));
+            levels.extend(document.view().levels_written(run).into_iter().filter(is_lifted));
             let effects =
                 levels.into_iter().map(|(target, level)| Effect::Level { target, level: level.saturating_add(1) });
-            document.open(Role::Undo(revert), signature, &Operation::with(effects), key)
+            document.open(Role::Undo(revert), signature, &[Operation::with(effects)], key)
         })
     }
 
     /// What a revert would do now.
     pub fn preview(&mut self, selection: &Selection) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
-        let lifted = self.lifted_by(selection, &targets).into_iter().filter(|&target| self.level(target) % 2 == 1);
+        let lifted =
+            self.lifted_by(selection, &targets).into_iter().filter(|&target| self.present.level(target) % 2 == 1);
         let lifted: Vec<Target> = lifted.map(|target| self.history.targets[target as usize].clone()).collect();
-        self.suppose(&targets, &lifted, &mut Watch::Nothing);
-        let kept = self.kept(targets.iter().map(|target| (target, true)));
-        Ok(Preview { hunks: self.hunks_undone_by(|document, watch| document.suppose(&lifted, &targets, watch)), kept })
+        self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
+        let kept = self.view().kept(targets.iter().map(|target| (target, true)));
+        Ok(Preview {
+            hunks: self
+                .present
+                .hunks_undone_by(|present, watch| present.suppose(&self.history, &lifted, &targets, watch)),
+            kept,
+        })
     }
 
     /// What a revert or an undo removed and restored when it was made. Costs in proportion to the changes since.
     pub fn effect(&mut self, revert: RunId) -> Result<Vec<Hunk>, Error> {
-        let change = self.history.lv(self.history.opening(self.find_revert(revert)?));
+        let opening = self.history.lv(self.history.opening(self.view().find_revert(revert)?));
+        let change = self.history.graph.change_of(opening).end - 1;
         let (after, before) = (self.history.cuts(&[change]), self.history.cuts(&self.history.graph.parents(change)));
-        self.look_at(after, &mut Watch::Nothing);
-        let hunks = self.hunks_undone_by(|document, watch| _ = document.look_at(before, watch));
+        self.present.look_at(&self.history, after, &mut Watch::Nothing);
+        let hunks = self.present.hunks_undone_by(|present, watch| _ = present.look_at(&self.history, before, watch));
         self.look_at_present();
         Ok(hunks)
     }
@@ -70,6 +78,12 @@ impl Document {
     }
 
     pub fn revert_info(&self, revert: RunId) -> Option<RevertInfo> {
+        self.view().revert_info(revert)
+    }
+}
+
+impl View<'_> {
+    fn revert_info(&self, revert: RunId) -> Option<RevertInfo> {
         let (run, history) = (self.find_revert(revert).ok()?, &self.history);
         let levels = self.selected_levels(run);
         let targets = || levels.iter().map(|&(target, _)| &history.targets[target as usize]);
@@ -125,8 +139,13 @@ impl Document {
 
     /// The earliest of the changes that wrote a target's present level.
     pub(crate) fn level_writer(&self, target: u32) -> Option<Op> {
-        let levels = self.levels.get(target as usize)?;
-        let writers = levels.writes.iter().filter(|(_, level)| *level == levels.level).map(|(op, _)| *op);
+        let writers = self
+            .history
+            .uses(target)
+            .levels
+            .iter()
+            .filter(|(_, level)| *level == self.level(target))
+            .map(|(op, _)| *op);
         writers.min_by_key(|&op| (self.history.clock(op), self.history.run_of(op.chain).id))
     }
 
@@ -134,18 +153,8 @@ impl Document {
     fn stands_reverted(&self, target: u32) -> bool {
         let held = |ops: &Ops| self.standings_of(*ops).all(|(standing, _)| standing != Standing::InEffect);
         let named = &self.history.targets[target as usize];
-        let others = self.runs[named.run as usize].targets.iter().any(|&other| self.level(other) % 2 == 1);
+        let others = self.history.run(named.run).targets.iter().any(|&other| self.level(other) % 2 == 1);
         self.level(target) % 2 == 1 || (others && self.edits_in(named).iter().all(held))
-    }
-
-    /// Some operations, cut wherever their standing changes.
-    pub(crate) fn standings_of(&self, mut ops: Ops) -> impl Iterator<Item = (Standing, Ops)> {
-        std::iter::from_fn(move || {
-            let (standing, same) = (!ops.is_empty()).then(|| self.history.chain(ops.chain).standings.at(ops.start))?;
-            let part = Ops { end: same.end.min(ops.end), ..ops };
-            ops.start = part.end;
-            Some((standing, part))
-        })
     }
 
     /// A target's operations that wrote or deleted something.
@@ -176,16 +185,16 @@ impl Document {
     /// The levels of reverts concurrent with `revert` that name the very same edits in another way, or the same span.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let history = &self.history;
-        let (named, own) = (&history.targets[target as usize], history.lv(history.opening(revert)));
-        let concurrent = |other| !history.graph.reaches(&[own.max(other)], own.min(other));
+        let named = &history.targets[target as usize];
+        let concurrent = |other| history.are_concurrent(history.opening(revert), other);
         let span = self.noted_span(history.opening(revert));
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
-        for &other in self.runs[named.run as usize].targets.iter().filter(|&&other| other != target) {
+        for &other in self.history.run(named.run).targets.iter().filter(|&&other| other != target) {
             if level % 2 == 1 && self.level(other) % 2 == 1 {
                 let same_edits = self.edits_in(&history.targets[other as usize]) == *edits;
                 let alike = |op| same_edits || (span.is_some() && self.noted_span(op) == span);
-                let writes = self.levels[other as usize].writes.iter();
-                let racing = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && concurrent(history.lv(op)));
+                let writes = history.uses(other).levels.iter();
+                let racing = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && concurrent(op));
                 twins.extend(racing.map(|&(_, level)| (other, level)).max());
             }
         }

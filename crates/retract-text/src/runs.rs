@@ -48,15 +48,15 @@ impl Document {
         key: Option<Key>,
     ) -> Result<Written, Error> {
         self.once(key, |document| {
-            document.check_room(text.len(), 1)?;
+            document.view().check_room(text.len(), 1)?;
             let operation = Operation { text: text.into(), ..document.attribute_writes(attributes) };
-            document.open(Role::Import, signature, &operation, key)
+            document.open(Role::Import, signature, &[operation], key)
         })
     }
 
     /// The run is `written.id.run`. Any `base`, also one older than the run, serves its first edit.
     pub fn open_run(&mut self, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        self.once(key, |document| document.open(Role::Edits, signature, &Operation::default(), key))
+        self.once(key, |document| document.open(Role::Edits, signature, &[Operation::default()], key))
     }
 
     /// Named values beside the text. The write with the highest Lamport time wins.
@@ -68,15 +68,12 @@ impl Document {
     ) -> Result<Written, Error> {
         self.once(key, |document| {
             let operation = document.attribute_writes(attributes);
-            document.open(Role::Attributes, signature, &operation, key)
+            document.open(Role::Attributes, signature, &[operation], key)
         })
     }
 
     pub(crate) fn attribute_writes(&mut self, attributes: &[(&str, &str)]) -> Operation<'static> {
-        let log = &mut self.history.attributes;
-        let first = log.len() as u32;
-        log.extend(attributes.iter().map(|(name, value)| (name.to_string(), value.to_string())));
-        Operation::with((first..log.len() as u32).map(Effect::Attribute))
+        Operation::with(attributes.iter().map(|(name, value)| Effect::Attribute(self.history.log(name, value))))
     }
 
     /// Writes the change that opens a run. One that opens a run of edits has no parents, so that it brings nothing
@@ -85,36 +82,36 @@ impl Document {
         &mut self,
         role: Role,
         signature: &Signature,
-        operation: &Operation,
+        operations: &[Operation],
         key: Option<Key>,
     ) -> Result<Written, Error> {
         let history = &self.history;
-        let opening = Box::new(Opening { role, signature: signature.clone() });
+        let opening = Box::new(Opening::new(role, signature));
         let parents = if role.edits_text() { Lvs::new() } else { history.graph.heads.clone() };
         let (path, mut bytes) = (Path::opening(history), Bytes::new());
         let place = Place::Opens(opening.clone());
         history.header_at(&place, parents.iter().copied(), key, |lv| history.hash(lv), &mut bytes);
-        let mut namer = Namer::writing(history, &path);
-        namer.operation(operation).write(&mut bytes);
-        let (change, irregular) = (Change::seal(bytes, None, 1), namer.irregular);
+        let mut namer = Namer::writing(history, &path, &[]);
+        operations.iter().for_each(|operation| namer.operation(operation).write(opening.format, &mut bytes));
+        let (change, irregular) = (Change::seal(bytes, None, operations.len() as u32), namer.irregular);
         if history.find_change(&change.id()).is_ok() {
             return Ok(Written::retry(change.id()));
         }
         if history.find_run(change.id().run).is_ok() || (role == Role::Import && history.created) {
             return Err(Error::Malformed("this document or run exists already, with other content"));
         }
-        let (id, operations, mut patches) = (change.id(), std::slice::from_ref(operation), Patches::new());
-        self.add_run(id.run, opening);
+        let (id, mut patches) = (change.id(), Patches::new());
+        self.history.add_run(id.run, opening);
         let verbatim = irregular.then(|| change.bytes());
-        self.commit(&Resolved { id: &id, path, parents: &parents, key, operations, verbatim }, false, &mut patches);
+        self.commit(&Resolved { id: &id, path, parents: &parents, key, operations, verbatim }, &mut patches);
         Ok(Written { id, change: Some(change), patches })
     }
 
     /// Closing a closed run is a retry.
     pub fn close_run(&mut self, run: RunId, time_ms: u64) -> Result<Written, Error> {
         let index = self.find_edit_run(run)?;
-        if self.runs[index as usize].closed_ms.is_some() {
-            return Ok(Written::retry(self.history.id(self.history.lv(self.tip(index)))));
+        if self.history.run(index).closed_ms.is_some() {
+            return Ok(Written::retry(self.history.id(self.history.lv(self.view().tip(index)))));
         }
         let footing = self.footing(index, None)?;
         self.write_one(&footing, &Operation::with([Effect::close(time_ms)]), None, Ok(()))
@@ -136,7 +133,7 @@ impl Document {
         let id = self.history.run(run).id;
         if self.is_reverted(run) {
             Err(Error::RunReverted(id))
-        } else if self.runs[run as usize].closed_ms.is_some() {
+        } else if self.history.run(run).closed_ms.is_some() {
             Err(Error::RunClosed(id))
         } else {
             Ok(())
@@ -145,7 +142,7 @@ impl Document {
 
     #[inline]
     pub(crate) fn is_reverted(&self, run: RunIx) -> bool {
-        self.history.chain(self.history.opening(run).chain).standings.whole > 0
+        self.present.is_reverted(&self.history, run)
     }
 
     /// Runs of edits (not reverts), by start time and then name.
@@ -161,29 +158,34 @@ impl Document {
     /// Costs in proportion to the run.
     pub fn run(&self, run: RunId) -> Option<RunInfo> {
         let (index, history) = (self.find_edit_run(run).ok()?, &self.history);
-        let (mut edits, mut inserted, mut deleted, mut ends) = (0, 0, 0, Vec::new());
+        let (mut edits, mut asides, mut inserted, mut deleted, mut ends) = (0, 0, 0, 0, Vec::new());
         for &chain in &history.run(index).chains {
             let (held, mut span) = (history.chain(chain), None::<[u32; 2]>);
             held.each_stroke(held.numbers::<true>(), |stroke, ops| {
-                if is_edit(held, stroke) {
+                if history.is_aside(Op { chain, seq: ops.start }) {
+                    span = span.map(|[first, _]| [first, ops.start]);
+                    asides += 1;
+                } else if is_edit(held, stroke) {
+                    inserted += held.chars_before(ops.end) - held.chars_before(ops.start);
                     edits += ops.end - ops.start;
                     span = Some([span.map_or(ops.start, |[first, _]| first), ops.end - 1]);
                 }
             });
-            // An edit that takes a burst back deletes again what the burst had deleted.
+            // In format 1, an edit that takes a burst back deletes again what the burst had deleted.
             let mut restating = None;
             held.each_effect(held.numbers::<true>(), |seq, effect| match effect {
                 Effect::Level { .. } => restating = Some(seq),
-                Effect::Delete(slots) if restating != Some(seq) => deleted += slots.len(),
+                Effect::Delete(slots) if restating != Some(seq) && !history.is_aside(Op { chain, seq }) => {
+                    deleted += slots.len()
+                }
                 _ => {}
             });
-            inserted += held.text.len() as u32;
             ends.extend(span.into_iter().flatten().map(|seq| Op { chain, seq }));
         }
         let names_at =
             |seq: Option<u32>| ends.iter().filter(move |op| Some(op.seq) == seq).map(|&op| history.id(history.lv(op)));
         let (first, last) = (ends.iter().map(|op| op.seq).min(), ends.iter().map(|op| op.seq).max());
-        let in_one_line = first.zip(last).is_none_or(|(first, last)| edits <= last - first + 1);
+        let in_one_line = first.zip(last).is_none_or(|(first, last)| edits + asides <= last - first + 1);
         Some(RunInfo {
             run,
             signature: history.run(index).opening.signature.clone(),
@@ -196,7 +198,7 @@ impl Document {
             edits,
             inserted,
             deleted,
-            closed_ms: self.runs[index as usize].closed_ms,
+            closed_ms: self.history.run(index).closed_ms,
             reverted: self.is_reverted(index),
             reverts: self.reverts_of(run),
         })
@@ -204,8 +206,8 @@ impl Document {
 
     /// The reverts and undos that name a run or a part of it, oldest first. Costs in proportion to their number.
     pub fn reverts_of(&self, run: RunId) -> Vec<RunId> {
-        let targets = self.find_edit_run(run).into_iter().flat_map(|index| &self.runs[index as usize].targets);
-        let writes = targets.flat_map(|&target| &self.levels[target as usize].writes);
+        let targets = self.find_edit_run(run).into_iter().flat_map(|index| &self.history.run(index).targets);
+        let writes = targets.flat_map(|&target| &self.history.uses(target).levels);
         let mut reverts: Vec<_> = writes.map(|(op, _)| self.history.run_of(op.chain)).collect();
         reverts.sort_by_key(|revert| (revert.opening.signature.time_ms, revert.id));
         reverts.dedup_by_key(|revert| revert.id);

@@ -19,7 +19,7 @@ impl Document {
                 Ok(named.into_iter().map(|run| Target { run, edits: SmallVec::new(), own: false }).collect())
             }
             Selection::Span { first, last } => Ok(vec![self.with_restatement(self.edits_between(first, last)?)]),
-            Selection::Passages { run, ids } => Ok(vec![self.passages_target(self.find_edit_run(*run)?, ids)?]),
+            Selection::Passages { run, ids } => Ok(vec![self.view().passages_target(self.find_edit_run(*run)?, ids)?]),
         }
     }
 
@@ -30,7 +30,7 @@ impl Document {
         Some(format!("{} {}", first.min(last), first.max(last)))
     }
 
-    /// A span, and the edit after it if that only says again what the span's last edits added up to.
+    /// A span, and in format 1 the edit after it if that only says again what the span's last edits added up to.
     fn with_restatement(&self, mut span: Target) -> Target {
         let Some(&Ops { chain, start, end }) = span.edits.last() else { return span };
         let (held, mut restates) = (self.history.chain(chain), false);
@@ -51,13 +51,13 @@ impl Document {
         let spans = targets.iter().filter(|_| matches!(selection, Selection::Span { .. }));
         let lifted = |span: &Target| {
             // A repeated revert names the levels of the first. Otherwise its undo must find what it left alone unchanged.
-            let repeats = self.history.find_target(span).is_some_and(|target| self.level(target) % 2 == 1);
-            self.withdrawn_by(span).into_iter().filter(move |&target| (self.level(target) % 2 == 1) != repeats)
+            let repeats = self.history.find_target(span).is_some_and(|target| self.present.level(target) % 2 == 1);
+            self.withdrawn_by(span).into_iter().filter(move |&target| (self.present.level(target) % 2 == 1) != repeats)
         };
         spans.flat_map(lifted).collect()
     }
 
-    /// The edits from before `span` that its keystrokes took back, as retyping does. Taking back the span has to
+    /// The edits from before `span` that its keystrokes took back, as retyping did in format 1. Taking back the span has to
     /// bring them back.
     pub(crate) fn withdrawn_by(&self, span: &Target) -> Vec<u32> {
         let inside = |ops: &Ops| span.edits.iter().any(|own| own.chain == ops.chain && own.start <= ops.start);
@@ -100,7 +100,7 @@ impl Document {
             let Some(start) = seqs.next() else { continue };
             let ops = Ops { chain, start, end: seqs.next_back().unwrap_or(start) + 1 };
             // A concurrent close arrives anywhere, and must not make one span two targets.
-            let real = self.edits_in(&Target { run, edits: [ops].into(), own: false });
+            let real = self.view().edits_in(&Target { run, edits: [ops].into(), own: false });
             edits.extend(real.first().zip(real.last()).map(|(first, last)| Ops { end: last.end, ..*first }));
         }
         Ok(Target { run, edits: Ops::normalize(edits), own: false })

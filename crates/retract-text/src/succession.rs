@@ -3,24 +3,24 @@
 //! Every version that writers know is then far in its past. So it keeps its *predecessor* for a while, which builds the
 //! changes for edits at those bases: a change is a function of its request and base.
 
+use crate::checkout::Watch;
 use crate::history::{Cuts, add_cut};
 use crate::local::{Op, RunIx};
-use crate::state::Watch;
 use crate::{Document, Edit, Error, Patches, Received, RunId, Version, Written};
 
 impl Document {
     /// Keeps `old`, all of which this document must hold, until no writer has needed it for a while.
     pub fn succeed(&mut self, mut old: Self) {
-        old.trail = Default::default();
-        self.trail.predecessor = Some((Box::new(old), self.history.graph.len));
+        old.pool = Default::default();
+        self.pool.predecessor = Some((Box::new(old), self.history.graph.len));
     }
 
     /// The patches that lead from the text of `old`, all of which this document must hold, to the present one.
     pub fn patches_from(&mut self, old: &Self) -> Result<Patches, Error> {
         let cuts = self.cuts_by_length(old).map_or_else(|| self.cuts_at(&old.version()), Ok)?;
-        self.look_at(cuts, &mut Watch::Nothing);
+        self.present.look_at(&self.history, cuts, &mut Watch::Nothing);
         let mut patches = Patches::new();
-        self.look_at(Cuts::new(), &mut Watch::patches(&mut patches));
+        self.present.look_at(&self.history, Cuts::new(), &mut Watch::patches(&mut patches));
         Ok(patches)
     }
 
@@ -43,7 +43,7 @@ impl Document {
 
     /// How many operations an edit in `run` at `base` has to step back over.
     pub fn operations_behind(&self, run: RunId, base: &Version) -> Result<u64, Error> {
-        let old = self.trail.predecessor.as_ref().map(|(old, _)| &**old);
+        let old = self.pool.predecessor.as_ref().map(|(old, _)| &**old);
         old.filter(|old| old.knows(run, base)).unwrap_or(self).operations_since(base)
     }
 
@@ -55,7 +55,7 @@ impl Document {
     #[cold]
     pub(crate) fn edit_on_predecessor(&mut self, run: RunIx, edit: &Edit) -> Option<Written> {
         let allowed = self.takes_edits(run);
-        let (old, needed_at) = self.trail.predecessor.as_mut()?;
+        let (old, needed_at) = self.pool.predecessor.as_mut()?;
         edit.base.filter(|base| old.knows(edit.run, base))?;
         let written = old.edit_here(old.find_edit_run(edit.run).ok()?, edit, allowed).ok()?;
         *needed_at = self.history.graph.len;

@@ -8,8 +8,8 @@ fn by(author: &str) -> Signature {
 }
 
 fn insert(document: &mut Document, run: RunId, base: &Version, at: usize, insert: &str) -> Result<Written, Error> {
-    let splices = &[Splice { at, delete: 0, insert }];
-    document.edit(&Edit { run, base: Some(base), splices, unit: Unit::Scalar, key: None })
+    let steps = &[retract_text::Step::Typed(Splice { at, delete: 0, insert })];
+    document.edit(&Edit { run, base: Some(base), steps, unit: Unit::Scalar, key: None })
 }
 
 #[test]

@@ -142,7 +142,13 @@ impl Player {
         for strokes in &changes {
             let splices: Vec<_> =
                 strokes.iter().map(|s| Splice { at: s.at, delete: s.delete, insert: &s.insert }).collect();
-            let edit = Edit { run, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+            let edit = Edit {
+                run,
+                base: None,
+                steps: &splices.into_iter().map(retract_text::Step::Typed).collect::<Vec<_>>(),
+                unit: Unit::Scalar,
+                key: None,
+            };
             let written = self.replicas[peer].edit(&edit);
             self.send(peer, written);
         }

@@ -61,7 +61,7 @@ impl Trace {
                 let written = document.edit(&Edit {
                     run,
                     base: Some(&base),
-                    splices: &splices,
+                    steps: &splices.map(retract_text::Step::Typed),
                     unit: Unit::Scalar,
                     key: None,
                 })?;

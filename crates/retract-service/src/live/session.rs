@@ -222,11 +222,11 @@ impl Session {
         let (run, base) = self.place(edit.run.as_deref(), edit.base.as_deref(), edit.merge, previous)?;
         let splices: Vec<_> = edit.splices.iter().map(edits::splice).collect();
         let (doc, unit) = (self.handle.doc, self.handle.unit);
-        let request = EditRequest { run: Some(run), base: Some(&base), splices: &splices, unit, key: None };
+        let request = EditRequest { run: Some(run), base: Some(&base), steps: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
         let is_chained = previous.is_some_and(|previous| previous.run == run && base.heads() == [previous.head()]);
         let drafted = if is_chained {
-            let edit = Edit { run, base: Some(&base), splices: &splices, unit, key: None };
+            let edit = Edit { run, base: Some(&base), steps: &splices, unit, key: None };
             self.chain.draft(&self.handle, &edit, self.previous_was_far).await?
         } else {
             self.chain = Chain::default();

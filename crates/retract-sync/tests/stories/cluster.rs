@@ -308,7 +308,13 @@ impl Cluster {
     /// Adds to the end of the peer's own text. No time passes after the write.
     pub fn append(&mut self, name: Name, doc: DocId, author: &str, run: Option<RunId>, insert: &str) -> ChangeId {
         let splices = [Splice { at: self.own_text(name, doc).chars().count(), delete: 0, insert }];
-        let edit = EditRequest { run, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+        let edit = EditRequest {
+            run,
+            base: None,
+            steps: &splices.map(retract_text::Step::Typed),
+            unit: Unit::Scalar,
+            key: None,
+        };
         let now = self.now();
         self.node(name).edit(now, doc, &writer(author), &edit).unwrap()
     }

@@ -31,7 +31,13 @@ fn a_far_office_gets_a_long_backlog_within_five_seconds_of_the_heal() {
     cluster.pass(1_000);
     cluster.isolate("c");
     let splices = [Splice { at: 0, delete: 0, insert: "x" }];
-    let edit = EditRequest { run: None, base: None, splices: &splices, unit: Unit::Scalar, key: None };
+    let edit = EditRequest {
+        run: None,
+        base: None,
+        steps: &splices.map(retract_text::Step::Typed),
+        unit: Unit::Scalar,
+        key: None,
+    };
     for (number, doc) in others.iter().chain(std::iter::repeat_n(&hot, 300_000)).enumerate() {
         let now = cluster.now();
         cluster.node("a").edit(now, *doc, &writer("agent"), &edit).unwrap();

@@ -135,7 +135,7 @@ fn only_its_author_writes_to_a_run() {
     let mut cluster = Cluster::of(&TRIO);
     let doc = cluster.create("ada", "Pay.");
     let (run, now) = (cluster.open_run("ada", doc, "agent"), cluster.now());
-    let edit = EditRequest { run: Some(run), base: None, splices: &[], unit: Default::default(), key: None };
+    let edit = EditRequest { run: Some(run), base: None, steps: &[], unit: Default::default(), key: None };
     assert_eq!(cluster.node("ada").edit(now, doc, &writer("lawyer"), &edit), Err(Error::NotYourRun(run)));
     assert_eq!(cluster.node("ada").close_run(now, doc, &writer("lawyer"), run), Err(Error::NotYourRun(run)));
 }

@@ -168,7 +168,13 @@ fn unsaved_changes_are_still_counted_after_a_restart_and_saved_ones_are_not() {
 /// Types at the start of the text, in the same turn as whatever came before.
 fn type_now(cluster: &mut Cluster, doc: DocId, run: RunId, base: Option<&Version>, insert: &str) -> ChangeId {
     let (now, splices) = (cluster.now(), [Splice { at: 0, delete: 0, insert }]);
-    let edit = EditRequest { run: Some(run), base, splices: &splices, unit: Unit::Scalar, key: None };
+    let edit = EditRequest {
+        run: Some(run),
+        base,
+        steps: &splices.map(retract_text::Step::Typed),
+        unit: Unit::Scalar,
+        key: None,
+    };
     cluster.node("ada").edit(now, doc, &writer("lawyer"), &edit).unwrap()
 }
 

@@ -13,8 +13,7 @@ use smallvec::SmallVec;
 use super::Run;
 use super::chars::Chars;
 use super::strokes::{Body, NO_SLOT, Stroke, Strokes};
-use crate::local::{ChainIx, Effect, Lv, Operation, Origins, RunIx, Slot, Slots, count_step};
-use crate::state::Standings;
+use crate::local::{ChainIx, Effect, Link, Lv, Operation, Origins, RunIx, Slot, Slots, count_step};
 use crate::{Error, Hash, RunId};
 
 fn some(slot: Slot) -> Option<Slot> {
@@ -42,10 +41,11 @@ pub(crate) struct Chain {
     pub forked: bool,
     /// Its run is one of edits.
     pub edits_text: bool,
+    /// The format of its run.
+    pub format: u8,
     /// `None` unless it has grown since it was loaded.
     pub tip: Option<Tip>,
     pub first_char: u32,
-    pub standings: Standings,
     pub text: Chars,
     /// Old strokes are seldom looked at, so a chain that was loaded or closed holds them packed until they are.
     strokes: OnceLock<Strokes>,
@@ -66,9 +66,9 @@ impl Chain {
             next_seq: first_seq,
             forked: parent.is_some(),
             edits_text: of.opening.role.edits_text(),
+            format: of.opening.format,
             tip: None,
             first_char,
-            standings: Standings::default(),
             text: Chars::default(),
             strokes: Strokes::default().into(),
             packed: Box::default(),
@@ -157,7 +157,7 @@ impl Chain {
         let Strokes { list, effects } = self.strokes.get_mut().expect("they were just unpacked");
         let last = list.last_mut().filter(|_| continues);
         let body = match (written, &op.effects[..]) {
-            (1.., []) => {
+            (1.., []) if op.origins.lean == 0 => {
                 let carries_on = written == 1 && !replaces && right == NO_SLOT && left.chain == own && left.n + 1 == n;
                 if carries_on && matches!(last, Some(Stroke { body: Body::Insert { typing: true, .. }, .. })) {
                     return;
@@ -180,6 +180,7 @@ impl Chain {
             _ => {
                 let start = effects.len() as u32;
                 effects.extend(op.origins.right.map(Effect::Right));
+                effects.extend((op.origins.lean > 0).then_some(Effect::Number(Link::Lean, op.origins.lean.into())));
                 effects.extend_from_slice(&op.effects);
                 Body::General { continues, replaces, left, start, end: effects.len() as u32 }
             }
@@ -224,14 +225,18 @@ impl Chain {
         let stroke = &self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)];
         match stroke.body {
             Body::Insert { replaces, left, right, .. } if stroke.n == n => {
-                Origins { left: some(left), right: some(right), replaces }
+                Origins { left: some(left), right: some(right), replaces, lean: 0 }
             }
             Body::General { replaces, left, start, end, .. } if stroke.n == n => {
-                let right = match self.strokes().effects[start as usize..end as usize] {
-                    [Effect::Right(right), ..] => Some(right),
-                    _ => None,
-                };
-                Origins { left: some(left), right, replaces }
+                let mut origins = Origins { left: some(left), replaces, ..Origins::default() };
+                for effect in self.strokes().effects[start as usize..end as usize].iter().take(2) {
+                    match *effect {
+                        Effect::Right(right) => origins.right = Some(right),
+                        Effect::Number(Link::Lean, lean) => origins.lean = lean as u16,
+                        _ => {}
+                    }
+                }
+                origins
             }
             _ => Origins { left: Some(Slot { chain: own, n: n - 1 }), ..Origins::default() },
         }
@@ -250,6 +255,29 @@ impl Chain {
         op
     }
 
+    /// The direction of the row of erasures that an operation is in, or zero.
+    #[inline]
+    pub fn erasing_step(&self, seq: u32) -> i8 {
+        match self.strokes().list[self.stroke_of(seq)].body {
+            Body::Erase { forward, .. } => i8::from(forward) * 2 - 1,
+            _ => 0,
+        }
+    }
+
+    /// An operation's effects as they are stored. Plain typing and erasing have none.
+    #[inline]
+    pub fn stored_effects(&self, seq: u32) -> &[Effect] {
+        match self.strokes().list[self.stroke_of(seq)].body {
+            Body::General { start, end, .. } => &self.strokes().effects[start as usize..end as usize],
+            _ => &[],
+        }
+    }
+
+    pub fn continues(&self, seq: u32) -> bool {
+        let stroke = &self.strokes().list[self.stroke_of(seq)];
+        stroke.continues() || seq > stroke.seq
+    }
+
     /// The effects of some operations, each with its operation. Erased neighbours come as one `Delete`, with the first.
     pub fn each_effect(&self, ops: Range<u32>, mut visit: impl FnMut(u32, Effect)) {
         self.each_stroke(ops, |stroke, ops| match stroke.body {
@@ -262,7 +290,7 @@ impl Chain {
             Body::General { start, end, .. } => {
                 let effects = self.strokes().effects[start as usize..end as usize].iter();
                 effects
-                    .filter(|effect| !matches!(effect, Effect::Right(_)))
+                    .filter(|effect| !matches!(effect, Effect::Right(_) | Effect::Number(Link::Lean, _)))
                     .for_each(|effect| visit(stroke.seq, *effect));
             }
         });

@@ -80,6 +80,19 @@ impl Graph {
         Some(self.push_segment(first, count, count > 1, parents))
     }
 
+    /// Adds an operation to the newest change. Returns the index of its segment if that makes it start one.
+    pub fn lengthen(&mut self) -> Option<u32> {
+        let (newest, last) = (self.len - 1, self.segments.last_mut().expect("there is a change"));
+        let head = self.heads.last_mut().expect("the newest change is a head");
+        if last.batch || last.lv == newest {
+            (last.batch, *head, self.len) = (true, self.len, self.len + 1);
+            return None;
+        }
+        let first = last.op(newest);
+        (*head, self.len) = (newest - 1, newest);
+        Some(self.push_segment(first, 2, true, &[newest - 1]))
+    }
+
     pub fn push_segment(&mut self, first: Op, count: u32, batch: bool, parents: &[Lv]) -> u32 {
         let (lv, mut clock) = (self.len, 0);
         for &parent in parents {

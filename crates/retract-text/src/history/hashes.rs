@@ -145,23 +145,38 @@ impl History {
         }
     }
 
-    /// Adds a change of `count` operations to the graph. They are applied next, and then the change is sealed.
+    /// Adds a change of `count` operations to the graph. They are pushed next, and then the change is sealed.
     #[inline(always)]
     pub fn begin(&mut self, path: &Path, count: u32, parents: &[Lv]) {
-        let block_start = (self.graph.len + count - 1) / BLOCK * BLOCK;
-        if let Some(prev) = path.prev.map(|prev| self.lv(prev)).filter(|&prev| prev < block_start) {
-            self.pin(prev);
+        if path.chain as usize == self.chains.len() {
+            self.add_chain(path.run, path.prev, path.n);
         }
-        parents.iter().filter(|&&parent| parent < block_start).for_each(|&parent| self.pin(parent));
         if let Some(segment) = self.graph.push(Op { chain: path.chain, seq: path.seq }, count, parents) {
             self.chains[path.chain as usize].segments.push((path.seq, segment));
         }
     }
 
+    /// Makes room for one more operation in the change that began at `path`.
+    pub fn lengthen(&mut self, path: &Path) {
+        if let Some(segment) = self.graph.lengthen() {
+            self.chains[path.chain as usize].segments.push((path.seq, segment));
+        }
+    }
+
+    /// Whether a change is being drafted, so that its hash is not known yet.
+    pub fn is_drafting(&self) -> bool {
+        self.hashes.sealed < self.graph.len && self.hashes.unsealed == Hash::default()
+    }
+
     /// Records the name of the newest change, which began at `path`. `verbatim` is its bytes, if it is irregular.
     #[inline(always)]
-    pub fn seal(&mut self, path: &Path, id: &ChangeId, key: Option<Key>, verbatim: Option<&[u8]>) {
+    pub fn seal(&mut self, path: &Path, parents: &[Lv], id: &ChangeId, key: Option<Key>, verbatim: Option<&[u8]>) {
         let lv = self.graph.len - 1;
+        let block_start = lv / BLOCK * BLOCK;
+        if let Some(prev) = path.prev.map(|prev| self.lv(prev)).filter(|&prev| prev < block_start) {
+            self.pin(prev);
+        }
+        parents.iter().filter(|&&parent| parent < block_start).for_each(|&parent| self.pin(parent));
         self.hashes.push(lv, id.hash);
         self.chains[path.chain as usize].tip = Some(Tip { seq: id.seq, lv, hash: id.hash });
         if path.seq == 1 {
@@ -179,10 +194,10 @@ impl History {
     /// Writes the header of a change that follows `prev` in its run.
     #[inline(always)]
     pub fn header(&self, prev: Op, parents: &[Lv], key: Option<Key>, hash_of: impl Fn(Lv) -> Hash, out: &mut Bytes) {
-        let lv = self.lv(prev);
+        let (lv, format) = (self.lv(prev), self.chain(prev.chain).format);
         let place = Place::Follows { prev: self.id_at(prev, lv, &hash_of), is_parent: parents.contains(&lv) };
         if parents == [lv] {
-            place.write_header(&[], key, out);
+            place.write_header(format, &[], key, out);
         } else {
             self.header_at(&place, parents.iter().copied().filter(|&parent| parent != lv), key, hash_of, out);
         }
@@ -200,7 +215,11 @@ impl History {
         let mut names = SmallVec::<[ChangeId; 16]>::new();
         parents.for_each(|parent| names.push(self.id_with(parent, &hash_of)));
         names.sort_unstable();
-        place.write_header(&names, key, out);
+        let format = match place {
+            Place::Opens(opening) => opening.format,
+            Place::Follows { prev, .. } => self.chain(self.first_chain(prev.run).expect("it is held")).format,
+        };
+        place.write_header(format, &names, key, out);
     }
 
     pub fn key_of(&self, change: Lv) -> Option<Key> {
@@ -223,7 +242,7 @@ impl History {
         }
         let mut namer = Namer::regular(self, self.chain(first.chain).run);
         for Op { chain, seq } in (first.seq..first.seq + count).map(|seq| Op { seq, ..first }) {
-            namer.operation(&self.chain(chain).operation(chain, seq)).write(&mut bytes);
+            namer.operation(&self.chain(chain).operation(chain, seq)).write(run.opening.format, &mut bytes);
         }
         Change::seal(bytes, place, count)
     }

@@ -5,12 +5,13 @@ pub(crate) mod chain;
 mod chars;
 pub(crate) mod graph;
 mod hashes;
+mod index;
 mod naming;
 mod outlook;
 pub(crate) mod strokes;
 mod walk;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
@@ -21,6 +22,7 @@ pub use backlog::Backlog;
 use chain::Chain;
 use graph::{Graph, Lvs, Segment, last_where};
 pub(crate) use hashes::Hashes;
+pub(crate) use index::TargetUses;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
 
@@ -36,6 +38,9 @@ pub(crate) struct Run {
     pub opening: Box<Opening>,
     /// The first holds the opening. There are more only if the run forked.
     pub chains: SmallVec<[ChainIx; 2]>,
+    pub closed_ms: Option<u64>,
+    /// The targets in this run that reverts have named.
+    pub targets: Vec<u32>,
 }
 
 /// For each chain with operations outside some version, the first of those.
@@ -57,12 +62,23 @@ pub(crate) struct History {
     pub hashes: Hashes,
     pub targets: Vec<Target>,
     target_index: HashTable<u32>,
+    /// By target. Those past the end have none.
+    uses: Vec<TargetUses>,
+    /// Pairs of an operation and one that needs it.
+    needed: BTreeSet<(Op, Op)>,
+    /// The reviewers' choices, by the run whose edits they name.
+    choices: FxHashMap<RunIx, Vec<Op>>,
+    /// The operations that settled each place.
+    settlements: BTreeMap<String, SmallVec<[Op; 1]>>,
+    /// The winning write of each attribute: its Lamport time and run, and its place in the log.
+    pub latest_attributes: BTreeMap<String, ((u32, RunId), u32)>,
     /// Every attribute write, as a name and a value.
     pub attributes: Vec<(String, String)>,
     /// The changes that carry a key, in order.
     pub keys: Vec<(Lv, Key)>,
     key_index: FxHashMap<[u8; 12], u32>,
-    /// The few changes whose bytes do not follow from their operations, because they name places in a forked run.
+    /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
+    /// parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, Box<[u8]>>,
 }
 
@@ -99,20 +115,19 @@ impl History {
         let by_time = (opening.signature.time_ms, id);
         match opening.role {
             Role::Import | Role::Edits => _ = self.edit_runs.insert(by_time),
-            Role::Revert | Role::Undo(_) => _ = self.revert_runs.insert(by_time),
+            Role::Revert | Role::Undo(_) | Role::Settle => _ = self.revert_runs.insert(by_time),
             Role::Attributes => {}
         }
         self.created |= opening.role == Role::Import;
-        self.runs.push_snug(Run { id, opening, chains: SmallVec::new() });
+        self.runs.push_snug(Run { id, opening, chains: SmallVec::new(), closed_ms: None, targets: Vec::new() });
     }
 
     /// Adds an empty chain that follows `prev`, or that opens its run.
     pub fn add_chain(&mut self, run: RunIx, prev: Option<Op>, first_char: u32) {
         let (index, first_seq) = (self.chains.len() as ChainIx, prev.map_or(0, |prev| prev.seq + 1));
-        let mut chain = Chain::new(run, self.run(run), prev.map(|prev| prev.chain), (first_seq, first_char));
+        let chain = Chain::new(run, self.run(run), prev.map(|prev| prev.chain), (first_seq, first_char));
         if let Some(prev) = prev {
-            let parent = &mut self.chains[prev.chain as usize];
-            (chain.standings.whole, parent.forked) = (parent.standings.whole, true);
+            self.chains[prev.chain as usize].forked = true;
         } else {
             self.run_index.insert(chain.name, index);
         }
@@ -146,6 +161,12 @@ impl History {
             entry.expect("every target is in the index").remove();
         }
         self.attributes.truncate(attributes);
+    }
+
+    /// Adds to the log of attribute writes, and returns the entry's index.
+    pub fn log(&mut self, name: &str, value: &str) -> u32 {
+        self.attributes.push((name.to_owned(), value.to_owned()));
+        self.attributes.len() as u32 - 1
     }
 
     pub fn add_key(&mut self, change: Lv, key: Key) {
@@ -292,6 +313,17 @@ impl History {
         }
         heads.sort_unstable();
         Ok(heads)
+    }
+
+    /// Panics unless the chains, the graph and the counts agree.
+    pub fn assert_invariants(&self) {
+        assert_eq!(self.chains.iter().map(|chain| chain.text.len()).sum::<usize>(), self.chars);
+        assert_eq!(self.chains.iter().map(|chain| chain.next_seq - chain.first_seq).sum::<u32>(), self.graph.len);
+        assert!(self.graph.heads.is_sorted() && self.keys.is_sorted_by_key(|(lv, _)| *lv));
+        for (index, segment) in self.graph.segments.iter().enumerate() {
+            assert_eq!(self.lv(Op { chain: segment.chain, seq: segment.seq }), segment.lv);
+            assert!(self.graph.segment_parents(index).iter().all(|&parent| parent < segment.lv));
+        }
     }
 
     pub fn operations_beyond(&self, cuts: &[Op]) -> u32 {

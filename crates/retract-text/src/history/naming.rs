@@ -10,11 +10,13 @@ use std::cmp::Ordering;
 use smallvec::SmallVec;
 
 use super::{Cuts, History, cut_of};
-use crate::Error;
-use crate::change::{Ref, RefSpan, WireEffect, WireOp};
-use crate::local::{ChainIx, Effect, Lv, Op, Operation, Ops, Origins, RunIx, Slot, Slots, Span, Target};
+use crate::change::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
+use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, Origins, RunIx, Slot, Slots, Span, Target};
+use crate::{Error, RunId};
 
 const DANGLING: Error = Error::Malformed("a change names something that its ancestors do not hold");
+
+const MISPLACED: Error = Error::Malformed("an operation has an effect that does not fit it");
 
 /// Where a change stands in its run while its operations are read or written.
 #[derive(Clone, Copy, Debug)]
@@ -59,14 +61,14 @@ impl Path {
         if OF_OPS { self.prev.map_or(0, |prev| prev.seq + 1) } else { self.first_char }
     }
 
-    /// Which of those that hold number `n` of its run `chain` is, while the chains are cut at the change's parents.
-    fn rank<const OF_OPS: bool>(&self, history: &History, chain: ChainIx, n: u32) -> u32 {
+    /// Which of those that hold number `n` of its run `chain` is. `cuts` are those of the change's parents.
+    fn rank<const OF_OPS: bool>(&self, history: &History, cuts: &[Op], chain: ChainIx, n: u32) -> u32 {
         let run = history.chain(chain).run;
         let own = self.holder::<OF_OPS>(history, run, n);
         if own == Some(chain) {
             return 0;
         }
-        let rivals = history.rivals::<OF_OPS>(run, n, own, |chain| history.chain(chain).standings.cut);
+        let rivals = history.rivals::<OF_OPS>(run, n, own, |chain| cut_of(cuts, chain));
         let place = rivals.iter().position(|&rival| rival == chain).expect("a writer names only what it holds");
         place as u32 + u32::from(own.is_some())
     }
@@ -123,19 +125,21 @@ impl History {
 pub(crate) struct Namer<'a> {
     history: &'a History,
     run: RunIx,
-    /// Set while a change is written, when the chains are cut at its parents. A held change is known to be regular.
+    /// Set while a change is written. A held change is known to be regular.
     path: Option<&'a Path>,
+    /// What lies beyond its parents.
+    cuts: &'a [Op],
     /// A name needed a rank, or a span crossed chains.
     pub irregular: bool,
 }
 
 impl<'a> Namer<'a> {
     pub fn regular(history: &'a History, run: RunIx) -> Self {
-        Self { history, run, path: None, irregular: false }
+        Self { history, run, path: None, cuts: &[], irregular: false }
     }
 
-    pub fn writing(history: &'a History, path: &'a Path) -> Self {
-        Self { history, run: path.run, path: Some(path), irregular: false }
+    pub fn writing(history: &'a History, path: &'a Path, cuts: &'a [Op]) -> Self {
+        Self { history, run: path.run, path: Some(path), cuts, irregular: false }
     }
 
     #[inline(always)]
@@ -143,7 +147,7 @@ impl<'a> Namer<'a> {
         let history = self.history;
         let held = history.chain(chain);
         let contested = |path: &&Path| held.forked || (held.run == self.run && chain != path.chain);
-        let rank = self.path.filter(contested).map_or(0, |path| path.rank::<OF_OPS>(history, chain, n));
+        let rank = self.path.filter(contested).map_or(0, |path| path.rank::<OF_OPS>(history, self.cuts, chain, n));
         self.irregular |= rank > 0;
         Ref { run: (held.run != self.run).then_some(held.name), n, rank }
     }
@@ -174,11 +178,14 @@ impl<'a> Namer<'a> {
     where
         'a: 'b,
     {
-        let Origins { left, right, replaces } = op.origins;
+        let Origins { left, right, replaces, lean } = op.origins;
         let left = left.map(|slot| self.name::<false>(slot.chain, slot.n));
         let right = right.map(|slot| self.name::<false>(slot.chain, slot.n));
         let mut wire =
             WireOp { text: &op.text, left, right, replaces, continues: op.continues, effects: SmallVec::new() };
+        if lean > 0 {
+            wire.effects.push(WireEffect::Number(Link::Lean, lean.into()));
+        }
         let mut rest = &op.effects[..];
         while !rest.is_empty() {
             let (effect, taken) = self.effect(rest);
@@ -202,20 +209,36 @@ impl<'a> Namer<'a> {
             Effect::Keep(slots) => (slots, WireEffect::Keep),
             Effect::Inherit(op) => return (WireEffect::Inherit(self.op(op)), 1),
             Effect::Excuse(op) => return (WireEffect::Excuse(self.op(op)), 1),
-            Effect::Level { target, level } => return (self.level(&self.history.targets[target as usize], level), 1),
+            Effect::Level { target, level } => return (self.level(target, level), 1),
             Effect::Attribute(index) => {
                 let (name, value) = &self.history.attributes[index as usize];
                 return (WireEffect::Attribute(name, value), 1);
             }
+            Effect::Settles(index) => {
+                let (place, action) = &self.history.attributes[index as usize];
+                return (WireEffect::Settles(place, action), 1);
+            }
+            Effect::Op(link, op) => return (WireEffect::Op(link, self.op(op)), 1),
+            Effect::Slot(link, slot) => return (WireEffect::Slot(link, self.name::<false>(slot.chain, slot.n)), 1),
+            Effect::Target(link, target) => return (WireEffect::Target(link, self.target(target)), 1),
+            Effect::Number(link, number) => return (WireEffect::Number(link, number), 1),
             close => return (WireEffect::Close(close.closing_time().expect("operations carry no `Right`")), 1),
         };
         let (span, taken) = self.span(slots, alike);
         (wrap(span), taken)
     }
 
-    fn level(&mut self, target: &Target, level: u32) -> WireEffect<'a> {
+    fn level(&mut self, target: u32, level: u32) -> WireEffect<'a> {
+        match self.target(target) {
+            WireTarget::Run(run) => WireEffect::RunLevel(run, level),
+            WireTarget::Edits(spans) => WireEffect::EditsLevel(spans, self.history.targets[target as usize].own, level),
+        }
+    }
+
+    fn target(&mut self, target: u32) -> WireTarget {
+        let target = &self.history.targets[target as usize];
         if target.edits.is_empty() {
-            return WireEffect::RunLevel(self.history.run(target.run).id, level);
+            return WireTarget::Run(self.history.run(target.run).id);
         }
         let (mut spans, mut rest) = (Vec::new(), &target.edits[..]);
         while let [first, after @ ..] = rest {
@@ -223,7 +246,7 @@ impl<'a> Namer<'a> {
             spans.push(span);
             rest = &rest[taken..];
         }
-        WireEffect::EditsLevel(spans, target.own, level)
+        WireTarget::Edits(spans)
     }
 }
 
@@ -301,7 +324,8 @@ impl<'a> Resolver<'a> {
     /// Resolves the change's next operation.
     #[inline(always)]
     pub fn operation<'b>(&mut self, wire: &WireOp<'b>) -> Result<Operation<'b>, Error> {
-        let origins = Origins { left: self.slot(wire.left)?, right: self.slot(wire.right)?, replaces: wire.replaces };
+        let (left, right) = (self.slot(wire.left)?, self.slot(wire.right)?);
+        let origins = Origins { left, right, replaces: wire.replaces, lean: 0 };
         let mut op = Operation { text: wire.text.into(), origins, continues: wire.continues, effects: SmallVec::new() };
         for (index, effect) in wire.effects.iter().enumerate() {
             match effect {
@@ -311,22 +335,62 @@ impl<'a> Resolver<'a> {
                 WireEffect::Inherit(name) => op.effects.push(Effect::Inherit(self.op(*name)?)),
                 WireEffect::Excuse(_) => {}
                 WireEffect::RunLevel(run, level) => {
-                    let run = self.history.find_run(*run).ok().filter(|_| !self.edits_text).ok_or(DANGLING)?;
-                    let target = self.history.intern(Target { run, edits: SmallVec::new(), own: false });
-                    op.effects.push(Effect::Level { target, level: *level });
+                    op.effects.push(Effect::Level { target: self.run_target(*run)?, level: *level });
                 }
                 WireEffect::EditsLevel(spans, own, level) => {
                     op.effects.push(Effect::Level { target: self.edits_target(spans, *own)?, level: *level });
                 }
-                WireEffect::Attribute(name, value) => {
-                    op.effects.push(Effect::Attribute(self.history.attributes.len() as u32));
-                    self.history.attributes.push((name.to_string(), value.to_string()));
+                WireEffect::Attribute(name, value) => op.effects.push(Effect::Attribute(self.history.log(name, value))),
+                WireEffect::Settles(place, action) => op.effects.push(Effect::Settles(self.history.log(place, action))),
+                WireEffect::Number(Link::Lean, lean @ 1..=0xffff) if index == 0 && !wire.text.is_empty() => {
+                    op.origins.lean = *lean as u16;
+                }
+                WireEffect::Unknown { shows: true } => return Err(Error::NeedsUpgrade),
+                WireEffect::Unknown { shows: false } => self.irregular = true,
+                linked @ (WireEffect::Op(..)
+                | WireEffect::Slot(..)
+                | WireEffect::Target(..)
+                | WireEffect::Number(..)) => {
+                    op.effects.push(self.link(linked, wire)?);
                 }
                 WireEffect::Close(time_ms) => op.effects.push(Effect::close(*time_ms)),
             }
         }
         self.path.advance(wire.text);
         Ok(op)
+    }
+
+    /// Refuses what could make a standing depend on itself, or a soft space of another character.
+    fn link(&mut self, effect: &WireEffect, of: &WireOp) -> Result<Effect, Error> {
+        let is_choice = || of.effects.iter().any(|other| matches!(other, WireEffect::Target(Link::Original, _)));
+        Ok(match *effect {
+            WireEffect::Op(Link::Needs, _) if !self.edits_text => return Err(MISPLACED),
+            WireEffect::Op(Link::Release, _)
+            | WireEffect::Target(Link::Withdraw | Link::Restates | Link::Spares, _)
+                if !self.edits_text && is_choice() =>
+            {
+                return Err(MISPLACED);
+            }
+            WireEffect::Op(link, name) => Effect::Op(link, self.op(name)?),
+            WireEffect::Slot(link, name) => Effect::Slot(link, Slot { chain: self.chain::<false>(name)?, n: name.n }),
+            WireEffect::Target(Link::While, WireTarget::Run(run)) => Effect::Target(Link::While, self.run_target(run)?),
+            WireEffect::Target(link, WireTarget::Edits(ref spans)) => {
+                Effect::Target(link, self.edits_target(spans, matches!(link, Link::Withdraw | Link::Restates))?)
+            }
+            WireEffect::Number(Link::Soft, edges @ 1..=3)
+                if (edges & 1 == 0 || of.text.starts_with(' ')) && (edges & 2 == 0 || of.text.ends_with(' ')) =>
+            {
+                Effect::Number(Link::Soft, edges)
+            }
+            WireEffect::Number(Link::Marker, 0) if of.text.len() == 1 => Effect::Number(Link::Marker, 0),
+            WireEffect::Number(link @ (Link::Aside | Link::Adjusted), number) => Effect::Number(link, number),
+            _ => return Err(MISPLACED),
+        })
+    }
+
+    fn run_target(&mut self, run: RunId) -> Result<u32, Error> {
+        let run = self.history.find_run(run).ok().filter(|_| !self.edits_text).ok_or(DANGLING)?;
+        Ok(self.history.intern(Target { run, edits: SmallVec::new(), own: false }))
     }
 
     /// A keep with the excuses that follow it, which hold for its part in each chain.

@@ -2,7 +2,7 @@
 
 use crate::Error;
 use crate::codec::{Reader, Sink, delta, undo_delta};
-use crate::local::{Effect, Op, Slot, Slots};
+use crate::local::{Effect, Link, Op, Payload, Slot, Slots};
 
 /// Stands for a missing origin, since `Option<Slot>` would make every stroke larger.
 pub(crate) const NO_SLOT: Slot = Slot { chain: u32::MAX, n: 0 };
@@ -27,7 +27,7 @@ pub(crate) enum Body {
 }
 
 impl Stroke {
-    /// Whether its first operation belongs to the same burst as the one before.
+    /// That flag of its first operation. The others all have it.
     pub fn continues(&self) -> bool {
         let (Body::Insert { continues, .. } | Body::Erase { continues, .. } | Body::General { continues, .. }) =
             self.body;
@@ -178,6 +178,10 @@ fn pack_effect(effect: Effect, near: &mut Near, out: &mut Vec<u8>) {
         Effect::Level { target, level } => (6, None, &[target, level]),
         Effect::Attribute(index) => (7, None, &[index]),
         Effect::Close { time_ms: [high, low] } => (8, None, &[high, low]),
+        Effect::Settles(index) => (9, None, &[index]),
+        Effect::Op(link, op) => (link as u8, None, &[op.chain, op.seq]),
+        Effect::Slot(link, slot) => (link as u8, Some(slot), &[]),
+        Effect::Target(link, number) | Effect::Number(link, number) => (link as u8, None, &[number]),
     };
     out.byte(kind);
     values.iter().for_each(|&value| out.varint(value.into()));
@@ -202,6 +206,12 @@ fn unpack_effect(from: &mut Reader, near: &mut Near) -> Result<Effect, Error> {
         6 => Effect::Level { target: from.u32()?, level: from.u32()? },
         7 => Effect::Attribute(from.u32()?),
         8 => Effect::Close { time_ms: [from.u32()?, from.u32()?] },
-        _ => return Err(DAMAGED),
+        9 => Effect::Settles(from.u32()?),
+        tag => match Link::from_tag(tag.into()).ok_or(DAMAGED)? {
+            (link, Payload::Op) => Effect::Op(link, Op { chain: from.u32()?, seq: from.u32()? }),
+            (link, Payload::Slot) => Effect::Slot(link, near.read(from)?),
+            (link, Payload::Target) => Effect::Target(link, from.u32()?),
+            (link, Payload::Number) => Effect::Number(link, from.u32()?),
+        },
     })
 }

@@ -4,17 +4,17 @@ use std::cmp::Ordering;
 
 use rustc_hash::FxHashMap;
 
+use crate::ChangeId;
+use crate::checkout::{Standing, View};
 use crate::local::{Op, Ops};
-use crate::state::Standing;
-use crate::{ChangeId, Document};
 
 pub(super) struct Blame<'a> {
-    document: &'a Document,
+    document: View<'a>,
     upholders: FxHashMap<Op, Op>,
 }
 
 impl<'a> Blame<'a> {
-    pub fn new(document: &'a Document) -> Self {
+    pub fn new(document: View<'a>) -> Self {
         Self { document, upholders: FxHashMap::default() }
     }
 
@@ -48,7 +48,7 @@ impl<'a> Blame<'a> {
             document.level(**target) % 2 == 1
                 && (edits.is_empty() || edits.iter().any(|ops| ops.overlap(Ops::from(op)) > 0))
         };
-        let targets = &document.runs[document.history.chain(op.chain).run as usize].targets;
+        let targets = &document.history.run_of(op.chain).targets;
         targets.iter().filter(holds).filter_map(|&target| document.level_writer(target)).collect()
     }
 

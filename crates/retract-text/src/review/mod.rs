@@ -6,10 +6,10 @@ mod redline;
 mod report;
 mod stranded;
 
+use crate::Size;
+use crate::checkout::{Cursor, Form, Mark, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Effect, Op, Ops, Slot, Slots, Target};
-use crate::state::{Cursor, Mark, MarkKind, OpSet, Point, Standing, Stretch};
 use crate::words::is_separator;
-use crate::{Document, Size};
 
 /// Passing this many fragments costs about as much as finding one from scratch.
 const LOOK_AHEAD: usize = 16;
@@ -24,12 +24,12 @@ struct Touched {
 }
 
 impl Touched {
-    fn end(&self, document: &Document) -> Size {
+    fn end(&self, document: &View) -> Size {
         self.at + document.shown_size(&self.stretch)
     }
 }
 
-impl Document {
+impl<'v> View<'v> {
     /// The operations of some targets, without those that their own author withdrew.
     fn scope<'a>(&self, targets: impl Iterator<Item = &'a Target>) -> OpSet {
         self.ops_if(targets, |standing| standing != Standing::Withdrawn)
@@ -37,11 +37,11 @@ impl Document {
 
     fn ops_if<'a>(&self, targets: impl Iterator<Item = &'a Target>, wanted: impl Fn(Standing) -> bool) -> OpSet {
         let all = targets.flat_map(|target| self.history.target_ops(target)).flat_map(|ops| self.standings_of(ops));
-        OpSet::new(&self.history, all.filter(|(standing, _)| wanted(*standing)).map(|(_, ops)| ops))
+        OpSet::new(self.history, all.filter(|(standing, _)| wanted(*standing)).map(|(_, ops)| ops))
     }
 
     /// Some slots, each once, as stretches.
-    fn stretches_of<'a>(&'a self, slots: Vec<Slots>, set: &'a OpSet) -> impl Iterator<Item = Stretch> + 'a {
+    fn stretches_of(self, slots: Vec<Slots>, set: &'v OpSet) -> impl Iterator<Item = Stretch> + 'v {
         Slots::normalize(slots).into_iter().flat_map(move |slots| self.stretches_in(slots, set))
     }
 
@@ -63,7 +63,11 @@ impl Document {
                 let (fragment, stretch) = (self.tree.get(cursor), self.stretch(cursor, slots, scope));
                 let skipped = if stretch.visible { slots.start - fragment.slots.start } else { 0 };
                 let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
-                touched.push(Touched { stretch, deleted, at: before + fragment.measure(skipped) });
+                touched.extend((stretch.form == Form::Text).then_some(Touched {
+                    stretch,
+                    deleted,
+                    at: before + fragment.measure(skipped),
+                }));
                 slots.start = stretch.slots.end;
             }
         }
@@ -89,7 +93,7 @@ impl Document {
         (cursor, self.tree.position(cursor))
     }
 
-    fn offset_of(&self, stretch: &Stretch) -> Size {
+    fn offset_of_stretch(&self, stretch: &Stretch) -> Size {
         self.tree.position_in(stretch.at, stretch.slots.start)
     }
 

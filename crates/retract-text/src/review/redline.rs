@@ -6,9 +6,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Touched;
+use crate::checkout::{MarkKind, OpSet, Standing, View};
 use crate::codec::{Reader, Sink};
 use crate::local::{Op, Ops, RunIx, Slot, Slots, Target};
-use crate::state::{MarkKind, OpSet, Standing};
 use crate::words::{is_letter, is_separator, joined_at};
 use crate::{Document, Error, Head, Passage, RunId, Size};
 
@@ -31,11 +31,12 @@ impl Document {
 
     /// The redline, and also the passages that the run rewrote as they were. Others may have overwritten those too.
     pub fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
-        Ok(self.traced_passages(run)?.into_iter().map(|traced| traced.passage).collect())
+        Ok(self.view().traced_passages(self.find_edit_run(run)?)?.into_iter().map(|traced| traced.passage).collect())
     }
+}
 
-    pub(super) fn traced_passages(&self, run: RunId) -> Result<Vec<Traced>, Error> {
-        let run = self.find_edit_run(run)?;
+impl View<'_> {
+    pub(super) fn traced_passages(&self, run: RunIx) -> Result<Vec<Traced>, Error> {
         let scope = self.scope([Target { run, edits: SmallVec::new(), own: false }].iter());
         let touched = self.touched(&scope);
         let edits: Vec<SmallVec<[Ops; 2]>> = touched.iter().map(|one| self.edits_behind(one, &scope)).collect();
@@ -52,7 +53,7 @@ impl Document {
             if touched.get(index + 1).is_some_and(|next| index < reach || self.bridges(one.end(self), next.at)) {
                 continue;
             }
-            let ops = Ops::normalize(edits[first..=index].iter().flatten().copied());
+            let ops = Ops::normalize(edits[first..=index].iter().flatten().map(|&ops| self.history.whole_edits(ops)));
             passages.extend(self.passage(&touched[first..=index], &ops, &scope));
             first = index + 1;
         }
@@ -94,7 +95,10 @@ impl Document {
         let earlier = |kind, op| !scope.holds(op) && self.acts(kind, op) && self.history.clock(op) <= began;
         let mut texts = [String::new(), String::new(), String::new()];
         let (mut found_slots, mut written_slots) = (Vec::new(), Vec::new());
-        for stretch in self.stretches(first.stretch.start(), true, scope) {
+        for stretch in self
+            .stretches(first.stretch.start(), true, scope)
+            .filter(|one| one.form == crate::checkout::Form::Text || one.visible)
+        {
             let deleted = self.marked_by(&stretch, MarkKind::Delete, scope);
             let found = !stretch.written && (deleted || self.shows_if(stretch.slots.first(), stretch.marks, earlier));
             found_slots.extend(found.then_some(stretch.slots));

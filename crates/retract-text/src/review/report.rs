@@ -2,8 +2,8 @@
 
 use super::blame::Blame;
 use super::{Touched, stranded};
+use crate::checkout::{MarkKind, OpSet, Standing, Stretch, View};
 use crate::local::{Op, Target};
-use crate::state::{MarkKind, OpSet, Standing, Stretch};
 use crate::{Document, Error, Kept, KeptKind, RunId};
 
 struct Entry {
@@ -20,15 +20,18 @@ fn listed_in(entries: &[Entry]) -> OpSet {
 impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Vec<Kept>, Error> {
-        let levels = self.selected_levels(self.find_revert(revert)?);
-        Ok(self.kept(
-            levels.iter().map(|&(target, _)| (&self.history.targets[target as usize], self.level(target) % 2 == 1)),
+        let view = self.view();
+        let levels = view.selected_levels(view.find_revert(revert)?);
+        Ok(view.kept(
+            levels.iter().map(|&(target, _)| (&self.history.targets[target as usize], view.level(target) % 2 == 1)),
         ))
     }
+}
 
+impl View<'_> {
     /// The report for some targets, each of which is taken back or brought back.
     pub(crate) fn kept<'a>(&self, targets: impl Iterator<Item = (&'a Target, bool)> + Clone) -> Vec<Kept> {
-        let (mut entries, mut stranded, mut blame) = (Vec::<Entry>::new(), Vec::new(), Blame::new(self));
+        let (mut entries, mut stranded, mut blame) = (Vec::<Entry>::new(), Vec::new(), Blame::new(*self));
         for reverted in [true, false] {
             let chosen = targets.clone().filter(|target| target.1 == reverted).map(|target| target.0);
             let scope = self.scope(chosen.clone());
@@ -64,7 +67,7 @@ impl Document {
         entries.sort_by_cached_key(|entry| (self.tree.order(entry.stretch.at), entry.stretch.slots.start, entry.kind));
         let (mut report, mut end) = (Vec::<(Kept, Vec<Op>)>::new(), 0);
         for Entry { kind, stretch, by } in entries {
-            let at = self.offset_of(&stretch);
+            let at = self.offset_of_stretch(&stretch);
             if !report.last().is_some_and(|(last, _)| last.kind == kind && end == at.chars) {
                 let id = format!("{}-{}", self.history.run_of(stretch.slots.chain).id, stretch.slots.start);
                 report.push((Kept { id, kind, text: String::new(), at, by: Vec::new() }, Vec::new()));

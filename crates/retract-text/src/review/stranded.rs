@@ -4,9 +4,8 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use super::Touched;
-use crate::Document;
+use crate::checkout::{Mark, MarkKind, OpSet, Point, Standing, Stretch, View};
 use crate::local::{ChainIx, Op, Ops, Slot, Slots};
-use crate::state::{Mark, MarkKind, OpSet, Point, Standing, Stretch};
 use crate::words::{is_letter, is_separator, joined_at};
 
 /// How far a word is followed from a place, in characters.
@@ -16,7 +15,7 @@ const WORD_REACH: usize = 64;
 type Cell<'a> = (Slot, &'a Stretch);
 
 struct Finder<'a> {
-    document: &'a Document,
+    document: &'a View<'a>,
     scope: &'a OpSet,
     reverted: bool,
     /// The Lamport time of the first of the edits.
@@ -37,7 +36,7 @@ enum Age {
 }
 
 /// The visible text of others that lies inside what the edits, or their revert, removed.
-pub(super) fn enclosed(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
+pub(super) fn enclosed(document: &View, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
     let mut finder = Finder::new(document, scope, reverted);
     let removed = |one: &&Touched| !one.stretch.visible && if reverted { one.stretch.written } else { one.deleted };
     let mut pairs = touched.iter().filter(removed).peekable();
@@ -50,7 +49,7 @@ pub(super) fn enclosed(document: &Document, scope: &OpSet, touched: &[Touched], 
 }
 
 /// The visible letters of words that nobody wrote. Here `scope` may hold edits that their own author withdrew.
-pub(super) fn made_up(document: &Document, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
+pub(super) fn made_up(document: &View, scope: &OpSet, touched: &[Touched], reverted: bool) -> Vec<Slots> {
     let mut finder = Finder::new(document, scope, reverted);
     let mut checked = None;
     for (index, one) in touched.iter().enumerate() {
@@ -75,7 +74,7 @@ pub(super) fn made_up(document: &Document, scope: &OpSet, touched: &[Touched], r
 }
 
 impl<'a> Finder<'a> {
-    fn new(document: &'a Document, scope: &'a OpSet, reverted: bool) -> Self {
+    fn new(document: &'a View<'a>, scope: &'a OpSet, reverted: bool) -> Self {
         // An empty opening has no parents, so its time says nothing.
         let is_empty_opening = |ops: &Ops| ops.start == 0 && document.history.chain(ops.chain).chars_before(1) == 0;
         let firsts = scope.ops.iter().map(|ops| Ops { start: ops.start + u32::from(is_empty_opening(ops)), ..*ops });

@@ -2,19 +2,19 @@
 
 use super::*;
 use crate::change::Opening;
-use crate::document::RunState;
+use crate::checkout::{Checkout, Form, Fragment, Mark, MarkKind, Marks, Tree};
 use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
 use crate::history::strokes::{Body, NO_SLOT};
 use crate::history::{Hashes, History};
-use crate::local::{ChainIx, Effect, Lv, Op, Ops, Slot, Slots, Span, Target};
+use crate::local::{ChainIx, Effect, Link, Lv, Op, Ops, Slot, Slots, Span, Target};
 use crate::snug::Snug;
-use crate::state::{Fragment, Mark, MarkKind, Tree, Unsettled};
 use crate::{Key, RunId};
 
 struct Loader<'a> {
     from: Columns<Reader<'a>>,
-    document: Document,
+    format: u8,
+    history: History,
 }
 
 fn require(holds: bool) -> Result<(), Error> {
@@ -34,36 +34,39 @@ fn holds_op(history: &History, op: Op) -> bool {
     op.seq < u32::MAX && holds(history, Ops::from(op))
 }
 
-pub(super) fn document(from: Columns<Reader>) -> Result<Document, Error> {
-    let mut loader = Loader { from, document: Document::new() };
+pub(super) fn document(from: Columns<Reader>, format: u8) -> Result<Document, Error> {
+    let mut loader = Loader { from, format, history: History::default() };
     loader.tables()?;
     let chains = loader.from.tables.count()?;
-    loader.document.history.chains.reserve_loaded(chains);
+    loader.history.chains.reserve_loaded(chains);
     for own in 0..chains {
         loader.chain(own as ChainIx)?;
     }
     loader.graph()?;
     loader.hashes()?;
-    loader.marks()?;
-    loader.fragments()?;
-    require(loader.from.each().iter().all(|column| column.is_empty()))?;
-    derive_state(&mut loader.document)?;
-    Ok(loader.document)
+    let marks = loader.marks()?;
+    let tree = loader.fragments(&marks)?;
+    require(loader.from.each().iter().all(|(_, column)| column.is_empty()))?;
+    let mut history = loader.history;
+    let linked = index(&mut history)?;
+    let present = Checkout::restore(&history, tree, marks, &linked);
+    history.chains.iter_mut().for_each(Chain::rest);
+    Ok(Document { history, present, pool: Default::default() })
 }
 
 impl Loader<'_> {
     fn tables(&mut self) -> Result<(), Error> {
-        let (history, from) = (&mut self.document.history, &mut self.from.tables);
+        let (history, from) = (&mut self.history, &mut self.from.tables);
         let runs = from.count()?;
         history.runs.reserve_loaded(runs);
         for _ in 0..runs {
-            history.add_run(RunId(u64::from_be_bytes(self.from.hashes.array()?)), Box::new(Opening::read(from)?));
+            let format = if self.format == 1 { 1 } else { from.byte()? };
+            require((1..=crate::change::FORMAT).contains(&format))?;
+            history
+                .add_run(RunId(u64::from_be_bytes(self.from.hashes.array()?)), Box::new(Opening::read(from, format)?));
         }
-        self.document.runs.reserve_loaded(runs);
-        self.document.runs.resize_with(runs, RunState::default);
         let targets = from.count()?;
         history.reserve_targets(targets);
-        self.document.levels.reserve_loaded(targets);
         for index in 0..targets {
             let (run, own) = (from.u32()?, from.byte()? != 0);
             let edits =
@@ -79,7 +82,7 @@ impl Loader<'_> {
     }
 
     fn chain(&mut self, own: ChainIx) -> Result<(), Error> {
-        let (history, from) = (&mut self.document.history, &mut self.from.tables);
+        let (history, from) = (&mut self.history, &mut self.from.tables);
         let (run, seq) = (undo_delta(from.u32()?, own), from.u32()?);
         let prev = if seq > 0 { Some(Op { chain: from.u32()?, seq: seq - 1 }) } else { None };
         let opens = history.runs.get(run as usize).ok_or(DAMAGED)?.chains.is_empty();
@@ -95,7 +98,7 @@ impl Loader<'_> {
     }
 
     fn graph(&mut self) -> Result<(), Error> {
-        let (History { chains, graph, .. }, from) = (&mut self.document.history, &mut self.from.segments);
+        let (History { chains, graph, .. }, from) = (&mut self.history, &mut self.from.segments);
         let mut next_seqs: Vec<u32> = chains.iter().map(|chain| chain.first_seq).collect();
         let (mut chain, count) = (0, from.count()?);
         graph.segments.reserve_loaded(count);
@@ -118,7 +121,7 @@ impl Loader<'_> {
     }
 
     fn hashes(&mut self) -> Result<(), Error> {
-        let (history, Columns { tables, hashes, .. }) = (&mut self.document.history, &mut self.from);
+        let (history, Columns { tables, hashes, .. }) = (&mut self.history, &mut self.from);
         let operations = history.graph.len;
         let mut places = || {
             let mut last: Lv = 0;
@@ -143,10 +146,10 @@ impl Loader<'_> {
         Ok(())
     }
 
-    fn marks(&mut self) -> Result<(), Error> {
+    fn marks(&mut self) -> Result<Marks, Error> {
         let (count, from) = (self.from.tables.u32()?, &mut self.from.mark_kinds);
         require(count as usize <= from.len())?;
-        let (all, mut chain, mut base) = (&mut self.document.marks, 0, 0);
+        let (mut all, mut chain, mut base) = (Marks::default(), 0, 0);
         all.reserve(count as usize);
         for index in 0..count {
             let flags = from.byte()?;
@@ -158,23 +161,26 @@ impl Loader<'_> {
             base = undo_delta(self.from.mark_bases.u32()?, base);
             all.push(Mark { kind, step: (flags >> 2 & 3).min(2) as i8 - 1, chain, base, next });
         }
-        Ok(())
+        Ok(all)
     }
 
-    fn fragments(&mut self) -> Result<(), Error> {
-        let (Document { history, marks, tree, .. }, from) = (&mut self.document, &mut self.from);
+    fn fragments(&mut self, marks: &Marks) -> Result<Tree, Error> {
+        // Format 1 has only text.
+        let (history, from, flag_bits) =
+            (&self.history, &mut self.from, if self.format == 1 { 3 } else { Fragment::FLAG_BITS });
         let count = from.tables.u32()? as usize;
         require(count <= from.fragment_lengths.len())?;
         let (mut fragments, mut chain, mut last_marks) = (Vec::with_capacity(count), 0, 0);
         let mut near = vec![0; history.chains.len()];
         for _ in 0..count {
             let packed = from.fragment_chains.varint()?;
-            chain = undo_delta((packed >> (Fragment::FLAG_BITS + 1)) as u32, chain);
+            chain = undo_delta((packed >> (flag_bits + 1)) as u32, chain);
             let near = near.get_mut(chain as usize).ok_or(DAMAGED)?;
             let slots: Slots =
                 span(chain, undo_delta(from.fragment_starts.u32()?, *near), from.fragment_lengths.u32()?)?;
             *near = slots.end;
-            let mut fragment = Fragment { slots, meta: packed as u32 >> 1 & ((1 << Fragment::FLAG_BITS) - 1) };
+            let mut fragment = Fragment { slots, meta: packed as u32 >> 1 & ((1 << flag_bits) - 1) };
+            require(fragment.form() == Form::Text || slots.len() == 1)?;
             if packed & 1 != 0 {
                 last_marks = undo_delta(from.fragment_marks.u32()?, last_marks);
                 require(last_marks as usize <= marks.all().len())?;
@@ -192,9 +198,7 @@ impl Loader<'_> {
             start: chain.first_char,
             end: chain.next_char(),
         };
-        *tree = Tree::from_fragments(&fragments, &history.chains.iter().enumerate().map(all).collect::<Vec<_>>())
-            .ok_or(DAMAGED)?;
-        Ok(())
+        Tree::from_fragments(&fragments, &history.chains.iter().enumerate().map(all).collect::<Vec<_>>()).ok_or(DAMAGED)
     }
 }
 
@@ -212,7 +216,13 @@ fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Err
                 let marks = |effect: &&Effect| {
                     matches!(
                         effect,
-                        Effect::Delete(_) | Effect::Cover(_) | Effect::Keep(_) | Effect::Excuse(_) | Effect::Right(_)
+                        Effect::Delete(_)
+                            | Effect::Cover(_)
+                            | Effect::Keep(_)
+                            | Effect::Excuse(_)
+                            | Effect::Right(_)
+                            | Effect::Number(..)
+                            | Effect::Op(Link::Judges, _)
                     )
                 };
                 let others = effects[start as usize..end as usize].iter().filter(|effect| !marks(effect));
@@ -229,51 +239,37 @@ fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Err
     });
     sound &= effects.iter().all(|effect| match *effect {
         Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => holds(history, slots),
-        Effect::Right(slot) => origin(slot),
-        Effect::Inherit(op) | Effect::Excuse(op) => holds_op(history, op),
-        Effect::Level { target, .. } => (target as usize) < history.targets.len(),
-        Effect::Attribute(index) => (index as usize) < history.attributes.len(),
-        Effect::Close { .. } => true,
+        Effect::Right(slot) | Effect::Slot(_, slot) => origin(slot),
+        Effect::Inherit(op) | Effect::Excuse(op) | Effect::Op(_, op) => holds_op(history, op),
+        Effect::Level { target, .. } | Effect::Target(_, target) => (target as usize) < history.targets.len(),
+        Effect::Attribute(index) | Effect::Settles(index) => (index as usize) < history.attributes.len(),
+        Effect::Close { .. } | Effect::Number(..) => true,
     });
     require(sound).map(|()| tracked)
 }
 
-/// Works out levels, attributes, closes and heirs again. Which slots show is stored, so none is looked at.
+/// Checks every chain and fills the history's tables. Gives the operations that a checkout has to look at again.
 ///
-/// Each chain is unpacked in turn and put to rest again, so effects that reach into other chains wait for the end.
-fn derive_state(document: &mut Document) -> Result<(), Error> {
-    let history = &document.history;
+/// Each chain is unpacked in turn, and put to rest again unless it has some of those.
+fn index(history: &mut History) -> Result<Vec<Op>, Error> {
     require(history.runs.iter().all(|run| !run.chains.is_empty()))?;
     require(history.targets.iter().flat_map(|target| &target.edits).all(|&ops| holds(history, ops)))?;
-    let (mut waiting, mut closes, mut unsettled) = (Vec::new(), Vec::new(), Unsettled::new());
+    let (mut linked, mut closes) = (Vec::new(), Vec::new());
     for own in 0..history.chains.len() as ChainIx {
-        let waited = waiting.len();
-        for (op, effect) in check_chain(&document.history, own)? {
-            let is_own =
-                |target: u32| matches!(document.history.targets[target as usize].edits[..], [ops] if ops.chain == own);
+        let known = linked.len();
+        for (op, effect) in check_chain(history, own)? {
             match effect {
                 Effect::Close { .. } => closes.push((op, effect)),
-                Effect::Inherit(_) => waiting.push((op, effect)),
-                Effect::Level { target, .. } if !is_own(target) => waiting.push((op, effect)),
-                _ => document.note_effect(op, effect, &mut unsettled),
+                _ => history.index(op, effect),
             }
+            let is_linked = effect.binds() || matches!(effect, Effect::Inherit(_) | Effect::Slot(..));
+            linked.extend((is_linked && linked.last() != Some(&op)).then_some(op));
         }
-        unsettled.clear();
-        if waiting.len() == waited {
-            document.history.chains[own as usize].rest();
+        if linked.len() == known {
+            history.chains[own as usize].rest();
         }
     }
-    let mut heirs = Unsettled::new();
-    for (op, effect) in waiting {
-        document.note_effect(
-            op,
-            effect,
-            if matches!(effect, Effect::Inherit(_)) { &mut heirs } else { &mut unsettled },
-        );
-    }
-    document.affected(&heirs);
-    // A close puts its chain to rest, so it comes last.
-    closes.into_iter().for_each(|(op, close)| document.note_effect(op, close, &mut unsettled));
-    document.history.chains.iter_mut().for_each(Chain::rest);
-    Ok(())
+    // A close may hash a block, which takes every chain in it.
+    closes.into_iter().for_each(|(op, close)| history.index(op, close));
+    Ok(linked)
 }

@@ -10,7 +10,7 @@ use crate::codec::{Reader, Sink, delta, undo_delta};
 use crate::{Document, Error};
 
 const MAGIC: [u8; 4] = *b"RTXT";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const COMPRESSION_LEVEL: i32 = 3;
 const MOST_COLUMN_BYTES: u64 = 1 << 30;
 
@@ -35,19 +35,20 @@ struct Columns<T> {
 }
 
 impl<T> Columns<T> {
-    fn each(&mut self) -> [&mut T; 11] {
+    /// With their names, in the order of format 1, which has none.
+    fn each(&mut self) -> [(&'static str, &mut T); 11] {
         [
-            &mut self.tables,
-            &mut self.hashes,
-            &mut self.text,
-            &mut self.strokes,
-            &mut self.segments,
-            &mut self.mark_kinds,
-            &mut self.mark_bases,
-            &mut self.fragment_chains,
-            &mut self.fragment_starts,
-            &mut self.fragment_lengths,
-            &mut self.fragment_marks,
+            ("tables", &mut self.tables),
+            ("hashes", &mut self.hashes),
+            ("text", &mut self.text),
+            ("strokes", &mut self.strokes),
+            ("segments", &mut self.segments),
+            ("mark kinds", &mut self.mark_kinds),
+            ("mark bases", &mut self.mark_bases),
+            ("fragment chains", &mut self.fragment_chains),
+            ("fragment starts", &mut self.fragment_starts),
+            ("fragment lengths", &mut self.fragment_lengths),
+            ("fragment marks", &mut self.fragment_marks),
         ]
     }
 }
@@ -58,7 +59,8 @@ impl Document {
         let mut out = [&MAGIC[..], &[FORMAT]].concat();
         let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
         compressor.include_checksum(true).expect("zstd has checksums");
-        for column in save::columns(self).each() {
+        for (name, column) in save::columns(self).each() {
+            out.bytes(name.as_bytes());
             out.varint(column.len() as u64);
             out.bytes(&compressor.compress(column).expect("compressing in memory cannot fail"));
         }
@@ -67,15 +69,19 @@ impl Document {
 
     pub fn load(bytes: &[u8]) -> Result<Self, Error> {
         let mut reader = Reader::new(bytes);
-        if reader.array() != Ok(MAGIC) {
-            return Err(DAMAGED);
-        }
-        if reader.byte()? != FORMAT {
-            return Err(Error::Malformed("a snapshot is in a format that this release does not know"));
-        }
+        let format = match (reader.array(), reader.byte()) {
+            (Ok(MAGIC), Ok(format @ 1..=FORMAT)) => format,
+            (Ok(MAGIC), Ok(1..)) => return Err(Error::NeedsUpgrade),
+            _ => return Err(DAMAGED),
+        };
         let (mut columns, mut context) = (Columns::<Vec<u8>>::default(), zstd::zstd_safe::DCtx::create());
-        for column in columns.each() {
+        let mut unread: Vec<_> = columns.each().into();
+        while !reader.is_empty() {
+            let name = if format == 1 { unread.first().ok_or(DAMAGED)?.0 } else { reader.text()? };
             let (len, frame) = (reader.varint()?.min(MOST_COLUMN_BYTES), reader.bytes()?);
+            // A column that is unknown here holds only what follows from the others. Anything else needs a new format.
+            let Some(index) = unread.iter().position(|(known, _)| *known == name) else { continue };
+            let (_, column) = unread.remove(index);
             // Memory is taken as the bytes really come, whatever length is claimed.
             column.reserve_exact((len as usize).min(64 * frame.len()) + 1);
             let decoder = zstd::stream::read::Decoder::with_context(frame, &mut context);
@@ -83,8 +89,15 @@ impl Document {
                 return Err(DAMAGED);
             }
         }
+        if !unread.is_empty() {
+            return Err(DAMAGED);
+        }
         let mut readers = Columns::<Reader>::default();
-        readers.each().into_iter().zip(columns.each()).for_each(|(reader, column)| *reader = Reader::new(column));
-        if reader.is_empty() { load::document(readers) } else { Err(DAMAGED) }
+        readers
+            .each()
+            .into_iter()
+            .zip(columns.each())
+            .for_each(|((_, reader), (_, column))| *reader = Reader::new(column));
+        load::document(readers, format)
     }
 }

@@ -1,9 +1,9 @@
 //! Writes the columns of a snapshot.
 
 use super::*;
+use crate::checkout::Fragment;
 use crate::history::chain::Chain;
 use crate::local::ChainIx;
-use crate::state::Fragment;
 
 pub(super) fn columns(document: &Document) -> Columns<Vec<u8>> {
     let mut out = Columns::default();
@@ -24,6 +24,7 @@ impl Columns<Vec<u8>> {
         out.varint(history.runs.len() as u64);
         for run in &history.runs {
             self.hashes.raw(&run.id.0.to_be_bytes());
+            out.byte(run.opening.format);
             run.opening.write(out);
         }
         out.varint(history.targets.len() as u64);
@@ -69,7 +70,7 @@ impl Columns<Vec<u8>> {
     fn hashes(&mut self, document: &Document) {
         let (history, Columns { tables, hashes, .. }) = (&document.history, self);
         // New changes will name the heads and the ends of open runs, and should not have to hash a block for that.
-        let open_ends = history.chains.iter().filter(|chain| document.runs[chain.run as usize].closed_ms.is_none());
+        let open_ends = history.chains.iter().filter(|chain| history.run(chain.run).closed_ms.is_none());
         let mut changes: Vec<u32> = open_ends.filter_map(|chain| Some(chain.tip?.lv)).collect();
         changes.extend(history.hashes.all_pinned().chain(history.graph.heads.iter().copied()));
         changes.sort_unstable();
@@ -94,8 +95,8 @@ impl Columns<Vec<u8>> {
 
     fn marks(&mut self, document: &Document) {
         let (mut last_chain, mut last_base) = (0, 0);
-        self.tables.varint(document.marks.all().len() as u64);
-        for (index, mark) in document.marks.all().enumerate() {
+        self.tables.varint(document.present.marks.all().len() as u64);
+        for (index, mark) in document.present.marks.all().enumerate() {
             let (moved, linked) = (mark.chain != last_chain, mark.next != 0);
             let out = &mut self.mark_kinds;
             out.byte(mark.kind as u8 | ((mark.step + 1) as u8) << 2 | u8::from(moved) << 4 | u8::from(linked) << 5);
@@ -113,8 +114,8 @@ impl Columns<Vec<u8>> {
         let (mut last_chain, mut last_marks) = (0, 0);
         // Where the last fragment of each chain ended. The next usually starts near there.
         let mut near = vec![0; document.history.chains.len()];
-        self.tables.varint(document.tree.fragments().count() as u64);
-        for fragment in document.tree.fragments() {
+        self.tables.varint(document.present.tree.fragments().count() as u64);
+        for fragment in document.present.tree.fragments() {
             let (slots, marked) = (fragment.slots, fragment.marks() != 0);
             let flags = u64::from(fragment.flags()) << 1 | u64::from(marked);
             let chain = delta(slots.chain, std::mem::replace(&mut last_chain, slots.chain));

@@ -129,7 +129,7 @@ fn play(file: &str) -> usize {
 
 #[test]
 fn the_specified_cases_pass() {
-    assert_eq!(play(include_str!("../../../../tests/cases.toml")), 51);
+    assert_eq!(play(include_str!("../../../../tests/semantics/cases.toml")), 51);
 }
 
 #[test]

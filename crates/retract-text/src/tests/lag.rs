@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use super::replica::created;
+use super::replica::{created, typed};
 use super::{STEPS, steps};
 use crate::{Branch, ChangeId, Document, Edit, RunId, Splice, Unit, Version};
 
@@ -37,7 +37,7 @@ fn the_remembered_outlook_gives_the_same_changes_as_the_whole_walk() {
                 [Splice { at: rng.usize(..=len), delete: 0, insert: "ab" }, Splice { at: 0, delete: 1, insert: "" }];
             let splices = &splices[..rng.usize(1..=2)];
             let mut forgetful = document.clone();
-            forgetful.runs.iter_mut().for_each(|state| state.outlook = None);
+            forgetful.pool.outlooks.clear();
             let written = document.splices(run, Some(base), splices);
             assert_eq!(written.change, forgetful.splices(run, Some(base), splices).change, "seed {seed}");
             assert_eq!(document.text(), forgetful.text(), "seed {seed}");
@@ -51,9 +51,8 @@ fn finding_a_writers_base_costs_the_same_however_far_behind_it_is() {
     let [near, far] = [100, 1_000].map(|lag| {
         let mut total = 0;
         type_behind(1, lag, 3_000, |document, run, base| {
-            let writing = document.trail.copy.as_deref().unwrap_or(document);
-            let history = &writing.history;
-            let earlier = writing.runs[history.find_run(run).unwrap() as usize].outlook.clone();
+            let history = &document.history;
+            let earlier = document.pool.outlooks.get(&history.find_run(run).unwrap()).cloned();
             let (heads, before) = (history.find_version(base).unwrap(), STEPS.get());
             let cuts = history.cuts_after(&heads, earlier);
             total += STEPS.get() - before;
@@ -100,7 +99,7 @@ fn a_branch_drafts_the_documents_own_changes_at_a_cost_that_does_not_grow() {
         let splices = [(); 2].map(|()| Splice { at: rng.usize(..3_900), delete: rng.usize(..3), insert: "ab" });
         let splices = &splices[..rng.usize(1..=2)];
         let expected = document.clone().splices(run, Some(&base), splices).change;
-        let edit = Edit { run, base: Some(&base), splices, unit: Unit::Scalar, key: None };
+        let edit = Edit { run, base: Some(&base), steps: &typed(splices), unit: Unit::Scalar, key: None };
         costs.push(steps(|| assert_eq!(branch.draft(&document, &edit).unwrap().change, expected)));
         let change = expected.unwrap();
         document.receive(&change).unwrap();

@@ -1,10 +1,12 @@
 //! The replicated rule as a slow, obvious program: an explicit tree of characters, worked out from the bytes of the
 //! changes alone. It shares only the decoder with the engine.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::change::{Header, Place, Ref, RefSpan, WireEffect, WireOp};
+use crate::change::{Header, Place, Ref, RefSpan, WireEffect, WireOp, WireTarget};
 use crate::codec::Reader;
+use crate::local::Link;
 use crate::{Change, ChangeId, Hash, RunId};
 
 /// A character or an operation, which knows the one before it in its run.
@@ -19,6 +21,11 @@ struct Character {
     value: char,
     writer: usize,
     replaces: bool,
+    lean: u32,
+    soft: bool,
+    marker: bool,
+    /// In format 2, the text of the operation that it starts.
+    text: String,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +41,21 @@ struct Effects {
     inherits: Vec<usize>,
     /// A character, and an operation that may not hide it.
     keeps: BTreeSet<(usize, usize)>,
+    withdraws: BTreeSet<usize>,
+    /// Its withdrawals outlast a revert of it.
+    restates: bool,
+    needs: Vec<usize>,
+    whiles: Vec<Target>,
+    spares: BTreeSet<usize>,
+    original: BTreeSet<usize>,
+    levels: Vec<(Target, u32)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    InEffect,
+    Reverted,
+    Withdrawn,
 }
 
 struct Held {
@@ -58,6 +80,7 @@ pub struct Oracle {
     /// The left and the right children of each character, and of the root.
     children: BTreeMap<(Option<usize>, bool), Vec<usize>>,
     levels: BTreeMap<Target, u32>,
+    standings: RefCell<BTreeMap<usize, Standing>>,
 }
 
 impl Oracle {
@@ -87,7 +110,10 @@ impl Oracle {
         held.path.push(change.id().hash);
         self.changes.push(held);
         while !reader.is_empty() {
-            self.add_op(&WireOp::read(&mut reader, header.place.first().map(|(run, _)| run)).unwrap());
+            self.add_op(
+                header.format(),
+                &WireOp::read(&mut reader, header.format(), header.place.first().map(|(run, _)| run)).unwrap(),
+            );
         }
     }
 
@@ -119,7 +145,8 @@ impl Oracle {
         self.back_from(kind, Some(self.resolve(kind, span.last))).take(span.len as usize).collect()
     }
 
-    fn add_op(&mut self, op: &WireOp) {
+    fn add_op(&mut self, format: u8, op: &WireOp) {
+        let (mut lean, mut soft_edges, mut marker) = (0, 0, false);
         let (mut effects, mut kept) = (Effects::default(), Vec::new());
         for effect in &op.effects {
             match effect {
@@ -133,23 +160,42 @@ impl Oracle {
                 WireEffect::Excuse(name) => {
                     effects.keeps.extend(kept.iter().map(|&slot| (slot, self.resolve(OPS, *name))));
                 }
-                WireEffect::RunLevel(run, level) => self.raise(Target::Run(*run), *level),
+                WireEffect::RunLevel(run, level) => effects.levels.push((Target::Run(*run), *level)),
                 WireEffect::EditsLevel(spans, own, level) => {
                     let ops = spans.iter().flat_map(|span| self.resolve_span(OPS, span)).collect();
-                    self.raise(Target::Edits { own: *own, ops }, *level);
+                    effects.levels.push((Target::Edits { own: *own, ops }, *level));
                 }
-                WireEffect::Attribute(..) | WireEffect::Close(_) => {}
+                WireEffect::Op(Link::Release, name) => _ = effects.withdraws.insert(self.resolve(OPS, *name)),
+                WireEffect::Op(Link::Needs, name) => effects.needs.push(self.resolve(OPS, *name)),
+                WireEffect::Target(_, WireTarget::Run(run)) => effects.whiles.push(Target::Run(*run)),
+                WireEffect::Target(link, WireTarget::Edits(spans)) => {
+                    let ops = spans.iter().flat_map(|span| self.resolve_span(OPS, span)).collect();
+                    effects.restates |= *link == Link::Restates;
+                    match link {
+                        Link::While => effects.whiles.push(Target::Edits { own: false, ops }),
+                        Link::Spares => effects.spares.extend(ops),
+                        Link::Original => effects.original.extend(ops),
+                        _ => effects.withdraws.extend(ops),
+                    }
+                }
+                WireEffect::Number(Link::Lean, number) => lean = *number,
+                WireEffect::Number(Link::Soft, edges) => soft_edges = *edges,
+                WireEffect::Number(Link::Marker, _) => marker = true,
+                _ => {}
             }
         }
+        effects.levels.iter().for_each(|(target, level)| self.raise(target.clone(), *level));
         let [left, right] = [op.left, op.right].map(|origin| origin.map(|name| self.resolve(CHARS, name)));
         let (mut anchor, mut replaces) = (if right.is_some() { (right, false) } else { (left, true) }, op.replaces);
         let writer = self.number(OPS);
         self.effects.push(effects);
-        for value in op.text.chars() {
+        for (byte, value) in op.text.char_indices() {
             let slot = self.number(CHARS);
-            self.characters.push(Character { value, writer, replaces });
+            let soft = (byte == 0 && soft_edges & 1 != 0) || (byte + 1 == op.text.len() && soft_edges & 2 != 0);
+            let text = op.text[byte..].chars().filter(|_| format > 1).collect();
+            self.characters.push(Character { value, writer, replaces, lean, soft, marker, text });
             self.children.entry(anchor).or_default().push(slot);
-            (anchor, replaces) = ((Some(slot), true), false);
+            (anchor, replaces, lean) = ((Some(slot), true), false, 0);
         }
     }
 
@@ -164,19 +210,72 @@ impl Oracle {
             let mut children = self.children.get(&(parent, right)).cloned().unwrap_or_default();
             children.sort_by_key(|&slot| {
                 let one = &self.numbered[CHARS][slot];
-                (!self.characters[slot].replaces, one.run, one.number, &self.changes[one.change].path)
+                let Character { lean, replaces, text, .. } = &self.characters[slot];
+                (lean, !replaces, one.run, one.number, text, &self.changes[one.change].path)
             });
             children.into_iter().for_each(|child| self.subtree(Some(child), order));
         }
     }
 
-    pub fn text(&self) -> String {
-        let held = |op: usize| {
-            self.levels.iter().filter(|(_, level)| *level % 2 == 1).any(|(target, _)| match target {
-                Target::Run(run) => self.numbered[OPS][op].run == *run,
-                Target::Edits { ops, .. } => ops.contains(&op),
-            })
+    fn holds(&self, target: &Target, op: usize) -> bool {
+        match target {
+            Target::Run(run) => self.numbered[OPS][op].run == *run,
+            Target::Edits { ops, .. } => ops.contains(&op),
+        }
+    }
+
+    fn is_odd(&self, target: &Target) -> bool {
+        self.levels.get(target).is_some_and(|level| level % 2 == 1)
+    }
+
+    fn standing(&self, op: usize) -> Standing {
+        if let Some(&known) = self.standings.borrow().get(&op) {
+            return known;
+        }
+        let held = |by_author: bool| {
+            let is_kind = |target: &&Target| matches!(target, Target::Edits { own: true, .. }) == by_author;
+            self.levels.keys().filter(is_kind).any(|target| self.is_odd(target) && self.holds(target, op))
         };
+        let (own, all) = (&self.effects[op], || self.effects.iter().enumerate());
+        let in_effect = |other| self.standing(other) == Standing::InEffect;
+        let acts = |other: usize| {
+            in_effect(other) || (self.effects[other].restates && self.standing(other) == Standing::Reverted)
+        };
+        let standing = if held(true) || all().any(|(other, its)| its.withdraws.contains(&op) && acts(other)) {
+            Standing::Withdrawn
+        } else if (!held(false) || all().any(|(other, its)| its.spares.contains(&op) && in_effect(other)))
+            && own.needs.iter().all(|&needed| in_effect(needed))
+            && own.whiles.iter().all(|target| self.is_odd(target))
+            && !self.is_outvoted(op)
+        {
+            Standing::InEffect
+        } else {
+            Standing::Reverted
+        };
+        self.standings.borrow_mut().insert(op, standing);
+        standing
+    }
+
+    fn is_outvoted(&self, choice: usize) -> bool {
+        let (edits, change) = (&self.effects[choice].original, |op: usize| self.numbered[OPS][op].change);
+        let saw = |a: usize, b: usize| self.changes[change(a)].past.contains(&change(b));
+        let ops = || 0..self.effects.len();
+        let beats = |rival: usize| {
+            let its = &self.effects[rival];
+            let reverts = |(target, level): &(Target, u32)| {
+                let by_author = matches!(target, Target::Edits { own: true, .. });
+                !by_author && level % 2 == 1 && self.is_odd(target) && edits.iter().any(|&op| self.holds(target, op))
+            };
+            let agrees =
+                || ops().any(|op| change(op) == change(rival) && !self.effects[op].original.is_disjoint(edits));
+            (!its.spares.is_disjoint(edits) && self.standing(rival) == Standing::InEffect)
+                || (its.levels.iter().any(reverts) && !agrees())
+        };
+        !edits.is_empty() && ops().any(|rival| !saw(rival, choice) && !saw(choice, rival) && beats(rival))
+    }
+
+    pub fn text(&self) -> String {
+        let held = |op: usize| self.standing(op) != Standing::InEffect;
         let in_effect: Vec<usize> = (0..self.effects.len()).filter(|&op| !held(op)).collect();
         let mut covering: BTreeSet<usize> = in_effect.iter().copied().collect();
         for op in (0..self.effects.len()).rev() {
@@ -193,6 +292,22 @@ impl Oracle {
         };
         let mut order = Vec::new();
         self.subtree(None, &mut order);
-        order.into_iter().filter(shows).map(|slot| self.characters[slot].value).collect()
+        let is_kept =
+            |slot: usize| in_effect.iter().any(|&op| self.effects[op].keeps.iter().any(|kept| kept.0 == slot));
+        let (mut text, mut has_soft) = (String::new(), false);
+        for slot in order.into_iter().filter(|&slot| !self.characters[slot].marker).filter(shows) {
+            let Character { value, soft, .. } = self.characters[slot];
+            if soft && !is_kept(slot) {
+                has_soft = true;
+                continue;
+            }
+            if std::mem::take(&mut has_soft)
+                && text.chars().next_back().is_some_and(|left| crate::checkout::would_touch(left, value))
+            {
+                text.push(' ');
+            }
+            text.push(value);
+        }
+        text
     }
 }

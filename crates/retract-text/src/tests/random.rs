@@ -4,7 +4,7 @@
 use fastrand::Rng;
 
 use super::oracle::Oracle;
-use super::replica::{created, signed};
+use super::replica::{created, signed, typed};
 use crate::{
     Change, ChangeId, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection, Signature, Size, Splice,
     Unit, Version, Written,
@@ -108,7 +108,7 @@ impl World {
         let splices: Vec<Splice> =
             owned.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect();
         for splices in splices.chunks([1, 1, 3, 100][self.rng.usize(..4)]) {
-            let edit = Edit { run, base: Some(&base), splices, unit: Unit::Scalar, key: None };
+            let edit = Edit { run, base: Some(&base), steps: &typed(splices), unit: Unit::Scalar, key: None };
             let written = self.replicas[peer].document.edit(&edit).unwrap();
             self.retry_elsewhere(&edit, written.id);
             self.runs[index].2.push(written.id);
@@ -246,7 +246,7 @@ impl World {
         for Replica { document, versions, .. } in &mut self.replicas {
             assert_eq!(document.text(), Oracle::of(&document.changes_for(&Document::new())).text());
             document.pull(&reference);
-            document.tree.assert_invariants();
+            document.assert_invariants();
             document.verify().unwrap();
             assert_eq!((document.text(), document.version()), (reference.text(), reference.version()));
             let old = &versions[versions.len() / 2];

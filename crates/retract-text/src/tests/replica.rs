@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::{AuthorKind, Change, Document, Edit, RunId, Selection, Signature, Splice, Unit, Version, Written};
+use crate::{AuthorKind, Change, Document, Edit, RunId, Selection, Signature, Splice, Step, Unit, Version, Written};
 
 pub fn signed(author: &str, nonce: u64) -> Signature {
     let (author, kind) = (author.into(), AuthorKind::Person);
@@ -13,6 +13,10 @@ pub fn signed(author: &str, nonce: u64) -> Signature {
 pub fn fresh(author: &str) -> Signature {
     static NONCE: AtomicU64 = AtomicU64::new(1 << 40);
     signed(author, NONCE.fetch_add(1, Ordering::Relaxed))
+}
+
+pub fn typed<'a>(splices: &[Splice<'a>]) -> Vec<Step<'a>> {
+    splices.iter().copied().map(Step::Typed).collect()
 }
 
 pub fn created(text: &str) -> Document {
@@ -31,7 +35,7 @@ impl Document {
     }
 
     pub(super) fn splices(&mut self, run: RunId, base: Option<&Version>, splices: &[Splice]) -> Written {
-        self.edit(&Edit { run, base, splices, unit: Unit::Scalar, key: None }).unwrap()
+        self.edit(&Edit { run, base, steps: &typed(splices), unit: Unit::Scalar, key: None }).unwrap()
     }
 
     pub(super) fn take_back(&mut self, run: RunId) -> RunId {

@@ -1,13 +1,13 @@
 //! What a document accepts and refuses.
 
 use super::replica::{created, fresh};
-use crate::{Change, Document, Edit, Error, Key, OwnUndo, Received, RunId, Selection, Splice, Unit, Version};
+use crate::{Change, Document, Edit, Error, Key, OwnUndo, Received, RunId, Selection, Splice, Step, Unit, Version};
 
-fn edit<'a>(run: RunId, base: &'a Version, splices: &'a [Splice<'a>]) -> Edit<'a> {
-    Edit { run, base: Some(base), splices, unit: Unit::Scalar, key: None }
+fn edit<'a>(run: RunId, base: &'a Version, steps: &'a [Step<'a>]) -> Edit<'a> {
+    Edit { run, base: Some(base), steps, unit: Unit::Scalar, key: None }
 }
 
-const SIXTY: [Splice; 1] = [Splice { at: 11, delete: 2, insert: "60" }];
+const SIXTY: [Step; 1] = [Step::Typed(Splice { at: 11, delete: 2, insert: "60" })];
 
 #[test]
 fn an_edit_retried_elsewhere_shows_once_although_others_changed_the_first_copy() {
@@ -28,7 +28,7 @@ fn an_edit_retried_elsewhere_shows_once_although_others_changed_the_first_copy()
 fn a_closed_or_reverted_run_takes_retries_but_no_new_edits() {
     let mut document = created("Pay within 30 days.");
     let (run, base) = (document.start("agent"), document.version());
-    let both = [SIXTY[0], Splice { at: 0, delete: 3, insert: "Settle" }];
+    let both = [SIXTY[0], Step::Typed(Splice { at: 0, delete: 3, insert: "Settle" })];
     let id = document.edit(&edit(run, &base, &both)).unwrap().id;
     document.close_run(run, 5).unwrap();
     assert_eq!(document.edit(&edit(run, &base, &SIXTY)).unwrap_err(), Error::RunClosed(run));
@@ -48,11 +48,11 @@ fn a_closed_or_reverted_run_takes_retries_but_no_new_edits() {
 fn a_key_takes_effect_once_and_only_for_its_own_content() {
     let mut document = created("Pay within 30 days.");
     let run = document.start("agent");
-    let splices = [Splice { at: 0, delete: 0, insert: "1. " }];
+    let splices = [Splice { at: 0, delete: 0, insert: "1. " }].map(Step::Typed);
     let keyed = |content: &[u8]| Edit {
         run,
         base: None,
-        splices: &splices,
+        steps: &splices,
         unit: Unit::Scalar,
         key: Some(Key::new("agent", "k", content)),
     };
@@ -68,7 +68,8 @@ fn a_list_of_splices_is_all_or_nothing() {
     let mut document = created("a👩b");
     let (run, version) = (document.start("agent"), document.version());
     let mut second_at = |at| {
-        let splices = [Splice { at: 0, delete: 0, insert: "x" }, Splice { at, delete: 0, insert: "y" }];
+        let splices =
+            [Splice { at: 0, delete: 0, insert: "x" }, Splice { at, delete: 0, insert: "y" }].map(Step::Typed);
         let written = document.edit(&Edit { unit: Unit::Utf16, ..edit(run, &version, &splices) });
         written.map(|_| document.text()).inspect_err(|_| assert_eq!(document.version(), version))
     };
@@ -209,6 +210,6 @@ fn an_edit_is_refused_at_a_base_where_its_run_stands_taken_back() {
     let revert = document.take_back(run);
     let base = document.version();
     document.bring_back(revert);
-    let refused = document.edit(&edit(run, &base, &[Splice { at: 0, delete: 0, insert: "Y" }]));
+    let refused = document.edit(&edit(run, &base, &[Splice { at: 0, delete: 0, insert: "Y" }].map(Step::Typed)));
     assert_eq!((refused.err(), document.text().as_str()), (Some(Error::RunReverted(run)), "Xa b"));
 }

@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use super::replica::created;
 use super::steps;
-use crate::{Document, Edit, RunId, Unit};
+use crate::{Document, RunId};
 
 /// Types words and erases slips, in bursts at random places from `floor` on.
 struct Typist {
@@ -120,7 +120,7 @@ fn an_edit_at_an_old_base_costs_only_the_changes_since() {
 }
 
 #[test]
-fn several_splices_that_are_sent_again_are_recognised_without_a_copy() {
+fn several_splices_that_are_sent_again_are_recognised() {
     let mut document = created("Pay 30 in 10 days.");
     let (agent, lawyer, base) = (document.start("agent"), document.start("lawyer"), document.version());
     let splices = |last| {
@@ -128,16 +128,10 @@ fn several_splices_that_are_sent_again_are_recognised_without_a_copy() {
     };
     let sent = ["0", "1"].map(|last| document.splices(agent, Some(&base), &splices(last)).id);
     document.splice(lawyer, 0, 3, "Remit");
-    let mut recognised = |last| {
-        let edit = Edit { run: agent, base: Some(&base), splices: &splices(last), unit: Unit::Scalar, key: None };
-        let footing = document.footing(document.find_edit_run(agent).unwrap(), edit.base).unwrap();
-        let id = document.repeated(&footing, &edit);
-        document.look_at_present();
-        id
-    };
-    assert_eq!(["0", "1", "2"].map(&mut recognised), [Some(sent[0]), Some(sent[1]), None]);
-    let (text, again) = (document.text(), document.splices(agent, Some(&base), &splices("1")));
-    assert_eq!((again.id, again.change, document.text()), (sent[1], None, text));
+    let text = document.text();
+    let again = ["0", "1"].map(|last| document.splices(agent, Some(&base), &splices(last)));
+    assert_eq!((again.map(|written| (written.id, written.change)), document.text()), (sent.map(|id| (id, None)), text));
+    assert!(document.splices(agent, Some(&base), &splices("2")).change.is_some());
 }
 
 #[test]

@@ -3,13 +3,14 @@
 mod choosing;
 mod homes;
 mod packed;
+mod skipping;
 
 use std::borrow::Cow;
 
 use homes::Homes;
 use packed::PackedLeaves;
 
-use super::Fragment;
+use super::{Form, Fragment};
 use crate::local::{Slot, Slots, count_step};
 use crate::snug::Snug;
 use crate::{Size, Unit};
@@ -39,6 +40,8 @@ struct Leaf {
     fragments: Vec<Fragment>,
     /// A bit for each fragment that is waiting to be revised.
     chosen: u32,
+    /// It may hold soft spaces or markers.
+    mixed: bool,
     up: Up,
     prev: u32,
     next: u32,
@@ -51,12 +54,14 @@ struct Inner {
     count: usize,
     up: Up,
     above_leaves: bool,
+    /// One of the leaves below it may be mixed.
+    mixed: bool,
 }
 
 impl Inner {
     fn new(above_leaves: bool) -> Self {
         let up = Up { parent: NONE, rank: 0 };
-        Self { sizes: [Size::default(); FAN + 1], children: [NONE; FAN + 1], count: 0, up, above_leaves }
+        Self { sizes: [Size::default(); FAN + 1], children: [NONE; FAN + 1], count: 0, up, above_leaves, mixed: false }
     }
 }
 
@@ -84,7 +89,14 @@ impl Default for Tree {
     fn default() -> Self {
         let mut root = Inner::new(true);
         (root.children[0], root.count) = (0, 1);
-        let leaf = Leaf { fragments: Vec::new(), chosen: 0, up: Up { parent: 0, rank: 0 }, prev: NONE, next: NONE };
+        let leaf = Leaf {
+            fragments: Vec::new(),
+            chosen: 0,
+            mixed: false,
+            up: Up { parent: 0, rank: 0 },
+            prev: NONE,
+            next: NONE,
+        };
         let (packed, size, homes, hint, known) = Default::default();
         Self { leaves: vec![leaf], packed, inners: vec![root], root: 0, last_leaf: 0, size, homes, hint, known }
     }
@@ -103,6 +115,7 @@ impl Tree {
         for (index, part) in parts.enumerate() {
             let leaf = if index == 0 { 0 } else { tree.add_leaf_after(tree.last_leaf, Vec::new()) };
             tree.grow(leaf, sum(part.iter().map(Fragment::size)));
+            tree.note_forms(leaf, part);
         }
         Some(tree)
     }
@@ -318,6 +331,7 @@ impl Tree {
         }
         self.known = self.known.filter(|(known, _)| known.index < at.index);
         self.homes.append(fragment.slots, at.leaf);
+        self.note_forms(at.leaf, &[fragment]);
         self.grow(at.leaf, fragment.size());
         let fragments = self.leaf_mut(at.leaf);
         if let Some((before, _)) = after.filter(|(before, _)| fragments[before.index as usize].join(fragment)) {
@@ -408,7 +422,8 @@ impl Tree {
     fn add_leaf_after(&mut self, prev: u32, fragments: Vec<Fragment>) -> u32 {
         let (leaf, size) = (self.leaves.len() as u32, sum(fragments.iter().map(Fragment::size)));
         let Leaf { up, next, .. } = self.leaves[prev as usize];
-        self.leaves.push_snug(Leaf { fragments, chosen: 0, up, prev, next });
+        let mixed = fragments.iter().any(|fragment| fragment.form() != Form::Text);
+        self.leaves.push_snug(Leaf { fragments, chosen: 0, mixed, up, prev, next });
         self.leaves[prev as usize].next = leaf;
         match self.leaves.get_mut(next as usize) {
             Some(after) => after.prev = leaf,
@@ -436,13 +451,14 @@ impl Tree {
         if index == self.root {
             let mut root = Inner::new(false);
             let old = &self.inners[index as usize];
+            root.mixed = old.mixed;
             (root.sizes[0], root.children[0], root.count) = (sum(old.sizes.iter().copied()), index, 1);
             self.root = self.inners.len() as u32;
             self.inners.push(root);
             self.adopt(self.root, 0);
         }
         let old = &mut self.inners[index as usize];
-        let mut new = Inner::new(old.above_leaves);
+        let mut new = Inner { mixed: old.mixed, ..Inner::new(old.above_leaves) };
         let half = old.count / 2;
         (new.count, old.count) = (old.count - half, half);
         new.sizes[..new.count].swap_with_slice(&mut old.sizes[half..]);
@@ -463,7 +479,6 @@ impl Tree {
         }
     }
 
-    #[cfg(test)]
     pub fn assert_invariants(&self) {
         let (mut before, mut last_order) = (Size::default(), None);
         for at in std::iter::successors(self.first(), |at| self.next(*at)) {

@@ -3,8 +3,6 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::Standing;
-use crate::Document;
 use crate::local::{ChainIx, Op, count_step};
 use crate::snug::Snug;
 
@@ -182,18 +180,5 @@ impl Marks {
             }
         }
         written
-    }
-}
-
-impl Document {
-    #[inline]
-    pub(crate) fn standing(&self, op: Op) -> Standing {
-        self.history.chain(op.chain).standings.at(op.seq).0
-    }
-
-    /// Whether a mark counts: its operation is in effect, or is a cover that an heir upholds.
-    #[inline]
-    pub(crate) fn acts(&self, kind: MarkKind, op: Op) -> bool {
-        self.standing(op) == Standing::InEffect || (kind == MarkKind::Cover && !self.marks.heirs(op).is_empty())
     }
 }

@@ -7,22 +7,31 @@ use crate::local::{Ops, Slots};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// Outside the version that the document is looking at.
+    /// Outside the version that the checkout shows.
     Absent,
     InEffect,
-    /// Taken back by its own author, as Ctrl-Z does.
+    /// Ended by a later operation, as by Ctrl-Z or a release.
     Withdrawn,
+    /// A revert holds it, or what it rests on is not in effect.
     Reverted,
 }
 
-/// How many odd targets hold the operations from `seq` up to the next entry.
+/// A reason for an operation to be out of effect, or with `Spared` to be in effect although reverts hold it.
+#[derive(Clone, Copy)]
+pub(super) enum Hold {
+    Withdrawn,
+    Reverted,
+    Spared,
+    Unmet,
+}
+
+/// How many holds of each kind there are on the operations from `seq` up to the next entry.
 #[derive(Clone, Copy, Debug, Default)]
 struct Holds {
     seq: u32,
     /// The first character that they may have written.
     n: u32,
-    own: u32,
-    others: u32,
+    counts: [u32; 4],
 }
 
 #[derive(Clone, Debug)]
@@ -79,25 +88,25 @@ impl Standings {
             finger.0.store(after as u32, Ordering::Relaxed);
         }
         let holds = after.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
-        let standing = match holds {
-            Holds { own: 1.., .. } => Standing::Withdrawn,
-            Holds { others: 0, .. } if self.whole == 0 => Standing::InEffect,
+        let standing = match holds.counts {
+            [withdrawn, ..] if withdrawn > 0 => Standing::Withdrawn,
+            [_, reverts, spared, 0] if spared > 0 || reverts + self.whole == 0 => Standing::InEffect,
             _ => Standing::Reverted,
         };
         (standing, start(&holds)..self.parts.get(after).map_or(cut, |next| start(next).min(cut)))
     }
 
-    /// Counts one more odd target on some operations, or one less.
-    pub fn hold(&mut self, ops: Ops, written: Slots, own: bool, held: bool) {
+    /// Counts one more hold on some operations, or one less.
+    pub(super) fn hold(&mut self, ops: Ops, written: Slots, hold: Hold, held: bool) {
         let start = self.boundary(ops.start, written.start);
         let end = self.boundary(ops.end, written.end);
         for part in &mut self.parts[start..end] {
-            let count = if own { &mut part.own } else { &mut part.others };
+            let count = &mut part.counts[hold as usize];
             *count = if held { *count + 1 } else { *count - 1 };
         }
         for index in [end, start] {
             let before = index.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
-            if (before.own, before.others) == (self.parts[index].own, self.parts[index].others) {
+            if before.counts == self.parts[index].counts {
                 self.parts.remove(index);
             }
         }

@@ -4,9 +4,9 @@ use std::array::from_fn;
 use std::sync::OnceLock;
 
 use crate::Error;
+use crate::checkout::Fragment;
 use crate::codec::{Reader, Sink};
 use crate::local::Slots;
-use crate::state::Fragment;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PackedLeaves {

@@ -3,16 +3,16 @@
 use compact_str::CompactString;
 
 use super::fetch;
+use super::rewrites::Rewrites;
 use crate::history::History;
 use crate::local::Slots;
-use crate::{Document, Hunk, Patch, Patches, Size};
+use crate::{Patch, Patches, Size};
 
-/// Each list comes with the offset at which its last entry ends in the text as it is by now.
 pub(crate) enum Watch<'a> {
     Nothing,
+    /// With the offset at which the last one ends in the text as it is by now.
     Patches(&'a mut Patches, Size),
-    /// The way back from the text after the flips, which must come in document order.
-    Hunks(&'a mut Vec<Hunk>, Size),
+    Rewrites(&'a mut Rewrites),
 }
 
 impl<'a> Watch<'a> {
@@ -63,30 +63,11 @@ impl<'a> Watch<'a> {
                     _ => patches.push(patch),
                 }
             }
-            Self::Hunks(hunks, end) => {
-                if hunks.is_empty() || *end != at {
-                    hunks.push(Hunk { at, removed: String::new(), inserted: String::new() });
-                }
-                let hunk = hunks.last_mut().expect("there is one now");
-                history.spell(slots, if shown { &mut hunk.removed } else { &mut hunk.inserted });
-                *end = if shown { at + size } else { at };
+            Self::Rewrites(rewrites) => {
+                let mut text = String::new();
+                history.spell(slots, &mut text);
+                if shown { rewrites.insert(at, text) } else { rewrites.delete(at, &text) }
             }
         }
-    }
-}
-
-impl Document {
-    /// Runs `step_back`, which must settle once, and describes the way from the text after it to that before.
-    pub(crate) fn hunks_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
-        let mut hunks = self.rewrites_undone_by(step_back);
-        hunks.retain(|hunk| hunk.removed != hunk.inserted);
-        hunks
-    }
-
-    /// The same, with the hunks that put new characters in the place of equal ones.
-    pub(crate) fn rewrites_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
-        let mut hunks = Vec::new();
-        step_back(self, &mut Watch::Hunks(&mut hunks, Size::default()));
-        hunks
     }
 }

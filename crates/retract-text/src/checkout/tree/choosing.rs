@@ -4,12 +4,12 @@ use smallvec::SmallVec;
 
 use super::{Cursor, LEAF, Leaf, NONE, Tree};
 use crate::Size;
+use crate::checkout::{Fragment, fetch};
 use crate::local::{Slots, count_step};
-use crate::state::{Fragment, fetch};
 
 impl Tree {
     /// Chooses the fragments that hold some slots, and returns their leaves. Each must then be taken and put back.
-    pub(in crate::state) fn choose(&mut self, spans: &[Slots], in_order: bool) -> SmallVec<[u32; 16]> {
+    pub(in crate::checkout) fn choose(&mut self, spans: &[Slots], in_order: bool) -> SmallVec<[u32; 16]> {
         // Looking a span up costs about as much as revising four fragments.
         if spans.len() > 16 && spans.len() > self.leaves.len() * LEAF / 4 {
             return self.choose_all();
@@ -64,14 +64,14 @@ impl Tree {
 
     /// A chosen leaf's fragments, and a bit for each that was chosen.
     #[inline]
-    pub(in crate::state) fn take_leaf(&mut self, leaf: u32) -> (Vec<Fragment>, u32) {
+    pub(in crate::checkout) fn take_leaf(&mut self, leaf: u32) -> (Vec<Fragment>, u32) {
         let Leaf { fragments, chosen, .. } = &mut self.leaves[leaf as usize];
         (std::mem::take(fragments), std::mem::take(chosen))
     }
 
     /// Gives a leaf its slots back, perhaps in other fragments. Other leaves stay as they are.
     #[inline]
-    pub(in crate::state) fn put_leaf(&mut self, leaf: u32, fragments: Vec<Fragment>, growth: Size) {
+    pub(in crate::checkout) fn put_leaf(&mut self, leaf: u32, fragments: Vec<Fragment>, growth: Size) {
         (self.leaves[leaf as usize].fragments, self.known) = (fragments, None);
         self.grow(leaf, growth);
         self.settle(Cursor { leaf, index: 0 });

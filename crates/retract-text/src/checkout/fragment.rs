@@ -8,17 +8,39 @@ use crate::local::{Slot, Slots};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fragment {
     pub slots: Slots,
-    /// The marks above three flags.
+    /// The marks, above three flags and the form.
     pub meta: u32,
 }
 
+/// What a slot is. Only text comes in fragments of more than one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Form {
+    Text,
+    /// A place that a move names. It never shows.
+    Marker,
+    /// A soft space that is hidden or kept, like any other character.
+    Soft,
+    /// A soft space that shows if its neighbours would touch.
+    Ready,
+}
+
 impl Fragment {
+    const FORM: u32 = 3 << 3;
     pub const VISIBLE: u32 = 1;
     /// Each character takes two UTF-16 units.
     pub const WIDE: u32 = 2;
     /// Its last slot has a right child, so text that follows it has siblings to be sorted among.
     pub const HAS_RIGHT: u32 = 4;
-    pub const FLAG_BITS: u32 = 3;
+    pub const FLAG_BITS: u32 = 5;
+
+    #[inline(always)]
+    pub fn form(&self) -> Form {
+        [Form::Text, Form::Marker, Form::Soft, Form::Ready][(self.meta >> 3 & 3) as usize]
+    }
+
+    pub fn set_form(&mut self, form: Form) {
+        self.meta = self.meta & !Self::FORM | (form as u32) << 3;
+    }
 
     pub fn has(&self, flag: u32) -> bool {
         self.meta & flag != 0
@@ -74,6 +96,7 @@ impl Fragment {
         self.slots.end == next.slots.start
             && self.slots.chain == next.slots.chain
             && (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0
+            && self.meta & Self::FORM == 0
     }
 
     /// Keeps the slots before `n`, and returns the rest.

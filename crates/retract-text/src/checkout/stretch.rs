@@ -1,11 +1,10 @@
-//! Walks the document, hidden text included, in stretches whose slots need no telling apart.
+//! Walks the document in shown order, hidden text included, in stretches whose slots need no telling apart.
 
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::{Cursor, Fragment, MarkKind, MarkList, Standing};
-use crate::Document;
+use super::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
 use crate::history::History;
 use crate::local::{Op, Ops, Slot, Slots, Span};
 
@@ -92,6 +91,7 @@ pub(crate) struct Stretch {
     pub slots: Slots,
     pub marks: MarkList,
     pub visible: bool,
+    pub form: Form,
     pub writer: Standing,
     /// The set wrote it.
     pub written: bool,
@@ -107,17 +107,17 @@ impl Stretch {
     }
 }
 
-impl Document {
+impl<'v> View<'v> {
     /// The standing of the writer of a fragment's first slot, and where the stretch that starts there ends.
     #[inline(always)]
     pub(super) fn even_start(&self, fragment: &Fragment, set: &OpSet) -> (Standing, u32) {
         let Slots { chain, start, end } = fragment.slots;
-        let (writer, same_standing) = self.history.chain(chain).standings.at_char(start);
+        let (writer, same_standing) = self.standings[chain as usize].at_char(start);
         let mut end = end.min(same_standing.end).min(locate(&set.written, chain, start).1.end);
         if end > start + 1 {
             for mark in self.marks.iter(fragment.marks()).filter(|mark| mark.step != 0) {
                 let Op { chain, seq } = mark.op(start);
-                for ops in [self.history.chain(chain).standings.at(seq).1, locate(&set.ops, chain, seq).1] {
+                for ops in [self.standings[chain as usize].at(seq).1, locate(&set.ops, chain, seq).1] {
                     end =
                         end.min(start.saturating_add(if mark.step > 0 { ops.end - seq } else { seq - ops.start + 1 }));
                 }
@@ -133,11 +133,11 @@ impl Document {
         slots.end = slots.end.min(fragment.slots.end);
         let (writer, end) = self.even_start(&Fragment { slots, ..fragment }, set);
         let (marks, visible, written) = (fragment.marks(), fragment.visible(), set.wrote(slots.first()));
-        Stretch { at, slots: Slots { end, ..slots }, marks, visible, writer, written }
+        Stretch { at, slots: Slots { end, ..slots }, marks, visible, form: fragment.form(), writer, written }
     }
 
     /// Some slots as stretches, in the order in which they were written.
-    pub(crate) fn stretches_in<'a>(&'a self, mut slots: Slots, set: &'a OpSet) -> impl Iterator<Item = Stretch> + 'a {
+    pub(crate) fn stretches_in(self, mut slots: Slots, set: &'v OpSet) -> impl Iterator<Item = Stretch> + 'v {
         std::iter::from_fn(move || {
             let stretch = (!slots.is_empty()).then(|| self.stretch(self.tree.find(slots.first()), slots, set))?;
             slots.start = stretch.slots.end;
@@ -150,10 +150,10 @@ impl Document {
     pub(crate) fn stretch_after(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
         loop {
             let slots = self.tree.get(at).slots;
-            if n < slots.end.min(self.history.chain(slots.chain).standings.cut_char) {
+            if n < slots.end.min(self.standings[slots.chain as usize].cut_char) {
                 return Some(self.stretch(at, Slots { start: n, ..slots }, set));
             }
-            at = self.tree.next(at)?;
+            at = self.next(at)?;
             n = self.tree.get(at).slots.start;
         }
     }
@@ -163,8 +163,7 @@ impl Document {
     pub(crate) fn stretch_before(&self, Point { mut at, mut n }: Point, set: &OpSet) -> Option<Stretch> {
         loop {
             let slots = self.tree.get(at).slots;
-            let mut rest =
-                Slots { end: n.min(slots.end).min(self.history.chain(slots.chain).standings.cut_char), ..slots };
+            let mut rest = Slots { end: n.min(slots.end).min(self.standings[slots.chain as usize].cut_char), ..slots };
             while !rest.is_empty() {
                 let stretch = self.stretch(at, rest, set);
                 if stretch.slots.end == rest.end {
@@ -172,27 +171,18 @@ impl Document {
                 }
                 rest.start = stretch.slots.end;
             }
-            (at, n) = (self.tree.prev(at)?, u32::MAX);
+            (at, n) = (self.prev(at)?, u32::MAX);
         }
     }
 
     /// The stretches from a point on, forwards or backwards.
-    pub(crate) fn stretches<'a>(
-        &'a self,
-        from: Point,
-        forward: bool,
-        set: &'a OpSet,
-    ) -> impl Iterator<Item = Stretch> + 'a {
+    pub(crate) fn stretches(self, from: Point, forward: bool, set: &'v OpSet) -> impl Iterator<Item = Stretch> + 'v {
         let mut point = from;
         std::iter::from_fn(move || {
             let stretch = if forward { self.stretch_after(point, set) } else { self.stretch_before(point, set) }?;
             point = if forward { stretch.end() } else { stretch.start() };
             Some(stretch)
         })
-    }
-
-    pub(crate) fn point_after(&self, slot: Slot) -> Point {
-        Point { at: self.tree.find(slot), n: slot.n + 1 }
     }
 
     /// Whether an operation of the set marks a stretch in this way, whatever its standing.

@@ -1,0 +1,92 @@
+//! What the first change of a run says about it.
+
+use super::{FORMAT, NOT_CANONICAL, read_run};
+use crate::codec::{Reader, Sink};
+use crate::{AuthorKind, Error, RunId, Signature};
+
+/// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
+/// `retract_prose`. Raise it whenever one request could give another change than before.
+pub(crate) const RULES: u32 = 2;
+
+/// What a run is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The document's first text.
+    Import,
+    Edits,
+    Revert,
+    Undo(RunId),
+    Attributes,
+    /// Decides a place that a revert left, or that concurrent edits made.
+    Settle,
+}
+
+impl Role {
+    pub fn edits_text(self) -> bool {
+        matches!(self, Self::Import | Self::Edits)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Opening {
+    pub role: Role,
+    pub signature: Signature,
+    /// The format of all the run's changes.
+    pub format: u8,
+    /// The rules that plan its edits.
+    pub rules: u32,
+}
+
+impl Opening {
+    pub fn new(role: Role, signature: &Signature) -> Self {
+        Self { role, signature: signature.clone(), format: FORMAT, rules: RULES }
+    }
+
+    pub fn write(&self, out: &mut impl Sink) {
+        let Signature { author, kind, label, origin, time_ms, nonce, automatic } = &self.signature;
+        let role = match self.role {
+            Role::Import => 0,
+            Role::Edits => 1,
+            Role::Revert => 2,
+            Role::Undo(_) => 3,
+            Role::Attributes => 4,
+            Role::Settle => 5,
+        };
+        out.byte(role | (*kind as u8) << 3 | u8::from(*automatic) << 5);
+        if let Role::Undo(undone) = self.role {
+            out.raw(&undone.0.to_be_bytes());
+        }
+        for text in [author, label, origin] {
+            out.bytes(text.as_bytes());
+        }
+        out.varint(*time_ms);
+        out.varint(*nonce);
+        if self.format > 1 {
+            out.varint(self.rules.into());
+        }
+    }
+
+    pub fn read(reader: &mut Reader, format: u8) -> Result<Self, Error> {
+        let unknown = || if format > 1 { Error::NeedsUpgrade } else { NOT_CANONICAL };
+        let flags = reader.byte()?;
+        let role = match flags & 7 {
+            0 => Role::Import,
+            1 => Role::Edits,
+            2 => Role::Revert,
+            3 => Role::Undo(read_run(reader)?),
+            4 => Role::Attributes,
+            5 if format > 1 => Role::Settle,
+            _ => return Err(unknown()),
+        };
+        let kind = match flags >> 3 & !4 {
+            0 => AuthorKind::Person,
+            1 => AuthorKind::Agent,
+            2 => AuthorKind::Admin,
+            _ => return Err(unknown()),
+        };
+        let (author, label, origin) = (reader.text()?.into(), reader.text()?.into(), reader.text()?.into());
+        let (time_ms, nonce) = (reader.varint()?, reader.varint()?);
+        let signature = Signature { author, kind, label, origin, time_ms, nonce, automatic: flags & 32 != 0 };
+        Ok(Self { role, signature, format, rules: if format > 1 { reader.u32()? } else { 1 } })
+    }
+}

@@ -1,0 +1,138 @@
+//! Puts the history's operations into a checkout.
+
+use super::order::Forms;
+use super::standings::Standings;
+use super::{Checkout, Form, Fragment, Mark, MarkKind, Marks, Tree, Unsettled, Watch};
+use crate::history::{History, add_cut};
+use crate::local::{Effect, Link, Op, Operation, Slots};
+use crate::snug::Snug;
+
+impl Checkout {
+    /// The present of a history, from a stored tree and marks. Which slots show is stored, so none is looked at.
+    /// `linked` are the operations with levels, heirs or links.
+    pub fn restore(history: &History, tree: Tree, marks: Marks, linked: &[Op]) -> Self {
+        let mut checkout = Self { tree, marks, applied: history.graph.len, ..Self::default() };
+        checkout.standings.reserve_loaded(history.chains.len());
+        checkout.standings.resize_with(history.chains.len(), Standings::default);
+        let mut unsettled: Unsettled = linked.iter().map(|&op| op.into()).collect();
+        (0..history.targets.len() as u32).for_each(|target| checkout.read_level(history, target, &mut unsettled));
+        // Every operation that a level can affect in turn is listed already.
+        unsettled.truncate(linked.len());
+        checkout.affected(history, unsettled);
+        checkout
+    }
+
+    /// Takes in the operations that the history has gained, and leaves them outside this version.
+    pub fn catch_up(&mut self, history: &History) {
+        while self.applied < history.graph.len {
+            let op = history.graph.op(self.applied);
+            let (chain, written) = (history.chain(op.chain), history.written(op.into()));
+            self.add_chains(history, op);
+            if add_cut(&mut self.cuts, op) {
+                let standings = &mut self.standings[op.chain as usize];
+                (standings.cut, standings.cut_char) = (op.seq, written.start);
+            }
+            let operation = chain.operation(op.chain, op.seq);
+            self.apply(history, (op, written), &operation, &mut Unsettled::new(), &mut Watch::Nothing);
+        }
+    }
+
+    #[inline(always)]
+    fn add_chains(&mut self, history: &History, op: Op) {
+        if op.chain as usize == self.standings.len() {
+            let mut standings = Standings::default();
+            standings.whole = history.chain(op.chain).parent.map_or(0, |parent| self.standings[parent as usize].whole);
+            self.standings.push_snug(standings);
+            self.tree.add_chain();
+        }
+    }
+
+    /// Takes in the history's next operation. Call [`Self::finish`] before the text is read.
+    #[inline]
+    pub fn apply(
+        &mut self,
+        history: &History,
+        (op, written): (Op, Slots),
+        operation: &Operation,
+        unsettled: &mut Unsettled,
+        watch: &mut Watch,
+    ) {
+        self.add_chains(history, op);
+        self.applied += 1;
+        let standings = &self.standings[op.chain as usize];
+        let (present, mut forms) = (op.seq < standings.cut, Forms::default());
+        let mut in_effect = present && standings.whole == 0;
+        if !operation.effects.is_empty() {
+            // An operation with conditions is recorded as out of effect, and the rule then decides.
+            let mut undecided = operation.effects.iter().any(|effect| effect.binds());
+            in_effect &= !undecided;
+            let mut kept = None;
+            for &effect in &operation.effects {
+                let (slots, mark, hides) = match effect {
+                    Effect::Delete(slots) => {
+                        let step = history.chain(op.chain).erasing_step(op.seq);
+                        (slots, Mark::new(MarkKind::Delete, op, slots.start, step), in_effect)
+                    }
+                    Effect::Cover(slots) => (slots, Mark::new(MarkKind::Cover, op, 0, 0), in_effect),
+                    Effect::Keep(slots) => (*kept.insert(slots), Mark::new(MarkKind::Keep, op, 0, 0), false),
+                    Effect::Excuse(excused) => {
+                        (kept.expect("an excuse follows a keep"), Mark::new(MarkKind::Excuse, excused, 0, 0), false)
+                    }
+                    other => {
+                        match other {
+                            Effect::Inherit(_) | Effect::Slot(..) => undecided = true,
+                            Effect::Level { target, level } if present => {
+                                self.set_level(history, target, level.max(self.level(target)), unsettled);
+                            }
+                            Effect::Number(Link::Soft, edges) => forms.soft_edges = edges,
+                            Effect::Number(Link::Marker, _) => forms.marker = true,
+                            _ => {}
+                        }
+                        continue;
+                    }
+                };
+                self.mark(history, slots, mark, hides, watch);
+            }
+            if present && (undecided || kept.is_some()) {
+                unsettled.push(op.into());
+            }
+        }
+        self.insert(history, (written, &operation.text, forms), operation.origins, in_effect, watch);
+    }
+
+    /// Does what the operations that were just applied left to do.
+    #[inline(always)]
+    pub fn finish(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) {
+        if !unsettled.is_empty() {
+            self.settle(history, unsettled, watch);
+        } else if !self.stirred.is_empty() {
+            self.respace(history, watch);
+        }
+    }
+
+    /// Adds a mark to slots. Nothing can have excused it yet, so one that `hides` needs no other look at the rule.
+    #[inline]
+    fn mark(&mut self, history: &History, mut slots: Slots, mark: Mark, hides: bool, watch: &mut Watch) {
+        while !slots.is_empty() {
+            let at = self.tree.find(slots.first());
+            let fragment = self.tree.get(at);
+            let part = Slots { end: slots.end.min(fragment.slots.end), ..slots };
+            let marks = self.marks.list_of(Mark { next: fragment.marks(), ..mark });
+            if hides && fragment.visible() && watch.is_on() {
+                let offset = self.tree.remember_position(at, part.start);
+                watch.note(history, part, fragment.measure(part.len()), false, offset);
+            }
+            self.tree.update(at, part, |fragment| {
+                fragment.set_marks(marks);
+                fragment.set(Fragment::VISIBLE, fragment.visible() && !hides);
+                if hides && fragment.form() == Form::Ready {
+                    fragment.set_form(Form::Soft);
+                }
+            });
+            if hides && fragment.visible() {
+                self.watch_last_gaps(history, part);
+            }
+            slots.start = part.end;
+        }
+    }
+}

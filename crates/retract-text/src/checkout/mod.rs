@@ -1,0 +1,131 @@
+//! The text at one version of a history: the order of the slots, and which of them show.
+//!
+//! A checkout holds nothing that does not follow from the history, and several can share one.
+
+mod apply;
+mod fragment;
+mod links;
+mod marks;
+mod order;
+mod rewrites;
+mod settle;
+mod spaces;
+mod standings;
+mod stretch;
+mod tree;
+mod view;
+mod watch;
+
+use rustc_hash::FxHashSet;
+
+pub(crate) use fragment::{Form, Fragment};
+pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
+pub(crate) use settle::Unsettled;
+pub(crate) use spaces::{takes_space_after, takes_space_before, would_touch};
+pub(crate) use standings::Standing;
+use standings::Standings;
+pub(crate) use stretch::{OpSet, Point, Stretch};
+pub(crate) use tree::{Cursor, Tree};
+pub(crate) use view::View;
+pub(crate) use watch::Watch;
+
+use crate::history::{Cuts, History};
+use crate::local::{Lv, Op, Slots};
+use crate::{Hunk, Size};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Checkout {
+    pub tree: Tree,
+    pub marks: Marks,
+    /// By chain.
+    standings: Vec<Standings>,
+    /// By target, the greatest that is not absent. Odd means taken back. Those past the end are zero.
+    levels: Vec<u32>,
+    /// What the history holds beyond this version.
+    cuts: Cuts,
+    /// How many of the history's operations are in the tree, absent or not.
+    applied: Lv,
+    /// The operations whose conditions do not hold, and those whose links on others are counted.
+    unmet: FxHashSet<Op>,
+    acting: FxHashSet<Op>,
+    /// Slots beside which a soft space may have to come or go. Empty between calls.
+    stirred: Vec<Slots>,
+    /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
+    guessed: bool,
+}
+
+impl Checkout {
+    /// The present of a history, worked out from nothing.
+    pub fn of(history: &History) -> Self {
+        let mut checkout = Self::default();
+        checkout.catch_up(history);
+        checkout.look_at(history, Cuts::new(), &mut Watch::Nothing);
+        checkout
+    }
+
+    #[inline(always)]
+    pub fn view<'a>(&'a self, history: &'a History) -> View<'a> {
+        View::new(history, self)
+    }
+
+    #[inline(always)]
+    pub fn cuts(&self) -> &Cuts {
+        &self.cuts
+    }
+
+    #[inline(always)]
+    pub fn size(&self) -> Size {
+        self.tree.size()
+    }
+
+    pub fn has_guessed(&self) -> bool {
+        self.guessed
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.tree.memory_bytes() + self.marks.memory_bytes() / 2
+    }
+
+    /// Runs `step_back`, and describes the way from the text after it to that before.
+    pub fn hunks_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
+        let mut hunks = self.rewrites_undone_by(step_back);
+        hunks.retain(|hunk| hunk.removed != hunk.inserted);
+        hunks
+    }
+
+    /// The same, with the hunks that put new characters in the place of equal ones.
+    pub fn rewrites_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
+        let mut rewrites = rewrites::Rewrites::default();
+        step_back(self, &mut Watch::Rewrites(&mut rewrites));
+        rewrites.way_back()
+    }
+
+    /// Whether both have the same slots in the same order, and show the same ones.
+    pub fn shows_as(&self, other: &Self) -> bool {
+        let slots = |checkout: &Self| {
+            let mut spans: Vec<_> = checkout.tree.fragments().map(|one| (one.slots, one.visible())).collect();
+            spans.dedup_by(|next, last| last.1 == next.1 && last.0.join(next.0));
+            spans
+        };
+        slots(self) == slots(other)
+    }
+
+    /// Panics unless this is what its history and version add up to. Costs as much as the history.
+    pub fn assert_invariants(&self, history: &History) {
+        self.tree.assert_invariants();
+        assert!(self.stirred.is_empty() && !self.guessed);
+        if self.applied == history.graph.len {
+            let mut fresh = Self::default();
+            fresh.catch_up(history);
+            fresh.look_at(history, self.cuts.clone(), &mut Watch::Nothing);
+            assert!(self.shows_as(&fresh) && self.unmet == fresh.unmet && self.acting == fresh.acting);
+        }
+    }
+}
+
+/// Brings scattered values into the cache. Reads that wait for nothing else overlap, where the work that needs them
+/// would stall at each in turn.
+#[inline]
+fn fetch(values: impl Iterator<Item = u32>) {
+    std::hint::black_box(values.fold(0, |all, value| all ^ value));
+}

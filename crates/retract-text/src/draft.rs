@@ -1,0 +1,92 @@
+//! A change while it is being written. Each operation takes effect at once, so the rules plan the next on its result.
+
+use crate::checkout::{Checkout, Unsettled, View, Watch};
+use crate::codec::{Bytes, Sink};
+use crate::edit::Footing;
+use crate::history::{History, Namer, Path};
+use crate::local::{Op, Operation, RunIx, Slots, Target};
+use crate::{Change, Hash, Key};
+
+/// Nothing can be taken out again, so a request is checked before its draft begins.
+pub(crate) struct Draft<'a> {
+    history: &'a mut History,
+    checkout: &'a mut Checkout,
+    watch: Watch<'a>,
+    footing: &'a Footing,
+    path: Path,
+    operations: Bytes,
+    irregular: bool,
+}
+
+impl<'a> Draft<'a> {
+    /// `checkout` shows the parents.
+    pub fn new(history: &'a mut History, checkout: &'a mut Checkout, footing: &'a Footing, watch: Watch<'a>) -> Self {
+        Self { history, checkout, watch, footing, path: footing.path, operations: Bytes::new(), irregular: false }
+    }
+
+    #[inline(always)]
+    pub fn view(&self) -> View<'_> {
+        self.checkout.view(self.history)
+    }
+
+    #[inline(always)]
+    pub fn run(&self) -> RunIx {
+        self.path.run
+    }
+
+    /// The run's operation before the next one, on the path that this change takes.
+    pub fn last(&self) -> Op {
+        if self.is_empty() {
+            self.path.prev.expect("an edit follows an opening")
+        } else {
+            Op { chain: self.path.chain, seq: self.path.seq - 1 }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.path.seq == self.footing.path.seq
+    }
+
+    pub fn intern(&mut self, target: Target) -> u32 {
+        self.history.intern(target)
+    }
+
+    /// Whether withdrawing some operations would leave the text as it is.
+    pub fn can_do_without(&mut self, target: &Target) -> bool {
+        let (history, targets) = (&*self.history, std::slice::from_ref(target));
+        let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
+        self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
+        hunks.is_empty()
+    }
+
+    /// Returns the operation's name and its slots.
+    pub fn write(&mut self, operation: &Operation) -> (Op, Slots) {
+        if self.is_empty() {
+            self.history.begin(&self.path, 1, &self.footing.parents);
+            self.history.hashes.unsealed = Hash::default();
+        } else {
+            self.history.lengthen(&self.footing.path);
+        }
+        let mut namer = Namer::writing(self.history, &self.path, self.checkout.cuts());
+        namer.operation(operation).write(self.history.chain(self.path.chain).format, &mut self.operations);
+        self.irregular |= namer.irregular;
+        let (pushed, mut unsettled) = (self.history.push(self.path.chain, operation), Unsettled::new());
+        self.checkout.apply(self.history, pushed, operation, &mut unsettled, &mut self.watch);
+        self.checkout.finish(self.history, unsettled, &mut self.watch);
+        self.path.advance(&operation.text);
+        pushed
+    }
+
+    /// `key` is given the history with the change's operations in it.
+    pub fn seal(mut self, key: impl FnOnce(View) -> Option<Key>) -> Change {
+        if self.is_empty() {
+            self.write(&Operation::default());
+        }
+        let (Footing { path: start, parents, .. }, key, mut bytes) = (self.footing, key(self.view()), Bytes::new());
+        self.footing.write_header(self.history, key, &mut bytes);
+        bytes.raw(&self.operations);
+        let change = Change::seal(bytes, Some((self.history.run(start.run).id, start.seq)), self.path.seq - start.seq);
+        self.history.seal(start, parents, &change.id(), key, self.irregular.then(|| change.bytes()));
+        change
+    }
+}

@@ -1,0 +1,136 @@
+//! Appends operations, and keeps the tables that lead from what they name back to them.
+
+use smallvec::SmallVec;
+
+use super::History;
+use crate::local::{Aside, ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slots};
+use crate::snug::Snug;
+
+/// What has been written about one target.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TargetUses {
+    pub levels: SmallVec<[(Op, u32); 1]>,
+    /// The operations that withdraw it, or that stand while its level is odd.
+    pub links: Vec<Op>,
+}
+
+static UNUSED: TargetUses = TargetUses { levels: SmallVec::new_const(), links: Vec::new() };
+
+impl History {
+    /// Appends an operation to a chain, and returns it with its slots. Its change must already be in the graph.
+    #[inline(always)]
+    pub fn push(&mut self, chain: ChainIx, operation: &Operation) -> (Op, Slots) {
+        let held = &mut self.chains[chain as usize];
+        let (op, start) = (Op { chain, seq: held.next_seq }, held.next_char());
+        held.push(chain, operation);
+        let written = Slots { chain, start, end: held.next_char() };
+        self.chars += written.len() as usize;
+        if !matches!(operation.effects[..], [] | [Effect::Delete(_)]) {
+            operation.effects.iter().for_each(|&effect| self.index(op, effect));
+        }
+        (op, written)
+    }
+
+    pub fn index(&mut self, op: Op, effect: Effect) {
+        match effect {
+            Effect::Level { target, level } => {
+                let named = &self.targets[target as usize];
+                if self.uses(target).levels.is_empty() && !named.own {
+                    self.runs[named.run as usize].targets.push(target);
+                }
+                self.uses_mut(target).levels.push((op, level));
+            }
+            Effect::Target(Link::Spares | Link::Original, target) => {
+                self.choices.entry(self.targets[target as usize].run).or_default().push(op);
+            }
+            Effect::Target(_, target) => self.uses_mut(target).links.push(op),
+            Effect::Op(Link::Needs, needed) => _ = self.needed.insert((needed, op)),
+            Effect::Settles(index) => {
+                self.settlements.entry(self.attributes[index as usize].0.clone()).or_default().push(op);
+            }
+            Effect::Attribute(index) => {
+                let (rank, name) = ((self.clock(op), self.run_of(op.chain).id), &self.attributes[index as usize].0);
+                let winner = self.latest_attributes.entry(name.clone()).or_insert((rank, index));
+                *winner = (*winner).max((rank, index));
+            }
+            Effect::Close { .. } => {
+                let closed = &mut self.runs[self.chains[op.chain as usize].run as usize].closed_ms;
+                *closed = closed.iter().copied().chain(effect.closing_time()).min();
+                // A listing names each run's last edit, and should not have to hash it again.
+                if let Some(last_edit) = self.prev(op).map(|prev| self.lv(prev)) {
+                    self.pin(last_edit);
+                }
+                self.chains[op.chain as usize].rest();
+            }
+            _ => {}
+        }
+    }
+
+    pub fn uses(&self, target: u32) -> &TargetUses {
+        self.uses.get(target as usize).unwrap_or(&UNUSED)
+    }
+
+    fn uses_mut(&mut self, target: u32) -> &mut TargetUses {
+        self.uses.make_room(self.targets.len().saturating_sub(self.uses.len()));
+        self.uses.resize_with(self.uses.len().max(self.targets.len()), TargetUses::default);
+        &mut self.uses[target as usize]
+    }
+
+    /// The operations that need one of `ops`.
+    #[inline]
+    pub fn needing(&self, Ops { chain, start, end }: Ops) -> impl Iterator<Item = Op> {
+        let [from, to] = [start, end.max(start)].map(|seq| (Op { chain, seq }, Op { chain: 0, seq: 0 }));
+        (!self.needed.is_empty()).then(|| self.needed.range(from..to)).into_iter().flatten().map(|&(_, op)| op)
+    }
+
+    /// The operations that hold a choice about some of a run's edits, whatever their standing.
+    pub fn choices(&self, run: RunIx) -> &[Op] {
+        self.choices.get(&run).map_or(&[], Vec::as_slice)
+    }
+
+    /// The operations that settled a place, whatever their standing.
+    pub fn settlements(&self, place: &str) -> &[Op] {
+        self.settlements.get(place).map_or(&[], SmallVec::as_slice)
+    }
+
+    /// An operation's effects, unless it only typed or erased one character.
+    #[inline]
+    pub fn effects(&self, op: Op) -> &[Effect] {
+        self.chain(op.chain).stored_effects(op.seq)
+    }
+
+    /// Whether the rules added an operation to the edit before it.
+    #[inline]
+    pub fn is_aside(&self, op: Op) -> bool {
+        self.effects(op).iter().take(3).any(|effect| matches!(effect, Effect::Number(Link::Aside, _)))
+    }
+
+    #[inline]
+    pub fn is_claim(&self, op: Op, kind: Aside) -> bool {
+        self.effects(op).first() == Some(&kind.effect())
+    }
+
+    /// Some operations, widened to whole edits: each with the asides that follow it.
+    pub fn whole_edits(&self, Ops { chain, mut start, mut end }: Ops) -> Ops {
+        let is_aside = |seq| seq < self.chain(chain).next_seq && self.is_aside(Op { chain, seq });
+        while start > self.chain(chain).first_seq && is_aside(start) {
+            start -= 1;
+        }
+        while is_aside(end) {
+            end += 1;
+        }
+        Ops { chain, start, end }
+    }
+
+    /// Whether neither operation's writer had seen the other.
+    pub fn are_concurrent(&self, a: Op, b: Op) -> bool {
+        let [a, b] = [a, b].map(|op| self.graph.change_of(self.lv(op)).end - 1);
+        !self.graph.reaches(&[a.max(b)], a.min(b))
+    }
+
+    /// An order of operations that every replica agrees on, in which each comes after those that its writer had seen.
+    pub fn by_age(&self, a: &Op, b: &Op) -> std::cmp::Ordering {
+        let age = |op: &Op| (self.clock(*op), self.chain(op.chain).name, op.seq);
+        age(a).cmp(&age(b)).then_with(|| self.fork_order(a.chain, b.chain))
+    }
+}

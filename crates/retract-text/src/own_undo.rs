@@ -1,0 +1,54 @@
+//! Ctrl-Z and redo. Unlike a revert, each is part of its author's run, and goes when that run is taken back.
+
+use crate::checkout::{Standing, View};
+use crate::local::{Effect, Link, Op, Operation, Target};
+use crate::{Document, Error, OwnUndo, Written};
+
+impl Document {
+    /// It appears in no list of reverts.
+    pub fn undo_own(&mut self, undo: &OwnUndo) -> Result<Written, Error> {
+        self.once(undo.key, |document| {
+            let run = document.find_edit_run(undo.run)?;
+            let mut allowed = document.takes_edits(run);
+            let target = Target { own: true, ..document.span_target(&undo.first, &undo.last)? };
+            let opening = |run| &document.history.run(run).opening;
+            if opening(target.run).signature.author != opening(run).signature.author {
+                return Err(Error::BadSelection("only one's own edits can be undone this way"));
+            }
+            let is_format_1 = opening(run).format == 1;
+            let footing = document.footing(run, undo.base)?;
+            if target.edits.iter().any(|ops| ops.end > document.base(&footing).cut(ops.chain)) {
+                document.look_at_present();
+                return Err(Error::BadSelection("the edits to undo must be in the base version"));
+            }
+            let retyped = document.withdrawn_by(&target);
+            let target = document.history.intern(target);
+            let base = document.base(&footing);
+            let set = |target, taken_back| {
+                let level = base.level(target);
+                Effect::Level { target, level: if taken_back { level | 1 } else { level.next_multiple_of(2) } }
+            };
+            // In a run of format 1 this builds what its release did, only to recognise a retry.
+            let mut operation =
+                Operation::with((is_format_1 || base.level(target) % 2 == 1).then(|| set(target, !undo.redo)));
+            if is_format_1 {
+                allowed = allowed.and(Err(Error::OtherRules(undo.run)));
+            } else if undo.redo {
+                operation.effects.extend(withdrawals(base, target).into_iter().map(|op| Effect::Op(Link::Release, op)));
+            } else {
+                operation.effects.push(Effect::Target(Link::Withdraw, target));
+            }
+            operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
+            document.write_one(&footing, &operation, undo.key, allowed)
+        })
+    }
+}
+
+/// The Ctrl-Zs of a target that no redo has lifted.
+fn withdrawals(base: View, target: u32) -> Vec<Op> {
+    let withdraws = |op: &Op| base.history.effects(*op).contains(&Effect::Target(Link::Withdraw, target));
+    let stands = |op: &Op| matches!(base.standing(*op), Standing::InEffect | Standing::Reverted);
+    let mut ops: Vec<Op> = base.history.uses(target).links.iter().copied().filter(stands).filter(withdraws).collect();
+    ops.sort_by(|a, b| base.history.by_age(a, b));
+    ops
+}

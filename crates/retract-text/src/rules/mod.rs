@@ -1,0 +1,27 @@
+//! From a request and the text as its author saw it, the operations to write.
+//!
+//! The result goes into the change, so these rules can improve without replicas disagreeing about stored history. It
+//! must depend only on that text and its history, never on how this replica happens to store them: a retry on another
+//! replica has to build the same bytes. Raise [`crate::change::RULES`] with any change to the result.
+
+mod gaps;
+mod moves;
+mod splice;
+
+pub(crate) use splice::plain_keystroke;
+
+use crate::Step;
+use crate::draft::Draft;
+
+/// Writes one step, whose offsets count characters. Only the last step of a request may leave another text than it
+/// spells out, since the offsets of any after it would be wrong.
+pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
+    match step {
+        Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32),
+        Step::Typed(splice) | Step::Compared(splice) => {
+            if !moves::complete(draft, &splice, is_last) {
+                splice::write(draft, &splice);
+            }
+        }
+    }
+}
