@@ -11,7 +11,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod align;
+mod compare;
 mod diff;
 mod fold;
 mod lookup;
@@ -23,7 +23,8 @@ mod sentences;
 mod span;
 mod words;
 
-pub use diff::{Splice, apply, diff, rewrite};
+pub use compare::{Styles, compare, compare_in, diff, rewrite};
+pub use diff::{Difference, Splice, Step, apply};
 pub use lookup::{ClauseError, clause_at, find_clause};
 pub use numbers::same_but_for_number;
 pub use outline::{Clause, outline};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use memchr::memmem;
 
-use crate::diff::{hunks, rewrite};
+use crate::compare::{hunks, rewrite};
 use crate::fold::Folded;
 use crate::search::similar;
 use crate::span::{CONTEXT, Ruler, with_context};

@@ -21,6 +21,9 @@ const OPENERS: [&str; 24] = [
     "any", "all", "no", "nothing", "if", "in", "for", "except", "unless", "upon",
 ];
 
+/// How many closing marks may follow a stop. The bound keeps a long row of them linear.
+const MOST_CLOSERS: usize = 8;
+
 /// A unit of text, from the smallest to the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Grain {
@@ -89,7 +92,8 @@ fn ends_sentence(before: &[char], after: &[char]) -> bool {
 
 /// Whether `text` ends with a stop, and perhaps closing marks, after which `rest` starts a new sentence.
 fn stops(text: &[char], spaced: bool, rest: &[char]) -> bool {
-    let closed = trim_end(text, is_closer);
+    let far = text.len().saturating_sub(MOST_CLOSERS);
+    let closed = &text[..far + trim_end(&text[far..], is_closer).len()];
     let Some((&stop, words)) = closed.split_last().filter(|(stop, _)| is_stop(**stop)) else { return false };
     if is_wide_stop(stop) {
         return spaced || !rest.first().is_some_and(|&c| is_wide_closer(c) || is_stop(c));

@@ -60,6 +60,8 @@ pub(crate) fn joined_at(chars: &[char], at: usize) -> bool {
     let (Some(&left), Some(&right)) = (chars.get(at.wrapping_sub(1)), chars.get(at)) else { return false };
     match (is_spaced(left), is_spaced(right)) {
         (true, true) => true,
+        // Most words end so, and need no closer look.
+        _ if left.is_ascii_alphabetic() && matches!(right, ' ' | ',' | '.') => false,
         (false, true) if is_mark(right) => is_letter(left),
         (left_is_letter, right_is_letter) => {
             !left_is_letter && ties(chars, at - 1).1 || !right_is_letter && ties(chars, at).0

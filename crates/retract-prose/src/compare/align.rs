@@ -1,4 +1,4 @@
-//! Lines up two sequences of word numbers in near-linear time.
+//! Lines up two sequences of keys in near-linear time.
 //!
 //! Myers's search finds the shortest edit, but costs its length squared. So it runs only [`HORIZON`] edits deep at a
 //! time. Texts that differ by more are first cut at phrases that they share, which also bridges long gaps.
@@ -10,14 +10,14 @@ const PHRASE: usize = 4;
 
 /// `len` equal items, starting at `old` in one sequence and at `new` in the other.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Shared {
+pub(super) struct Shared {
     pub old: usize,
     pub new: usize,
     pub len: usize,
 }
 
 /// What the sequences share, in order. Stretches that touch are one.
-pub(crate) fn align(old: &[u32], new: &[u32]) -> Vec<Shared> {
+pub(super) fn align(old: &[u64], new: &[u64]) -> Vec<Shared> {
     let mut aligner = Aligner { old, new, shared: Vec::new(), reach: Vec::new() };
     let end = (old.len(), new.len());
     if aligner.search((0, 0), end) == end {
@@ -34,11 +34,12 @@ pub(crate) fn align(old: &[u32], new: &[u32]) -> Vec<Shared> {
     aligner.shared
 }
 
-type Point = (usize, usize);
+/// An index into the old sequence, and one into the new.
+pub(super) type Point = (usize, usize);
 
 struct Aligner<'a> {
-    old: &'a [u32],
-    new: &'a [u32],
+    old: &'a [u64],
+    new: &'a [u64],
     shared: Vec<Shared>,
     /// A triangle: for each number of edits, and of deletions among them, how far into `old` such a path gets.
     reach: Vec<Option<usize>>,
@@ -112,13 +113,13 @@ impl Aligner<'_> {
 }
 
 /// Starts of phrases that both sequences hold equally often, paired in order, without the pairs that cross.
-fn anchors(old: &[u32], new: &[u32]) -> Vec<Point> {
+fn anchors(old: &[u64], new: &[u64]) -> Vec<Point> {
     #[derive(Default)]
     struct Seen {
         surplus: i32,
         next_in_old: u32,
     }
-    let mut phrases: FxHashMap<&[u32], Seen> = FxHashMap::default();
+    let mut phrases: FxHashMap<&[u64], Seen> = FxHashMap::default();
     let mut following = vec![0; old.len()];
     for (at, phrase) in old.windows(PHRASE).enumerate().rev() {
         let seen = phrases.entry(phrase).or_default();
@@ -140,7 +141,7 @@ fn anchors(old: &[u32], new: &[u32]) -> Vec<Point> {
 }
 
 /// The longest subsequence whose first members rise, by patience sorting.
-fn longest_rising(pairs: &[Point]) -> Vec<Point> {
+pub(super) fn longest_rising(pairs: &[Point]) -> Vec<Point> {
     let mut tops: Vec<usize> = Vec::new();
     let mut previous = Vec::with_capacity(pairs.len());
     for (index, pair) in pairs.iter().enumerate() {
@@ -154,4 +155,60 @@ fn longest_rising(pairs: &[Point]) -> Vec<Point> {
     let mut chain: Vec<_> = std::iter::successors(tops.last().copied(), |&i| previous[i]).map(|i| pairs[i]).collect();
     chain.reverse();
     chain
+}
+
+/// Pairs equal items wherever they are, in the order of `new`. This is for lines and sentences, which seldom repeat.
+///
+/// An item that does repeat, such as `Name:`, goes with its neighbours. Failing that it is paired only if both sides
+/// have equally many left, since a wrong pair would keep everything between the two from lining up.
+pub(super) fn pair(old: &[u64], new: &[u64]) -> Vec<Point> {
+    let mut pairs = Pairs { old, new, partner: vec![None; new.len()], taken: vec![false; old.len()] };
+    pairs.spread((0, 0), 1);
+    pairs.spread((old.len().wrapping_sub(1), new.len().wrapping_sub(1)), -1);
+    for most in [1, usize::MAX] {
+        let found = pairs.equally_often(most);
+        found.iter().for_each(|&point| pairs.join(point));
+        for by in [1, -1] {
+            found.iter().for_each(|&(x, y)| pairs.spread((x.wrapping_add_signed(by), y.wrapping_add_signed(by)), by));
+        }
+    }
+    pairs.partner.iter().enumerate().filter_map(|(y, x)| Some(((*x)?, y))).collect()
+}
+
+struct Pairs<'a> {
+    old: &'a [u64],
+    new: &'a [u64],
+    partner: Vec<Option<usize>>,
+    taken: Vec<bool>,
+}
+
+impl Pairs<'_> {
+    fn join(&mut self, (x, y): Point) {
+        (self.taken[x], self.partner[y]) = (true, Some(x));
+    }
+
+    /// Pairs the items from this point on, in one direction, while they are equal and free.
+    fn spread(&mut self, (mut x, mut y): Point, by: isize) {
+        while self.taken.get(x) == Some(&false) && self.partner.get(y) == Some(&None) && self.old[x] == self.new[y] {
+            self.join((x, y));
+            (x, y) = (x.wrapping_add_signed(by), y.wrapping_add_signed(by));
+        }
+    }
+
+    /// The free items of which each side has the same number, up to `most`, paired in order.
+    fn equally_often(&self, most: usize) -> Vec<Point> {
+        let free_old = (0..self.old.len()).filter(|&x| !self.taken[x]).map(|x| (self.old[x], false, x));
+        let free_new = (0..self.new.len()).filter(|&y| self.partner[y].is_none()).map(|y| (self.new[y], true, y));
+        let mut items: Vec<_> = free_old.chain(free_new).collect();
+        items.sort_unstable();
+        let mut found = Vec::new();
+        for equal in items.chunk_by(|a, b| a.0 == b.0) {
+            let (old, new) = equal.split_at(equal.partition_point(|&(_, is_new, _)| !is_new));
+            if old.len() == new.len() && old.len() <= most {
+                found.extend(old.iter().zip(new).map(|(old, new)| (old.2, new.2)));
+            }
+        }
+        found.sort_unstable();
+        found
+    }
 }

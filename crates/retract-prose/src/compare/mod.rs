@@ -1,0 +1,223 @@
+//! The difference between two texts, as passages that a lawyer would want to read.
+
+mod align;
+mod hunks;
+mod matching;
+mod moves;
+mod style;
+mod tokens;
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+pub(crate) use hunks::Hunk;
+use hunks::OnStyle;
+use tokens::Tokens;
+
+use crate::span::Ruler;
+use crate::words::{VALUE_CONTEXT, is_line_end, joins};
+use crate::{Difference, Span, Splice, apply};
+
+/// How many bytes on each side of a passage show the document's style, where the passage itself does not.
+const STYLE_REACH: usize = 8192;
+
+/// Whose quotation marks, spaces and line ends a comparison ends with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Styles {
+    /// The new text's, as for a person's paste. The differences give exactly the new text, and those of style alone
+    /// are [`Difference::Restyle`].
+    Take,
+    /// The old text's, as for an agent's quote or whole text, and new words take them too. There is no `Restyle`.
+    /// Blank lines and the depth of indentation are no style here. If the texts differ in nothing but style, then that
+    /// is what was asked for, and it is applied, except to line ends.
+    Keep,
+}
+
+/// The steps from `old` to `new`, which leave all that is the same with its author.
+///
+/// Moves come first, after a line end for a last line that lacks one. They are whole lines that are the same but for
+/// their clause numbers, and at most 1,000. Splices follow in document order. Each is whole values, a new or deleted
+/// clause is whole lines, a new or deleted sentence is whole, and a changed clause number is a splice of its own.
+///
+/// The result depends on nothing but the arguments, and the time is near-linear in the lines that differ.
+///
+/// ```
+/// use retract_prose::{Styles, apply, compare};
+///
+/// let old = "1. Seller’s “Price” is due in 30 days.\r\n";
+/// let differences = compare(old, "1. Seller's \"Fee\" is due in 30 days.\n", Styles::Keep);
+/// assert_eq!(differences.len(), 1);
+/// assert_eq!(apply(old, &differences), "1. Seller’s “Fee” is due in 30 days.\r\n");
+/// ```
+pub fn compare(old: &str, new: &str, styles: Styles) -> Vec<Difference> {
+    compare_in(old, &Ruler::new(old).span(0..old.len()), new, styles)
+}
+
+/// [`compare`] for one stretch of `text`, such as a quote, a clause or a selection, with offsets into all of `text`.
+///
+/// The text around the stretch shows the document's style and which lines are whole. A value that the stretch starts or
+/// ends in is compared whole, so a splice may reach outside it.
+pub fn compare_in(text: &str, span: &Span, new: &str, styles: Styles) -> Vec<Difference> {
+    Passage::new(text, span, new).differences(styles, true)
+}
+
+/// The splices of [`compare_in`] with [`Styles::Keep`], for callers that cannot move text.
+pub fn rewrite(text: &str, span: &Span, new: &str) -> Vec<Splice> {
+    splices(Passage::new(text, span, new).differences(Styles::Keep, false))
+}
+
+/// The splices, in whole values, that turn `old` into exactly `new`. A move is a deletion and an insertion.
+pub fn diff(old: &str, new: &str) -> Vec<Splice> {
+    splices(in_characters(hunks(old, new), old, new, 0).collect())
+}
+
+/// [`diff`] in bytes.
+pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
+    let (lead, trail) = shared_lines(old, new);
+    let tokens = |text| Tokens::new(middle(text, lead, trail));
+    let shift = |bytes: Range<usize>| lead + bytes.start..lead + bytes.end;
+    let hunks = hunks::between(&tokens(old), &tokens(new), OnStyle::Splice).into_iter();
+    hunks.map(|hunk| Hunk { old: shift(hunk.old), new: shift(hunk.new), ..hunk }).collect()
+}
+
+fn splices(differences: Vec<Difference>) -> Vec<Splice> {
+    let splice = |difference| match difference {
+        Difference::Splice(splice) | Difference::Restyle(splice) => splice,
+        Difference::Move { .. } => unreachable!("no moves were looked for"),
+    };
+    differences.into_iter().map(splice).collect()
+}
+
+/// A stretch of a text and what is to take its place, both widened to whole values.
+struct Passage<'a> {
+    text: &'a str,
+    bytes: Range<usize>,
+    /// Where `bytes` start, in characters.
+    at: usize,
+    /// What was asked for, between the text that widened it.
+    new: [&'a str; 3],
+}
+
+impl<'a> Passage<'a> {
+    fn new(text: &'a str, span: &Span, new: &'a str) -> Self {
+        let Range { mut start, mut end } = span.bytes;
+        let is_joined = |before: [&str; 2], after: [&str; 2]| {
+            let mut left: Vec<char> = before.iter().flat_map(|part| part.chars()).rev().take(VALUE_CONTEXT).collect();
+            let right: Vec<char> = after.iter().flat_map(|part| part.chars()).take(VALUE_CONTEXT).collect();
+            left.reverse();
+            joins(&left, &right) || (left.last(), right.first()) == (Some(&'\r'), Some(&'\n'))
+        };
+        let (head, tail) = (&text[..start], &text[end..]);
+        let (new_head, new_tail) = (
+            head[head.floor_char_boundary(start.saturating_sub(4 * VALUE_CONTEXT))..].to_owned() + new,
+            new.to_owned() + &tail[..tail.floor_char_boundary(4 * VALUE_CONTEXT)],
+        );
+        while is_joined([&text[..start], ""], [&text[start..], ""])
+            || is_joined([&text[..start], ""], [&head[start..], &new_tail])
+        {
+            start = text.floor_char_boundary(start - 1);
+        }
+        while is_joined([&text[..end], ""], [&text[end..], ""])
+            || is_joined([&new_head, &text[span.bytes.end..end]], [&text[end..], ""])
+        {
+            end = text.ceil_char_boundary(end + 1);
+        }
+        // With the line ends after it, a clause that is added at the end is whole lines.
+        end = text.len() - text[end..].trim_start_matches(is_line_end).len();
+        let new = [&head[start..], new, &text[span.bytes.end..end]];
+        Self { text, bytes: start..end, at: span.chars.start - new[0].chars().count(), new }
+    }
+
+    fn differences(&self, styles: Styles, may_move: bool) -> Vec<Difference> {
+        let (text, Range { start, end }) = (self.text, self.bytes.clone());
+        let asked = if self.new[0].is_empty() && self.new[2].is_empty() {
+            Cow::from(self.new[1])
+        } else {
+            self.new.concat().into()
+        };
+        let (lead, trail) = shared_lines(&text[start..end], &asked);
+        let (bytes, asked) = (start + lead..end - trail, middle(&asked, lead, trail));
+        if styles == Styles::Take {
+            return self.steps(&bytes, asked, OnStyle::Restyle, may_move);
+        }
+        let near = text.floor_char_boundary(bytes.start.saturating_sub(STYLE_REACH))
+            ..text.floor_char_boundary(bytes.end + STYLE_REACH);
+        let samples = [&text[bytes.clone()], &text[near]];
+        let asked = style::with_line_ends(asked, &samples);
+        let styled = style::with_quotes(&asked, text[..bytes.start].chars().next_back().unwrap_or('\n'), &samples);
+        let steps = self.steps(&bytes, &styled, OnStyle::Ignore, may_move);
+        if steps.is_empty() { self.steps(&bytes, &asked, OnStyle::SpliceButForLineEnds, false) } else { steps }
+    }
+
+    /// The steps that turn some of this passage's bytes into `new`.
+    fn steps(&self, bytes: &Range<usize>, new: &str, on_style: OnStyle, may_move: bool) -> Vec<Difference> {
+        let old = &self.text[bytes.clone()];
+        // Restyled as the document is, more lines may be the same.
+        let (lead, trail) = shared_lines(old, new);
+        let at = self.at + self.text[self.bytes.start..bytes.start + lead].chars().count();
+        let (old, new) = (Tokens::new(middle(old, lead, trail)), Tokens::new(middle(new, lead, trail)));
+        let goes_on = |next: Option<char>| next.is_some_and(|c| !is_line_end(c));
+        let (before, after) = (&self.text[..bytes.start + lead], &self.text[bytes.end - trail..]);
+        let partial = [goes_on(before.chars().next_back()), goes_on(after.chars().next())];
+        let moves = if may_move { moves::find(&old, &new, partial) } else { Vec::new() };
+
+        let (mut steps, arranged) = arrange(&old, moves, on_style);
+        let old = arranged.as_deref().map_or(old, Tokens::new);
+        for step in &mut steps {
+            match step {
+                Difference::Splice(splice) | Difference::Restyle(splice) => splice.at += at,
+                Difference::Move { at: from, to, .. } => (*from, *to) = (*from + at, *to + at),
+            }
+        }
+        steps.extend(in_characters(hunks::between(&old, &new, on_style), old.text, new.text, at));
+        steps
+    }
+}
+
+/// The steps that make some moves, and the text after them if there are any.
+fn arrange(old: &Tokens, mut moves: Vec<moves::Move>, on_style: OnStyle) -> (Vec<Difference>, Option<String>) {
+    let (mut steps, mut text) = (Vec::new(), Cow::from(old.text));
+    let mut at_end: Vec<_> = moves.iter_mut().flat_map(|each| [&mut each.lines.end, &mut each.to]).collect();
+    at_end.retain(|byte| **byte == old.text.len());
+    if !at_end.is_empty() && !old.text.ends_with(is_line_end) {
+        // The last line gets what the line before it ends with.
+        let gaps = old.all().rev().map(|token| &old.text[old.gap(token)]);
+        let end = gaps.map(|gap| gap.trim_matches(|c| !is_line_end(c))).find(|end| !end.is_empty()).unwrap_or("\n");
+        let splice = Splice { at: old.text.chars().count(), delete: 0, insert: end.to_owned() };
+        steps.push(if on_style == OnStyle::Restyle { Difference::Restyle(splice) } else { Difference::Splice(splice) });
+        text += end;
+        at_end.into_iter().for_each(|byte| *byte = text.len());
+    }
+    steps.extend(moves::steps(&text, &moves).into_iter().map(|(at, len, to)| Difference::Move { at, len, to }));
+    let arranged = (!steps.is_empty()).then(|| apply(old.text, &steps));
+    (steps, arranged)
+}
+
+/// Hunks as steps in a text whose `old` part starts at the character `at`.
+fn in_characters(hunks: Vec<Hunk>, old: &str, new: &str, mut at: usize) -> impl Iterator<Item = Difference> {
+    let mut done = 0;
+    hunks.into_iter().map(move |hunk| {
+        at += old[done..hunk.old.start].chars().count();
+        let splice = Splice { at, delete: old[hunk.old.clone()].chars().count(), insert: new[hunk.new].to_owned() };
+        (at, done) = (at + splice.insert.chars().count(), hunk.old.end);
+        if hunk.is_restyle { Difference::Restyle(splice) } else { Difference::Splice(splice) }
+    })
+}
+
+fn middle(text: &str, lead: usize, trail: usize) -> &str {
+    &text[lead..text.len() - trail]
+}
+
+/// The bytes of whole lines that both texts start and end with, so that a small edit of a long text costs one pass.
+/// The nearest line with any text is left on each side, so that no gap is cut in two.
+fn shared_lines(old: &str, new: &str) -> (usize, usize) {
+    let same = |(a, b): &(u8, u8)| a == b;
+    let line_start = |text: &str| text.rfind('\n').map_or(0, |at| at + 1);
+    let shared = &old[..old.floor_char_boundary(old.bytes().zip(new.bytes()).take_while(same).count())];
+    let lead = line_start(shared[..line_start(shared)].trim_end());
+    let from = line_start(shared);
+    let tail = old[from..].bytes().rev().zip(new[from..].bytes().rev()).take_while(same).count();
+    let after_line = |text: &'_ str| text.find('\n').map_or(0, |at| text.len() - at - 1);
+    let shared = &old[old.ceil_char_boundary(old.len() - tail)..];
+    (lead, after_line(shared[shared.len() - after_line(shared)..].trim_start()))
+}

@@ -1,0 +1,66 @@
+//! Styles of quotation marks, spaces and line ends: what folds away, and how new words take a document's own.
+
+use std::borrow::Cow;
+
+use crate::words::{is_blank, is_line_end};
+
+/// What a character is compared as.
+#[inline]
+pub(crate) fn plain(c: char) -> char {
+    match c {
+        '!'..='~' => c,
+        '\u{2018}'..='\u{201b}' => '\'',
+        '\u{201c}'..='\u{201f}' => '"',
+        _ if is_blank(c) => ' ',
+        _ => c,
+    }
+}
+
+/// The offset after each line end of a text. `\r\n` is one.
+pub(super) fn line_ends(text: &str) -> impl DoubleEndedIterator<Item = usize> {
+    let ends = text.char_indices().filter(|&(at, c)| is_line_end(c) && !text[at..].starts_with("\r\n"));
+    ends.map(|(at, c)| at + c.len_utf8())
+}
+
+/// `new` with the line end that is commonest in the first of `samples` that has any.
+pub(super) fn with_line_ends<'a>(new: &'a str, samples: &[&str]) -> Cow<'a, str> {
+    let commonest = |sample: &&str| {
+        let count = |byte| memchr::memchr_iter(byte, sample.as_bytes()).count();
+        let both = memchr::memmem::find_iter(sample.as_bytes(), "\r\n").count();
+        let counts = [(count(b'\r') - both, "\r"), (both, "\r\n"), (count(b'\n') - both, "\n")];
+        counts.into_iter().max_by_key(|kind| kind.0).filter(|kind| kind.0 > 0).map(|kind| kind.1)
+    };
+    match samples.iter().find_map(commonest) {
+        Some(end) if end != "\n" || new.contains('\r') => new.replace("\r\n", "\n").replace(['\r', '\n'], end).into(),
+        _ => new.into(),
+    }
+}
+
+/// The opening and closing marks of each style. Straight ones come first.
+const DOUBLE: [[char; 2]; 3] = [['"', '"'], ['“', '”'], ['„', '“']];
+const SINGLE: [[char; 2]; 2] = [['\'', '\''], ['‘', '’']];
+
+/// `new`, which is to follow the character `last`, with the quotation marks of the first of `samples` that has any.
+pub(super) fn with_quotes(new: &str, last: char, samples: &[&str]) -> String {
+    let count = |sample: &str, mark: &str| memchr::memmem::find_iter(sample.as_bytes(), mark).count();
+    let commonest = |counts: &[usize]| (0..counts.len()).max_by_key(|&at| counts[at]).filter(|&at| counts[at] > 0);
+    let double = samples.iter().find_map(|s| commonest(&[count(s, "\""), 2 * count(s, "“"), 4 * count(s, "„")]));
+    let single = samples.iter().find_map(|s| commonest(&[count(s, "'"), count(s, "’")]));
+    let double = double.or(single).map(|style| DOUBLE[style]);
+    let single = single.or(double.map(|marks| usize::from(marks != DOUBLE[0]))).map(|style| SINGLE[style]);
+    let (Some(double), Some(single)) = (double, single) else { return new.to_owned() };
+
+    let (mut styled, mut copied, mut opens) = (String::with_capacity(new.len()), 0, false);
+    for (at, c) in new.char_indices().filter(|&(_, c)| matches!(plain(c), '"' | '\'')) {
+        // Emphasis stands on either side of a quotation mark, so it is looked past. A mark after a mark does as that did.
+        let between = new[copied..at].trim_end_matches(['*', '_']).chars().next_back();
+        if let Some(last) = between.or((copied == 0).then_some(last)) {
+            opens = last.is_whitespace() || matches!(last, '(' | '[' | '{' | '/' | '-' | '–' | '—');
+        }
+        let marks = if plain(c) == '"' { double } else { single };
+        styled += &new[copied..at];
+        styled.push(if c.is_ascii() || marks[0].is_ascii() { marks[usize::from(!opens)] } else { c });
+        copied = at + c.len_utf8();
+    }
+    styled + &new[copied..]
+}
