@@ -52,7 +52,9 @@ impl From<retract_text::Error> for Failure {
     fn from(error: retract_text::Error) -> Self {
         use retract_text::Error as Text;
         let (code, edit) = match error {
-            Text::NeedsUpgrade | Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
+            // The request is sound, and a replica that has been upgraded can serve it.
+            Text::NeedsUpgrade => (Code::Unavailable, None),
+            Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
             Text::OutOfRange { edit, .. } | Text::SplitsCharacter { edit } => (Code::BadRequest, Some(edit as u32)),
             Text::Missing(_) => (Code::MissingChanges, None),
             Text::UnknownRun(_) => (Code::NotFound, None),

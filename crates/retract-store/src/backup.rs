@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use retract_text::Document;
 
 use crate::record::Fields;
-use crate::{Completion, Disk, DocKey, Error, Request, Store, files, history, view};
+use crate::{Completion, Disk, DocKey, Error, Problem, Request, Store, files, history, view};
 
 const DOCUMENT: u8 = 1;
 /// Marks the end, so that a file cut short between two documents is noticed.
@@ -74,7 +74,12 @@ fn restore_document<D: Disk>(store: &mut Store<D>, doc: DocKey, bytes: &[u8]) ->
     let operations = document.operations();
     for answer in ask(store, Request::Load { doc })? {
         if let Completion::Loaded { stored, .. } = answer {
-            history::merge(&mut document, &stored.rebuild().0).map_err(invalid)?;
+            let (held, problem) = stored.rebuild();
+            // The new snapshot would replace what could not be read.
+            if let Some(Problem::Refused(error @ retract_text::Error::NeedsUpgrade)) = problem {
+                return Err(Error::Invalid(format!("document {} in the folder: {error}", files::hex(&doc))));
+            }
+            history::merge(&mut document, &held).map_err(invalid)?;
         }
     }
     ask(store, Request::Snapshot { doc, through: 0, bytes: document.save(), summary: Vec::new() })?;

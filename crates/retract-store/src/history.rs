@@ -12,13 +12,22 @@ pub struct Verified {
     pub problems: Vec<String>,
 }
 
+/// Why stored bytes do not give a whole document.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Problem {
+    #[error("a part of it is missing or fails its checksum")]
+    Damaged,
+    #[error(transparent)]
+    Refused(retract_text::Error),
+}
+
 /// Checks every checksum, then rehashes and replays every document's history. Changes nothing, and works on the
 /// folder of a running peer: pass [`crate::Folder::read_only`].
 pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
     let mut verified = Verified::default();
     let damage = view::for_each_document(disk, |doc, stored| {
         let (document, mut problem) = stored.rebuild();
-        problem = problem.or_else(|| document.verify().err().map(|error| error.to_string()));
+        problem = problem.or_else(|| document.verify().err().map(Problem::Refused));
         verified.documents += 1;
         verified.operations += document.operations();
         verified.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
@@ -29,10 +38,14 @@ pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
 }
 
 impl Stored {
-    /// As much of the document as can be had, and the first reason why that is not all of it.
-    pub fn rebuild(&self) -> (Document, Option<String>) {
-        let mut problem = self.damaged.then(|| "a part of it is missing or fails its checksum".to_string());
-        let mut note = |error: retract_text::Error| _ = problem.get_or_insert_with(|| error.to_string());
+    /// As much of the document as can be had, and why that is not all of it: a later format, or else the first reason.
+    pub fn rebuild(&self) -> (Document, Option<Problem>) {
+        let mut problem = self.damaged.then_some(Problem::Damaged);
+        let mut note = |error| {
+            if problem.is_none() || error == retract_text::Error::NeedsUpgrade {
+                problem = Some(Problem::Refused(error));
+            }
+        };
         let loaded = self.snapshot.as_deref().and_then(|bytes| Document::load(bytes).map_err(&mut note).ok());
         let mut document = loaded.unwrap_or_default();
         for bytes in &self.changes {

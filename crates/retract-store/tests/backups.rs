@@ -158,3 +158,20 @@ fn a_backup_of_a_busy_folder_holds_all_that_was_durable_before_it() {
         }
     });
 }
+
+#[test]
+fn a_restore_never_replaces_what_a_later_release_wrote() {
+    let disk = MemoryDisk::default();
+    let mut replica = Replica::create(&disk);
+    let earlier = backed_up(&disk);
+    // A change's first four bits are its format.
+    let later = vec![0xf0, 1, 2, 3];
+    replica.store.submit(Request::Append(Appends::of(DOC, [&later], replica.ticket + 1)));
+    replica.store.settle();
+
+    assert!(restore(&earlier[..], &mut replica.store).unwrap_err().to_string().contains("upgrade"));
+    assert!(verify(&disk).unwrap().problems[0].contains("upgrade"));
+    let mut changes = Vec::new();
+    for_each_document(&disk, |_, stored| Ok(_ = changes.extend(stored.changes))).unwrap();
+    assert_eq!(changes.last(), Some(&later));
+}

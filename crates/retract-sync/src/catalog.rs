@@ -45,6 +45,8 @@ pub(crate) struct Entry {
     pub partial: bool,
     /// It is partial because of damage.
     pub damaged: bool,
+    /// It is partial because a later release wrote to it. It is never loaded, so nothing is added to it or replaced.
+    pub needs_upgrade: bool,
     /// The copy was fetched from one not known to be current, so its newest changes may be with former homes.
     pub fetched: bool,
     pub role: Role,
@@ -71,6 +73,7 @@ impl Entry {
             summary_is_old: false,
             partial: true,
             damaged: false,
+            needs_upgrade: false,
             fetched: true,
             role: Role::Guest,
             others: Peers::new(),
@@ -185,6 +188,10 @@ impl Node {
         if partial {
             self.mending.insert(doc);
         }
+    }
+
+    pub(crate) fn needs_upgrade(&self, doc: DocId) -> bool {
+        self.docs.get(&doc).is_some_and(|entry| entry.needs_upgrade)
     }
 
     pub(crate) fn place_all(&mut self) {

@@ -112,8 +112,9 @@ impl Node {
         let vouched = |peer: &PeerId| !guest || answers.get(peer).is_some_and(|answer| answer.mark > after);
         let heard_all = !poll.unreachable && !self.ring.may_be_stranded(doc);
         if !entry.is_created() {
-            let damaged = self.live[&doc].salvage.is_some();
-            return if heard_all && !damaged { self.standing_without_copy(doc, after) } else { Standing::CutOff };
+            // A copy that is damaged, or that its holder cannot read, still shows that the document exists.
+            let exists = self.live[&doc].salvage.is_some() || answers.values().any(|answer| answer.has_copy);
+            return if heard_all && !exists { self.standing_without_copy(doc, after) } else { Standing::CutOff };
         }
         if !heard_all && !entry.checked.iter().any(vouched) {
             return Standing::CutOff;

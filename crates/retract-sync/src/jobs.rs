@@ -63,10 +63,21 @@ pub(crate) struct Built {
     pub document: Document,
     pub summary: Summary,
     pub damaged: bool,
+    /// A later release wrote some of it, so `document` is only a part, and what looks like damage may be none.
+    pub needs_upgrade: bool,
     /// Stored changes whose parents were lost to damage.
     pub salvage: Vec<Change>,
     pub snapshot_bytes: usize,
     pub tail_bytes: usize,
+}
+
+impl Built {
+    fn note(&mut self, error: &Error) {
+        match error {
+            Error::NeedsUpgrade => self.needs_upgrade = true,
+            _ => self.damaged = true,
+        }
+    }
 }
 
 impl Job {
@@ -80,7 +91,7 @@ impl Job {
             Work::Build { doc, stored } => Product::Built { doc, built: Box::new(build(stored)) },
             Work::Snapshot { plan, document } => Product::Snapshot { plan, bytes: document.save() },
             Work::Compact { plan, version, stored } => match build(stored) {
-                Built { document, damaged: false, .. } if document.version() == version => {
+                Built { document, damaged: false, needs_upgrade: false, .. } if document.version() == version => {
                     Product::Snapshot { plan, bytes: document.save() }
                 }
                 _ => Product::NotCompacted(plan),
@@ -109,7 +120,7 @@ fn build(stored: Stored) -> Built {
         built.snapshot_bytes = bytes.len();
         match Document::load(bytes) {
             Ok(document) => built.document = document,
-            Err(_) => built.damaged = true,
+            Err(error) => built.note(&error),
         }
     }
     // A change fetched again after damage follows its children in the log.
@@ -119,13 +130,13 @@ fn build(stored: Stored) -> Built {
         built.tail_bytes += bytes.len();
         match Change::decode(bytes) {
             Ok(change) => ready.push(change),
-            Err(_) => built.damaged = true,
+            Err(error) => built.note(&error),
         }
         while let Some(change) = ready.pop() {
             match built.document.receive(&change) {
                 Ok(_) => ready.extend(waiting.remove(&change.id().head()).into_iter().flatten()),
                 Err(Error::Missing(parent)) => waiting.entry(parent).or_default().push(change),
-                Err(_) => built.damaged = true,
+                Err(error) => built.note(&error),
             }
         }
     }

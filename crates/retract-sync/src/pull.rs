@@ -177,7 +177,7 @@ impl Node {
             }
             self.pulls.queue.pop_front();
             let Some(mut lag) = self.pulls.lags.remove(&(doc, peer)) else { continue };
-            if !self.docs.contains_key(&doc) && !self.may_belong_here(doc) {
+            if self.needs_upgrade(doc) || (!self.docs.contains_key(&doc) && !self.may_belong_here(doc)) {
                 continue;
             }
             if self.holds(doc, &lag.version) {
@@ -354,11 +354,17 @@ impl Node {
     /// Whether the answer needs the document in memory. Most pulls at a start do not: the asker has it all.
     pub(crate) fn pull_needs_document(&self, doc: DocId, known: &[Head]) -> bool {
         self.docs.get(&doc).is_some_and(|entry| {
-            !entry.is_sound() || entry.summary.version.heads().iter().any(|head| !known.contains(head))
+            let has_more = entry.summary.version.heads().iter().any(|head| !known.contains(head));
+            !entry.needs_upgrade && (!entry.is_sound() || has_more)
         })
     }
 
     pub(crate) fn on_pull(&mut self, from: PeerId, doc: DocId, mark: Mark, known: &[Head], takes_snapshot: bool) {
+        if self.needs_upgrade(doc) {
+            // As from a damaged copy: the document exists, and this peer can vouch for none of it.
+            let slice = Slice { mark, changes: Vec::new(), end: Some(Version::default()), quality: Quality::Partial };
+            return self.links.tell(from, doc, DocMessage::Slice(slice));
+        }
         let Some(entry) = self.docs.get(&doc).filter(|entry| entry.is_created()) else {
             return self.say_absent(from, doc, mark);
         };

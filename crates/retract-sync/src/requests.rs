@@ -152,6 +152,9 @@ impl Node {
         if let Some(reason) = self.disk.failure.as_ref().filter(|_| !stale) {
             return Some(Err(Error::DiskFailed(reason.clone())));
         }
+        if self.needs_upgrade(doc) {
+            return Some(Err(retract_text::Error::NeedsUpgrade.into()));
+        }
         if !self.ensure_loaded(doc) {
             let overdue = self.now.steady_ms - request.started_ms >= OPENING_MS;
             return overdue.then_some(Err(Error::Busy("the document is taking too long to load")));

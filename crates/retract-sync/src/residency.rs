@@ -112,6 +112,9 @@ impl Node {
             live.touched_ms = self.now.steady_ms;
             return true;
         }
+        if self.needs_upgrade(doc) {
+            return false;
+        }
         if let btree_map::Entry::Vacant(place) = self.docs.entry(doc) {
             place.insert(Entry::empty());
             self.twins.insert(doc);
@@ -163,6 +166,11 @@ impl Node {
         let (Some(loading), Some(entry)) = (self.residency.loading.remove(&doc), self.docs.get_mut(&doc)) else {
             return;
         };
+        if built.needs_upgrade {
+            // An old summary is never stored, and a copy that is not sound is never dropped or taken as proof.
+            (entry.needs_upgrade, entry.partial, entry.summary_is_old) = (true, true, true);
+            return self.set_aside(doc, loading);
+        }
         let summary_was_old = std::mem::take(&mut entry.summary_is_old);
         let lost_some = entry.is_created() && !built.document.holds(&entry.summary.version);
         let damaged = built.damaged || lost_some;
@@ -205,6 +213,17 @@ impl Node {
             self.dispatch_all(from, &bytes);
         }
         self.send_pulls(doc);
+        self.advance_requests_for(doc);
+        self.examine_some();
+    }
+
+    /// Ends all work on a copy that this release cannot read. Other peers repeat what they had asked.
+    fn set_aside(&mut self, doc: DocId, loading: Loading) {
+        self.queued_bytes -= loading.inbox.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        self.mending.remove(doc);
+        self.resuming.remove(doc);
+        self.pulls.forget_doc(doc);
+        self.count_in_digests(doc);
         self.advance_requests_for(doc);
         self.examine_some();
     }

@@ -193,7 +193,7 @@ impl Node {
                 _ => Names::new(),
             },
             unix_ms: self.now.unix_ms,
-            holds: matches!(question, Question::WhoHolds(doc) if self.summary(*doc).is_some()),
+            holds: matches!(question, Question::WhoHolds(doc) if self.summary(*doc).is_some() || self.needs_upgrade(*doc)),
             footing: self.footing(),
         }
     }

@@ -3,6 +3,7 @@
 mod catching_up;
 mod cluster;
 mod laptops;
+mod later_release;
 mod membership;
 mod memory;
 mod offices;
