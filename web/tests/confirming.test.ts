@@ -1,7 +1,7 @@
 // A button does what was previewed, once, and the screen says truly what it did.
 
 import { expect, test } from "vitest";
-import type { RevertList } from "../src/api/types";
+import type { RevertList, RevertReply } from "../src/api/types";
 import { World } from "./browser";
 import { CONTRACT, REWRITE } from "./contract";
 
@@ -48,6 +48,22 @@ test.for(["Take back clause 4 Liability", "Take back this change"])("“%s” ke
   await ana.page.getByLabel("Reason").fill("Not agreed");
   await ana.button(name).first().click();
   await expect.poll(history).toMatchObject([{ reason: "Not agreed" }]);
+});
+
+test("history says what each entry did, whatever else is on its page", async () => {
+  const { doc, run, client } = await rewritten();
+  const write = async (route: string, body = {}) =>
+    (await client.write<RevertReply>(`/docs/${doc}/reverts${route}`, body)).revert!;
+  const undo = await write(`/${await write("", { run })}/undo`);
+  const other = world.cluster.author("other", "agent");
+  for (let more = 0; more < 31; more++) await write("", { run: await other.rewrite(doc, "Note", [["Pay", "Owe"]]) });
+  await write(`/${undo}/undo`);
+  await write("", { run });
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.page.getByRole("radio", { name: "History" }).check();
+  const entries = ana.page.locator(".panel-body li.card");
+  await expect.poll(() => entries.nth(1).innerText()).toMatch(/Ben took back a run by drafter[^]*Undo/);
+  expect(await entries.first().innerText()).toContain("Ben changed nothing: a run by drafter was already taken back");
 });
 
 test("the preview of a run that is still being written never shows its words as staying", async () => {

@@ -550,12 +550,24 @@ export interface Revert {
   change: string;
   kind: AuthorKind;
   reason: string;
+  /**
+   * It changed nothing, since an earlier one had done the same.
+   */
+  redundant: boolean;
   revert: string;
+  /**
+   * The authors of those runs, each once.
+   */
+  run_authors: string[];
   /**
    * The runs whose edits it names.
    */
   runs: string[];
   state: State;
+  /**
+   * It took edits back, as a revert and the undo of an undo do.
+   */
+  takes_back: boolean;
   time_ms: number;
   /**
    * For an undo, the revert or undo that it undoes.

@@ -53,7 +53,11 @@ pub enum PeerMessage {
     Revert(Box<Revert>),
     Attributes(Attributes),
     Presence(Presence),
-    Pong {},
+    Pong {
+        /// Only in the answer to a ping. As in [`Welcome`].
+        #[serde(default, skip_serializing_if = "is_default")]
+        unsaved_ms: Option<u64>,
+    },
 }
 
 /// The first message. The token goes here because a browser cannot set headers, and URLs end up in logs.
@@ -89,6 +93,9 @@ pub struct Welcome {
     /// The name of this peer.
     pub peer: String,
     pub read_only: bool,
+    /// How long the oldest change to the document that was written on this peer has waited to be saved. 0 if none waits.
+    #[serde(default)]
+    pub unsaved_ms: u64,
 }
 
 /// This peer has stopped holding the document. Connect again, to any peer.

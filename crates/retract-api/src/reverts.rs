@@ -116,6 +116,18 @@ pub struct Revert {
     pub runs: Vec<String>,
     /// It names whole runs, not chosen edits.
     pub whole: bool,
+    /// The authors of those runs, each once.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub run_authors: Vec<String>,
+    /// It took edits back, as a revert and the undo of an undo do.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub takes_back: bool,
+    /// It changed nothing, since an earlier one had done the same.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub redundant: bool,
     /// For an undo, the revert or undo that it undoes.
     #[schema(required = true)]
     pub undoes: Option<String>,

@@ -102,6 +102,7 @@ pub fn signed(document: &Document, revert: RunId) -> Option<api::Signed> {
 
 pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
     let info = document.revert_info(revert).ok_or(retract_text::Error::UnknownRun(revert))?;
+    let authors = info.runs.iter().filter_map(|&run| Some(document.signature(run)?.author.clone()));
     Ok(api::Revert {
         revert: revert.to_string(),
         change: info.change.to_string(),
@@ -112,6 +113,9 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         state: if info.reverted { api::State::Reverted } else { api::State::Restored },
         runs: info.runs.iter().map(RunId::to_string).collect(),
         whole: info.whole,
+        run_authors: std::collections::BTreeSet::from_iter(authors).into_iter().collect(),
+        takes_back: info.takes_back,
+        redundant: info.redundant,
         undoes: info.undoes.map(|undone| undone.to_string()),
         undone_by: info.undone_by.and_then(|undo| signed(document, undo)),
     })

@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::catalog::Role;
 use crate::wire::{DocMessage, Mark};
-use crate::{DocId, Error, MAX_REPLICAS, Node, Outcome, PeerId, Ticket};
+use crate::{DocId, Error, MAX_REPLICAS, Node, Outcome, PeerId, Ticket, Time};
 
 /// A push that goes unanswered this long is followed by a `Confirm`, which needs no earlier message to have arrived.
 const CONFIRM_AFTER_MS: u64 = 250;
@@ -129,6 +129,12 @@ impl Saving {
 
 impl Node {
     // ---- The origin's side ----
+
+    /// How long a document's oldest unsaved change that was written here has waited. 0 only if there is none.
+    pub fn unsaved_ms(&self, now: Time, doc: DocId) -> u64 {
+        let pending = self.saving.pending.get(&doc).filter(|pending| pending.count() > 0);
+        pending.and_then(Pending::since_ms).map_or(0, |since_ms| now.steady_ms.saturating_sub(since_ms).max(1))
+    }
 
     pub(crate) fn note_unsaved(&mut self, doc: DocId, head: Head) -> Mark {
         self.track(doc, head, true)

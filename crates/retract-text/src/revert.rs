@@ -91,6 +91,12 @@ impl View<'_> {
             |&(target, level): &(u32, u32)| self.level_writer(target).filter(|_| self.level(target) % 2 != level % 2);
         let undone_by = levels.iter().find_map(lifted).map(|op| history.run_of(op.chain).id);
         let opening = &history.run(run).opening;
+        let own = history.lv(history.opening(run));
+        let done_before = |&(target, level): &(u32, u32)| {
+            let writes = history.uses(target).levels.iter();
+            let mut alike = writes.filter(|write| write.1 == level).map(|write| history.lv(write.0));
+            alike.any(|other| other < own && history.graph.reaches(&[own], other))
+        };
         Some(RevertInfo {
             revert,
             change: history.id(history.lv(history.opening(run))),
@@ -98,6 +104,8 @@ impl View<'_> {
             undoes: if let Role::Undo(undone) = opening.role { Some(undone) } else { None },
             runs: targets().map(|target| history.run(target.run).id).collect(),
             whole: targets().all(|target| target.edits.is_empty()),
+            takes_back: levels.iter().any(|&(_, level)| level % 2 == 1),
+            redundant: levels.iter().all(done_before),
             reverted: levels.iter().all(|&(target, _)| self.stands_reverted(target)),
             undone_by,
         })

@@ -31,6 +31,10 @@ pub struct RevertInfo {
     pub runs: Vec<RunId>,
     /// It names whole runs, not chosen edits.
     pub whole: bool,
+    /// It took edits back, as a revert and the undo of an undo do.
+    pub takes_back: bool,
+    /// Others that it had seen had already done all that it does.
+    pub redundant: bool,
     /// The selected edits stand taken back now.
     pub reverted: bool,
     /// The undo that lifted this one, also when this one lost a race to it.

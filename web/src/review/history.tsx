@@ -11,16 +11,16 @@ import { Difference } from "./cards";
 
 const MOST_HUNKS = 200;
 
-function subjectOf({ runs }: Workspace, revert: Revert): string {
-  const authors = list(revert.runs.flatMap((run) => runs.find(run)?.author ?? []));
+function subjectOf(revert: Revert): string {
+  const authors = list(revert.run_authors);
   const what = !revert.whole ? "part of a run" : revert.runs.length === 1 ? "a run" : count(revert.runs.length, "run");
   return authors ? `${what} by ${authors}` : what;
 }
 
-/** Whether an entry took edits back: a revert does, its undo does not, the undo of that does again. */
-function tookBack(revert: Revert, all: Revert[]): boolean {
-  const undone = all.find((other) => other.revert === revert.undoes);
-  return !revert.undoes || (undone !== undefined && !tookBack(undone, all));
+function deedOf(revert: Revert): string {
+  const subject = subjectOf(revert);
+  if (!revert.redundant) return `${revert.takes_back ? "took back" : "restored"} ${subject}`;
+  return `changed nothing: ${subject} was already ${revert.takes_back ? "taken back" : "restored"}`;
 }
 
 function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }) {
@@ -49,9 +49,9 @@ function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }
   );
 }
 
-function Entry({ space, revert, reverting }: { space: Workspace; revert: Revert; reverting: boolean }) {
-  const subject = subjectOf(space, revert);
-  const standing = !revert.undone_by && reverting === (revert.state === "reverted");
+function Entry({ space, revert }: { space: Workspace; revert: Revert }) {
+  const [subject, reverting] = [subjectOf(revert), revert.takes_back];
+  const standing = !revert.redundant && !revert.undone_by && reverting === (revert.state === "reverted");
   const moment = `just after ${revert.author}'s ${revert.undoes ? "undo" : "revert"} (${when(revert.time_ms)})`;
   return (
     <li class="card stack">
@@ -59,7 +59,7 @@ function Entry({ space, revert, reverting }: { space: Workspace; revert: Revert;
         <Avatar {...revert} />
         <span class="summary">
           <span>
-            <strong>{revert.author}</strong> {reverting ? "took back" : "restored"} {subject}
+            <strong>{revert.author}</strong> {deedOf(revert)}
           </span>
           {revert.reason && <span class="what">“{revert.reason}”</span>}
           <span class="muted">
@@ -86,7 +86,7 @@ export function History({ space }: { space: Workspace }) {
       {all?.length === 0 && <p class="empty">Nothing has been taken back in this document.</p>}
       <ul class="stack">
         {all?.map((revert) => (
-          <Entry key={revert.revert} space={space} revert={revert} reverting={tookBack(revert, all)} />
+          <Entry key={revert.revert} space={space} revert={revert} />
         ))}
       </ul>
       {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}

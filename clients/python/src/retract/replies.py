@@ -407,6 +407,9 @@ class Report:
     state: State
     runs: list[str]
     whole: bool
+    run_authors: list[str]
+    takes_back: bool
+    redundant: bool
     undoes: str | None
     undone_by: Signed | None
     version: str
@@ -426,6 +429,9 @@ class Revert:
     state: State
     runs: list[str]
     whole: bool
+    run_authors: list[str]
+    takes_back: bool
+    redundant: bool
     undoes: str | None
     undone_by: Signed | None
 

@@ -93,7 +93,7 @@ impl Socket {
             self.early = Some(rest.into()).filter(|_| !rest.is_empty());
             match serde_json::from_str(line)? {
                 PeerMessage::Welcome(welcome) => return Ok(*welcome),
-                PeerMessage::Pong {} => {}
+                PeerMessage::Pong { .. } => {}
                 _ => bail!("in place of a welcome: {line:.200}"),
             }
         }

@@ -161,7 +161,7 @@ async fn greet(url: &str, path: &str, hello: Hello) -> Result<(WebSocketStream<T
     send(&mut stream, [ClientMessage::Hello(hello)]).await?;
     loop {
         let mut messages = frame(&mut stream).await?;
-        messages.retain(|message| !matches!(message, PeerMessage::Pong {}));
+        messages.retain(|message| !matches!(message, PeerMessage::Pong { .. }));
         if !messages.is_empty() {
             return Ok((stream, messages));
         }

@@ -47,6 +47,7 @@ pub(super) async fn catch_up(mut socket: Socket) -> Result<Socket> {
         frame?;
     }
     socket.send([ClientMessage::Ping {}]).await?;
-    while !timeout(4 * QUIET, socket.next()).await??.iter().any(|message| matches!(message, PeerMessage::Pong {})) {}
+    while !timeout(4 * QUIET, socket.next()).await??.iter().any(|message| matches!(message, PeerMessage::Pong { .. })) {
+    }
     Ok(socket)
 }

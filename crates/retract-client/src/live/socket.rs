@@ -54,7 +54,7 @@ impl Doc {
         let mut answer = receiver.next().await?;
         receiver.round_trip = receiver.round_trip.min(asked.elapsed());
         // A document that is slow to load outlasts the peer's heartbeat.
-        while matches!(answer, PeerMessage::Pong {}) {
+        while matches!(answer, PeerMessage::Pong { .. }) {
             answer = receiver.next().await?;
         }
         match answer {

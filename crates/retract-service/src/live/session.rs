@@ -68,6 +68,7 @@ impl Session {
         let enter = |node: &mut Node, now| {
             check_access(node, doc, &handle.caller)?;
             let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
+            let unsaved_ms = node.unsaved_ms(now, doc);
             let (version, welcome) = node.read(now, doc, |document| {
                 let since = since.filter(|since| !hello.write_only && !is_far(document, since));
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
@@ -81,6 +82,7 @@ impl Session {
                     replicas,
                     peer,
                     read_only: handle.caller.0.read_only,
+                    unsaved_ms,
                 };
                 (version, welcome)
             })?;
@@ -184,7 +186,8 @@ impl Session {
                 return Ok(());
             }
             ClientMessage::Ping {} => {
-                self.outbox.send(&PeerMessage::Pong {});
+                let unsaved_ms = Some(self.handle.api.core.with(|node, now| node.unsaved_ms(now, self.handle.doc)));
+                self.outbox.send(&PeerMessage::Pong { unsaved_ms });
                 return Ok(());
             }
             ClientMessage::Hello(_) => return Err(Failure::bad("a connection takes one hello")),
