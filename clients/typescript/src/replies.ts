@@ -30,6 +30,7 @@ export type Reply =
   | RunClosed
   | RunList
   | RunOpened
+  | Settled
   | Shared
   | Spec
   | Sweep
@@ -60,16 +61,37 @@ export type Code =
   | "catching_up"
   | "unavailable"
   | "internal";
+/**
+ * Why some text should be read.
+ */
+export type Why = "unread" | "beside" | "copied" | "numbering" | "reference" | "term" | "markup" | "merged";
 export type Place = Kept & {
   passage: Passage | null;
   revert: string;
 };
 export type KeptKind = "not_restored" | "already_removed" | "not_removed" | "stranded";
+export type Settlement = "leave" | "remove" | "restore" | "keep";
+/**
+ * What is at stake at a spot, from the most to the least.
+ */
+export type Stake = "number" | "negation" | "sentence" | "words" | "form";
 /**
  * A revert with what it leaves alone as things stand now. An undo's report is that of the revert it undoes.
  */
 export type Report = Revert & {
+  /**
+   * What someone should read, in document order.
+   */
+  check: Check[];
   kept: Kept[];
+  /**
+   * This reviewer's choices that lost to one made at the same time.
+   */
+  outvoted: Outvoted[];
+  /**
+   * The unsettled entries of `kept` and `check`, gathered and ranked.
+   */
+  spots: Spot[];
   /**
    * The document's version, which the offsets refer to.
    */
@@ -79,6 +101,10 @@ export type Report = Revert & {
  * How the selected edits stand now.
  */
 export type State = "reverted" | "restored";
+/**
+ * What a contested passage becomes.
+ */
+export type Choice = "exact" | "keep" | "original";
 export type SweptState = "pending" | "reverted" | "restored" | "failed";
 
 export interface Access {
@@ -422,8 +448,38 @@ export interface Pins {
  * The places that standing reverts left alone and nobody has settled, in document order.
  */
 export interface Places {
+  /**
+   * The unsettled entries of all standing reverts, and those that concurrent edits made.
+   */
+  check: Check[];
   places: Place[];
+  /**
+   * Both, gathered and ranked.
+   */
+  spots: Spot[];
   version: string;
+}
+/**
+ * Text that someone should read. It is settled with `leave`.
+ */
+export interface Check {
+  at: number;
+  by: Responsible[];
+  id: string;
+  len: number;
+  /**
+   * Who settled it. Null while it is still marked.
+   */
+  settled_by: string | null;
+  /**
+   * The marked text, cut short if it is long.
+   */
+  text: string;
+  why: Why;
+}
+export interface Responsible {
+  author: string;
+  change: string;
 }
 /**
  * A place that a revert left alone.
@@ -449,10 +505,6 @@ export interface Kept {
   settled_by: string | null;
   text: string;
 }
-export interface Responsible {
-  author: string;
-  change: string;
-}
 /**
  * One change that a run made, in whole words. It can be taken back alone.
  */
@@ -471,6 +523,10 @@ export interface Passage {
    */
   clause: string | null;
   /**
+   * Someone else has since edited inside it or against its edge.
+   */
+  contested: boolean;
+  /**
    * Goes in a revert's `passages`.
    */
   id: string;
@@ -480,13 +536,84 @@ export interface Passage {
    */
   original: string;
   /**
+   * The parts of the present text in it that the run wrote.
+   */
+  own: Extent[];
+  /**
    * The stretch as it is now.
    */
   present: string;
+  readings?: Readings;
   reverted: boolean;
+  /**
+   * The name of the outermost.
+   */
+  section: string | null;
   /**
    * The stretch as the run left it.
    */
+  written: string;
+}
+export interface Extent {
+  at: number;
+  len: number;
+}
+/**
+ * What would stand in the place of a contested passage's `present` under each choice.
+ */
+export interface Readings {
+  /**
+   * The authors who have edited in or against it.
+   */
+  by: string[];
+  exact: string;
+  keep: string;
+  original: string;
+  /**
+   * Others' words that `original` deletes.
+   */
+  removes: Removal[];
+}
+export interface Removal {
+  author: string;
+  text: string;
+}
+/**
+ * The marks that a reviewer decides together: those in one passage, or in one sentence of a long passage. Spots come
+ * in order of `stake`, and then in document order.
+ */
+export interface Spot {
+  /**
+   * The ways to settle it that would change the text. `leave` is always possible.
+   */
+  actions: Settlement[];
+  /**
+   * Where to draw it in the present text, also for a dry run.
+   */
+  at: number;
+  /**
+   * The authors who are responsible.
+   */
+  by: string[];
+  /**
+   * The `id` of each of its entries of `kept`, `places` and `check`. Settle the first with `whole_spot`.
+   */
+  ids: string[];
+  len: number;
+  /**
+   * It before the run, as the run left it, and as it reads with the revert. Long texts are cut short.
+   */
+  original: string;
+  /**
+   * The `id` of the passage that it is in.
+   */
+  passage: string | null;
+  present: string;
+  /**
+   * Null for a dry run, and where concurrent edits alone made it.
+   */
+  revert: string | null;
+  stake: Stake;
   written: string;
 }
 /**
@@ -540,7 +667,7 @@ export interface RunInfo {
   started_ms: number;
 }
 /**
- * A revert or an undo, as history lists it.
+ * A revert, a settlement or an undo, as history lists it.
  */
 export interface Revert {
   author: string;
@@ -563,6 +690,7 @@ export interface Revert {
    * The runs whose edits it names.
    */
   runs: string[];
+  settlement?: Settlement;
   state: State;
   /**
    * It took edits back, as a revert and the undo of an undo do.
@@ -579,6 +707,15 @@ export interface Revert {
    */
   whole: boolean;
 }
+export interface Outvoted {
+  by: Signed;
+  chosen: Choice;
+  /**
+   * The passage's `id`.
+   */
+  passage: string;
+  stands: Choice;
+}
 export interface RevertList {
   /**
    * The `cursor` of the next page. Null on the last.
@@ -592,6 +729,14 @@ export interface RevertReply {
    */
   changed: boolean;
   /**
+   * What someone should read, in document order.
+   */
+  check: Check[];
+  /**
+   * For a dry run, the contested passages in the present text, each with its `readings`.
+   */
+  contested?: Passage[];
+  /**
    * For a dry run, what would be removed and restored.
    */
   hunks?: Hunk[];
@@ -604,6 +749,10 @@ export interface RevertReply {
    */
   moved?: boolean;
   /**
+   * This reviewer's choices that lost to one made at the same time.
+   */
+  outvoted: Outvoted[];
+  /**
    * Names this revert or undo. Null for a dry run, and where an author had no run to take back.
    */
   revert: string | null;
@@ -612,6 +761,10 @@ export interface RevertReply {
    */
   runs: string[];
   saved: boolean;
+  /**
+   * The unsettled entries of `kept` and `check`, gathered and ranked.
+   */
+  spots: Spot[];
   state: State;
   undone_by?: Signed;
   /**
@@ -651,6 +804,14 @@ export interface RunOpened {
   /**
    * The document's present version, which can be the first edit's `base`.
    */
+  version: string;
+}
+export interface Settled {
+  /**
+   * Names the settlement among the reverts, for its undo.
+   */
+  revert: string;
+  saved: boolean;
   version: string;
 }
 export interface Shared {

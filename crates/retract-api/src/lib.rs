@@ -38,7 +38,7 @@
 //! | `GET /v1/docs/{doc}/reverts/{revert}/effect` | [`Read`] | [`Effect`] |
 //! | `POST /v1/docs/{doc}/reverts/{revert}/undo` | [`UndoRevert`] | [`RevertReply`] |
 //! | `GET /v1/docs/{doc}/places` | [`Read`] | [`Places`] |
-//! | `POST /v1/docs/{doc}/places/{place}/settle` | [`Settle`] | [`Receipt`] |
+//! | `POST /v1/docs/{doc}/places/{place}/settle` | [`Settle`] | [`Settled`] |
 //! | `GET /v1/docs/{doc}/live` | WebSocket | see [`live`] |
 //! | `POST /v1/sweeps` | [`SweepRequest`] | [`Sweep`] |
 //! | `GET /v1/sweeps/{sweep}` | | [`Sweep`] |

@@ -1,10 +1,12 @@
 //! Taking edits back, undoing that, and the reports on both.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::common::is_default;
-use crate::{AuthorKind, Hunk, Signed, Time, Unit};
+use crate::{AuthorKind, Hunk, Passage, Signed, Time, Unit};
 
 /// Holds exactly one selection: `{run}`, `{run, through}`, `{run, include_unseen}`, `{run, passages}`,
 /// `{run, clause}`, `{first, last}` or `{author, since?, until?}`.
@@ -38,6 +40,12 @@ pub struct RevertRequest {
     pub since: Option<Time>,
     #[serde(skip_serializing_if = "is_default")]
     pub until: Option<Time>,
+    /// What becomes of the passages that someone else has since edited in or against.
+    #[serde(skip_serializing_if = "is_default")]
+    pub contested: Choice,
+    /// The same for single passages, by their `id`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub choices: BTreeMap<String, Choice>,
     /// Says what would happen, and changes nothing.
     #[serde(skip_serializing_if = "is_default")]
     pub dry_run: bool,
@@ -53,6 +61,19 @@ pub struct RevertRequest {
     pub unit: Unit,
     pub key: Option<String>,
     pub wait_ms: Option<u64>,
+}
+
+/// What a contested passage becomes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Choice {
+    /// The run's words go, and all that others wrote stays.
+    #[default]
+    Exact,
+    /// It reads as it did just before the revert.
+    Keep,
+    /// It reads as it did before the run. This deletes others' corrections, and is refused to agents.
+    Original,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -85,6 +106,21 @@ pub struct RevertReply {
     pub saved: bool,
     /// For a dry run, the offsets are into the text as it would be.
     pub kept: Vec<Kept>,
+    /// What someone should read, in document order.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub check: Vec<Check>,
+    /// The unsettled entries of `kept` and `check`, gathered and ranked.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub spots: Vec<Spot>,
+    /// This reviewer's choices that lost to one made at the same time.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub outvoted: Vec<Outvoted>,
+    /// For a dry run, the contested passages in the present text, each with its `readings`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub contested: Vec<Passage>,
     /// The runs whose edits it names.
     pub runs: Vec<String>,
     /// False if it changes no text, as when the edits were already taken back.
@@ -101,7 +137,7 @@ pub struct RevertReply {
     pub undone_by: Option<Signed>,
 }
 
-/// A revert or an undo, as history lists it.
+/// A revert, a settlement or an undo, as history lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Revert {
     pub revert: String,
@@ -134,6 +170,10 @@ pub struct Revert {
     /// The undo that lifted it, also where it lost a race to that undo.
     #[schema(required = true)]
     pub undone_by: Option<Signed>,
+    /// Given for a settlement and its undos, whose `state` is `reverted` while it stands.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub settlement: Option<Settlement>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -152,6 +192,28 @@ pub struct Report {
     /// The document's version, which the offsets refer to.
     pub version: String,
     pub kept: Vec<Kept>,
+    /// What someone should read, in document order.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub check: Vec<Check>,
+    /// The unsettled entries of `kept` and `check`, gathered and ranked.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub spots: Vec<Spot>,
+    /// This reviewer's choices that lost to one made at the same time.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub outvoted: Vec<Outvoted>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outvoted {
+    /// The passage's `id`.
+    pub passage: String,
+    pub chosen: Choice,
+    pub stands: Choice,
+    /// The revert or settlement whose choice stands.
+    pub by: Signed,
 }
 
 /// What a revert or an undo removed and restored when it was made.
@@ -190,6 +252,81 @@ pub struct Kept {
     pub settled_by: Option<String>,
 }
 
+/// Why some text should be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    /// A sentence that stood in no earlier version.
+    Unread,
+    /// Someone else's sentence in or against a passage, which may lean on it.
+    Beside,
+    /// A copy of the run's words. An empty mark is where the last copy of a repeated sentence stood.
+    Copied,
+    /// A clause or list number that is left doubled or out of sequence.
+    Numbering,
+    /// It cites a clause whose number has changed or gone.
+    Reference,
+    /// It uses a name that is now undefined, or replaced everywhere else.
+    Term,
+    /// Markdown marks that are left unpaired or inside out.
+    Markup,
+    /// A word or number that two concurrent edits formed, and nobody wrote.
+    Merged,
+}
+
+/// Text that someone should read. It is settled with `leave`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Check {
+    pub id: String,
+    pub why: Why,
+    pub at: u32,
+    pub len: u32,
+    /// The marked text, cut short if it is long.
+    pub text: String,
+    pub by: Vec<Responsible>,
+    /// Who settled it. Null while it is still marked.
+    #[schema(required = true)]
+    pub settled_by: Option<String>,
+}
+
+/// What is at stake at a spot, from the most to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stake {
+    Number,
+    Negation,
+    Sentence,
+    Words,
+    /// Only spaces or punctuation.
+    Form,
+}
+
+/// The marks that a reviewer decides together: those in one passage, or in one sentence of a long passage. Spots come
+/// in order of `stake`, and then in document order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Spot {
+    /// The `id` of each of its entries of `kept`, `places` and `check`. Settle the first with `whole_spot`.
+    pub ids: Vec<String>,
+    pub stake: Stake,
+    /// Where to draw it in the present text, also for a dry run.
+    pub at: u32,
+    pub len: u32,
+    /// It before the run, as the run left it, and as it reads with the revert. Long texts are cut short.
+    pub original: String,
+    pub written: String,
+    pub present: String,
+    /// The authors who are responsible.
+    pub by: Vec<String>,
+    /// The `id` of the passage that it is in.
+    #[schema(required = true)]
+    pub passage: Option<String>,
+    /// Null for a dry run, and where concurrent edits alone made it.
+    #[schema(required = true)]
+    pub revert: Option<String>,
+    /// The ways to settle it that would change the text. `leave` is always possible.
+    pub actions: Vec<Settlement>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Responsible {
     pub author: String,
@@ -201,6 +338,14 @@ pub struct Responsible {
 pub struct Places {
     pub version: String,
     pub places: Vec<Place>,
+    /// The unsettled entries of all standing reverts, and those that concurrent edits made.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub check: Vec<Check>,
+    /// Both, gathered and ranked.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub spots: Vec<Spot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -208,9 +353,10 @@ pub struct Place {
     #[serde(flatten)]
     pub kept: Kept,
     pub revert: String,
-    /// The reverted passage that it is in, with the original, the run's words and the present text.
+    /// The reverted passage that it is in, with the original, the run's words and the present text. Of a long
+    /// passage, only the part around the place.
     #[schema(required = true)]
-    pub passage: Option<crate::Passage>,
+    pub passage: Option<Passage>,
 }
 
 /// Takes the mark off a place, for everyone.
@@ -218,8 +364,21 @@ pub struct Place {
 #[serde(default, deny_unknown_fields)]
 pub struct Settle {
     pub action: Settlement,
+    /// Settles every place of this one's spot.
+    #[serde(skip_serializing_if = "is_default")]
+    pub whole_spot: bool,
     pub key: Option<String>,
     pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Settled {
+    pub version: String,
+    pub saved: bool,
+    /// Names the settlement among the reverts, for its undo.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub revert: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -228,8 +387,10 @@ pub enum Settlement {
     /// Leaves the text as it is.
     #[default]
     Leave,
-    /// Deletes the text that shows at the place, as an edit by the caller.
+    /// Deletes what was kept or stranded at the place, and no word of the original.
     Remove,
-    /// Puts the passage's original back, as an edit by the caller.
+    /// As the choice `original`, and refused to agents.
     Restore,
+    /// As the choice `keep`.
+    Keep,
 }

@@ -103,5 +103,45 @@ pub struct Passage {
     /// The name of the innermost clause that holds it.
     #[schema(required = true)]
     pub clause: Option<String>,
+    /// The name of the outermost.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub section: Option<String>,
     pub reverted: bool,
+    /// The parts of the present text in it that the run wrote.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub own: Vec<Extent>,
+    /// Someone else has since edited inside it or against its edge.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub contested: bool,
+    /// Given if it is contested and not yet taken back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub readings: Option<Readings>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Extent {
+    pub at: u32,
+    pub len: u32,
+}
+
+/// What would stand in the place of a contested passage's `present` under each choice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Readings {
+    pub exact: String,
+    pub keep: String,
+    pub original: String,
+    /// The authors who have edited in or against it.
+    pub by: Vec<String>,
+    /// Others' words that `original` deletes.
+    pub removes: Vec<Removal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Removal {
+    pub author: String,
+    pub text: String,
 }

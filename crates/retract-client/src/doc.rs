@@ -169,7 +169,7 @@ impl Doc {
         self.get(&["places"], &()).await
     }
 
-    pub async fn settle(&self, place: &str, mut request: api::Settle) -> Result<api::Receipt> {
+    pub async fn settle(&self, place: &str, mut request: api::Settle) -> Result<api::Settled> {
         ensure_key(&mut request.key);
         self.post(&["places", place, "settle"], &request, Retry::SamePeer).await
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use futures_util::future::try_join;
-use retract_api::{Code, Place, Places, Receipt, Settle, Settlement};
+use retract_api::{Code, Place, Places, Settle, Settled, Settlement};
 use retract_sync::{EditRequest, Node, Time};
 use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RevertInfo, RunId, Splice, Unit, Version};
 
@@ -82,7 +82,12 @@ pub async fn list(handle: Handle) -> Result<Reply<Places>> {
             passage: passage.map(|passage| text.passage(passage, &outline, unit)),
             ..place
         };
-        Reply::ok(Places { version, places: places.into_iter().map(complete).collect() })
+        Reply::ok(Places {
+            version,
+            places: places.into_iter().map(complete).collect(),
+            check: Vec::new(),
+            spots: Vec::new(),
+        })
     };
     if !has_many_reverts(&handle).await? {
         return Outlined::read(&handle, gather, describe).await;
@@ -102,7 +107,7 @@ async fn likely_reverts(handle: &Handle, place: String) -> Result<Vec<RunId>> {
     handle.on_copy(search).await
 }
 
-pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settle>) -> Result<Reply<Receipt>> {
+pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settle>) -> Result<Reply<Settled>> {
     handle.caller.require_writer()?;
     check_name("place", &place)?;
     let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
@@ -124,7 +129,7 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     let (edit, mark) = handle.with(edit_and_mark).await?;
     let wait = wait_ms(request.wait_ms);
     let saved = try_join(handle.saved(edit.unwrap_or(mark), wait), handle.saved(mark, wait)).await? == (true, true);
-    Reply::written(saved, Receipt { version: Version::from(mark).to_string(), saved })
+    Reply::written(saved, Settled { version: Version::from(mark).to_string(), saved, revert: mark.run.to_string() })
 }
 
 /// What a settlement does to the text.
@@ -197,7 +202,7 @@ fn plan(document: &Document, reverts: &[RunId], place: &str, action: Settlement,
             let (at, delete) = (kept.at.chars as usize, kept.text.chars().count());
             Rewrite::Splices(vec![retract_prose::Splice { at, delete, insert: String::new() }])
         }
-        (_, None) => {
+        (Settlement::Keep, _) | (_, None) => {
             return Err(Failure::new(Code::Conflict, "this place can only be left as it is, or edited by hand"));
         }
         // Deciding the whole passage decides its other places too.

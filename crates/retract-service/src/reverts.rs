@@ -130,6 +130,10 @@ fn no_revert(document: &Document) -> RevertReply {
         version: document.version().to_string(),
         saved: true,
         kept: Vec::new(),
+        check: Vec::new(),
+        spots: Vec::new(),
+        outvoted: Vec::new(),
+        contested: Vec::new(),
         runs: Vec::new(),
         changed: false,
         hunks: None,
@@ -215,7 +219,14 @@ pub async fn report(handle: Handle, name: Name) -> Result<Reply<Report>> {
     handle.await_run(id, wait_ms(None)).await?;
     let report = handle.read(|document| {
         let (revert, kept) = (views::revert(document, id)?, views::report(document, id, handle.unit)?);
-        Ok(Report { revert, version: document.version().to_string(), kept })
+        Ok(Report {
+            revert,
+            version: document.version().to_string(),
+            kept,
+            check: Vec::new(),
+            spots: Vec::new(),
+            outvoted: Vec::new(),
+        })
     });
     Reply::ok(report.await?)
 }

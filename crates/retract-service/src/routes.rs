@@ -87,7 +87,7 @@ fn taking_back(table: &mut Table) {
     table.call("GET /v1/docs/{doc}/places", "listPlaces", places::list)
         .about("The kept and stranded places that nobody has settled").reply::<Places>();
     table.call("POST /v1/docs/{doc}/places/{place}/settle", "settlePlace", places::settle)
-        .about("Settle a place for everyone").body::<Settle>().saves::<Receipt>(200);
+        .about("Settle a place for everyone").body::<Settle>().saves::<Settled>(200);
 }
 
 #[rustfmt::skip]

@@ -118,6 +118,7 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         redundant: info.redundant,
         undoes: info.undoes.map(|undone| undone.to_string()),
         undone_by: info.undone_by.and_then(|undo| signed(document, undo)),
+        settlement: None,
     })
 }
 
@@ -204,7 +205,22 @@ impl Text {
         let (before, after) = context(at..at + passage.len.chars as usize, &|range| self.slice(range));
         let Passage { id, original, written, present, reverted, .. } = passage;
         let (clause, at, len) = (clause_name_at(outline, at), passage.at.get(unit), passage.len.get(unit));
-        api::Passage { id, at, len, original, written, present, before, after, clause, reverted }
+        api::Passage {
+            id,
+            at,
+            len,
+            original,
+            written,
+            present,
+            before,
+            after,
+            clause,
+            section: None,
+            reverted,
+            own: Vec::new(),
+            contested: false,
+            readings: None,
+        }
     }
 }
 

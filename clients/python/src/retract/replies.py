@@ -8,6 +8,7 @@ from typing import Literal
 
 AccessAction = Literal["restrict", "amend", "open"] | str
 AuthorKind = Literal["person", "agent", "admin"] | str
+Choice = Literal["exact", "keep", "original"] | str
 Code = (
     Literal[
         "bad_request",
@@ -31,8 +32,11 @@ Code = (
     | str
 )
 KeptKind = Literal["not_restored", "already_removed", "not_removed", "stranded"] | str
+Settlement = Literal["leave", "remove", "restore", "keep"] | str
+Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
 SweptState = Literal["pending", "reverted", "restored", "failed"] | str
+Why = Literal["unread", "beside", "copied", "numbering", "reference", "term", "markup", "merged"] | str
 
 
 @dataclass(frozen=True)
@@ -309,6 +313,29 @@ class Responsible:
 
 
 @dataclass(frozen=True)
+class Extent:
+    at: int
+    len: int
+
+
+@dataclass(frozen=True)
+class Removal:
+    author: str
+    text: str
+
+
+@dataclass(frozen=True)
+class Readings:
+    """What would stand in the place of a contested passage's `present` under each choice."""
+
+    exact: str
+    keep: str
+    original: str
+    by: list[str]
+    removes: list[Removal]
+
+
+@dataclass(frozen=True)
 class Passage:
     """One change that a run made, in whole words. It can be taken back alone."""
 
@@ -321,7 +348,11 @@ class Passage:
     before: str
     after: str
     clause: str | None
+    section: str | None
     reverted: bool
+    own: list[Extent]
+    contested: bool
+    readings: Readings | None
 
 
 @dataclass(frozen=True)
@@ -338,11 +369,45 @@ class Place:
 
 
 @dataclass(frozen=True)
+class Check:
+    """Text that someone should read. It is settled with `leave`."""
+
+    id: str
+    why: Why
+    at: int
+    len: int
+    text: str
+    by: list[Responsible]
+    settled_by: str | None
+
+
+@dataclass(frozen=True)
+class Spot:
+    """The marks that a reviewer decides together: those in one passage, or in one sentence of a long passage. Spots
+    come in order of `stake`, and then in document order.
+    """
+
+    ids: list[str]
+    stake: Stake
+    at: int
+    len: int
+    original: str
+    written: str
+    present: str
+    by: list[str]
+    passage: str | None
+    revert: str | None
+    actions: list[Settlement]
+
+
+@dataclass(frozen=True)
 class Places:
     """The places that standing reverts left alone and nobody has settled, in document order."""
 
     version: str
     places: list[Place]
+    check: list[Check]
+    spots: list[Spot]
 
 
 @dataclass(frozen=True)
@@ -395,6 +460,14 @@ class Kept:
 
 
 @dataclass(frozen=True)
+class Outvoted:
+    passage: str
+    chosen: Choice
+    stands: Choice
+    by: Signed
+
+
+@dataclass(frozen=True)
 class Report:
     """A revert with what it leaves alone as things stand now. An undo's report is that of the revert it undoes."""
 
@@ -412,13 +485,17 @@ class Report:
     redundant: bool
     undoes: str | None
     undone_by: Signed | None
+    settlement: Settlement | None
     version: str
     kept: list[Kept]
+    check: list[Check]
+    spots: list[Spot]
+    outvoted: list[Outvoted]
 
 
 @dataclass(frozen=True)
 class Revert:
-    """A revert or an undo, as history lists it."""
+    """A revert, a settlement or an undo, as history lists it."""
 
     revert: str
     change: str
@@ -434,6 +511,7 @@ class Revert:
     redundant: bool
     undoes: str | None
     undone_by: Signed | None
+    settlement: Settlement | None
 
 
 @dataclass(frozen=True)
@@ -449,8 +527,12 @@ class RevertReply:
     version: str
     saved: bool
     kept: list[Kept]
+    check: list[Check]
+    spots: list[Spot]
+    outvoted: list[Outvoted]
     runs: list[str]
     changed: bool
+    contested: list[Passage]
     hunks: list[Hunk]
     moved: bool
     undone_by: Signed | None
@@ -481,6 +563,13 @@ class RunOpened:
     run: str
     version: str
     saved: bool
+
+
+@dataclass(frozen=True)
+class Settled:
+    version: str
+    saved: bool
+    revert: str
 
 
 @dataclass(frozen=True)
