@@ -13,6 +13,7 @@
 
 mod compare;
 mod diff;
+pub mod distance;
 mod fold;
 mod lookup;
 mod numbers;

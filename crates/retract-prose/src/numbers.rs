@@ -22,6 +22,9 @@ pub(crate) const LABELS: [&str; 11] = [
     "chapter",
 ];
 
+/// The labels of parts that are numbered apart from the clauses.
+pub(crate) const ATTACHMENTS: [&str; 5] = ["schedule", "exhibit", "annex", "appendix", "attachment"];
+
 /// Whether two whole lines are equal but for their clause numbers. Their line ends do not count.
 ///
 /// ```

@@ -12,7 +12,9 @@ use std::ops::Range;
 
 pub(crate) use hunks::Hunk;
 use hunks::OnStyle;
+pub(crate) use style::plain;
 use tokens::Tokens;
+pub(crate) use tokens::mix;
 
 use crate::span::Ruler;
 use crate::words::{VALUE_CONTEXT, is_line_end, joins};
