@@ -1,140 +1,258 @@
-//! Writes a story while playing it, since each writer reacts to the text on their own screen.
+//! Writes a story while it is played, so that each writer can aim at what the others have just done.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
+use clap::ValueEnum;
 use fastrand::Rng;
+use retract_prose::Splice;
 
-use crate::corpus::pick;
-use crate::story::{Action, Manner, Step, Writer};
-use crate::words::{chars, sentences, spell, words};
-use crate::{Corpus, Player, Story};
+use crate::engine::REVIEWER;
+use crate::ledger::{Shown, WordId, members};
+use crate::pen::{Move, Pen, Vocabulary, Way, capitalized, phrase_at, splice};
+use crate::player::{Player, is_agent, peer_of};
+use crate::story::{How, Pattern, Step, Story, Subject};
+use crate::words::{Gap, clear_sentences, spell};
 
-struct Director<'a> {
-    corpus: &'a Corpus,
-    rng: Rng,
-    player: Player,
-    steps: Vec<Step>,
-    /// What the agent has yet to stream: where it goes, and the text.
-    streaming: Option<Action>,
+/// What stories hold beyond typing, agents' quotes and streams, and stacked reverts and undos of whole runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Ingredient {
+    /// Edits by those who see a revert standing.
+    During,
+    /// Ctrl-Z and redo.
+    CtrlZ,
+    /// Reverts of single passages.
+    Partial,
+    /// Edits and reverts on peers that are cut off from each other.
+    Races,
+    /// Pastes over several sentences or everything.
+    Pastes,
+    /// Cut and paste, paste and delete, drags, and agents' moves.
+    Moves,
 }
 
-/// The story of a seed, and the player that has played it. Each has one revert and its undo.
-pub fn generate(corpus: &Corpus, seed: u64) -> (Story, Player) {
-    let mut rng = Rng::with_seed(seed);
-    let text = corpus.excerpt(&mut rng);
-    let mut director = Director { corpus, rng, player: Player::new(&text), steps: Vec::new(), streaming: None };
-    director.direct();
+const AUTHORS: [&str; 8] = ["agent", "agent", "bot", "lee", "lee", "lee", "kim", "kim"];
+
+struct Director<'a> {
+    ingredients: Vec<Ingredient>,
+    rng: Rng,
+    pen: Pen<'a>,
+    player: Player,
+    steps: Vec<Step>,
+    /// How many runs each author has ended.
+    ended: BTreeMap<&'static str, usize>,
+    /// For a run that is streaming, the last word that it sent and how many are to come.
+    streams: BTreeMap<String, (String, usize)>,
+}
+
+/// A story, and how its playing went.
+pub(crate) fn generate(vocabulary: &Vocabulary, ingredients: &[Ingredient], seed: u64) -> (Story, Player) {
+    let (mut rng, mut pen) = (Rng::with_seed(seed), Pen::new(vocabulary));
+    let text = pen.contract(&mut rng);
+    // Some stories go without each ingredient, so that it does not crowd out what the others would find.
+    let ingredients = ingredients.iter().copied().filter(|_| rng.u8(..4) > 0).collect();
+    let (player, ended, streams) = (Player::new(&text), BTreeMap::new(), BTreeMap::new());
+    let mut director = Director { ingredients, rng, pen, player, steps: Vec::new(), ended, streams };
+    for round in 0..director.rng.usize(1..=3) {
+        director.round(round == 0);
+    }
+    director.take_everything_back();
     (Story { text, steps: director.steps }, director.player)
 }
 
-impl Director<'_> {
-    fn chance(&mut self, percent: u32) -> bool {
-        self.rng.u32(..100) < percent
+impl<'a> Director<'a> {
+    /// One time in `odds`, if the story has this ingredient.
+    fn uses(&mut self, ingredient: Ingredient, odds: u8) -> bool {
+        self.ingredients.contains(&ingredient) && self.rng.u8(..odds) == 0
     }
 
     fn play(&mut self, step: Step) {
-        self.player.step(&step);
-        self.steps.push(step);
+        if self.player.step(&step) {
+            self.steps.push(step);
+        } else if self.player.fault.is_none() {
+            self.player.trace.pop();
+        }
     }
 
-    fn direct(&mut self) {
-        self.agent();
-        for _ in 0..self.rng.u32(1..=4) {
-            let concurrent = self.chance(30);
-            if concurrent {
-                self.play(Step::Split);
+    fn round(&mut self, first: bool) {
+        if !self.uses(Ingredient::During, 1) {
+            let standing = self
+                .player
+                .reviewed
+                .iter()
+                .filter(|each| self.player.ledger.stands(each.target, self.player.views[REVIEWER]));
+            let undos: Vec<_> = standing.map(|each| Step::Undo(each.subject.clone())).collect();
+            undos.into_iter().for_each(|undo| self.play(undo));
+        }
+        for turn in 0..self.rng.usize(3..=7) {
+            if self.uses(Ingredient::Races, 4) {
+                self.play(if self.player.apart { Step::Heal } else { Step::Split });
             }
-            if concurrent || self.streaming.is_some() || self.chance(40) {
-                self.agent();
-            }
-            self.lawyers();
-            if concurrent {
+            let author = if first && turn == 0 { "agent" } else { AUTHORS[self.rng.usize(..AUTHORS.len())] };
+            self.write(author);
+        }
+        for _ in 0..self.rng.usize(2..=8) {
+            self.review();
+            if self.rng.bool() {
                 self.play(Step::Heal);
             }
         }
-        while self.streaming.is_some() {
-            self.agent();
+        self.play(Step::Heal);
+    }
+
+    fn take_everything_back(&mut self) {
+        let mut runs: Vec<_> =
+            self.player.ledger.acts.iter().map(|act| self.player.run_name(act.run).to_owned()).collect();
+        self.rng.shuffle(&mut runs);
+        runs.into_iter().for_each(|run| self.play(Step::Revert(Subject { run, word: None })));
+    }
+
+    fn review(&mut self) {
+        let (ledger, view) = (&self.player.ledger, self.player.views[REVIEWER]);
+        let Some(act) = self.rng.choice(members(view.acts).collect::<Vec<_>>()).map(|act| &ledger.acts[act]) else {
+            return;
+        };
+        let run = self.player.run_name(act.run).to_owned();
+        let word = act.new.first().or(act.gone.first()).map(|&word| ledger.words[word].spelling.clone());
+        let earlier: Vec<_> = self.player.reviewed.iter().filter(|each| each.subject.run == run).collect();
+        let undo = self.rng.choice(earlier).filter(|each| ledger.stands(each.target, view) || self.rng.bool());
+        let step = match undo.map(|each| each.subject.clone()) {
+            Some(subject) => Step::Undo(subject),
+            None => Step::Revert(Subject { run, word: word.filter(|_| self.uses(Ingredient::Partial, 2)) }),
+        };
+        self.play(step);
+    }
+
+    fn write(&mut self, author: &'static str) {
+        let ended = self.ended.entry(author).or_default();
+        *ended += usize::from(self.rng.u8(..10) == 0 || self.player.is_over(&format!("{author}{}", *ended + 1)));
+        let run = format!("{author}{}", *ended + 1);
+        if self.player.fault.is_some() {
+            return;
         }
-        if self.chance(15) {
-            self.play(Step::Split);
-            self.lawyers();
-            self.play(Step::Revert);
-            self.play(Step::Heal);
+        let text = self.player.text(peer_of(&run));
+        if self.uses(Ingredient::Moves, 5) {
+            self.move_text(run, &text);
+        } else if is_agent(&run) {
+            self.draft(run, &text);
+        } else if self.uses(Ingredient::CtrlZ, 5) {
+            self.play(Step::CtrlZ { run: run.clone(), redo: true });
+            (0..self.rng.usize(..3)).for_each(|_| self.play(Step::CtrlZ { run: run.clone(), redo: false }));
+        } else if self.uses(Ingredient::Pastes, 4) {
+            let how = if self.rng.bool() { How::Paste } else { How::PasteAll };
+            let changes = self.several(&run, &text, 0, Pen::reword);
+            self.play(Step::Edit { run, how, slip: false, changes });
         } else {
-            self.play(Step::Revert);
+            let near = self.aim(&run, &text);
+            let change = match self.rng.u8(..24) {
+                0 => phrase_at(&text, near, &mut self.rng).map(|phrase| splice(phrase.end..phrase.end, "")),
+                1 | 2 => self.type_back(&run, &text),
+                _ => None,
+            };
+            let change = change.unwrap_or_else(|| self.pen.correct(&text, near, &mut self.rng));
+            let slip = self.rng.u8(..8) == 0 || (change.delete == 0 && change.insert.is_empty());
+            let how = How::Typed(Way::ALL[self.rng.usize(..3)]);
+            self.play(Step::Edit { run, how, slip, changes: vec![Pattern::of(&text, &change)] });
         }
-        if self.chance(30) {
-            self.lawyers();
-        }
-        self.play(Step::Undo);
     }
 
-    fn agent(&mut self) {
-        let text = self.player.screen(Writer::Agent);
-        if let Some(rest) = self.streaming.take() {
-            let range = rest.locate(&text).expect("an insertion fits anywhere");
-            return self.stream(&text, range, &rest.new);
+    /// Mostly an offset in or beside the words of one of the latest acts.
+    fn aim(&mut self, run: &str, text: &[char]) -> usize {
+        let (ledger, view) = (&self.player.ledger, self.player.views[peer_of(run)]);
+        let latest = ledger.acts.iter().rev().take(4);
+        let hot: Vec<WordId> =
+            latest.flat_map(|act| [&act.new, &act.new, &act.gone, &act.gone, &act.flanks]).flatten().copied().collect();
+        let page = ledger.read(text, view);
+        let found: Vec<_> = hot.iter().filter_map(|&word| page.iter().find(|shown| shown.word == Some(word))).collect();
+        match self.rng.choice(found) {
+            Some(shown) if self.rng.u8(..6) > 0 => shown.range.end,
+            _ => self.rng.usize(..=text.len()),
         }
-        let all = sentences(&text);
-        let first = self.rng.usize(..all.len().max(1));
-        let chosen = &all[first..all.len().min(first + self.rng.usize(1..=3))];
-        let range = chosen.first().zip(chosen.last()).map_or(0..0, |(first, last)| first.start..last.end);
-        let mut new = text[range.clone()].to_vec();
-        for _ in 0..self.rng.usize(1..=2 + new.len() / 60) {
-            let near = self.number_in(&new).unwrap_or_else(|| self.rng.usize(..=new.len()));
-            let (range, words) = self.corpus.redraft(&mut self.rng, &new, near);
-            new.splice(range, words.chars());
+    }
+
+    fn several(
+        &mut self,
+        run: &str,
+        text: &[char],
+        fewest: usize,
+        change: impl Fn(&mut Pen<'a>, &[char], usize, &mut Rng) -> Splice,
+    ) -> Vec<Pattern> {
+        let mut changes: Vec<Splice> = Vec::new();
+        for _ in 0..self.rng.usize(fewest..=2) {
+            let near = self.aim(run, text);
+            let next = change(&mut self.pen, text, near, &mut self.rng);
+            if changes.iter().all(|each| each.at + each.delete + 15 < next.at || next.at + next.delete + 15 < each.at) {
+                changes.push(next);
+            }
         }
-        if self.chance(65) {
-            self.play(Step::Edit(Action::new(Writer::Agent, &text, range, spell(&new), Manner::Quote)));
+        changes.iter().map(|change| Pattern::of(text, change)).collect()
+    }
+
+    /// An agent's quote, or some more of its stream.
+    fn draft(&mut self, run: String, text: &[char]) {
+        let send = |run: &str, pattern| Step::Edit {
+            run: run.to_owned(),
+            how: How::Stream,
+            slip: false,
+            changes: vec![pattern],
+        };
+        if let Some((mut last, left)) = self.streams.remove(&run) {
+            let now = self.rng.usize(1..=left);
+            for _ in 0..now {
+                let next = self.pen.word(&mut self.rng);
+                self.play(send(&run, Pattern([last, String::new(), format!(" {next}"), String::new()])));
+                last = next;
+            }
+            self.streams.extend((now < left).then_some((run, (last, left - now))));
+        } else if self.rng.u8(..4) == 0 {
+            let near = self.aim(&run, text);
+            let sentence = clear_sentences(text).into_iter().find(|each| near < each.end && self.rng.u8(..4) == 0);
+            let Some(range) =
+                sentence.map(|each| each.start..each.end - 1).or_else(|| phrase_at(text, near, &mut self.rng))
+            else {
+                return;
+            };
+            let word = self.pen.word(&mut self.rng);
+            let word = if text[range.start].is_uppercase() { capitalized(&word) } else { word };
+            self.play(send(&run, Pattern::of(text, &splice(range, &word))));
+            self.streams.insert(run.clone(), (word, self.rng.usize(1..=5)));
+            if self.rng.bool() {
+                self.draft(run, text);
+            }
         } else {
-            self.stream(&text, range, &spell(&new));
+            let changes = self.several(&run, text, 1, Pen::redraft);
+            self.play(Step::Edit { run, how: How::Quote, slip: false, changes });
         }
     }
 
-    /// Numbers draw more than their share of changes.
-    fn number_in(&mut self, text: &[char]) -> Option<usize> {
-        let numbers: Vec<usize> =
-            words(text).iter().map(|word| word.start).filter(|&at| text[at].is_numeric()).collect();
-        pick(&mut self.rng, &numbers).filter(|_| self.chance(25))
+    /// Types the words that another author removed from within a sentence, over what they wrote there.
+    fn type_back(&mut self, run: &str, text: &[char]) -> Option<Splice> {
+        let (ledger, view) = (&self.player.ledger, self.player.views[peer_of(run)]);
+        let live = members(view.acts & !ledger.out(view)).map(|act| &ledger.acts[act]);
+        let act = live.filter(|act| !act.gone.is_empty() && !act.crosses && act.edges[0] == Gap::Space).last()?;
+        let page = ledger.read(text, view);
+        let find = |word: &WordId| page.iter().find(|shown| shown.word == Some(*word));
+        let old: Vec<&str> = act.gone.iter().map(|&word| &*ledger.words[word].spelling).collect();
+        let in_use = |shown: &Shown| old.contains(&&*shown.spelling);
+        if self.player.run_name(act.run)[..3] == run[..3] || page.iter().any(in_use) {
+            return None;
+        }
+        let Some((first, last)) = act.new.first().zip(act.new.last()) else {
+            let end = find(act.flanks.first()?)?.range.end;
+            return Some(splice(end..end, format!(" {}", old.join(" "))));
+        };
+        let range = find(first)?.range.start..find(last)?.range.end;
+        (Gap::widest(text.get(range.clone())?) == Gap::Space).then(|| splice(range, old.join(" ")))
     }
 
-    /// Streams all of `new`, or a part now and the rest after the lawyers' next turn.
-    fn stream(&mut self, text: &[char], range: Range<usize>, new: &str) {
-        let new = chars(new);
-        let pauses: Vec<usize> = (1..new.len()).filter(|&at| new[at] == ' ').collect();
-        let now = pick(&mut self.rng, &pauses).filter(|_| self.chance(50)).unwrap_or(new.len());
-        let end = range.start + now;
-        self.play(Step::Edit(Action::new(Writer::Agent, text, range, spell(&new[..now]), Manner::Stream)));
-        if now < new.len() {
-            let text = self.player.screen(Writer::Agent);
-            let end = end.min(text.len());
-            self.streaming = Some(Action::new(Writer::Agent, &text, end..end, spell(&new[now..]), Manner::Stream));
-        }
-    }
-
-    fn lawyers(&mut self) {
-        for _ in 0..self.rng.u32(1..=2) {
-            let by = if self.chance(70) { Writer::Ann } else { Writer::Ben };
-            let text = self.player.screen(by);
-            let changed = pick(&mut self.rng, &self.player.agent_places()).filter(|_| self.chance(80));
-            let near = changed.map(|place| self.rng.usize(place.start.saturating_sub(2)..=place.end + 1));
-            let near = near.unwrap_or_else(|| self.rng.usize(..=text.len())).min(text.len());
-            let (range, new) = if self.chance(40) {
-                self.corpus.touch_up(&mut self.rng, &text, near)
-            } else {
-                self.corpus.redraft(&mut self.rng, &text, near)
-            };
-            let manner = match self.rng.u32(..100) {
-                ..45 => Manner::Backspace(0),
-                45..55 => Manner::Backspace(self.rng.usize(1..=2)),
-                55..80 => Manner::Select,
-                80..88 => Manner::Delete,
-                88..94 => Manner::TypeFirst,
-                _ => Manner::Paste,
-            };
-            let typo = self.chance(25).then(|| (self.rng.usize(..=new.chars().count()), self.rng.usize(..3)));
-            self.play(Step::Edit(Action { typo, ..Action::new(by, &text, range, new, manner) }));
-        }
+    fn move_text(&mut self, run: String, text: &[char]) {
+        let Some(Move { range, to }) = Move::pick(text, &mut self.rng) else { return };
+        let how = if is_agent(&run) {
+            [How::Stream, How::Quote][self.rng.usize(..2)]
+        } else if self.uses(Ingredient::Pastes, 5) {
+            How::PasteAll
+        } else {
+            How::Typed(Way::ALL[self.rng.usize(..3)])
+        };
+        self.play(Step::Move { run, how, piece: spell(&text[range]), to: Pattern::of(text, &splice(to..to, "")) });
     }
 }

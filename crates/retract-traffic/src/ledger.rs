@@ -1,294 +1,356 @@
-//! Who did what to each character, worked out from what the writers saw and did, and never from the engine's reports.
+//! Who did what, in words: the only history that the judge has.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
-use crate::words::{spell, touch, words};
+use retract_prose::Splice;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Hand {
-    Agent,
-    Lawyer,
+use crate::pen::apply;
+use crate::story::How;
+use crate::words::{Gap, chars, spell, words};
+
+/// Some acts, or some flips, by their numbers.
+pub(crate) type Set = u128;
+/// One writing of a word. Two have the same spelling only where somebody typed a word again.
+pub(crate) type WordId = usize;
+
+pub(crate) fn members(set: Set) -> impl Iterator<Item = usize> + Clone {
+    (0..(Set::BITS - set.leading_zeros()) as usize).filter(move |&each| has(set, each))
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
-    /// With its offset in the original text.
-    Original(usize),
-    Written(Hand),
+pub(crate) fn has(set: Set, member: usize) -> bool {
+    set >> member & 1 == 1
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Cell {
-    pub c: char,
-    pub origin: Origin,
-    pub deleted: Option<Hand>,
-    /// A lawyer erased it and typed it again.
-    retyped: bool,
+pub(crate) fn set_of(members: impl Iterator<Item = usize>) -> Set {
+    members.fold(0, |set, member| set | 1 << member)
 }
 
-/// One replica's text, with what was deleted from it left in place.
-#[derive(Clone)]
-pub(crate) struct Page(pub Vec<Cell>);
-
-impl Cell {
-    fn new(c: char, origin: Origin) -> Self {
-        Self { c, origin, deleted: None, retyped: false }
-    }
-
-    fn is_agents(&self) -> bool {
-        self.origin == Origin::Written(Hand::Agent)
-    }
-
-    /// Whether it is original text that the agent left alone, which bounds the agent's places.
-    fn is_landmark(&self) -> bool {
-        matches!(self.origin, Origin::Original(_)) && self.deleted != Some(Hand::Agent)
-    }
+pub(crate) fn meet(some: &[WordId], others: &[WordId]) -> bool {
+    some.iter().any(|word| others.contains(word))
 }
 
-impl Page {
-    pub fn shown(&self) -> impl Iterator<Item = &Cell> {
-        self.0.iter().filter(|cell| cell.deleted.is_none())
-    }
-
-    pub fn text(&self) -> Vec<char> {
-        self.shown().map(|cell| cell.c).collect()
-    }
-
-    pub fn originals_shown(&self) -> usize {
-        self.shown().filter(|cell| matches!(cell.origin, Origin::Original(_))).count()
-    }
-
-    /// Where each shown character is among the cells.
-    fn indexes(&self) -> Vec<usize> {
-        (0..self.0.len()).filter(|&index| self.0[index].deleted.is_none()).collect()
-    }
-
-    fn splice(&mut self, hand: Hand, range: Range<usize>, new: &[char]) {
-        let indexes = self.indexes();
-        indexes[range.clone()].iter().for_each(|&index| self.0[index].deleted = Some(hand));
-        let at = indexes[..range.end].last().map_or(0, |index| index + 1);
-        self.0.splice(at..at, new.iter().map(|&c| Cell::new(c, Origin::Written(hand))));
-    }
-
-    /// The agent's places: stretches of cells between landmarks in which it wrote or deleted.
-    fn places(&self) -> Vec<Range<usize>> {
-        let mut start = 0;
-        let stretches = self.0.split(Cell::is_landmark).map(|stretch| {
-            start += stretch.len() + 1;
-            start - stretch.len() - 1..start - 1
-        });
-        let by_agent = |cell: &Cell| cell.is_agents() || cell.deleted == Some(Hand::Agent);
-        stretches.filter(|stretch| self.0[stretch.clone()].iter().any(by_agent)).collect()
-    }
-
-    /// The same, as offsets into the shown text.
-    pub fn shown_places(&self) -> Vec<Range<usize>> {
-        let indexes = self.indexes();
-        let offset = |cell| indexes.partition_point(|&index| index < cell);
-        self.places().into_iter().map(|place| offset(place.start)..offset(place.end)).collect()
-    }
-
-    /// For each cell, what lawyers have done to its word. Here only spaces part words.
-    fn alterations(&self) -> Vec<Alteration> {
-        let seen: Vec<usize> = (0..self.0.len()).filter(|&index| self.0[index].deleted != Some(Hand::Agent)).collect();
-        let mut all = vec![Alteration::default(); self.0.len()];
-        for word in seen.split(|&index| self.0[index].c.is_whitespace()) {
-            let cells = || word.iter().map(|&index| &self.0[index]);
-            let alteration = Alteration {
-                erased: cells().any(|cell| cell.deleted.is_some() || cell.retyped),
-                typed: cells().any(|cell| cell.origin == Origin::Written(Hand::Lawyer)),
-                shortened: cells().any(|cell| cell.deleted.is_some()),
-            };
-            word.iter().for_each(|&index| all[index] = alteration);
-        }
-        all
-    }
-}
-
+/// What one peer has heard of.
 #[derive(Clone, Copy, Default)]
-struct Alteration {
-    /// Some of it was erased, even if only to be typed again.
-    erased: bool,
-    shortened: bool,
-    typed: bool,
+pub(crate) struct View {
+    pub(crate) acts: Set,
+    pub(crate) flips: Set,
 }
 
-/// What the lawyers did, on any replica.
+pub(crate) struct Word {
+    pub(crate) spelling: String,
+    /// `None` for the text that the story began with.
+    pub(crate) writer: Option<usize>,
+    pub(crate) removers: Set,
+    /// The sentence that it was written in, unless that was pieced together from several.
+    pub(crate) home: Option<usize>,
+}
+
+/// A word as it shows in a text.
+pub(crate) struct Shown {
+    pub(crate) range: Range<usize>,
+    pub(crate) spelling: String,
+    /// `None` if nobody wrote it, or if it could be one of several writings.
+    pub(crate) word: Option<WordId>,
+    /// What parts it from the word before.
+    pub(crate) gap: Gap,
+    pub(crate) sentence: usize,
+}
+
+/// One change at one spot, as the words that left and joined its author's page. A move has none of either.
+pub(crate) struct Act {
+    pub(crate) run: usize,
+    pub(crate) how: How,
+    /// The acts that its author had heard of, and those of them that were not in effect then.
+    pub(crate) saw: Set,
+    pub(crate) saw_out: Set,
+    /// The page before it, and where on that its words went.
+    pub(crate) page: Rc<[Shown]>,
+    pub(crate) at: Range<usize>,
+    pub(crate) gone: Vec<WordId>,
+    pub(crate) new: Vec<WordId>,
+    /// The words next to it, and what parts them from it.
+    pub(crate) flanks: Vec<WordId>,
+    pub(crate) edges: [Gap; 2],
+    /// Its new words may have characters in common with the old, as when part of a value is changed.
+    pub(crate) partial: bool,
+    /// It deleted the end of a sentence or a line.
+    pub(crate) crosses: bool,
+}
+
+impl Act {
+    pub(crate) fn is_move(&self) -> bool {
+        self.gone.is_empty() && self.new.is_empty()
+    }
+
+    pub(crate) fn is_paste(&self) -> bool {
+        matches!(self.how, How::Paste | How::PasteAll)
+    }
+
+    pub(crate) fn showed(&self, word: WordId) -> bool {
+        self.page.iter().any(|shown| shown.word == Some(word))
+    }
+
+    /// Whether it wrote, removed or stood next to any of these.
+    pub(crate) fn touches(&self, words: &[WordId]) -> bool {
+        meet(&self.gone, words) || meet(&self.new, words) || meet(&self.flanks, words)
+    }
+
+    pub(crate) fn adjoins(&self, other: &Self) -> bool {
+        self.touches(&other.gone) || self.touches(&other.new) || other.touches(&self.gone) || other.touches(&self.new)
+    }
+
+    /// The words of the sentence that holds `word` on its page.
+    pub(crate) fn sentence_of(&self, word: WordId) -> Vec<WordId> {
+        let sentence = self.page.iter().find(|shown| shown.word == Some(word)).map(|shown| shown.sentence);
+        self.page.iter().filter(|shown| Some(shown.sentence) == sentence).filter_map(|shown| shown.word).collect()
+    }
+
+    /// Its own words, and those of the sentences that it worked in or against.
+    pub(crate) fn surroundings(&self) -> Vec<WordId> {
+        around(&self.page, &self.at).filter_map(|shown| shown.word).chain(self.new.iter().copied()).collect()
+    }
+}
+
+fn around<'a>(page: &'a [Shown], at: &Range<usize>) -> impl Iterator<Item = &'a Shown> {
+    let sentence = |index: usize| page.get(index).map_or(usize::MAX, |shown| shown.sentence);
+    let sentences = sentence(at.start.saturating_sub(1))..=sentence(at.end);
+    page.iter().filter(move |shown| sentences.contains(&shown.sentence))
+}
+
+/// What reverts and undos, or Ctrl-Z and redo, flip. One peer makes all its flips, so an odd count means taken back.
+pub(crate) struct Target {
+    pub(crate) run: usize,
+    /// `None` for the whole run, with its later acts.
+    pub(crate) acts: Option<Set>,
+    pub(crate) flips: Set,
+    pub(crate) by_reviewer: bool,
+}
+
+#[derive(Default)]
 pub(crate) struct Ledger {
-    pub original: Vec<char>,
-    /// For each original character: a lawyer erased it, even if only to type it again.
-    pub erased: Vec<bool>,
-    /// For each original character: the agent deleted it.
-    cut: Vec<bool>,
-    /// For each original character: a lawyer deleted it for good, or overwrote its place.
-    pub overwritten: Vec<bool>,
-    /// For each original character: a lawyer deleted some of what the agent put in its place.
-    disturbed: Vec<bool>,
-    /// The words that a writer had on their screen, at the spot, when they finished an edit.
-    pub written: BTreeSet<String>,
+    pub(crate) words: Vec<Word>,
+    pub(crate) spellings: BTreeMap<String, Vec<WordId>>,
+    pub(crate) acts: Vec<Act>,
+    pub(crate) targets: Vec<Target>,
+    flips: usize,
+    homes: usize,
 }
 
 impl Ledger {
-    pub fn new(original: Vec<char>) -> (Self, Page) {
-        let cell = |(index, &c)| Cell::new(c, Origin::Original(index));
-        let page = Page(original.iter().enumerate().map(cell).collect());
-        let none = vec![false; original.len()];
-        let written = BTreeSet::new();
-        let (erased, cut, overwritten) = (none.clone(), none.clone(), none.clone());
-        (Self { original, erased, cut, overwritten, disturbed: none, written }, page)
-    }
-
-    pub fn note_words(&mut self, text: &[char], spot: &Range<usize>) {
-        self.written.extend(words(text).into_iter().filter(|word| touch(word, spot)).map(|word| spell(&text[word])));
-    }
-
-    pub fn agent_edits(&mut self, page: &mut Page, range: Range<usize>, new: &[char]) {
-        let shown: Vec<Cell> = page.shown().copied().collect();
-        originals(&shown[range.clone()]).for_each(|index| self.cut[index] = true);
-        if let [first, .., last] = page.indexes()[range.clone()] {
-            // What lawyers deleted earlier does not part the place in two.
-            let landmarks = page.0[first..last].iter_mut().filter(|cell| cell.deleted.is_some() && cell.is_landmark());
-            landmarks.for_each(|cell| cell.deleted = Some(Hand::Agent));
+    pub(crate) fn new(text: &str) -> Self {
+        let mut ledger = Self::default();
+        for shown in ledger.read(&chars(text), View::default()) {
+            ledger.homes = shown.sentence + 1;
+            ledger.add_word(shown.spelling, None, Some(shown.sentence));
         }
-        page.splice(Hand::Agent, range, new);
+        ledger
     }
 
-    /// A lawyer's keys erase `range` and leave `new` in its place. With `in_order` they erase first and then type, so
-    /// that the whole words which they type again stay whose they were. A word that comes out different is overwritten.
-    pub fn lawyer_edits(&mut self, page: &mut Page, range: Range<usize>, new: &[char], in_order: bool) {
-        let (shown, text): (Vec<Cell>, _) = (page.shown().copied().collect(), page.text());
-        originals(&shown[range.clone()]).for_each(|index| self.erased[index] = true);
-        let after = [&text[..range.start], new, &text[range.end..]].concat();
-        let all_words = [words(&text), words(&after)].concat();
-        let between_words = |at: &usize| all_words.iter().all(|word| *at <= word.start || word.end <= *at);
-        let same = text[range.clone()].iter().zip(new).take_while(|(old, new)| in_order && old == new).count();
-        if same == range.len() && same == new.len() {
-            page.indexes()[range].iter().for_each(|&index| page.0[index].retyped = true);
-        } else {
-            let start = (range.start..=range.start + same).rfind(between_words).unwrap_or(range.start);
-            originals(&shown[start..range.end]).for_each(|index| self.overwritten[index] = true);
-            page.splice(Hand::Lawyer, start..range.end, &new[start - range.start..]);
+    /// Whether the sets have room for another step.
+    pub(crate) fn has_room(&self) -> bool {
+        self.acts.len().max(self.flips) + 8 < Set::BITS as usize
+    }
+
+    fn add_word(&mut self, spelling: String, writer: Option<usize>, home: Option<usize>) -> WordId {
+        self.spellings.entry(spelling.clone()).or_default().push(self.words.len());
+        self.words.push(Word { spelling, writer, removers: 0, home });
+        self.words.len() - 1
+    }
+
+    pub(crate) fn acts_of(&self, run: usize) -> Set {
+        set_of((0..self.acts.len()).filter(|&act| self.acts[act].run == run))
+    }
+
+    pub(crate) fn held_by(&self, target: &Target) -> Set {
+        target.acts.unwrap_or_else(|| self.acts_of(target.run))
+    }
+
+    pub(crate) fn stands(&self, target: usize, view: View) -> bool {
+        (self.targets[target].flips & view.flips).count_ones() % 2 == 1
+    }
+
+    /// The acts that are not in effect.
+    pub(crate) fn out(&self, view: View) -> Set {
+        let standing = (0..self.targets.len()).filter(|&target| self.stands(target, view));
+        standing.fold(0, |out, target| out | self.held_by(&self.targets[target])) & view.acts
+    }
+
+    pub(crate) fn flip(&mut self, target: usize, view: &mut View) {
+        self.targets[target].flips |= 1 << self.flips;
+        view.flips |= 1 << self.flips;
+        self.flips += 1;
+    }
+
+    pub(crate) fn concurrent(&self, a: usize, b: usize) -> bool {
+        a != b && !has(self.acts[a].saw, b) && !has(self.acts[b].saw, a)
+    }
+
+    /// The writings of a spelling that a peer has heard of.
+    pub(crate) fn writings(&self, spelling: &str, view: View) -> impl Iterator<Item = WordId> + Clone {
+        let all = self.spellings.get(spelling).into_iter().flatten().copied();
+        all.filter(move |&word| self.words[word].writer.is_none_or(|act| has(view.acts, act)))
+    }
+
+    pub(crate) fn read(&self, text: &[char], view: View) -> Vec<Shown> {
+        let (mut page, out) = (Vec::<Shown>::new(), self.out(view));
+        for range in words(text) {
+            let gap = page.last().map_or(Gap::Line, |last| Gap::widest(&text[last.range.end..range.start]));
+            let sentence = page.last().map_or(0, |last| last.sentence + usize::from(gap > Gap::Space));
+            let spelling = spell(&text[range.clone()]);
+            page.push(Shown { range, word: self.identify(&spelling, view, out), spelling, gap, sentence });
         }
-        self.note_enclosed(page);
-        let altered = page.alterations();
-        for place in page.places() {
-            if self.is_overwritten(page, &place, &altered) {
-                originals(&page.0[place]).for_each(|index| self.overwritten[index] = true);
+        let mut counts = vec![0; self.words.len()];
+        page.iter().filter_map(|shown| shown.word).for_each(|word| counts[word] += 1);
+        page.iter_mut().for_each(|shown| shown.word = shown.word.filter(|&word| counts[word] == 1));
+        page
+    }
+
+    /// Of several writings, the one that shows is certain only while no revert bears on any.
+    fn identify(&self, spelling: &str, view: View, out: Set) -> Option<WordId> {
+        let writings = self.writings(spelling, view);
+        let only = |mut found: Vec<WordId>| found.pop().filter(|_| found.is_empty());
+        if writings.clone().nth(1).is_none() {
+            return writings.clone().next();
+        }
+        let acts = |word: WordId| self.words[word].removers | set_of(self.words[word].writer.into_iter());
+        let doubt = members(view.acts).fold(out, |doubt, act| doubt | self.acts[act].saw_out);
+        let calm = writings.clone().all(|word| acts(word) & doubt == 0);
+        only(writings.filter(|&word| calm && self.words[word].removers & view.acts == 0).collect())
+    }
+
+    /// Whether the ledger knows every word in the sentences that a change would touch.
+    pub(crate) fn can_follow(&self, text: &[char], change: &Splice, view: View) -> bool {
+        let page = self.read(text, view);
+        let before = page.iter().take_while(|shown| shown.range.end < change.at).count();
+        let through = page.iter().take_while(|shown| shown.range.start <= change.at + change.delete).count();
+        around(&page, &(before..through)).all(|shown| shown.word.is_some())
+    }
+
+    /// Applies a change to a page and records it, unless it leaves every word as it was.
+    pub(crate) fn record(&mut self, text: &mut Vec<char>, change: &Splice, run: usize, how: How, view: &mut View) {
+        let (page, end) = (self.read(text, *view), change.at + change.delete);
+        let crosses = Gap::widest(&text[change.at..text.len().min(end)]) > Gap::Space;
+        apply(text, change);
+        let after = self.read(text, *view);
+        // A word that was only partly erased, and reads as before, was mended.
+        let same = |(old, new): &(&Shown, &Shown)| old.spelling == new.spelling;
+        let head = page.iter().zip(&after).take_while(|pair| same(pair) && pair.0.range.start < change.at).count();
+        let tails = page[head..].iter().rev().zip(after[head..].iter().rev());
+        let tail = tails.take_while(|pair| same(pair) && pair.0.range.end > end).count();
+        let (at, written) = (head..page.len() - tail, head..after.len() - tail);
+        if at.is_empty() && written.is_empty() {
+            return;
+        }
+
+        let (act, old) = (self.acts.len(), &page[at.clone()]);
+        let gone: Vec<WordId> = old.iter().filter_map(|shown| shown.word).collect();
+        let homes = self.homes_for(&gone, &after, &written, crosses, change);
+        let writing = after[written.clone()].iter().zip(homes);
+        let new = writing.map(|(shown, home)| self.add_word(shown.spelling.clone(), Some(act), home)).collect();
+        gone.iter().for_each(|&word| self.words[word].removers |= 1 << act);
+
+        let sides = [(&page, &at), (&after, &written)].into_iter().filter(|(_, range)| !range.is_empty());
+        let gap = |page: &[Shown], index: usize| page.get(index).map_or(Gap::Line, |shown| shown.gap);
+        let edges = sides.fold([Gap::Space; 2], |[left, right], (page, range)| {
+            [left.max(gap(page, range.start)), right.max(gap(page, range.end))]
+        });
+        let flanks = [head.wrapping_sub(1), at.end].into_iter().filter_map(|index| page.get(index)?.word).collect();
+        // A comparison may find the `$` of two amounts the same.
+        let signed = |side: &[Shown]| side.iter().any(|shown| !shown.spelling.chars().all(char::is_alphanumeric));
+        let partial = old.iter().any(|shown| shown.range.start < change.at || shown.range.end > end)
+            || (!matches!(how, How::Typed(_) | How::Stream) && signed(old) && signed(&after[written]));
+        let (saw, saw_out, page) = (view.acts, self.out(*view), page.into());
+        self.acts.push(Act { run, how, saw, saw_out, page, at, gone, new, flanks, edges, partial, crosses });
+        view.acts |= 1 << act;
+    }
+
+    fn homes_for(
+        &mut self,
+        gone: &[WordId],
+        after: &[Shown],
+        written: &Range<usize>,
+        crosses: bool,
+        change: &Splice,
+    ) -> Vec<Option<usize>> {
+        let new = &after[written.clone()];
+        if crosses || Gap::widest(&chars(&change.insert)) > Gap::Space {
+            let first = self.homes;
+            self.homes += after.len();
+            return new.iter().map(|shown| gone.is_empty().then_some(first + shown.sentence)).collect();
+        }
+        let others = after[..written.start].iter().chain(&after[written.end..]);
+        let beside = others.filter(|shown| new.first().is_some_and(|first| first.sentence == shown.sentence));
+        let mut homes =
+            beside.map(|shown| shown.word).chain(gone.iter().copied().map(Some)).map(|word| self.words[word?].home);
+        let home = homes.next().flatten().filter(|&home| homes.all(|other| other == Some(home)));
+        vec![home; new.len()]
+    }
+
+    pub(crate) fn record_move(&mut self, run: usize, how: How, view: &mut View) {
+        let (saw, saw_out) = (view.acts, self.out(*view));
+        view.acts |= 1 << self.acts.len();
+        let (page, edges, [gone, new, flanks]) = (Rc::new([]), [Gap::Line; 2], Default::default());
+        self.acts.push(Act {
+            run,
+            how,
+            saw,
+            saw_out,
+            page,
+            at: 0..0,
+            gone,
+            new,
+            flanks,
+            edges,
+            partial: false,
+            crosses: false,
+        });
+    }
+
+    /// The acts among `within` that are linked to `first`, directly or through others.
+    pub(crate) fn linked(&self, first: usize, within: Set, link: impl Fn(&Act, &Act) -> bool) -> Set {
+        let mut group: Set = 1 << first;
+        loop {
+            let links = |&other: &usize| {
+                let other = &self.acts[other];
+                members(group).any(|act| link(&self.acts[act], other) || link(other, &self.acts[act]))
+            };
+            match set_of(members(within & !group).filter(links)) {
+                0 => return group,
+                more => group |= more,
             }
         }
     }
 
-    /// Deleting the passage around words that the agent cut deletes them too. Lawyers' own text at the cut could be on
-    /// either side of them, for all that anyone sees.
-    fn note_enclosed(&mut self, page: &Page) {
-        let struck = |cell: &Cell| cell.deleted == Some(Hand::Lawyer) && !cell.is_agents();
-        for gap in page.0.split(|cell| cell.deleted.is_none()) {
-            let Some((first, last)) = gap.iter().position(struck).zip(gap.iter().rposition(struck)) else { continue };
-            let own = |index: usize| gap[index].origin == Origin::Written(Hand::Lawyer);
-            let enclosed =
-                if own(first) && !own(last) { 0..last } else { first..if own(last) { gap.len() } else { last } };
-            originals(&gap[enclosed]).for_each(|index| self.overwritten[index] |= !(own(first) && own(last)));
-        }
+    /// What some acts add up to: the words of others that they removed, and their own that they left standing.
+    pub(crate) fn net(&self, acts: Set) -> [Vec<WordId>; 2] {
+        let all = || members(acts).map(|act| &self.acts[act]);
+        let foreign = |word: &WordId| self.words[*word].writer.is_none_or(|writer| !has(acts, writer));
+        let standing = |word: &WordId| self.words[*word].removers & acts == 0;
+        [
+            all().flat_map(|act| act.gone.iter().copied()).filter(foreign).collect(),
+            all().flat_map(|act| act.new.iter().copied()).filter(standing).collect(),
+        ]
     }
 
-    /// A place is overwritten once lawyers have altered every word that the agent put there and either wrote something
-    /// of their own or deleted more than the agent's text. Where it put nothing, they must have deleted both sides.
-    fn is_overwritten(&mut self, page: &Page, place: &Range<usize>, altered: &[Alteration]) -> bool {
-        let cells = &page.0[place.clone()];
-        let agents = || cells.iter().zip(&altered[place.clone()]).filter(|(cell, _)| cell.is_agents());
-        let remade = agents().any(|(_, word)| word.erased && word.typed);
-        if remade || agents().any(|(cell, _)| cell.deleted == Some(Hand::Lawyer)) {
-            originals(cells).for_each(|index| self.disturbed[index] = true);
+    /// The acts behind a passage with these two sides. `None` if its words do not tell.
+    pub(crate) fn passage(&self, run: usize, sides: [&str; 2], view: View) -> Option<Set> {
+        let own = self.acts_of(run) & view.acts;
+        let sides = sides.map(|side| self.read(&chars(side), view));
+        let mut behind = 0;
+        for act in members(own) {
+            let group = self.linked(act, own, |a, b| meet(&a.new, &b.gone));
+            let mut found = Vec::new();
+            for (net, side) in self.net(group).iter().zip(&sides) {
+                for spelling in net.iter().map(|&word| &self.words[word].spelling) {
+                    self.spellings[spelling].get(1).is_none().then_some(())?;
+                    found.push(side.iter().any(|shown| shown.spelling == *spelling));
+                }
+            }
+            let inside = *found.first().filter(|&first| found.iter().all(|each| each == first))?;
+            behind |= Set::from(inside) << act;
         }
-        if agents()
-            .any(|(cell, word)| cell.deleted.is_none() && cell.c.is_alphanumeric() && !word.shortened && !word.typed)
-        {
-            return false;
-        }
-        let sides = [place.start.checked_sub(1), Some(place.end)].map(|index| page.0.get(index?));
-        let deleted_sides = sides.iter().flatten().filter(|side| side.deleted.is_some()).count();
-        let wrote = remade || cells.iter().any(|cell| cell.origin == Origin::Written(Hand::Lawyer));
-        let disturbed = originals(cells).any(|index| self.disturbed[index]);
-        deleted_sides == sides.iter().flatten().count() || (disturbed && (wrote || deleted_sides > 0))
+        (behind != 0).then_some(behind)
     }
-
-    /// Whether the original character must be there after a revert.
-    pub fn is_owed(&self, index: usize) -> bool {
-        !self.erased[index] && !self.overwritten[index]
-    }
-
-    /// The page for a text that nobody saw being made: a merge, or the result of a revert. `None` stands for original
-    /// text, and the result is `None` unless those characters really are some of the original, in its order.
-    pub fn page_of(&self, text: &[(char, Option<Hand>)]) -> Option<Page> {
-        let claimed: Vec<char> = text.iter().filter(|(_, hand)| hand.is_none()).map(|(c, _)| *c).collect();
-        let mut offsets = self.embed(&claimed)?.into_iter().peekable();
-        let gone = |index: usize| Cell {
-            deleted: Some(if self.erased[index] && self.overwritten[index] && !self.cut[index] {
-                Hand::Lawyer
-            } else {
-                Hand::Agent
-            }),
-            ..Cell::new(self.original[index], Origin::Original(index))
-        };
-        let (mut cells, mut next) = (Vec::new(), 0);
-        for &(c, hand) in text {
-            let until = offsets.peek().copied().unwrap_or(self.original.len());
-            // New text follows what the agent cut, and so stays in that place.
-            let after_cut = (next..until).rfind(|&index| self.cut[index]).map_or(next, |index| index + 1);
-            let until = if hand.is_some() { after_cut } else { until };
-            cells.extend((next..until).map(gone));
-            next = until + usize::from(hand.is_none());
-            let origin = hand.map_or_else(|| Origin::Original(offsets.next().unwrap_or(until)), Origin::Written);
-            cells.push(Cell::new(c, origin));
-        }
-        cells.extend((next..self.original.len()).map(gone));
-        Some(Page(cells))
-    }
-
-    /// Which characters of the original `part` is: the reading that lacks the fewest that nobody deleted, then the
-    /// fewest that are owed, and then has the fewest gaps, of which as few as possible cut a word.
-    fn embed(&self, part: &[char]) -> Option<Vec<usize>> {
-        const NEVER: u32 = u32::MAX / 2;
-        let original = &self.original;
-        let skips = original.len().checked_sub(part.len())?;
-        let edge = |at: usize| {
-            let cuts =
-                at > 0 && original[at - 1].is_alphanumeric() && original.get(at).is_some_and(|c| c.is_alphanumeric());
-            2 + u32::from(cuts)
-        };
-        let lack =
-            |at: usize| 1000 * u32::from(self.is_owed(at)) + 50_000 * u32::from(!self.erased[at] && !self.cut[at]);
-        // The least cost of the rest, after so many characters taken and skipped, by whether the last was skipped.
-        let mut cost = vec![[NEVER; 2]; (part.len() + 1) * (skips + 1)];
-        let cell = |taken: usize, skipped: usize| taken * (skips + 1) + skipped;
-        let moves = |cost: &[[u32; 2]], taken: usize, skipped: usize, in_gap: bool| {
-            let at = taken + skipped;
-            let take = (part.get(taken) == Some(&original[at])).then(|| cost[cell(taken + 1, skipped)][0]);
-            let skip = (skipped < skips).then(|| cost[cell(taken, skipped + 1)][1] + lack(at));
-            let (close, open) = if in_gap { (edge(at), 0) } else { (0, edge(at)) };
-            (take.map_or(NEVER, |rest| rest + close), skip.map_or(NEVER, |rest| rest + open))
-        };
-        cost[cell(part.len(), skips)] = [0; 2];
-        for index in (0..cost.len() - 1).rev() {
-            cost[index] = [false, true].map(|in_gap| {
-                let (take, skip) = moves(&cost, index / (skips + 1), index % (skips + 1), in_gap);
-                take.min(skip).min(NEVER)
-            });
-        }
-        if cost[0][0] >= NEVER {
-            return None;
-        }
-        let (mut offsets, mut in_gap) = (Vec::new(), false);
-        for at in 0..original.len() {
-            let (take, skip) = moves(&cost, offsets.len(), at - offsets.len(), in_gap);
-            in_gap = skip < take;
-            offsets.extend((!in_gap).then_some(at));
-        }
-        Some(offsets)
-    }
-}
-
-pub(crate) fn originals(cells: &[Cell]) -> impl Iterator<Item = usize> {
-    cells.iter().filter_map(|cell| if let Origin::Original(index) = cell.origin { Some(index) } else { None })
 }

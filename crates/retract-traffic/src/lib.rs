@@ -1,26 +1,27 @@
-//! Plays generated and recorded editing on the text engine, and counts what reverts get wrong.
+//! An independent judge of reverts, on generated drafting. It also replays recorded editing.
 //!
-//! [`generate`] writes a [`Story`] in which an agent and two lawyers edit real clauses. A [`Player`] plays it on three
-//! replicas and judges each revert against a ledger of its own. [`shrink`] cuts a failing story down to a case.
+//! Agents and lawyers write a [`Story`] on three replicas. Each new word is drawn once, so its spelling tells who wrote it.
+//! The judge sees only texts, reports and its own ledger of who did what. A [`Failure`] shrinks to a few steps, which
+//! [`trial`] plays again. A [`Pen`] drafts in the same way on any text.
 
-mod corpus;
+mod engine;
 mod generate;
 mod judge;
 mod ledger;
+mod pen;
 mod player;
-mod shrink;
 mod story;
 mod tally;
 pub mod trace;
+mod trial;
 mod words;
 
-pub use corpus::Corpus;
-pub use generate::generate;
+pub use generate::Ingredient;
 pub use judge::{Fault, FaultKind};
-pub use player::Player;
-pub use shrink::shrink;
+pub use pen::{Move, Pen, Vocabulary, Way};
 pub use story::Story;
-pub use tally::Tally;
+pub use tally::{Counts, Tally, try_seed};
+pub use trial::{Failure, tell, trial};
 
 use retract_text::{AuthorKind, Signature};
 

@@ -1,12 +1,24 @@
+use clap::ValueEnum;
 use retract_traffic::trace::Trace;
-use retract_traffic::{Corpus, Tally};
+use retract_traffic::{Ingredient, Tally, Vocabulary, try_seed};
+
+fn no_fault_with(ingredients: &[Ingredient]) {
+    let vocabulary = Vocabulary::built_in();
+    let tally = Tally::of(&vocabulary, ingredients, 0..150);
+    if let Some(&seed) = tally.faults.values().flatten().next() {
+        panic!("{tally}\n{}", try_seed(&vocabulary, ingredients, seed).1.unwrap().shrunk());
+    }
+    assert!(tally.counts.tangled > 2 * tally.stories, "the stories are not tangled:\n{tally}");
+}
 
 #[test]
-fn reverts_of_tangled_drafting_invent_and_lose_no_word() {
-    let corpus = Corpus::new(&[include_str!("lease.md").to_owned()]).unwrap();
-    let tally = Tally::of(&corpus, 0..300);
-    assert!(tally.reported > tally.reverts / 3, "the stories are not tangled:\n{tally}");
-    assert!(tally.faults.is_empty(), "{tally}");
+fn stacked_reverts_of_typing_keep_the_rules() {
+    no_fault_with(&[]);
+}
+
+#[test]
+fn so_do_reverts_among_pastes_moves_and_races() {
+    no_fault_with(Ingredient::value_variants());
 }
 
 #[test]
