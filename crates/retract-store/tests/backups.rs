@@ -171,7 +171,7 @@ fn a_restore_never_replaces_what_a_later_release_wrote() {
 
     assert!(restore(&earlier[..], &mut replica.store).unwrap_err().to_string().contains("upgrade"));
     assert!(verify(&disk).unwrap().problems[0].contains("upgrade"));
-    let mut changes = Vec::new();
-    for_each_document(&disk, |_, stored| Ok(_ = changes.extend(stored.changes))).unwrap();
-    assert_eq!(changes.last(), Some(&later));
+    replica.store.submit(Request::Load { doc: DOC });
+    let loaded = replica.store.settle();
+    assert!(matches!(&loaded[..], [Completion::Loaded { stored, .. }] if stored.changes.last() == Some(&later)));
 }
