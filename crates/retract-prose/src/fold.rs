@@ -1,69 +1,164 @@
-//! A text with its look-alike characters made equal, and the way back to its own offsets.
+//! A text as a reader sees it, so that two which look the same are equal, and the way back to its own offsets.
 
 use std::ops::Range;
 
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
+
+use crate::words::{is_letter, is_line_end, is_unspaced};
+
+/// A longer row of asterisks or underscores is a rule, or a blank to fill in.
+const LONGEST_EMPHASIS: usize = 3;
+
 pub(crate) struct Folded {
     pub text: String,
-    /// Pairs of a folded and an original offset, one after each character whose length changed.
-    shifts: Vec<(usize, usize)>,
+    /// Each stretch of `text` that is not as long as the original that it stands for, or not character for character.
+    pieces: Vec<(Range<usize>, Range<usize>)>,
 }
 
 /// What a character is compared as. Letters and digits are always themselves.
 fn plain(c: char) -> Option<char> {
     match c {
-        '\u{2018}'..='\u{201b}' | '\u{2032}' => Some('\''),
+        '\u{2018}'..='\u{201b}' | '\u{2032}' | '\u{2bc}' => Some('\''),
         '\u{201c}'..='\u{201f}' | '\u{2033}' => Some('"'),
         '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
-        '\t' | '\u{a0}' | '\u{2000}'..='\u{200a}' | '\u{202f}' | '\u{205f}' | '\u{3000}' => Some(' '),
-        '\u{ad}' | '\u{200b}' | '\u{2060}' | '\u{feff}' => None,
+        '\u{ad}' | '\u{61c}' | '\u{640}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' => None,
+        '\u{2060}'..='\u{2069}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}' | '\u{e0100}'..='\u{e01ef}' => None,
         _ => Some(c),
     }
 }
 
+/// Ligatures, wide and narrow forms and the ellipsis. Raised digits and fractions are not: 10² is not 102.
+fn is_variant(c: char) -> bool {
+    matches!(c, '…' | 'Ĳ' | 'ĳ' | '\u{2f00}'..='\u{2fdf}' | '\u{fb00}'..='\u{fdff}' | '\u{fe70}'..='\u{ffef}')
+}
+
+/// The length of the Markdown mark at `at`, which a reader does not see: emphasis, a code span's tick, an escape.
+pub(crate) fn mark_len(text: &str, at: usize) -> usize {
+    let (before, rest) = text.split_at(at);
+    let mark = match rest.as_bytes() {
+        [b'\\', next, ..] if next.is_ascii_punctuation() && !before.ends_with('\\') => return 1,
+        [mark @ (b'*' | b'_' | b'`'), ..] => char::from(*mark),
+        _ => return 0,
+    };
+    let len = rest.chars().take(LONGEST_EMPHASIS + 1).take_while(|&c| c == mark).count();
+    let (left, right) = (before.chars().next_back().unwrap_or(' '), rest[len..].chars().next().unwrap_or(' '));
+    let inside =
+        if mark == '_' { is_letter(left) && is_letter(right) } else { left.is_numeric() && right.is_numeric() };
+    let literal =
+        len > LONGEST_EMPHASIS || left == mark || left == '\\' || left.is_whitespace() && right.is_whitespace();
+    if literal || inside { 0 } else { len }
+}
+
+/// How long the blank space at `at` is, and what a reader sees there: a space, a new paragraph or nothing.
+fn blank(text: &str, at: usize, folded: &str) -> (usize, Option<char>) {
+    let (mut len, mut breaks) = (0, 0);
+    for c in text[at..].chars().take_while(|&c| c.is_whitespace() || c == '>' || plain(c).is_none()) {
+        // A block quotation repeats its mark on each line.
+        if c == '>' && breaks == 0 {
+            break;
+        }
+        len += c.len_utf8();
+        breaks += usize::from(is_line_end(c) && !(c == '\r' && text[at + len..].starts_with('\n')));
+    }
+    let mut before = folded.chars().rev().filter(|&c| !is_combining_mark(c));
+    let (last, next) = (before.next().unwrap_or(' '), text[at + len..].chars().next().unwrap_or(' '));
+    let hyphenated = last == '-' && before.next().is_some_and(char::is_alphabetic) && next.is_alphabetic();
+    let seen = match breaks {
+        1 if hyphenated || is_unspaced(last) && is_unspaced(next) => None,
+        0 | 1 => (!folded.ends_with([' ', '\n'])).then_some(' '),
+        _ => Some('\n'),
+    };
+    (len, seen)
+}
+
+/// Lower-case words without accents, for finding a title from what someone types.
+pub fn title_key(title: &str) -> String {
+    if title.is_ascii() {
+        return title.to_ascii_lowercase();
+    }
+    let accent = |c: &char| ('\u{300}'..='\u{36f}').contains(c);
+    title.chars().filter_map(plain).nfkd().filter(|c| !accent(c)).flat_map(lower).collect()
+}
+
+/// By way of the capital, so that `ß` meets `SS` and a final sigma meets the other.
+fn lower(c: char) -> impl Iterator<Item = char> {
+    c.to_lowercase().flat_map(char::to_uppercase).flat_map(char::to_lowercase)
+}
+
 impl Folded {
-    /// Straightens quotes and dashes, drops invisible marks, and makes one of each run of spaces and each line end.
+    /// Straightens quotes and dashes, drops what is invisible, decomposes letters, and joins wrapped lines.
     pub fn new(original: &str) -> Self {
-        Self::with(original, |c| c)
+        Self::with(original, false)
     }
 
     /// Also ignores case.
     pub fn caseless(original: &str) -> Self {
-        Self::with(original, |c| c.to_lowercase().next().unwrap_or(c))
+        Self::with(original, true)
     }
 
-    fn with(original: &str, case: impl Fn(char) -> char) -> Self {
-        let mut text = String::with_capacity(original.len());
-        let mut shifts = Vec::new();
-        let mut chars = original.char_indices().peekable();
-        while let Some((at, c)) = chars.next() {
-            let (before, mut len) = (text.len(), c.len_utf8());
-            match plain(c) {
-                Some('\r') => {
-                    len += usize::from(chars.next_if(|&(_, next)| next == '\n').is_some());
-                    text.push('\n');
-                }
-                Some(' ') if text.ends_with(' ') => {}
-                Some(c) => text.push(case(c)),
-                None => {}
+    fn with(original: &str, caseless: bool) -> Self {
+        let mut folded = Self { text: String::with_capacity(original.len()), pieces: Vec::new() };
+        let mut at = 0;
+        while let Some(c) = original[at..].chars().next() {
+            let start = folded.text.len();
+            let len = folded.push(original, at, c, caseless);
+            let added = &folded.text[start..];
+            if added.len() != len || len > 1 && (len > c.len_utf8() || added.chars().nth(1).is_some()) {
+                folded.pieces.push((start..folded.text.len(), at..at + len));
             }
-            if text.len() - before != len {
-                shifts.push((text.len(), at + len));
-            }
+            at += len;
         }
-        Self { text, shifts }
+        folded
     }
 
-    pub fn original_offset(&self, folded: usize) -> usize {
-        let passed = self.shifts.partition_point(|&(at, _)| at <= folded);
-        self.shifts[..passed].last().map_or(folded, |&(at, original)| original + folded - at)
+    /// Adds what stands at `at`, and says how long that was.
+    fn push(&mut self, original: &str, at: usize, c: char, caseless: bool) -> usize {
+        if c.is_whitespace() {
+            let (len, seen) = blank(original, at, &self.text);
+            self.text.extend(seen);
+            return len;
+        }
+        let mark = if c.is_ascii_alphanumeric() { 0 } else { mark_len(original, at) };
+        let Some(first) = plain(c).filter(|_| mark == 0) else { return mark.max(c.len_utf8()) };
+        let rest = &original[at + c.len_utf8()..];
+        let accents =
+            &rest[..rest.find(|c: char| c.is_ascii() || canonical_combining_class(c) == 0).unwrap_or(rest.len())];
+        let cluster = std::iter::once(first).chain(accents.chars());
+        if first.is_ascii() && accents.is_empty() {
+            self.text.push(if caseless { first.to_ascii_lowercase() } else { first });
+        } else {
+            let parts = if is_variant(first) { cluster.nfkd() } else { cluster.nfd() };
+            if caseless { self.text.extend(parts.flat_map(lower)) } else { self.text.extend(parts) }
+        }
+        c.len_utf8() + accents.len()
+    }
+
+    /// Where what begins at `folded` begins in the original, after any marks.
+    pub fn start(&self, folded: usize) -> usize {
+        let passed = self.pieces.partition_point(|(own, _)| own.end <= folded);
+        match self.pieces.get(passed) {
+            Some((own, original)) if own.start < folded => original.start,
+            _ => self.after(passed, folded),
+        }
+    }
+
+    /// Where what ends at `folded` ends in the original, before any marks.
+    pub fn end(&self, folded: usize) -> usize {
+        let begun = self.pieces.partition_point(|(own, _)| own.start < folded);
+        self.after(begun, folded)
+    }
+
+    fn after(&self, pieces: usize, folded: usize) -> usize {
+        self.pieces[..pieces].last().map_or(folded, |(own, original)| original.end + folded.saturating_sub(own.end))
     }
 
     pub fn original_range(&self, folded: Range<usize>) -> Range<usize> {
-        self.original_offset(folded.start)..self.original_offset(folded.end)
+        self.start(folded.start)..self.end(folded.end)
     }
 
     pub fn folded_offset(&self, original: usize) -> usize {
-        let passed = self.shifts.partition_point(|&(_, at)| at <= original);
-        self.shifts[..passed].last().map_or(original, |&(folded, at)| folded + original - at)
+        let begun = self.pieces.partition_point(|(_, theirs)| theirs.start < original);
+        self.pieces[..begun].last().map_or(original, |(own, theirs)| own.end + original.saturating_sub(theirs.end))
     }
 }

@@ -11,11 +11,13 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod clause;
 mod compare;
 mod diff;
 pub mod distance;
 mod fold;
 mod lookup;
+mod matching;
 mod numbers;
 mod outline;
 mod quote;
@@ -24,12 +26,14 @@ mod sentences;
 mod span;
 mod words;
 
+pub use clause::{RewriteError, rewrite_clause};
 pub use compare::{Styles, compare, compare_in, diff, rewrite};
 pub use diff::{Difference, Splice, Step, apply};
-pub use lookup::{ClauseError, clause_at, find_clause};
+pub use fold::title_key;
+pub use lookup::{ClauseError, clause_at, find_clause, find_clause_to_write};
 pub use numbers::same_but_for_number;
 pub use outline::{Clause, outline};
-pub use quote::{QuoteError, find_quote, replace_quote};
+pub use quote::{QuoteError, find_quote, replace_match, replace_quote};
 pub use search::{Matches, occurrences, search};
 pub use sentences::{Grain, grain_at, holds_sentence, sentences};
 pub use span::{Excerpt, Span};

@@ -7,7 +7,7 @@ use unicode_segmentation::UnicodeSegmentation;
 
 use crate::Clause;
 use crate::fold::Folded;
-use crate::outline::{leading_number, without_prefix};
+use crate::outline::Marker;
 use crate::search::stem;
 
 const MOST_SUGGESTED: usize = 8;
@@ -22,17 +22,27 @@ pub enum ClauseError {
 }
 
 /// The clause with this number (`14.2`, `Section 14`), title, or both. `Exhibit B > 1.1` looks inside another.
+/// A part of a title will do if it is in only one.
 pub fn find_clause<'a>(outline: &'a [Clause], name: &str) -> Result<&'a Clause, ClauseError> {
+    find(outline, name, true)
+}
+
+/// As [`find_clause`], for a write. A part of a title is a guess, so the error offers that clause instead.
+pub fn find_clause_to_write<'a>(outline: &'a [Clause], name: &str) -> Result<&'a Clause, ClauseError> {
+    find(outline, name, false)
+}
+
+fn find<'a>(outline: &'a [Clause], name: &str, guess: bool) -> Result<&'a Clause, ClauseError> {
     if let Some(clause) = outline.iter().find(|clause| clause.name == name) {
         return Ok(clause);
     }
     let (mut scope, mut last) = (outline, name);
     while let Some((outer, rest)) = last.split_once(" > ") {
-        let index = position(scope, outer)?;
+        let index = position(scope, outer, guess)?;
         let inside = scope[index + 1..].iter().take_while(|clause| clause.depth > scope[index].depth).count();
         (scope, last) = (&scope[index + 1..][..inside], rest);
     }
-    Ok(&scope[position(scope, last)?])
+    Ok(&scope[position(scope, last, guess)?])
 }
 
 /// Exhibits number their clauses afresh. A name that stands twice gets its heading, as in `Exhibit B > 1.1`, and
@@ -44,9 +54,13 @@ pub(crate) fn name_clauses(outline: &mut [Clause]) {
     for ((clause, repeat), name) in outline.iter().zip(repeats(&names)).zip(&mut names) {
         headings.retain(|heading| heading.depth < clause.depth);
         if let (Some(_), Some(heading)) = (repeat, headings.last()) {
-            *name = format!("{} > {name}", heading.title);
+            *name = format!("{} > {name}", heading.number.as_ref().unwrap_or(&heading.title));
         }
-        if clause.number.is_none() {
+        if clause
+            .number
+            .as_ref()
+            .is_none_or(|number| !number.starts_with(|c: char| c.is_numeric() || c == '(') && !number.contains('('))
+        {
             headings.push(clause);
         }
     }
@@ -74,41 +88,81 @@ fn words(text: &str) -> String {
     Folded::caseless(text).text.unicode_words().fold(" ".to_owned(), |all, word| all + word + " ")
 }
 
-/// The `14.2(a)` that a name starts with, and the rest.
-fn split_number(name: &str) -> (String, &str) {
-    let cited = without_prefix(name.trim().trim_start_matches(['#', '*', ' ']));
-    let (number, mut rest) = leading_number(cited).unwrap_or(("", name));
-    let mut number = number.to_owned();
-    while let Some((label, after)) =
-        rest.trim_start_matches(['.', ' ']).strip_prefix('(').and_then(|r| r.split_once(')'))
-        && (label.len() <= 2 || label.bytes().all(|byte| b"ivx".contains(&byte)))
-    {
-        (number, rest) = (format!("{number}({label})"), after);
-    }
-    (number, rest)
+/// A number as someone cites it: `Article 3`, `14.2 (a)`, `Exhibit B`.
+struct Citation<'a> {
+    marker: Option<Marker<'a>>,
+    /// `(a)(ii)`
+    items: String,
+    rest: &'a str,
 }
 
-fn position(outline: &[Clause], name: &str) -> Result<usize, ClauseError> {
-    let (number, rest) = split_number(name);
-    let (title, whole_name) = (words(rest), words(name));
+impl<'a> Citation<'a> {
+    /// `head` is the name up to its first bracket.
+    fn new(name: &'a str, head: &'a str) -> Self {
+        let marker = Marker::parse(head, true);
+        let mut rest =
+            marker.as_ref().map_or(name, |marker| name.get(head.len() - marker.rest.len()..).unwrap_or_default());
+        let mut items = String::new();
+        while let Some((label, after)) =
+            rest.trim_start_matches(['.', ' ']).strip_prefix('(').and_then(|r| r.split_once(')'))
+            && (label.len() <= 2 || label.bytes().all(|byte| b"ivx".contains(&byte)))
+        {
+            (items, rest) = (format!("{items}({label})"), after);
+        }
+        Self { marker, items, rest }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.marker.is_none() && self.items.is_empty()
+    }
+
+    fn cites(&self, number: &str) -> bool {
+        let (head, items) = number.split_at(number.find('(').unwrap_or(number.len()));
+        let same = |marker: &Marker| {
+            marker.label == head && !marker.is_division()
+                || Marker::parse(&format!("{head}."), true).is_some_and(|own| {
+                    own.cites_same(marker) && (marker.has_word() || own.label.eq_ignore_ascii_case(marker.label))
+                })
+        };
+        items == self.items && self.marker.as_ref().map_or(head.is_empty(), same)
+    }
+}
+
+fn position(outline: &[Clause], name: &str, guess: bool) -> Result<usize, ClauseError> {
+    let name = name.trim().trim_start_matches(['#', '*', ' ']);
+    // The stop lets `III` and `B` pass for numbers.
+    let head = name.split_once('(').map_or(name, |(head, _)| head).to_owned();
+    let head = if head.contains(' ') { head } else { head + "." };
+    let cited = Citation::new(name, &head);
+    let (title, whole_name) = (words(cited.rest), words(name));
     let titles: Vec<String> = outline.iter().map(|clause| words(&clause.title)).collect();
-    let numbered = |index: usize| number.is_empty() || outline[index].number.as_ref() == Some(&number);
-    let tests: [&dyn Fn(usize) -> bool; 3] = [
-        &|index| numbered(index) && titles[index] == title,
-        &|index| numbered(index) && titles[index].contains(&title),
+    let numbered = |index: usize| outline[index].number.as_ref().is_some_and(|number| cited.cites(number));
+    let literal = |index: usize| {
+        cited
+            .marker
+            .as_ref()
+            .zip(outline[index].number.as_ref())
+            .is_none_or(|(marker, number)| number.starts_with(marker.label))
+    };
+    let tests: [&dyn Fn(usize) -> bool; 5] = [
+        // A bare number must not prefer the clauses that have no title.
+        &|index| title != " " && titles[index] == title && numbered(index),
+        &|index| titles[index].contains(&title) && literal(index) && numbered(index),
+        &|index| titles[index].contains(&title) && numbered(index),
         &|index| titles[index] == whole_name,
+        &|index| cited.is_empty() && titles[index].contains(&title),
     ];
-    // A bare number must not prefer the clauses that have no title.
-    for test in &tests[usize::from(title == " ")..] {
+    for (rank, test) in tests.iter().enumerate().filter(|_| whole_name != " ") {
         let found: Vec<usize> = (0..outline.len()).filter(|&index| test(index)).take(MOST_SUGGESTED).collect();
+        let clauses = || found.iter().map(|&index| outline[index].clone()).collect();
         match found[..] {
-            [index] if whole_name != " " => return Ok(index),
-            [] | [_] => {}
-            _ => {
-                return Err(ClauseError::Ambiguous { candidates: found.iter().map(|&i| outline[i].clone()).collect() });
-            }
+            [] => {}
+            [index] if guess || rank + 1 < tests.len() => return Ok(index),
+            [_] => return Err(ClauseError::NotFound { nearest: clauses() }),
+            _ => return Err(ClauseError::Ambiguous { candidates: clauses() }),
         }
     }
+    let number = cited.marker.as_ref().map_or("", |marker| marker.label).to_owned() + &cited.items;
     Err(ClauseError::NotFound { nearest: nearest(outline, &titles, &number, &title) })
 }
 

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use memchr::memmem;
-
 use crate::compare::{hunks, rewrite};
-use crate::fold::Folded;
+use crate::diff::Hunk;
+use crate::fold::{Folded, mark_len};
+use crate::matching::Haystack;
 use crate::search::similar;
 use crate::span::{CONTEXT, Ruler, with_context};
 use crate::{Excerpt, Span, Splice};
@@ -27,92 +27,123 @@ pub enum QuoteError {
 
 /// The one place where `quote` stands, in the whole text or `within` a part of it such as a clause.
 ///
-/// A quote that is there once, letter for letter, means that place. Otherwise quotation marks, dashes, spaces and line
-/// ends match their look-alikes. A part of a number is no match: "30 days" is stale once the text says "130 days".
+/// Whatever looks the same to a reader matches, whatever its emphasis, wrapping or Unicode form. A part of a word or number does not, so "30 days" is
+/// stale once the text says "130 days".
 pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span, QuoteError> {
     if quote.is_empty() {
         return Err(QuoteError::Empty);
     }
     let scope = within.map_or(0..text.len(), |span| span.bytes.clone());
     let part = &text[scope.clone()];
-    let (mut count, mut places) = occurrences(part, quote);
-    if count != 1 {
-        let (folded, wanted) = (Folded::new(part), Folded::new(quote).text);
-        if !wanted.is_empty() {
-            (count, places) = occurrences(&folded.text, &wanted);
-            places.iter_mut().for_each(|place| *place = folded.original_range(place.clone()));
-        }
+    let haystack = Haystack::for_quotes(part);
+    let (mut count, mut places) = first_few(haystack.find(quote));
+    if count == 0 {
+        (count, places) = first_few(haystack.find_literally(quote));
     }
     let in_text = |place: Range<usize>| scope.start + place.start..scope.start + place.end;
     let mut places = places.into_iter().map(in_text);
     let mut ruler = Ruler::new(text);
     if count > 1 {
-        let candidate = |place: Range<usize>| ruler.excerpt(place.clone(), telling_context(text, &place, &scope));
-        return Err(QuoteError::Ambiguous { count, candidates: places.map(candidate).collect() });
+        let shown = |place: &Range<usize>| telling_context(text, &haystack, place, &scope);
+        let candidates = places.map(|place| ruler.excerpt(place.clone(), shown(&place))).collect();
+        return Err(QuoteError::Ambiguous { count, candidates });
     }
-    let near = match places.next() {
-        Some(place) if !cuts_number(text, place.start) && !cuts_number(text, place.end) => return Ok(ruler.span(place)),
-        Some(place) => vec![place],
-        None => similar(part, quote).into_iter().map(in_text).collect(),
-    };
+    if let Some(place) = places.next() {
+        return Ok(ruler.span(place));
+    }
+    let near =
+        part.find(quote).map_or_else(|| similar(part, quote), |at| std::iter::once(at..at + quote.len()).collect());
     let excerpt = |place: Range<usize>| ruler.excerpt(place.clone(), with_context(text, &place, CONTEXT, &scope));
-    Err(QuoteError::NoMatch { nearest: near.into_iter().map(excerpt).collect() })
+    Err(QuoteError::NoMatch { nearest: near.into_iter().map(in_text).map(excerpt).collect() })
 }
 
 /// The splices that turn the one match of `quote` into `replacement`. Empty if that changes nothing.
-///
-/// What the quote and the replacement have in common stays as the text has it, curly quotes included.
 pub fn replace_quote(
     text: &str,
     quote: &str,
     replacement: &str,
     within: Option<&Span>,
 ) -> Result<Vec<Splice>, QuoteError> {
-    let span = find_quote(text, quote, within)?;
-    let found = &text[span.bytes.clone()];
-    if found == quote {
-        return Ok(rewrite(text, &span, replacement));
-    }
-    let (folded_quote, folded_found) = (Folded::new(quote), Folded::new(found));
-    let in_found = |at| folded_found.original_offset(folded_quote.folded_offset(at));
-    let (mut new, mut copied) = (String::new(), 0);
-    for hunk in hunks(quote, replacement) {
-        new += &found[copied..in_found(hunk.old.start)];
-        new += &replacement[hunk.new];
-        copied = in_found(hunk.old.end);
-    }
-    Ok(rewrite(text, &span, &(new + &found[copied..])))
+    Ok(replace_match(text, &find_quote(text, quote, within)?, quote, replacement))
 }
 
-/// How often `quote` occurs, and the first few places.
-fn occurrences(text: &str, quote: &str) -> (usize, Vec<Range<usize>>) {
-    let finder = memmem::Finder::new(quote);
-    let mut all = finder.find_iter(text.as_bytes());
-    let mut starts: Vec<usize> = all.by_ref().take(MOST_CANDIDATES).collect();
-    if let [only] = starts[..] {
-        // The search skips matches that overlap an earlier one, and one of those is enough to make a quote ambiguous.
-        starts.extend(finder.find(&text.as_bytes()[only + 1..]).map(|at| only + 1 + at));
+/// The splices that turn `span`, where `quote` was found, into `replacement`.
+///
+/// What the quote and the replacement have in common stays as the text has it, with its emphasis and line breaks.
+pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) -> Vec<Splice> {
+    let found = &text[span.bytes.clone()];
+    if found == quote {
+        return rewrite(text, span, replacement);
     }
-    (starts.len() + all.count(), starts.into_iter().map(|start| start..start + quote.len()).collect())
+    let (quoted, own) = (Folded::new(quote), Folded::new(found));
+    let lead = |folded: &Folded| folded.text.len() - folded.text.trim_start_matches([' ', '\n']).len();
+    let (quoted_lead, own_lead) = (lead(&quoted), lead(&own));
+    // Between two visible characters may stand marks. Those that the quote lacks stay outside what is replaced.
+    let in_found = |at: usize, outer: bool| {
+        let seen = quoted.folded_offset(at);
+        let place = (seen + own_lead).saturating_sub(quoted_lead).min(own.text.len());
+        let marked = quoted.end(seen) < quoted.start(seen);
+        if if marked { at > quoted.end(seen) } else { outer } { own.start(place) } else { own.end(place) }
+    };
+    let (mut new, mut copied) = (String::new(), 0);
+    for hunk in hunks(quote, replacement).into_iter().flat_map(|hunk| word_by_word(hunk, quote, replacement)) {
+        let after_word = !quote[..hunk.old.start].ends_with(char::is_whitespace);
+        let start = in_found(hunk.old.start, !hunk.old.is_empty() || after_word).max(copied);
+        let end = in_found(hunk.old.end, false).max(start);
+        let unseen = unpaired_marks(&quote[hunk.old.clone()], 0..hunk.old.len()) == Default::default();
+        let (opening, closing) = if unseen { unpaired_marks(found, start..end) } else { Default::default() };
+        let words = &replacement[hunk.new];
+        let (opening, closing) = if words.is_empty() { (closing, opening) } else { (opening, closing) };
+        new.extend([&found[copied..start], &opening, words, &closing]);
+        copied = end;
+    }
+    rewrite(text, span, &(new + &found[copied..]))
+}
+
+/// Pairs the words off if both sides have as many, so that the marks and line breaks between them stay.
+fn word_by_word(hunk: Hunk, old: &str, new: &str) -> Vec<Hunk> {
+    let words = |text: &str, part: &Range<usize>| -> Vec<Range<usize>> {
+        let spaces = text[part.clone()].match_indices(' ').map(|(at, _)| part.start + at);
+        let mut start = part.start;
+        spaces.chain([part.end]).map(|end| std::mem::replace(&mut start, end + 1)..end).collect()
+    };
+    let (before, after) = (words(old, &hunk.old), words(new, &hunk.new));
+    if before.len() != after.len() || before.iter().chain(&after).any(Range::is_empty) {
+        return vec![hunk];
+    }
+    before.into_iter().zip(after).map(|(old, new)| Hunk { old, new }).collect()
+}
+
+/// The marks in `part` that open or close an emphasis whose other end is outside it.
+fn unpaired_marks(text: &str, part: Range<usize>) -> (String, String) {
+    let (mut opening, mut closing) = (Vec::new(), String::new());
+    for at in part.clone().filter(|&at| b"*_`".contains(&text.as_bytes()[at])) {
+        let mark = &text[at..(at + mark_len(text, at)).min(part.end)];
+        let opens = !text[..at].ends_with(|c: char| !c.is_whitespace() && !"([\"“‘*_".contains(c));
+        match opening.last() {
+            _ if mark.is_empty() => {}
+            Some(last) if *last == mark => drop(opening.pop()),
+            _ if opens => opening.push(mark),
+            _ => closing += mark,
+        }
+    }
+    (opening.concat(), closing)
+}
+
+/// How many places there are, and the first few.
+fn first_few(mut places: impl Iterator<Item = Range<usize>>) -> (usize, Vec<Range<usize>>) {
+    let first: Vec<_> = places.by_ref().take(MOST_CANDIDATES).collect();
+    (first.len() + places.count(), first)
 }
 
 /// The shortest of some doubling stretches around a place that occurs only there.
-fn telling_context(text: &str, place: &Range<usize>, scope: &Range<usize>) -> Range<usize> {
+fn telling_context(text: &str, haystack: &Haystack, place: &Range<usize>, scope: &Range<usize>) -> Range<usize> {
     let mut reach = CONTEXT;
     loop {
         let shown = with_context(text, place, reach, scope);
-        if reach >= LONGEST_CONTEXT || occurrences(&text[scope.clone()], &text[shown.clone()]).0 == 1 {
+        if reach >= LONGEST_CONTEXT || haystack.find(&text[shown.clone()]).take(2).count() == 1 {
             return shown;
         }
         reach *= 2;
     }
-}
-
-fn cuts_number(text: &str, at: usize) -> bool {
-    let (before, after) = text.as_bytes().split_at(at);
-    matches!(
-        (before, after),
-        ([.., b'0'..=b'9'], [b'0'..=b'9', ..] | [b'.' | b',', b'0'..=b'9', ..])
-            | ([.., b'0'..=b'9', b'.' | b','], [b'0'..=b'9', ..])
-    )
 }

@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use memchr::memmem;
 use rustc_hash::FxHashMap;
 use unicode_segmentation::UnicodeSegmentation;
 
 use crate::Excerpt;
 use crate::fold::Folded;
+use crate::matching::Haystack;
 use crate::span::{CONTEXT, Ruler, with_context};
 
 const MOST_SIMILAR: usize = 3;
@@ -24,24 +24,28 @@ pub struct Matches {
 
 /// How often some words stand in a text, matched as a quote is.
 pub fn occurrences(text: &str, words: &str) -> usize {
-    let wanted = Folded::new(words).text;
-    if wanted.is_empty() { 0 } else { memmem::find_iter(Folded::new(text).text.as_bytes(), &wanted).count() }
+    apart(Haystack::for_quotes(text).find(words)).count()
 }
 
-/// Where a phrase stands, whatever its case. Marks and spaces match their look-alikes, as in a quote.
+/// Where a phrase stands in whole words, whatever its case. What looks the same matches, as in a quote.
 pub fn search(text: &str, phrase: &str, limit: usize) -> Matches {
-    let (folded, wanted) = (Folded::caseless(text), Folded::caseless(phrase).text);
-    if wanted.is_empty() {
-        return Matches { total: 0, first: Vec::new() };
-    }
+    let haystack = Haystack::for_search(text);
+    let mut places = apart(haystack.find(phrase));
     let mut ruler = Ruler::new(text);
-    let mut starts = memmem::find_iter(folded.text.as_bytes(), &wanted);
-    let excerpt = |start| {
-        let place = folded.original_range(start..start + wanted.len());
-        ruler.excerpt(place.clone(), with_context(text, &place, CONTEXT, &(0..text.len())))
-    };
-    let first: Vec<_> = starts.by_ref().take(limit).map(excerpt).collect();
-    Matches { total: first.len() + starts.count(), first }
+    let excerpt =
+        |place: Range<usize>| ruler.excerpt(place.clone(), with_context(text, &place, CONTEXT, &(0..text.len())));
+    let first: Vec<_> = places.by_ref().take(limit).map(excerpt).collect();
+    Matches { total: first.len() + places.count(), first }
+}
+
+/// Without the places that overlap an earlier one.
+fn apart(places: impl Iterator<Item = Range<usize>>) -> impl Iterator<Item = Range<usize>> {
+    let mut free = 0;
+    places.filter(move |place| {
+        let fits = place.start >= free;
+        free = if fits { place.end } else { free };
+        fits
+    })
 }
 
 pub(crate) fn stem(word: &str) -> &str {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use unicode_segmentation::UnicodeSegmentation;
+use crate::words::{VALUE_CONTEXT, joins};
 
 /// How many bytes an excerpt shows on either side, unless it needs more.
 pub(crate) const CONTEXT: usize = 48;
@@ -64,12 +64,22 @@ impl<'a> Ruler<'a> {
 pub(crate) fn with_context(text: &str, bytes: &Range<usize>, reach: usize, scope: &Range<usize>) -> Range<usize> {
     let mut start = text.ceil_char_boundary(bytes.start.saturating_sub(reach).max(scope.start));
     let mut end = text.floor_char_boundary((bytes.end + reach).min(scope.end));
-    // The outermost word on each side may have been cut, so it is left out.
-    if start > scope.start {
-        start += text[start..bytes.start].split_word_bounds().next().map_or(0, str::len);
+    // An excerpt may be quoted, so it must not begin or end inside a word, a compound or a sum.
+    let cuts = |at: usize| {
+        let mut before: Vec<char> = text[..at].chars().rev().take(VALUE_CONTEXT).collect();
+        before.reverse();
+        let after: Vec<char> = text[at..].chars().take(VALUE_CONTEXT).collect();
+        joins(&before, &after)
+            || before
+                .last()
+                .zip(after.first())
+                .is_some_and(|(left, right)| [left, right].iter().all(|c| "*_".contains(**c)))
+    };
+    while start > scope.start && start < bytes.start && cuts(start) {
+        start = text.ceil_char_boundary(start + 1);
     }
-    if end < scope.end {
-        end -= text[bytes.end..end].split_word_bounds().next_back().map_or(0, str::len);
+    while end < scope.end && end > bytes.end && cuts(end) {
+        end = text.floor_char_boundary(end - 1);
     }
     start..end
 }

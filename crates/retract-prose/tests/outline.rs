@@ -70,7 +70,8 @@ Signatures
         [CONTRACT.to_owned(), CONTRACT.replace('\n', "\r"), format!("\u{feff}{}", CONTRACT.replace('\n', "\r\n"))]
     {
         let lines = outline(&text).into_iter().map(|clause| {
-            let number = clause.number.map(|number| number + " ").unwrap_or_default();
+            let number =
+                clause.number.filter(|number| *number != clause.title).map(|number| number + " ").unwrap_or_default();
             format!("{}{number}{}\n", " ".repeat(clause.depth), clause.title)
         });
         assert_eq!(lines.collect::<String>(), wanted);

@@ -39,22 +39,30 @@ impl Outlined {
 /// The clause with this name, or an error that lists the likely ones.
 pub fn find_clause<'a>(text: &str, outline: &'a [Clause], name: &str, unit: Unit) -> Result<&'a Clause> {
     check_name("clause", name)?;
-    retract_prose::find_clause(outline, name).map_err(|error| {
-        let message = error.to_string();
-        let (code, clauses) = match error {
-            ClauseError::NotFound { nearest } => (Code::NotFound, nearest),
-            ClauseError::Ambiguous { candidates } => (Code::Ambiguous, candidates),
-        };
-        let text = Text::new(text.to_owned());
-        let heading = |clause: &Clause| Excerpt {
-            at: text.offset(clause.span.chars.start, unit),
-            text: clause.title.clone(),
-            before: String::new(),
-            after: String::new(),
-            clause: Some(clause.name.clone()),
-        };
-        Failure::new(code, message).with(|error| error.passages = clauses.iter().map(heading).collect())
-    })
+    retract_prose::find_clause(outline, name).map_err(|error| clause_failure(text, error, unit))
+}
+
+/// The same for a write, which takes no guess from a part of a title.
+pub fn find_clause_to_write<'a>(text: &str, outline: &'a [Clause], name: &str, unit: Unit) -> Result<&'a Clause> {
+    check_name("clause", name)?;
+    retract_prose::find_clause_to_write(outline, name).map_err(|error| clause_failure(text, error, unit))
+}
+
+fn clause_failure(text: &str, error: ClauseError, unit: Unit) -> Failure {
+    let message = error.to_string();
+    let (code, clauses) = match error {
+        ClauseError::NotFound { nearest } => (Code::NotFound, nearest),
+        ClauseError::Ambiguous { candidates } => (Code::Ambiguous, candidates),
+    };
+    let text = Text::new(text.to_owned());
+    let heading = |clause: &Clause| Excerpt {
+        at: text.offset(clause.span.chars.start, unit),
+        text: clause.title.clone(),
+        before: String::new(),
+        after: String::new(),
+        clause: Some(clause.name.clone()),
+    };
+    Failure::new(code, message).with(|error| error.passages = clauses.iter().map(heading).collect())
 }
 
 pub async fn outline(handle: Handle) -> Result<Reply<Outline>> {

@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use retract_api::{Code, Edit, Quote, Rewrite};
-use retract_prose::{QuoteError, Span, Splice};
+use retract_prose::{Excerpt, QuoteError, RewriteError, Span, Splice};
 use retract_text::{Hunk, Unit};
 
 use super::failure::{Failure, Result};
-use super::reading::find_clause;
+use super::reading::find_clause_to_write;
 use super::views::Text;
 
 #[derive(Default)]
@@ -75,23 +75,28 @@ pub fn resolve(mut text: String, edits: &[Edit], unit: Unit) -> Result<Resolved>
 
 type Step = (Vec<Splice>, Option<Span>);
 
-fn clause_span(text: &str, name: Option<&str>, unit: Unit) -> Result<Option<Span>> {
-    name.map(|name| Ok(find_clause(text, &retract_prose::outline(text), name, unit)?.span.clone())).transpose()
-}
-
 fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Step> {
-    let within = clause_span(text, quote.clause.as_deref(), unit)?;
-    let refuse = |error| quote_failure(text, error, unit);
-    let passage = retract_prose::find_quote(text, &quote.find, within.as_ref()).map_err(refuse)?;
-    let splices = retract_prose::replace_quote(text, &quote.find, &quote.replace, Some(&passage)).map_err(refuse)?;
-    Ok((splices, Some(passage)))
+    let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
+    let within: Result<Option<Span>> = quote.clause.as_deref().map(span).transpose();
+    let passage = retract_prose::find_quote(text, &quote.find, within?.as_ref())
+        .map_err(|error| quote_failure(text, error, unit))?;
+    Ok((retract_prose::replace_match(text, &passage, &quote.find, &quote.replace), Some(passage)))
 }
 
 fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Step> {
-    Ok(match clause_span(text, rewrite.clause.as_deref(), unit)? {
-        Some(clause) => (retract_prose::rewrite(text, &clause, &rewrite.text), Some(clause)),
-        None => (retract_prose::diff(text, &rewrite.text), None),
-    })
+    let Some(name) = &rewrite.clause else {
+        let whole = Span { bytes: 0..text.len(), chars: 0..text.chars().count() };
+        return Ok((retract_prose::rewrite(text, &whole, &rewrite.text), None));
+    };
+    let outline = retract_prose::outline(text);
+    let clause = find_clause_to_write(text, &outline, name, unit)?;
+    let splices = retract_prose::rewrite_clause(text, &outline, clause, &rewrite.text).map_err(|error| {
+        let (RewriteError::DropsParts(excerpts)
+        | RewriteError::DropsDoubtful(excerpts)
+        | RewriteError::OtherClause(excerpts)) = &error;
+        with_passages(Failure::new(Code::Ambiguous, error.to_string()), text, excerpts, unit)
+    })?;
+    Ok((splices, Some(clause.span.clone())))
 }
 
 fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
@@ -103,9 +108,13 @@ fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
             (Code::Ambiguous, "quote more of one of these passages, or name its clause", candidates)
         }
     };
+    with_passages(Failure::new(code, format!("{error}; {advice}")), text, excerpts, unit)
+}
+
+fn with_passages(failure: Failure, text: &str, excerpts: &[Excerpt], unit: Unit) -> Failure {
     let (outline, text) = (retract_prose::outline(text), Text::new(text.to_owned()));
     let passages = excerpts.iter().map(|excerpt| text.excerpt(excerpt.clone(), &outline, unit)).collect();
-    Failure::new(code, format!("{error}; {advice}")).with(|error| error.passages = passages)
+    failure.with(|error| error.passages = passages)
 }
 
 fn scalar_splice(text: &str, splice: &retract_api::Splice, unit: Unit, edit: usize) -> Result<Splice> {

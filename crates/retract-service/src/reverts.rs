@@ -9,7 +9,7 @@ use super::extract::{
 };
 use super::failure::{Failure, Result};
 use super::handle::{Handle, written};
-use super::reading::{Outlined, find_clause};
+use super::reading::{Outlined, find_clause_to_write};
 use super::runs;
 use super::views::{self, Side, Text};
 
@@ -73,7 +73,7 @@ async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<
     let unit = handle.unit;
     let redline = |document: &mut Document| Ok(document.redline(run)?);
     Outlined::read(handle, redline, move |Outlined { text, outline, .. }, passages| {
-        let span = &find_clause(&text.string, &outline, &clause, unit)?.span.chars;
+        let span = &find_clause_to_write(&text.string, &outline, &clause, unit)?.span.chars;
         let inside =
             passages.into_iter().filter(|passage| (span.start..=span.end).contains(&(passage.at.chars as usize)));
         let ids: Vec<String> = inside.map(|passage| passage.id).collect();

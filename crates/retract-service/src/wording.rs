@@ -148,7 +148,8 @@ impl Wording<'_> {
                 after: String::new(),
                 clause: Some(clause.name.clone()),
             });
-            let message = "someone has changed this passage since `base`; read it again and use this `version`";
+            let message = "this passage has changed since the version that was sent, by your edit or another's; \
+                           check it as it is now, and send the edit again with this reply's `version`";
             Ok(Failure::new(Code::NoMatch, message).with(|error| {
                 (error.edit, error.version) = (Some(edit as u32), Some(version));
                 error.passages.extend(passage);

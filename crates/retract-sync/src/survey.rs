@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use retract_prose::title_key;
+
 use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
 use crate::wire::{Footing, Mark, Message, Question, Report};
@@ -109,7 +111,7 @@ impl Filter {
             && self.before.is_none_or(|before| (summary.changed_ms, doc) < before)
             && self.author.as_ref().is_none_or(wrote)
             && prints_with(doc, &self.id_prefix)
-            && (words.is_empty() || has_words(summary.title.to_lowercase()))
+            && (words.is_empty() || has_words(title_key(&summary.title)))
     }
 }
 
@@ -171,7 +173,7 @@ impl Node {
         // Any of its documents may have been restricted since its disk failed.
         let frozen = self.disk.failure.is_some() && matches!(question, Question::Client(Query::Documents(_)));
         if !frozen && let Question::Client(Query::Documents(filter)) = question {
-            let title = filter.title.to_lowercase();
+            let title = title_key(&filter.title);
             let words: Vec<&str> = title.split_whitespace().collect();
             // A partial copy may lack the change that restricted the document, and a guest's is sent no changes.
             // A search by author must not miss a document that only guests hold, and its caller opens each result.

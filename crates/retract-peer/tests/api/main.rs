@@ -10,3 +10,4 @@ mod sharing;
 mod spec;
 mod support;
 mod sweeps;
+mod wording;

@@ -1,0 +1,129 @@
+//! Where some words stand in a text as a reader sees it. A part of a word or of a number is never a match.
+
+use std::ops::Range;
+
+use unicode_normalization::char::is_combining_mark;
+
+use crate::fold::Folded;
+use crate::words::{VALUE_CONTEXT, is_letter, is_line_end, joins};
+
+const CHINESE_NUMERALS: &str = "〇零一二三四五六七八九十百千万萬億亿";
+
+/// A text that is ready to be searched.
+pub(crate) struct Haystack<'a> {
+    original: &'a str,
+    folded: Folded,
+    /// A search ignores case and finds "exclusive" in "non-exclusive". A quote, which is about to be replaced, does not.
+    searching: bool,
+}
+
+impl<'a> Haystack<'a> {
+    pub fn for_quotes(original: &'a str) -> Self {
+        Self { original, folded: Folded::new(original), searching: false }
+    }
+
+    pub fn for_search(original: &'a str) -> Self {
+        Self { original, folded: Folded::caseless(original), searching: true }
+    }
+
+    /// Each place, those that overlap too, in the original's bytes.
+    pub fn find<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
+        let wanted = if self.searching { Folded::caseless(words) } else { Folded::new(words) };
+        let core = wanted.text.trim_matches([' ', '\n']).to_owned();
+        let skipped = wanted.text.len() - wanted.text.trim_start_matches([' ', '\n']).len();
+        let seen = if core.is_empty() { 0..0 } else { wanted.original_range(skipped..skipped + core.len()) };
+        let (lead, trail, len) = (&words[..seen.start], &words[seen.end..], core.len());
+        let whole = starts(&self.folded.text, core)
+            .filter(move |&at| self.is_bound(at, true) && self.is_bound(at + len, false));
+        whole.filter_map(move |at| self.with_edges(self.folded.original_range(at..at + len), lead, trail))
+    }
+
+    /// The places where `words` stand letter for letter, for a quote of marks and blank space that no reader sees.
+    pub fn find_literally<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
+        let is_bound = |at, start| {
+            let seen = self.folded.folded_offset(at);
+            self.folded.end(seen) <= at && self.is_bound(seen, start)
+        };
+        let places = starts(self.original, words.to_owned()).map(|at| at..at + words.len());
+        places.filter(move |place| {
+            !words.contains(is_letter) || is_bound(place.start, true) && is_bound(place.end, false)
+        })
+    }
+
+    /// Takes in the marks and blank space that the quote has around its words. The text must have such space too.
+    fn with_edges(&self, place: Range<usize>, lead: &str, trail: &str) -> Option<Range<usize>> {
+        let (before, after) = (&self.original[..place.start], &self.original[place.end..]);
+        let left = if before.ends_with(lead) { lead.len() } else { edge(before.chars().rev(), lead)? };
+        let right = if after.starts_with(trail) { trail.len() } else { edge(after.chars(), trail)? };
+        Some(place.start - left..place.end + right)
+    }
+
+    /// Whether a match may `start`, or else end, at this folded offset.
+    fn is_bound(&self, at: usize, start: bool) -> bool {
+        let text = &self.folded.text;
+        // Folding made hyphens of dashes, but only a true one ties two words.
+        let seen = |(at, c): (usize, char)| {
+            let dash = c == '-' && self.original[self.folded.start(at)..].starts_with(['‒', '–', '—', '―']);
+            if dash { '—' } else { c }
+        };
+        let mut before: Vec<char> = text[..at].char_indices().rev().take(VALUE_CONTEXT).map(seen).collect();
+        before.reverse();
+        let after: Vec<char> =
+            text[at..].char_indices().take(VALUE_CONTEXT).map(|(by, c)| seen((at + by, c))).collect();
+        let (Some(&left), Some(&right)) = (before.last(), after.first()) else { return true };
+        let outside = if start { left } else { right };
+        let jamo = |c: char| ('\u{1100}'..='\u{11ff}').contains(&c);
+        match after[..] {
+            _ if is_combining_mark(right) || self.folded.start(at) < self.folded.end(at) => false,
+            _ if CHINESE_NUMERALS.contains(left) && CHINESE_NUMERALS.contains(right) => false,
+            // Korean joins particles to the end of a word.
+            _ if jamo(right) && (!start || !jamo(left)) => right < '\u{1160}',
+            // "Buyer" stands in "Buyer's" and "acheteur" in "l'acheteur", but "can" does not in "can't".
+            ['\'', next, ..] if !start => next != 't' || left != 'n',
+            [_, next, ..] if start && left == '\'' && is_letter(next) => true,
+            // A sum is the same with or without its sign. A search may also leave out a prefix or a scale word.
+            _ if !is_letter(outside)
+                && !".,-+ ".contains(outside)
+                && !outside.is_whitespace()
+                && !"٫٬".contains(outside) =>
+            {
+                true
+            }
+            _ if start && left == ' ' || self.searching && matches!(outside, '-' | ' ') => true,
+            _ => !joins(&before, &after),
+        }
+    }
+}
+
+/// How much of the text beside a match goes with the quote's `edge`: the blank space there, if the edge has any.
+fn edge(beside: impl Iterator<Item = char>, edge: &str) -> Option<usize> {
+    if !edge.contains(char::is_whitespace) {
+        return Some(0);
+    }
+    let mut beside = beside.peekable();
+    let marks: String = std::iter::from_fn(|| beside.next_if(|c| "*_`".contains(*c))).collect();
+    let blank: String = beside.take_while(|c| c.is_whitespace()).collect();
+    let fits = !blank.is_empty() && (blank.contains(is_line_end) || !edge.contains(is_line_end));
+    fits.then_some(marks.len() + blank.len())
+}
+
+/// Where `needle` starts, overlaps included. Knuth, Morris and Pratt's search stays linear when the text repeats itself.
+fn starts(text: &str, needle: String) -> impl Iterator<Item = usize> {
+    let needle = needle.into_bytes();
+    let step = |borders: &[usize], needle: &[u8], mut matched: usize, byte: u8| {
+        while matched > 0 && needle.get(matched) != Some(&byte) {
+            matched = borders[matched - 1];
+        }
+        matched + usize::from(needle[matched] == byte)
+    };
+    let mut borders = vec![0; needle.len()];
+    for at in 1..needle.len() {
+        borders[at] = step(&borders, &needle, borders[at - 1], needle[at]);
+    }
+    let mut matched = 0;
+    let text = if needle.is_empty() { "" } else { text };
+    text.bytes().enumerate().filter_map(move |(at, byte)| {
+        matched = step(&borders, &needle, matched, byte);
+        (matched == needle.len()).then(|| at + 1 - matched)
+    })
+}

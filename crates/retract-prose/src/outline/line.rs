@@ -1,0 +1,224 @@
+//! The lines of a text that have words, each with what its looks say about it.
+
+use std::ops::Range;
+
+use super::marker::{EMPHASIS, Marker};
+
+/// A line longer than this was not wrapped by hand, so it is a whole paragraph.
+pub(super) const WRAP_WIDTH: usize = 120;
+const LONGEST_CAPTION: usize = 12;
+const SMALL_WORDS: [&str; 8] = ["with", "from", "upon", "into", "under", "that", "this", "these"];
+/// How the lines that follow a contract's last clause begin.
+const CLOSINGS: &str = "in witness|as witness|witness the|signed by|signed for|signed as|signed on|signed and|signed at|\
+    signed,|signature page|executed as|executed by|executed on|executed and|agreed and|agreed to|agreed by|accepted and|\
+    accepted by|acknowledged and|for and on behalf|/s/|end of terms|remainder of page|remainder of this page|\
+    the remainder of this page|this agreement has been entered into|the parties have executed|the parties have signed|\
+    yours sincerely|yours faithfully|very truly|fait à|ort, datum|本契約の成立|本契約締結の証";
+/// Those that must be the whole line, or all that stands before its colon.
+const CLOSING_LABELS: &str = "signed|signature|signatures|agreed|accepted|by|date|dated|the end|sincerely|unterschrift|\
+    unterschriften|appendix|annex|schedule|exhibit|anhang|以上";
+const CITING: [&str; 12] = [
+    "section",
+    "sections",
+    "clause",
+    "clauses",
+    "article",
+    "articles",
+    "paragraph",
+    "paragraphs",
+    "subsection",
+    "§",
+    "version",
+    "no.",
+];
+
+pub(crate) struct Line<'a> {
+    /// Without its line end and the blank space before that.
+    pub bytes: Range<usize>,
+    pub indent: usize,
+    /// Without its indent, bullet, frame or heading marks.
+    pub text: &'a str,
+    /// It begins a paragraph for certain.
+    pub apart: bool,
+    pub heading: Option<usize>,
+    pub fenced: bool,
+    pub marker: Option<Marker<'a>>,
+}
+
+impl Line<'_> {
+    pub fn is_long(&self) -> bool {
+        self.text.chars().nth(WRAP_WIDTH).is_some()
+    }
+
+    /// A heading, marked as one or not.
+    pub fn is_caption(&self) -> bool {
+        self.heading.is_some() || is_caption(self.marker.as_ref().map_or(self.text, |marker| marker.rest))
+    }
+
+    fn last_word(&self) -> &str {
+        self.text.trim_end_matches(EMPHASIS).rsplit(char::is_whitespace).next().unwrap_or_default()
+    }
+
+    /// It ends a sentence, or an item of a list.
+    pub fn is_stopped(&self) -> bool {
+        let joiner = ["and", "or", "and/or"].contains(&self.last_word());
+        let text = if joiner { self.text.trim_end_matches(|c: char| c.is_alphabetic() || c == '/') } else { self.text };
+        let text = text.trim_end_matches(|c: char| c.is_whitespace() || "*_\"”’)]".contains(c));
+        text.ends_with(['.', ';', ':', '?', '!', '。', '；', '：'])
+    }
+
+    /// The next line goes on with this one's sentence, unless a number there proves otherwise.
+    pub fn runs_on(&self) -> bool {
+        !(self.is_stopped() || self.is_long() || self.is_caption())
+    }
+
+    /// A number after this line completes a cross-reference.
+    pub fn cites(&self) -> bool {
+        !self.is_caption() && CITING.iter().any(|word| word.eq_ignore_ascii_case(self.last_word()))
+    }
+
+    /// It may be the first line of a signature block, or of whatever else ends the terms.
+    pub fn is_closing(&self) -> bool {
+        let words = self.text.trim_start_matches(|c: char| "*_[(".contains(c));
+        let start: String = words.chars().take(40).filter(|c| *c != '*').flat_map(char::to_lowercase).collect();
+        let label = start.split(':').next().unwrap_or_default().trim_end_matches([',', '.', ' ']);
+        let worded = CLOSINGS.split('|').any(|closing| start.starts_with(closing))
+            || CLOSING_LABELS.split('|').any(|known| known == label);
+        let blank = self.text.trim_end_matches('*').ends_with("_____") && !self.is_long();
+        !self.fenced && !words.starts_with(char::is_lowercase) && (worded || blank)
+    }
+}
+
+/// A few words in capitals or title case, with no sentence after them.
+pub(crate) fn is_caption(text: &str) -> bool {
+    let text = text.trim_matches(|c: char| c.is_whitespace() || "*_.:-–—)".contains(c));
+    if text.len() > 2 * WRAP_WIDTH || text.ends_with([',', ';', '。', '、']) || text.contains(". ") {
+        return false;
+    }
+    let lower = |word: &str| word.starts_with(char::is_lowercase) && word.len() > 3 && !SMALL_WORDS.contains(&word);
+    let words = text.split_whitespace();
+    text.trim_start_matches(['(', '（', '"', '“', '[']).starts_with(|c: char| c.is_alphabetic() && !c.is_lowercase())
+        && words.clone().count() <= LONGEST_CAPTION
+        && !words.clone().any(lower)
+}
+
+/// An open code fence, by CommonMark's rules.
+struct Fence {
+    mark: char,
+    len: usize,
+    /// The indent of the list item's text, if it is in one. The fence ends with the item.
+    margin: usize,
+}
+
+impl Fence {
+    fn open(text: &str, indent: usize, item_margin: usize) -> Option<Self> {
+        let mark = text.chars().next().filter(|c| matches!(c, '`' | '~'))?;
+        let info = text.trim_start_matches(mark);
+        let len = text.len() - info.len();
+        let margin = if indent > item_margin + 3 { indent } else { item_margin };
+        (len >= 3 && (mark == '~' || !info.contains('`'))).then_some(Self { mark, len, margin })
+    }
+
+    fn closed_by(&self, text: &str, indent: usize) -> bool {
+        indent <= self.margin + 3 && text.len() >= self.len && text.trim_start_matches(self.mark).is_empty()
+    }
+}
+
+/// What follows a Markdown list item's mark.
+fn after_list_mark(text: &str) -> Option<&str> {
+    let rest = text.trim_start_matches(|c: char| c.is_ascii_digit());
+    let rest = if rest.len() < text.len() { rest.strip_prefix(['.', ')']) } else { rest.strip_prefix(['-', '*', '+']) };
+    rest.filter(|rest| rest.starts_with([' ', '\t'])).map(str::trim_start)
+}
+
+fn is_rule(text: &str, marks: &[char]) -> bool {
+    text.len() >= 3 && text.trim_start_matches(marks).is_empty()
+}
+
+fn split_heading(text: &str) -> (Option<usize>, &str) {
+    let rest = text.trim_start_matches('#');
+    match text.len() - rest.len() {
+        level @ 1..=6 if rest.starts_with([' ', '\t']) => {
+            let open = rest.trim_end_matches('#');
+            (Some(level), if open.ends_with(' ') { open } else { rest }.trim())
+        }
+        _ => (None, text),
+    }
+}
+
+/// Each with its line end, which is LF, CR LF or a bare CR.
+fn split(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let end = memchr::memchr2(b'\n', b'\r', text.as_bytes());
+        let end = end.map_or(text.len(), |at| at + if text[at..].starts_with("\r\n") { 2 } else { 1 });
+        let line;
+        (line, text) = text.split_at(end);
+        (end > 0).then_some(line)
+    })
+}
+
+/// A line's indent, and its text without that and without a frame of asterisks.
+fn unindent(line: &str) -> (usize, &str) {
+    let text = line.trim_start();
+    let indent = line[..line.len() - text.len()].chars().map(|c| if c == '\t' { 4 } else { 1 }).sum();
+    let framed = text.strip_prefix("* ").and_then(|text| text.strip_suffix(" *"));
+    (indent, framed.map_or(text, str::trim))
+}
+
+#[derive(Default)]
+struct Scanner {
+    fence: Option<Fence>,
+    item_margin: usize,
+}
+
+impl Scanner {
+    fn is_fenced(&mut self, text: &str, indent: usize) -> bool {
+        if let Some(fence) = self.fence.take().filter(|fence| indent >= fence.margin) {
+            self.fence = (!fence.closed_by(text, indent)).then_some(fence);
+            return true;
+        }
+        let (mut rest, mut column) = (text, indent);
+        if indent < self.item_margin {
+            self.item_margin = 0;
+        }
+        while let Some(inner) = after_list_mark(rest) {
+            (rest, column) = (inner, indent + text.len() - inner.len());
+            self.item_margin = column;
+        }
+        self.fence = Fence::open(rest, column, self.item_margin);
+        self.fence.is_some()
+    }
+}
+
+pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
+    let (mut scanner, mut next, mut after_break) = (Scanner::default(), 0, true);
+    let mut lines = split(whole).peekable();
+    std::iter::from_fn(move || {
+        loop {
+            let raw = lines.next()?;
+            next += raw.len();
+            let raw = raw.trim_start_matches(['\u{feff}', '\u{c}']);
+            let mut bytes = next - raw.len()..next - raw.len() + raw.trim_end().len();
+            let (indent, text) = unindent(raw.trim_end());
+            let fenced = !text.is_empty() && scanner.is_fenced(text, indent);
+            if text.is_empty() || !fenced && is_rule(text, &['-', '*', '=', ' ']) || text == "___" {
+                after_break = true;
+                continue;
+            }
+            let (mut heading, text) = if fenced { (None, text) } else { split_heading(text) };
+            let level =
+                |below: &&str| ['=', '-'].iter().position(|mark| is_rule(unindent(below.trim_end()).1, &[*mark]));
+            let may_be_underlined = after_break && !fenced && heading.is_none() && !text.ends_with(['.', ';']);
+            if let Some(below) = lines.next_if(|below| may_be_underlined && level(below).is_some()) {
+                (heading, bytes.end) = (level(&below).map(|level| level + 1), next + below.trim_end().len());
+                next += below.len();
+            }
+            let bulleted = text.strip_prefix(['-', '*', '+', '•']).filter(|rest| rest.starts_with([' ', '\t']));
+            let text = bulleted.map_or(text, str::trim_start);
+            let marker = if fenced { None } else { Marker::parse(text, heading.is_some()) };
+            let apart =
+                std::mem::replace(&mut after_break, heading.is_some()) || heading.is_some() || bulleted.is_some();
+            return Some(Line { bytes, indent, text, apart, heading, fenced, marker });
+        }
+    })
+}

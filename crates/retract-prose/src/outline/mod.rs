@@ -1,0 +1,186 @@
+//! The headings and numbered clauses of a contract in Markdown or plain text.
+//!
+//! A line's looks only make it a candidate ([`line`], [`marker`]). The numbers after it ([`sequence`]) and the lists
+//! that are open before it ([`nesting`]) decide. The editor has the same rules in `web/src/editor/outline/`, and
+//! `tests/outlines.txt` holds both to one answer.
+
+mod line;
+mod marker;
+mod nesting;
+mod sequence;
+
+pub(crate) use line::{Line, is_caption, lines};
+use marker::Counting;
+pub(crate) use marker::Marker;
+use nesting::{Candidate, Open};
+use sequence::Reading;
+
+use crate::Span;
+use crate::span::Ruler;
+
+const LONGEST_TITLE: usize = 100;
+const OPENING_WORDS: usize = 8;
+
+/// A Markdown heading or a numbered clause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clause {
+    /// Finds this clause and no other: its number or else its title, with more if that stands twice.
+    pub name: String,
+    /// As a lawyer would cite it: `14`, `14.2`, `14.2(a)`, `III`, `Exhibit B`.
+    pub number: Option<String>,
+    /// Its heading, or else its first words.
+    pub title: String,
+    /// How many clauses enclose it.
+    pub depth: usize,
+    /// From the start of its first line to the end of its last sub-clause, without the blank space after that.
+    pub span: Span,
+}
+
+struct Builder<'a, 'b> {
+    ruler: Ruler<'a>,
+    clauses: Vec<Clause>,
+    /// The clauses that enclose the present line, outermost first.
+    open: Vec<Open<'a, 'b>>,
+    /// Where the last text ended, but for a caption that stands over what follows.
+    end: usize,
+    /// Where the last sentence or heading ended. A signature block often begins with bare names after that.
+    prose_end: usize,
+}
+
+/// The headings and numbered clauses of a text, in document order.
+pub fn outline(text: &str) -> Vec<Clause> {
+    let lines: Vec<Line> = lines(text).collect();
+    let readings = sequence::readings(&lines);
+    let last_heading = lines.iter().rposition(|line| line.heading.is_some() && line.marker.is_none()).unwrap_or(0);
+    let mut builder = Builder { ruler: Ruler::new(text), clauses: Vec::new(), open: Vec::new(), end: 0, prose_end: 0 };
+    for (index, (line, readings)) in lines.iter().zip(&readings).enumerate() {
+        let (above, below) = (lines[..index].last(), lines.get(index + 1));
+        let place = line
+            .marker
+            .as_ref()
+            .and_then(|marker| Candidate { line, marker, readings, above, open: &builder.open }.place());
+        match (place, line.heading) {
+            (Some((reading, depth)), _) => builder.begin(line, Some(reading), depth, below),
+            (None, Some(level)) => {
+                let encloses =
+                    |open: &Open| open.line.heading.map_or(open.is_division() && level > 1, |outer| outer < level);
+                builder.begin(line, None, builder.depth_within(encloses), below);
+            }
+            (None, None) => builder.go_on(line, above, below, index < last_heading),
+        }
+    }
+    builder.close_from(0, builder.end);
+    crate::lookup::name_clauses(&mut builder.clauses);
+    builder.clauses
+}
+
+impl<'a, 'b> Builder<'a, 'b> {
+    /// The depth just inside the innermost open clause that `stays`.
+    fn depth_within(&self, stays: impl Fn(&Open) -> bool) -> usize {
+        self.open.iter().rposition(stays).map_or(0, |depth| depth + 1)
+    }
+
+    fn close_from(&mut self, depth: usize, end: usize) {
+        for open in self.open.drain(depth..) {
+            let span = &mut self.clauses[open.clause].span;
+            (span.bytes.end, span.chars.end) = (end, self.ruler.chars_before(end));
+        }
+    }
+
+    fn begin(&mut self, line: &'b Line<'a>, reading: Option<Reading<'a>>, depth: usize, below: Option<&Line>) {
+        // Where the numbers start again, the captions above belong to the new part.
+        let afresh = depth < self.open.len() && reading.is_some_and(|reading| reading.place == 1);
+        self.close_from(depth, if afresh { self.prose_end } else { self.end });
+        let parent = self.open.last().filter(|open| open.reading.is_some() && !open.is_division());
+        let marker = line.marker.as_ref().zip(reading);
+        let item = marker.is_some_and(|(marker, reading)| is_item(line, marker, &reading, parent));
+        let number =
+            marker.map(|(marker, _)| match parent.and_then(|open| self.clauses[open.clause].number.as_ref()) {
+                parent if item => format!("{}({})", parent.map_or("", String::as_str), marker.label),
+                _ if marker.is_division() => marker.cited.split_whitespace().collect::<Vec<_>>().join(" "),
+                _ => marker.label.to_owned(),
+            });
+        let mut title = title(marker.map_or(line.text, |(marker, _)| marker.rest), line.is_caption());
+        if title.is_empty() && marker.is_some() {
+            // Filings put the title on the line below `ARTICLE III`.
+            let caption =
+                below.filter(|below| below.marker.is_none() && below.heading.is_none() && is_caption(below.text));
+            let cited =
+                marker.map(|(marker, _)| marker).filter(|marker| marker.is_division()).map(|marker| marker.cited);
+            title = self::title(caption.map(|below| below.text).or(cited).unwrap_or_default(), true);
+        }
+        let span = self.ruler.span(line.bytes.start..line.bytes.start);
+        self.open.push(Open { clause: self.clauses.len(), line, reading, item });
+        self.clauses.push(Clause { name: String::new(), number, title, depth, span });
+        (self.end, self.prose_end) = (line.bytes.end, line.bytes.end);
+    }
+
+    /// Takes a line that begins no clause, but may end some.
+    fn go_on(&mut self, line: &Line, above: Option<&Line>, below: Option<&Line>, headings_follow: bool) {
+        let Some((above, innermost)) = above.zip(self.open.last()) else { return };
+        let under_heading = above.bytes == innermost.line.bytes && above.is_caption();
+        let begins_paragraph =
+            line.apart || above.is_long() || above.is_stopped() && line.indent < innermost.line.indent;
+        let more_terms = match innermost.reading {
+            Some(_) => self.open.iter().any(|open| open.goes_on() && !open.is_division()),
+            None => {
+                headings_follow && !line.text.get(..10).is_some_and(|start| start.eq_ignore_ascii_case("in witness"))
+            }
+        };
+        if !under_heading && !more_terms && (line.apart || !above.runs_on()) && line.is_closing() {
+            let depth = self.depth_within(|open| {
+                open.is_division() || open.clause == 0 && open.reading.is_none() && open.line.heading == Some(1)
+            });
+            self.close_from(depth, self.prose_end);
+        } else if begins_paragraph {
+            let holds = |open: &Open| {
+                !open.item
+                    || open.goes_on()
+                    || open.line.is_caption() && open.line.heading.is_some()
+                    || line.indent > open.line.indent
+            };
+            let captioned = |open: &Open| under_heading && open.line.bytes == above.bytes;
+            self.close_from(self.depth_within(|open| holds(open) || captioned(open)), self.end);
+        }
+        let caption = is_caption(line.text) && !under_heading && (line.apart || !above.runs_on());
+        let stands_over = caption
+            && line.apart
+            && below.is_some_and(|below| below.apart)
+            && !line.is_stopped()
+            && !line.text.contains(|c: char| c.is_lowercase() || c.is_numeric());
+        self.end = if stands_over { self.end } else { line.bytes.end };
+        self.prose_end = if caption { self.prose_end } else { line.bytes.end };
+    }
+}
+
+/// `(a)` always is. `1.` and `A.` are inside a clause, but `1.` is not inside `ARTICLE II`, where it is cited alone.
+fn is_item(line: &Line, marker: &Marker, reading: &Reading, parent: Option<&Open>) -> bool {
+    let digits = reading.style.counting == Counting::Digits;
+    let listed = match parent {
+        Some(open) => !digits || open.item || open.reading.is_some_and(|own| own.style.counting == Counting::Digits),
+        None => !digits && !line.is_caption(),
+    };
+    !marker.has_word()
+        && reading.style.stem.is_empty()
+        && (listed || reading.style.form == ")" && (parent.is_some() || marker.cited.starts_with(['(', '（'])))
+}
+
+/// Without the marks that set a title off from its number.
+pub(crate) fn after_separator(rest: &str) -> &str {
+    rest.trim_start_matches(|c: char| c.is_whitespace() || "\\.):*_-–—）．、：".contains(c))
+}
+
+fn title(rest: &str, caption: bool) -> String {
+    let plain: String = after_separator(rest).chars().filter(|&c| c != '*').take(2 * LONGEST_TITLE).collect();
+    let bracketed = plain.strip_prefix(['（', '【']).and_then(|inner| inner.split_once(['）', '】']));
+    if let Some((title, _)) = bracketed {
+        return title.to_owned();
+    }
+    let ends = |&(at, mark): &(usize, &str)| !plain[at + mark.len()..].starts_with(|c: char| c.is_ascii_digit());
+    let end = plain.match_indices(['.', ':', '。']).find(ends).filter(|_| !caption).map_or(plain.len(), |(at, _)| at);
+    let words: Vec<&str> = plain[..end].trim_end_matches(['.', ':', '_']).split_whitespace().collect();
+    if caption || plain[..end].chars().count() <= LONGEST_TITLE {
+        return words.join(" ");
+    }
+    words[..words.len().min(OPENING_WORDS)].join(" ").chars().take(LONGEST_TITLE).collect::<String>() + "…"
+}

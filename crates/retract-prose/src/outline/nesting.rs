@@ -1,0 +1,208 @@
+//! Whether a number begins a clause, and inside which, judged by the lists that are open where it stands.
+
+use super::line::Line;
+use super::marker::{BARE, Counting, Marker, places};
+use super::sequence::Reading;
+
+/// Deeper clauses become siblings, which bounds the work for each line and the length of a name.
+const DEEPEST: usize = 24;
+/// How many numbers a list may skip without other evidence, as when clauses were struck out.
+const LONGEST_GAP: u32 = 3;
+
+/// A clause that encloses the present line.
+pub(super) struct Open<'a, 'b> {
+    pub clause: usize,
+    pub line: &'b Line<'a>,
+    /// None for a heading without a number.
+    pub reading: Option<Reading<'a>>,
+    /// It is cited after its parent, as in `14.2(a)`.
+    pub item: bool,
+}
+
+impl Open<'_, '_> {
+    pub fn goes_on(&self) -> bool {
+        self.reading.is_some_and(|reading| reading.goes_on)
+    }
+
+    pub fn marker(&self) -> Option<&Marker<'_>> {
+        self.line.marker.as_ref().filter(|_| self.reading.is_some())
+    }
+
+    pub fn is_division(&self) -> bool {
+        self.marker().is_some_and(Marker::is_division)
+    }
+}
+
+/// A line that starts with a number.
+pub(super) struct Candidate<'a, 'b> {
+    pub line: &'b Line<'a>,
+    pub marker: &'b Marker<'a>,
+    pub readings: &'b [Reading<'a>],
+    pub above: Option<&'b Line<'a>>,
+    pub open: &'b [Open<'a, 'b>],
+}
+
+impl<'a> Candidate<'a, '_> {
+    /// How its number counts and how many of the open clauses enclose it, if it begins a clause.
+    pub fn place(&self) -> Option<(Reading<'a>, usize)> {
+        let (reading, depth) = self.as_next().or_else(|| self.as_other())?;
+        Some((reading, depth.min(DEEPEST)))
+    }
+
+    /// The line above, if this one may be the same paragraph.
+    fn joined(&self) -> Option<&Line<'a>> {
+        self.above.filter(|_| !self.line.apart)
+    }
+
+    fn mid_sentence(&self) -> bool {
+        self.joined().is_some_and(Line::runs_on)
+    }
+
+    /// Nothing but its number marks it as a clause: "1.5 times the fee", "30 Business Days".
+    fn may_be_quantity(&self) -> bool {
+        let rest = self.marker.rest.trim_start_matches(['*', '_', '\\']);
+        let unstopped = !self.marker.has_word()
+            && !self.marker.cited.ends_with([')', '）'])
+            && !rest.starts_with(['.', ')', '）', '．', '、']);
+        let lower = rest.trim_start().starts_with(|c: char| c.is_lowercase() || c == '%');
+        self.line.heading.is_none() && unstopped && (lower || !self.marker.label.contains('.'))
+    }
+
+    /// The next number of an open list.
+    fn as_next(&self) -> Option<(Reading<'a>, usize)> {
+        // (i) after (h) is a letter, unless (ii) follows.
+        let begins_list = self.readings.len() > 1 && self.readings[0].place == 1 && self.readings[0].goes_on;
+        let mut found = Vec::new();
+        for (depth, open) in self.open.iter().enumerate().filter(|_| !begins_list) {
+            let follows = |own: &&Reading| {
+                open.reading.is_some_and(|before| {
+                    before.style == own.style && before.place + u32::from(!self.marker.is_inserted()) == own.place
+                })
+            };
+            found.extend(self.readings.iter().find(follows).map(|reading| (*reading, depth)));
+        }
+        // Of two lists that it continues it joins the one that looks like it, else the inner if the outer can wait.
+        let likeness = |(reading, depth): &(Reading, usize)| {
+            let open = &self.open[*depth];
+            let inner = reading.rivalled || reading.style.counting != Counting::Digits;
+            let alike =
+                (open.line.heading.is_some() == self.line.heading.is_some(), open.line.indent == self.line.indent);
+            (alike, if inner { *depth } else { DEEPEST - depth })
+        };
+        let (reading, depth) = found.into_iter().max_by_key(likeness)?;
+        let quantity = self.may_be_quantity() && self.open[depth].line.is_caption() && !self.line.is_caption();
+        let listed = self.above.is_some_and(|above| above.bytes == self.open[depth].line.bytes);
+        let doubtful = self.mid_sentence() && !listed && (reading.rivalled || quantity) || reading.rivalled && quantity;
+        (!doubtful).then_some((reading, depth))
+    }
+
+    /// The first of a list, or a number out of sequence.
+    fn as_other(&self) -> Option<(Reading<'a>, usize)> {
+        let sibling =
+            |own: &Reading| self.open.iter().rposition(|open| open.reading.is_some_and(|it| it.style == own.style));
+        let lowest = self.readings.first().filter(|reading| reading.place <= 1);
+        let reading = *lowest
+            .or_else(|| self.readings.iter().find(|own| own.place <= 26 && sibling(own).is_some()))
+            .or(self.readings.first())?;
+        let sibling = sibling(&reading);
+        let before = sibling.and_then(|depth| self.open[depth].reading).filter(|_| reading.place > 1);
+        let believed = self.line.heading.is_some()
+            || if reading.place <= 1 { self.believes_first(&reading) } else { self.believes_stray(&reading, before) };
+        let nested = |depth: &usize| {
+            let outer = &self.open[*depth];
+            let introduced = !outer.item && self.above.is_some_and(|above| above.text.ends_with(':'));
+            let below = match (outer.line.heading, self.line.heading) {
+                (Some(outer), inner) => inner.is_none_or(|inner| outer < inner),
+                (None, _) => {
+                    self.line.indent > outer.line.indent + 1
+                        || reading.place <= 1 && (introduced || outer.goes_on() && reading.goes_on)
+                }
+            };
+            below && !self.marker.has_word() && reading.style.stem.is_empty()
+        };
+        believed
+            .then(|| (reading, sibling.filter(|depth| !nested(depth)).unwrap_or_else(|| self.depth_of_list(&reading))))
+    }
+
+    fn believes_first(&self, reading: &Reading) -> bool {
+        let parent = self.parent_by_number(reading).is_some();
+        if self.may_be_quantity() {
+            let introduced = self.above.is_some_and(|above| above.text.ends_with(':'));
+            return parent && introduced || !reading.rivalled && (reading.goes_on || parent && !self.mid_sentence());
+        }
+        let set_off = |above: &Line| {
+            above.is_long()
+                || above.is_caption()
+                || above.marker.is_some() && above.is_stopped()
+                || self.line.indent > above.indent
+        };
+        reading.goes_on || parent || self.line.is_caption() && !self.mid_sentence() || self.joined().is_none_or(set_off)
+    }
+
+    fn believes_stray(&self, reading: &Reading, before: Option<Reading>) -> bool {
+        if self.mid_sentence() || self.marker.label.len() == 4 && reading.place > 1000 && !reading.goes_on {
+            return false;
+        }
+        let near =
+            before.is_some_and(|before| (before.place..=before.place + 1 + LONGEST_GAP).contains(&reading.place));
+        if self.may_be_quantity() {
+            return reading.goes_on && (near || self.parent_by_number(reading).is_some());
+        }
+        let awaited = before.is_some_and(|before| before.goes_on && before.place != reading.place);
+        let numbers_clause =
+            self.marker.has_word() || reading.style.counting == Counting::Digits && reading.style.form != ")";
+        let stands_out =
+            self.joined().is_none_or(|above| above.is_long() || above.marker.is_some() || self.line.is_caption());
+        let in_order = !awaited && !reading.rivalled;
+        in_order && (reading.goes_on || near) || stands_out && numbers_clause && (in_order || self.line.is_caption())
+    }
+
+    /// The open clause whose number this one extends, as `3.1` does `ARTICLE III`.
+    fn parent_by_number(&self, reading: &Reading) -> Option<usize> {
+        let stem = reading.style.stem;
+        let extended = |open: &Open| {
+            let Some((marker, own)) = open.marker().zip(open.reading).filter(|_| !stem.is_empty()) else {
+                return false;
+            };
+            let by_label = stem.strip_prefix(marker.label).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'));
+            let first = stem.split('.').next().unwrap_or(stem);
+            let by_place = own.style.stem.is_empty()
+                && !open.item
+                && places(first).first() == Some(&(Counting::Digits, own.place));
+            by_label && (!open.item || own.style.form == ".") || by_place && marker.has_word()
+        };
+        self.open.iter().rposition(extended)
+    }
+
+    /// How many of the open clauses enclose a list that begins here.
+    fn depth_of_list(&self, reading: &Reading) -> usize {
+        let parent =
+            self.parent_by_number(reading).or_else(|| self.open.iter().rposition(|open| self.is_inside(reading, open)));
+        parent.map_or(0, |depth| depth + 1)
+    }
+
+    fn is_inside(&self, reading: &Reading, open: &Open) -> bool {
+        let by_level = open.line.heading.zip(self.line.heading).map(|(outer, inner)| outer < inner);
+        let (Some(outer), Some(own)) = (open.marker(), open.reading) else {
+            return by_level.unwrap_or(!self.marker.is_division() || open.line.heading == Some(1));
+        };
+        if self.marker.has_word() && reading.style.stem.is_empty() || self.marker.is_division() {
+            let other_list = outer.rank == self.marker.rank && own.style.form == reading.style.form;
+            return outer.has_word()
+                && (outer.rank < self.marker.rank
+                    || other_list
+                    || own.goes_on && outer.rank > self.marker.rank && !reading.goes_on && outer.is_division());
+        }
+        if !reading.style.stem.is_empty() {
+            // Its parent is missing or misnumbered. It stays where it stands if the list there goes on.
+            let lettered = !open.item && own.style.counting != Counting::Digits;
+            return outer.is_division() || lettered || own.goes_on && own.style.stem.is_empty() && !reading.goes_on;
+        }
+        let numbers_clause = reading.style.form == "." && reading.style.counting == Counting::Digits;
+        // Recitals and lists of parties end where clause 1 begins.
+        let preamble =
+            numbers_clause && outer.rank == BARE && !self.open.iter().any(|open| open.marker().is_some() && !open.item);
+        let ended = preamble && !own.goes_on && self.line.indent <= open.line.indent;
+        outer.is_division() || by_level.unwrap_or(!ended && (self.line.heading.is_none() || outer.has_word()))
+    }
+}

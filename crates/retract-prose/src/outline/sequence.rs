@@ -1,0 +1,104 @@
+//! What the rest of the text says about each number: whether its list goes on, and whether it is only a table's entry.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::line::{Line, is_caption};
+use super::marker::{Marker, Style};
+
+const CONTENTS: [&str; 7] =
+    ["contents", "table of contents", "index", "inhalt", "inhaltsverzeichnis", "sommaire", "目次"];
+
+/// One way to read a number, with what comes later in the text.
+#[derive(Clone, Copy)]
+pub(super) struct Reading<'a> {
+    pub style: Style<'a>,
+    pub place: u32,
+    /// The next number of its list comes before this number does again.
+    pub goes_on: bool,
+    /// This number comes again before either of its neighbours does, so one of the two is out of place.
+    pub rivalled: bool,
+}
+
+/// For each line, the readings of its number. A line has none if it only cites a clause, or lists it in a table.
+pub(super) fn readings<'a>(lines: &[Line<'a>]) -> Vec<Vec<Reading<'a>>> {
+    let listed = contents(lines);
+    let mut next: FxHashMap<(Style, u32), usize> = FxHashMap::default();
+    let mut all = vec![Vec::new(); lines.len()];
+    for (index, line) in lines.iter().enumerate().rev() {
+        let cited = index > 0 && !line.apart && lines[index - 1].cites();
+        let Some(marker) = line.marker.as_ref().filter(|marker| !listed[index] && !cited && opens(line, marker)) else {
+            continue;
+        };
+        for &(style, place) in &marker.readings {
+            let at = |place| next.get(&(style, place)).copied().unwrap_or(usize::MAX);
+            let (before, same, after) = (at(place.wrapping_sub(1)), at(place), at(place + 1));
+            all[index].push(Reading { style, place, goes_on: after < same, rivalled: same < after.min(before) });
+            if !marker.is_inserted() {
+                next.insert((style, place), index);
+            }
+        }
+    }
+    all
+}
+
+/// "Section 2 applies" and "Exhibit A (Prices), as amended" begin sentences and not clauses.
+fn opens(line: &Line, marker: &Marker) -> bool {
+    if line.heading.is_some() || !marker.has_word() {
+        return true;
+    }
+    let rest = marker.rest.trim_start_matches(|c: char| c.is_whitespace() || "*_".contains(c));
+    let set_off = rest.starts_with(['.', ':', '-', '–', '—', '（', '【']);
+    let words = rest.trim_start_matches(|c: char| c.is_whitespace() || "*_.:-–—".contains(c));
+    if words.starts_with(|c: char| c.is_lowercase() || ",;)".contains(c))
+        || marker.rest.starts_with('(') && marker.cited.is_ascii()
+    {
+        return false;
+    }
+    let titled = words.is_empty() || is_caption(words);
+    if marker.is_division() {
+        titled || !line.is_long() && (set_off || !line.is_stopped()) && !words.starts_with('(')
+    } else {
+        titled || set_off || !words.starts_with('(')
+    }
+}
+
+/// How an entry of a table of contents ends: `Some(true)` for leaders or a link, `Some(false)` for a mere page number.
+fn page_reference(text: &str) -> Option<bool> {
+    let before = text.trim_end_matches(|c: char| c.is_ascii_digit());
+    let paged = before.len() < text.len();
+    let led = ["...", ". .", "…"].iter().any(|leader| before.trim_end().ends_with(leader));
+    if paged && led || text.ends_with(')') && text.contains("](#") && text.split('[').next()?.len() < 16 {
+        return Some(true);
+    }
+    (paged && (before.ends_with('\t') || before.ends_with("  "))).then_some(false)
+}
+
+/// Which lines are entries of a table of contents. One runs from its caption, or its first page number, until its
+/// first number comes again or prose begins.
+fn contents(lines: &[Line]) -> Vec<bool> {
+    let mut later = FxHashSet::default();
+    let recurs = |line: &Line<'_>| line.marker.as_ref().is_some_and(|marker| !later.insert(marker.label.to_owned()));
+    let mut recurring: Vec<bool> = lines.iter().rev().map(recurs).collect();
+    recurring.reverse();
+    let (mut announced, mut first) = (false, None::<(&str, usize)>);
+    let mut listed = Vec::with_capacity(lines.len());
+    for (line, recurs) in lines.iter().zip(recurring) {
+        let page = page_reference(line.text);
+        let repeats =
+            |(label, indent)| line.marker.as_ref().is_some_and(|own| own.label == label) && line.indent <= indent;
+        if page.is_none() && (line.is_long() || line.heading.is_some() || first.is_some_and(repeats)) {
+            (announced, first) = (false, None);
+        }
+        let caption = line.text.trim_matches(|c: char| !c.is_alphabetic());
+        announced |= caption.len() < 24 && CONTENTS.contains(&caption.to_lowercase().as_str());
+        (announced, first) = match &line.marker {
+            Some(marker) if first.is_none() && recurs && (announced || page.is_some()) => {
+                (false, Some((marker.label, line.indent)))
+            }
+            Some(_) => (false, first),
+            None => (announced, first),
+        };
+        listed.push(page == Some(true) || first.is_some() && (recurs || page.is_some()));
+    }
+    listed
+}

@@ -1,0 +1,94 @@
+//! A write by clause deletes nothing that its writer did not ask it to.
+
+use retract_prose::{ClauseError, RewriteError, apply, find_clause_to_write, outline, rewrite_clause};
+
+fn rewritten(text: &str, name: &str, new: &str) -> Result<String, RewriteError> {
+    let clauses = outline(text);
+    let clause = find_clause_to_write(&clauses, name).unwrap_or_else(|error| panic!("{name}: {error}"));
+    Ok(apply(text, &rewrite_clause(text, &clauses, clause, new)?))
+}
+
+#[test]
+fn a_clause_keeps_as_much_of_its_heading_as_the_new_text_lacks() {
+    for (old, name, news) in [
+        (
+            "## 2. Law\n\nEnglish law applies.",
+            "2",
+            &["", "## 2. Law\n\n", "2. Law\n\n", "Law\n\n", "\n## 2. Law\n\n"][..],
+        ),
+        ("2. Law\n------\nEnglish law applies.", "2", &["", "2. Law\n------\n"]),
+        ("**2. Law.** English law applies.", "Law", &["", "Law. ", "**2. Law.** "]),
+        ("   2. Law. English law applies.", "2", &["", "2. Law. "]),
+        ("2. English law applies.", "2", &["", "2. "]),
+        ("ARTICLE II\nLAW\n\n    English law applies.", "Article 2", &["", "ARTICLE II\nLAW\n\n    "]),
+        ("## Law\n\nEnglish law applies.", "Law", &["", "## Law\n\n"]),
+        ("第2条（準拠法）\nEnglish law applies.", "第2条", &[""]),
+    ] {
+        for start in news {
+            let text = format!("# Terms\n\n{old}\n");
+            let new = format!("{start}Welsh law applies.\n");
+            assert_eq!(rewritten(&text, name, &new), Ok(text.replace("English", "Welsh")), "{old:?} {new:?}");
+        }
+    }
+}
+
+#[test]
+fn a_heading_that_is_sent_replaces_the_old_one() {
+    let text = "## 1. Fees\n\nPay.\n\n## 2. Law\n\nEnglish law.\n";
+    assert_eq!(rewritten(text, "2", "## 2. Courts\n\nEnglish law."), Ok(text.replace("Law", "Courts")));
+    assert_eq!(rewritten(text, "2", "## 3. Law\n\nEnglish law."), Ok(text.replace('2', "3")));
+    assert_eq!(rewritten(text, "1", "1. Pay.\n2. Soon."), Ok(text.replace("Pay.", "1. Pay.\n2. Soon.")));
+    assert!(matches!(rewritten(text, "1", "## 2. Law\n\nWelsh law."), Err(RewriteError::OtherClause(_))));
+}
+
+#[test]
+fn sub_clauses_go_only_when_asked() {
+    let text = "## 1. Fees\n\nPay in full.\n\n### 1.1 Tax\n\nTax is extra.\n\n### 1.2 Delay\n\nInterest runs daily.\n\n## 2. Law\n";
+    let Err(RewriteError::DropsParts(parts)) = rewritten(text, "1", "## 1. Fees\n\nPay half.") else { panic!() };
+    assert_eq!(parts.iter().map(|part| &part.text[..7]).collect::<Vec<_>>(), ["### 1.1", "### 1.2"]);
+    assert!(rewritten(text, "1", "Pay half.\n\n### 1.1 Tax\n\nNone.").is_err());
+    assert!(rewritten(text, "1", "Pay half.\n\n### 1.1 Tax\n\nNone.\n\n### 1.2 Delay\n\nNone.").is_ok());
+    assert!(rewritten(text, "1", "Pay half.\n\n### 1.1 Delay\n\nInterest runs daily.").is_ok());
+    assert!(!rewritten(text, "1.2", "").unwrap().contains("Delay"));
+    assert_eq!(rewritten(text, "1", "").unwrap().trim(), "## 2. Law");
+}
+
+#[test]
+fn what_closes_the_document_outlives_its_last_clause() {
+    let terms = "1. Fees. Buyer pays.\n\n2. Law. English law applies.\n\n";
+    for closing in [
+        "IN WITNESS WHEREOF the parties have signed.\n\nBy: Ada",
+        "ACME, INC.\n\nBy: Ada Byron\nTitle: Director",
+        "Signed for the Buyer\n\n__________",
+        "[Signature page follows]",
+        "SCHEDULE 1\n\nThe goods are bolts.",
+    ] {
+        let text = format!("{terms}{closing}\n");
+        assert_eq!(rewritten(&text, "2", "2. Law. Welsh law applies."), Ok(text.replace("English", "Welsh")));
+    }
+    for closing in ["Both sides have put their hands to this deed.", "Ada Byron, director"] {
+        let text = format!("{terms}{closing}\n");
+        let Err(RewriteError::DropsDoubtful(lost)) = rewritten(&text, "2", "Welsh law applies.") else { panic!() };
+        assert_eq!(lost[0].text, closing);
+        assert_eq!(
+            rewritten(&text, "2", &format!("Welsh law applies.\n\n{closing}")),
+            Ok(text.replace("English", "Welsh"))
+        );
+    }
+}
+
+#[test]
+fn clauses_that_an_open_fence_hides_are_not_deleted() {
+    let text = "## 1. Form\n\n```\nfill in\n\n## 2. Law\n\nEnglish law applies.\n";
+    assert!(matches!(rewritten(text, "1", "Any form."), Err(RewriteError::DropsDoubtful(_))));
+}
+
+#[test]
+fn a_part_of_a_title_names_no_clause_to_write() {
+    let clauses = outline("## 1. Late Fees\n\n## 2. Governing Law\n");
+    let Err(ClauseError::NotFound { nearest }) = find_clause_to_write(&clauses, "Fees") else { panic!() };
+    assert_eq!(nearest, clauses[..1]);
+    for name in ["2", "governing law", "Section 2 (Law)"] {
+        assert_eq!(find_clause_to_write(&clauses, name), Ok(&clauses[1]));
+    }
+}

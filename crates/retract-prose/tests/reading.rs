@@ -1,0 +1,78 @@
+//! Quotes and searches match what a reader sees, and only whole words.
+
+use retract_prose::{QuoteError, apply, find_quote, replace_quote, search, title_key};
+
+fn replaced(text: &str, quote: &str, replacement: &str) -> String {
+    apply(text, &replace_quote(text, quote, replacement, None).unwrap_or_else(|error| panic!("{quote:?}: {error}")))
+}
+
+#[test]
+fn a_part_of_a_word_or_number_is_no_match() {
+    for (text, quote) in [
+        ("within sixteen days", "within six"),
+        ("any unlawful use", "lawful use"),
+        ("any un**lawful** use", "lawful use"),
+        ("any un\u{ad}lawful use", "lawful use"),
+        ("pay 1,500 now", "500"),
+        ("pay 30.5 now", "pay 30"),
+        ("the Buyer can’t sell", "Buyer can"),
+        ("un cafe\u{301} noir", "un cafe"),
+        ("незаконное использование", "законное"),
+        ("期間は三十五日", "期間は三十"),
+        ("期間は１３０日", "３０日"),
+        ("계약서를 본다", "계야"),
+        ("10² metres", "102 metres"),
+    ] {
+        assert!(matches!(find_quote(text, quote, None), Err(QuoteError::NoMatch { .. })), "{quote}");
+        assert_eq!(search(text, quote, 1).total, 0, "{quote}");
+    }
+    for (text, quote) in [("a non-exclusive right", "exclusive right"), ("pay $2 million", "pay $2")] {
+        assert!(matches!(find_quote(text, quote, None), Err(QuoteError::NoMatch { .. })), "{quote}");
+        assert_eq!(search(text, quote, 1).total, 1, "{quote}");
+    }
+    assert_eq!(replaced("within sixteen, or within six", "within six", "within ten"), "within sixteen, or within ten");
+}
+
+#[test]
+fn what_looks_the_same_matches_and_keeps_its_looks() {
+    for (text, quote, replacement, wanted) in [
+        ("The **Supplier** shall pay.", "The Supplier shall", "The Supplier may", "The **Supplier** may pay."),
+        ("The **Supplier** shall pay.", "Supplier shall", "Vendor must", "The **Vendor** must pay."),
+        ("The **Supplier** shall pay.", "Supplier shall", "Supplier alone shall", "The **Supplier** alone shall pay."),
+        ("The **Supplier** shall pay.", "Supplier shall", "Vendors", "The **Vendors** pay."),
+        ("The _Supplier_ shall pay.", "The Supplier", "Each", "_Each_ shall pay."),
+        ("The **Supplier** shall\npay.", "**Supplier** shall pay", "Supplier shall pay", "The Supplier shall\npay."),
+        ("The Supplier pays.", "The **Supplier** pays", "The **Supplier** owes", "The Supplier owes."),
+        ("due within\r\n   thirty days", "within thirty", "within sixty", "due within\r\n   sixty days"),
+        ("> due within\n> thirty days", "within thirty", "within sixty", "> due within\n> sixty days"),
+        ("a non-\nexclusive right", "non-exclusive right", "non-exclusive licence", "a non-\nexclusive licence"),
+        ("la Socie\u{301}te\u{301} paie", "Société paie", "Société doit", "la Socie\u{301}te\u{301} doit"),
+        ("la Société paie", "Socie\u{301}te\u{301} paie", "Socie\u{301}te\u{301} doit", "la Société doit"),
+        ("the ﬁnal oﬀer", "final offer", "final price", "the ﬁnal price"),
+        ("甲は乙に\n支払う。", "乙に支払う", "丙に支払う", "甲は丙に\n支払う。"),
+        ("공급자는 지급한다", "공급자", "구매자", "구매자는 지급한다"),
+        ("שלום\u{200f} עולם", "שלום עולם", "שלום לכם", "שלום\u{200f} לכם"),
+        ("the Buyer’s fee—net—is $1,000", "Buyer", "Hirer", "the Hirer’s fee—net—is $1,000"),
+        ("the fee—net—is $1,000", "net", "gross", "the fee—gross—is $1,000"),
+        ("the fee is $1,000", "1,000", "2,000", "the fee is $2,000"),
+        ("One.\r\n\r\nTwo.\r\n\r\nThree.", "Two.\n\n", "", "One.\r\n\r\nThree."),
+        ("Name: ________", "________", "Ada", "Name: Ada"),
+    ] {
+        assert_eq!(replaced(text, quote, replacement), wanted);
+        assert_eq!(search(text, &quote.to_uppercase(), 1).total, 1, "{quote}");
+    }
+}
+
+#[test]
+fn two_places_that_look_the_same_are_ambiguous() {
+    for other in ["within\nthirty", "within **thirty**", "within\u{a0}thirty"] {
+        let text = format!("Pay within thirty days. Reply {other} days.");
+        assert!(matches!(find_quote(&text, "within thirty", None), Err(QuoteError::Ambiguous { count: 2, .. })));
+    }
+    assert!(find_quote("Pay within thirty days. Reply within\n\nthirty days.", "within thirty", None).is_ok());
+}
+
+#[test]
+fn titles_are_compared_without_case_accents_or_styles_of_quote() {
+    assert_eq!(title_key("Société Hirer’s STRAẞE"), title_key("societe hirer's straße"));
+}
