@@ -11,6 +11,8 @@ use crate::span::Ruler;
 use crate::{Clause, Excerpt, Splice, outline, rewrite};
 
 const MOST_NAMED: usize = 8;
+/// A first sentence of up to this many words is a caption, whatever its case.
+const LONGEST_RUN_IN: usize = 4;
 /// How many bytes of a passage name it in a refusal.
 const OPENING: usize = 160;
 
@@ -68,7 +70,14 @@ fn split_caption<'a>(line: &Line<'a>) -> (&'a str, &'a str) {
     if line.is_caption() {
         return rest.split_at(rest.len());
     }
-    let end = rest.find(['.', ':', '）', '】']).filter(|&end| is_caption(&rest[..end]));
+    let bold = line.text[..offset_in(line.text, rest)].contains("**");
+    let titles = |end: &usize| {
+        let (caption, after) = rest.split_at(*end);
+        let set_off = bold && after.trim_start_matches(['.', ':']).starts_with("**") || caption.ends_with("**");
+        let short = caption.split_whitespace().count() <= LONGEST_RUN_IN && after.starts_with(". ");
+        !after_separator(after).is_empty() && (set_off || short) || is_caption(caption)
+    };
+    let end = rest.find(['.', ':', '）', '】']).filter(titles);
     end.map_or(rest.split_at(0), |end| (&rest[..end], after_separator(rest[end..].trim_start_matches('】'))))
 }
 
@@ -95,8 +104,12 @@ fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
     let new = new[lines(new).next().map_or(0, |first| first.bytes.start)..].trim_end();
     let mut old_lines = lines(old);
     let (Some(own), Some(first)) = (old_lines.next(), lines(new).next()) else { return new.to_owned() };
-    let ((caption, body), (new_caption, _)) = (split_caption(&own), split_caption(&first));
-    let same_title = !clause.title.is_empty() && words(new_caption) == words(&clause.title);
+    let ((caption, body), (new_caption, new_body)) = (split_caption(&own), split_caption(&first));
+    // Without its number, a title in lower case does not look like one.
+    let is_title = |text| !clause.title.is_empty() && words(text) == words(&clause.title);
+    let bare_title = body.is_empty() && first.marker.is_none() && is_title(first.text);
+    let (new_caption, same_title) = if bare_title { (first.text, true) } else { (new_caption, is_title(new_caption)) };
+    let title_line = bare_title || first.is_caption();
     if begins_with_heading(&own, &first, same_title) {
         let marked = first.heading.is_none() && own.heading.is_some();
         let lead = &old[..if marked { offset_in(old, own.text) } else { old.len() - old.trim_start().len() }];
@@ -109,12 +122,22 @@ fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
     if same_title && !caption.is_empty() {
         let after_title = &new[offset_in(new, new_caption) + new_caption.len()..];
         let title_end = if body.is_empty() { own.bytes.end } else { offset_in(old, body) };
-        let rest = if body.is_empty() && first.is_caption() { after_title } else { after_separator(after_title) };
-        let gap = if body.is_empty() && !first.is_caption() { "\n\n" } else { "" };
+        let rest = if body.is_empty() && title_line { after_title } else { after_separator(after_title) };
+        let gap = if body.is_empty() && !title_line { "\n\n" } else { "" };
         return format!("{}{gap}{rest}", &old[..title_end]);
     }
-    if !body.is_empty() && first.marker.is_none() {
-        return format!("{}{}", &old[..offset_in(old, body)], new.trim_start());
+    // An item that is only a caption has no other words to rewrite.
+    let only_words = own.bytes.end == old.len()
+        && own.heading.is_none()
+        && !caption.is_empty()
+        && body.is_empty()
+        && first.bytes.end == new.len();
+    if first.marker.is_none() && (only_words || !body.is_empty()) {
+        let emphasised = old[..offset_in(old, caption)].contains(['*', '_']);
+        let recaptioned = !emphasised && (only_words || !new_caption.is_empty() && !new_body.is_empty());
+        if recaptioned || !body.is_empty() {
+            return format!("{}{}", &old[..offset_in(old, if recaptioned { caption } else { body })], new.trim_start());
+        }
     }
     // A title on the line below its number is part of the heading.
     let mut end = if body.is_empty() { own.bytes.end } else { old[..offset_in(old, body)].trim_end().len() };

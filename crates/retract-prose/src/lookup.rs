@@ -118,11 +118,15 @@ impl<'a> Citation<'a> {
 
     fn cites(&self, number: &str) -> bool {
         let (head, items) = number.split_at(number.find('(').unwrap_or(number.len()));
+        let worded = format!("§ {head}");
         let same = |marker: &Marker| {
             marker.label == head && !marker.is_division()
-                || Marker::parse(&format!("{head}."), true).is_some_and(|own| {
-                    own.cites_same(marker) && (marker.has_word() || own.label.eq_ignore_ascii_case(marker.label))
-                })
+                || Marker::parse(head, true)
+                    .filter(Marker::is_division)
+                    .or_else(|| Marker::parse(&worded, true))
+                    .is_some_and(|own| {
+                        own.cites_same(marker) && (marker.has_word() || own.label.eq_ignore_ascii_case(marker.label))
+                    })
         };
         items == self.items && self.marker.as_ref().map_or(head.is_empty(), same)
     }

@@ -19,6 +19,10 @@ fn a_clause_keeps_as_much_of_its_heading_as_the_new_text_lacks() {
         ("2. Law\n------\nEnglish law applies.", "2", &["", "2. Law\n------\n"]),
         ("**2. Law.** English law applies.", "Law", &["", "Law. ", "**2. Law.** "]),
         ("   2. Law. English law applies.", "2", &["", "2. Law. "]),
+        ("2. Governing law\n\nEnglish law applies.", "2", &["", "2. Governing law\n\n"]),
+        ("2. Limits of liability\nEnglish law applies.", "2", &["", "Limits of liability\n"]),
+        ("2. Governing law. English law applies.", "2", &["", "Governing law. "]),
+        ("2. **Law that applies to the deal.** English law applies.", "2", &[""]),
         ("2. English law applies.", "2", &["", "2. "]),
         ("ARTICLE II\nLAW\n\n    English law applies.", "Article 2", &["", "ARTICLE II\nLAW\n\n    "]),
         ("## Law\n\nEnglish law applies.", "Law", &["", "## Law\n\n"]),
@@ -38,6 +42,11 @@ fn a_heading_that_is_sent_replaces_the_old_one() {
     assert_eq!(rewritten(text, "2", "## 2. Courts\n\nEnglish law."), Ok(text.replace("Law", "Courts")));
     assert_eq!(rewritten(text, "2", "## 3. Law\n\nEnglish law."), Ok(text.replace('2', "3")));
     assert_eq!(rewritten(text, "1", "1. Pay.\n2. Soon."), Ok(text.replace("Pay.", "1. Pay.\n2. Soon.")));
+    assert_eq!(rewritten("1. Fees. Pay.\n(a) Bolts\n", "1(a)", "Nuts").unwrap(), "1. Fees. Pay.\n(a) Nuts\n");
+    assert_eq!(
+        rewritten("1. Buyer pays. It may wait.", "1", "Buyer owes. It may wait.").unwrap(),
+        "1. Buyer owes. It may wait."
+    );
     assert!(matches!(rewritten(text, "1", "## 2. Law\n\nWelsh law."), Err(RewriteError::OtherClause(_))));
 }
 
@@ -90,5 +99,24 @@ fn a_part_of_a_title_names_no_clause_to_write() {
     assert_eq!(nearest, clauses[..1]);
     for name in ["2", "governing law", "Section 2 (Law)"] {
         assert_eq!(find_clause_to_write(&clauses, name), Ok(&clauses[1]));
+    }
+}
+
+#[test]
+fn no_rewrite_reaches_outside_its_clause() {
+    let pieces = "1.|2.|1.1|(a)|(i)|ii.|ARTICLE II|Exhibit A|第2条|【|】|§ 2a|# |## |**|* | *|- |```|---|Fees|pay|é|By:|.|:| |\t|\n|\n|\n\n|\r\n|\u{feff}";
+    let pieces: Vec<&str> = pieces.split('|').collect();
+    for seed in 0..20_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut some = |most| (0..rng.usize(..most)).map(|_| pieces[rng.usize(..pieces.len())]).collect::<String>();
+        let (text, new) = (some(30), some(8));
+        let clauses = outline(&text);
+        for clause in &clauses {
+            assert_eq!(find_clause_to_write(&clauses, &clause.name), Ok(clause), "seed {seed}");
+            _ = find_clause_to_write(&clauses, &new);
+            let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new) else { continue };
+            let (after, span) = (apply(&text, &splices), &clause.span.bytes);
+            assert!(after.starts_with(&text[..span.start]) && after.ends_with(&text[span.end..]), "seed {seed}");
+        }
     }
 }

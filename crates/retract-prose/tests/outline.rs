@@ -104,3 +104,34 @@ fn a_place_belongs_to_its_innermost_clause() {
     let number_at = |text| clause_at(&clauses, CONTRACT.find(text).unwrap()).unwrap().number.as_deref();
     assert_eq!((number_at("abroad"), number_at("Nothing else")), (Some("2.1(a)(ii)"), Some("2.1")));
 }
+
+#[test]
+fn the_cases_shared_with_the_editor_hold() {
+    for case in include_str!("outlines.txt").split("\n>>> ").skip(1) {
+        let (name, case) = case.split_once('\n').unwrap();
+        let (text, wanted) = case.split_once("<<<\n").unwrap();
+        for end in ["\n", "\r\n", "\r"] {
+            let lines = outline(&text.replace('\n', end)).into_iter().map(|clause| {
+                let number = clause.number.map(|number| number + " ").unwrap_or_default();
+                format!("{}{number}{}\n", " ".repeat(clause.depth), clause.title)
+            });
+            assert_eq!(lines.collect::<String>(), wanted, "{name}");
+        }
+    }
+}
+
+#[test]
+fn numbers_are_found_in_whatever_numerals_they_are_cited() {
+    let clauses = outline("PART II\n\nARTICLE III - PRICE\n\n§ 3a Tax\n\nSCHEDULE 3\n\n第2条（目的）\n");
+    for (name, number) in [
+        ("Article III", "III"),
+        ("article 3", "III"),
+        ("III", "III"),
+        ("Part 2", "PART II"),
+        ("Schedule 3", "SCHEDULE 3"),
+        ("§ 3a", "3a"),
+        ("第二条", "2"),
+    ] {
+        assert_eq!(find_clause(&clauses, name).unwrap().number.as_deref(), Some(number), "{name}");
+    }
+}

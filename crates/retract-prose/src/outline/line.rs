@@ -7,6 +7,8 @@ use super::marker::{EMPHASIS, Marker};
 /// A line longer than this was not wrapped by hand, so it is a whole paragraph.
 pub(super) const WRAP_WIDTH: usize = 120;
 const LONGEST_CAPTION: usize = 12;
+/// In bytes. A line that was wrapped by hand is longer.
+const LONGEST_PLAIN_CAPTION: usize = 50;
 const SMALL_WORDS: [&str; 8] = ["with", "from", "upon", "into", "under", "that", "this", "these"];
 /// How the lines that follow a contract's last clause begin.
 const CLOSINGS: &str = "in witness|as witness|witness the|signed by|signed for|signed as|signed on|signed and|signed at|\
@@ -42,6 +44,8 @@ pub(crate) struct Line<'a> {
     pub apart: bool,
     pub heading: Option<usize>,
     pub fenced: bool,
+    /// The line below goes on in lower case.
+    continued: bool,
     pub marker: Option<Marker<'a>>,
 }
 
@@ -52,7 +56,12 @@ impl Line<'_> {
 
     /// A heading, marked as one or not.
     pub fn is_caption(&self) -> bool {
-        self.heading.is_some() || is_caption(self.marker.as_ref().map_or(self.text, |marker| marker.rest))
+        let Some(marker) = &self.marker else { return self.heading.is_some() || is_caption(self.text) };
+        // After a number, a few words without a stop are a heading in any case: "2. Governing law".
+        let words = super::after_separator(marker.rest).trim_end_matches(EMPHASIS);
+        let short = !self.continued && words.len() <= LONGEST_PLAIN_CAPTION && !words.contains(['.', ';', ':']);
+        let phrase = short && words.starts_with(char::is_uppercase) && words.ends_with(char::is_alphabetic);
+        self.heading.is_some() || phrase || is_caption(marker.rest)
     }
 
     fn last_word(&self) -> &str {
@@ -100,6 +109,7 @@ pub(crate) fn is_caption(text: &str) -> bool {
     text.trim_start_matches(['(', '（', '"', '“', '[']).starts_with(|c: char| c.is_alphabetic() && !c.is_lowercase())
         && words.clone().count() <= LONGEST_CAPTION
         && !words.clone().any(lower)
+        && !words.last().is_some_and(|word| word.starts_with(char::is_lowercase))
 }
 
 /// An open code fence, by CommonMark's rules.
@@ -218,7 +228,10 @@ pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
             let marker = if fenced { None } else { Marker::parse(text, heading.is_some()) };
             let apart =
                 std::mem::replace(&mut after_break, heading.is_some()) || heading.is_some() || bulleted.is_some();
-            return Some(Line { bytes, indent, text, apart, heading, fenced, marker });
+            let below = lines.peek().map_or("", |below| below.trim_start());
+            let continued =
+                !below.starts_with('(') && below.chars().find(|c| c.is_alphabetic()).is_some_and(char::is_lowercase);
+            return Some(Line { bytes, indent, text, apart, heading, fenced, continued, marker });
         }
     })
 }

@@ -123,6 +123,10 @@ fn marker<'a>(line: &'a str, label: &'a str, rest: &'a str, form: &'static str, 
     if !stem.is_empty() && stem.split(['.', '-']).any(|part| places(part).is_empty()) {
         return None;
     }
+    // "Ten." is a word, but `ARTICLE TEN` a number.
+    if rank == BARE && SPELLED.split(' ').any(|word| word.eq_ignore_ascii_case(last)) {
+        return None;
+    }
     let form = if stem.is_empty() || rank < FIRST_CLAUSE_RANK { form } else { "" };
     let readings: Vec<_> =
         places(last).into_iter().map(|(counting, place)| (Style { form, stem, counting }, place)).collect();
@@ -138,7 +142,7 @@ fn split_label(text: &str) -> (&str, &str) {
             return text.split_at(at);
         }
     }
-    (text, "")
+    text.split_at(text.len())
 }
 
 fn worded(line: &str) -> Option<Marker<'_>> {
