@@ -1,6 +1,8 @@
+import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { changeSet, textOf } from "../sync/changes";
-import { clauseAt, nameOf, outlineAfter, outlineOf } from "./outline";
+import { textOf } from "../sync/changes";
+import { clauseAt, nameOf, outlineOf } from "./outline";
+import { clausesOf } from "./outline/clauses";
 
 const TEXT = [
   "\uFEFF# Terms\r",
@@ -29,17 +31,16 @@ test("a place in a part of a clause belongs to the whole clause", () => {
   expect(nameOf(clauseAt(outlineOf(textOf(TEXT)), TEXT.indexOf("30 days")))).toBe("1 Fees");
 });
 
-test("reading only the changed lines gives the whole text's outline, for any pair of edits", () => {
-  const doc = textOf("# A\n1. B\n\nc\n2. D\n# E");
-  const places = [...Array(doc.length + 1).keys()];
-  const edits = places.flatMap((from) =>
-    [0, 1, 6].flatMap((len) => ["", "\n", "# ", "x\n3. F"].map((insert) => ({ from, to: from + len, insert }))),
-  );
-  for (const first of edits) {
-    for (const second of edits.filter(({ from, to }) => from >= first.to && to <= doc.length)) {
-      const changes = changeSet([first, second], doc.length);
-      const after = changes.apply(doc);
-      expect(outlineAfter(outlineOf(doc), changes, after), JSON.stringify([first, second])).toEqual(outlineOf(after));
-    }
+const CASES = readFileSync(new URL("../../../crates/retract-prose/tests/outlines.txt", import.meta.url), "utf8")
+  .split("\n>>> ")
+  .slice(1)
+  .map((each) => /^(.*)\n([^]*)<<<\n([^]*)$/.exec(each)!.slice(1) as [string, string, string]);
+
+test.for(CASES)("the peer's outline is the editor's: %s", ([, text, wanted]) => {
+  for (const end of ["\n", "\r\n", "\r"]) {
+    const lines = clausesOf(text.replaceAll("\n", end)).map(
+      ({ depth, number, title }) => `${" ".repeat(depth)}${number ? `${number} ` : ""}${title}\n`,
+    );
+    expect(lines.join("")).toBe(wanted);
   }
 });

@@ -15,6 +15,7 @@ import {
 import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import type { LiveDocument } from "../sync/document";
 import { notify } from "../ui/notices";
+import { FindPanel } from "./find";
 import { lineEnds } from "./lineEnds";
 import { markdown } from "./markdown";
 import { dispatchSteadily } from "./steady";
@@ -32,9 +33,11 @@ function page(label: string): Extension {
   return [
     lineEnds,
     markdown,
-    search({ top: true, scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }) }),
+    search({
+      createPanel: (view) => new FindPanel(view),
+      scrollToMatch: (range) => EditorView.scrollIntoView(range, { y: "center" }),
+    }),
     keymap.of([...searchKeymap.filter(({ key }) => key !== "Mod-d" && key !== "Mod-Shift-l"), ...standardKeymap]),
-    EditorState.phrases.of({ regexp: "pattern", "by word": "whole words" }),
     EditorView.lineWrapping,
     EditorView.contentAttributes.of({ "aria-label": label, spellcheck: "true", tabindex: "0" }),
   ];

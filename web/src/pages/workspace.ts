@@ -1,12 +1,12 @@
 // Joins the parts of an open document: the page, the company, the runs and the review.
 
-import type { ChangeDesc, Text } from "@codemirror/state";
+import type { Text } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { signal } from "@preact/signals";
 import type { Doc, Writer } from "../api/types";
 import { Authors } from "../editor/authors";
 import { Company } from "../editor/company";
-import { outlineAfter, outlineOf, type Section, sectionIndex } from "../editor/outline";
+import { outlineOf, type Section, sectionIndex } from "../editor/outline";
 import { liveView } from "../editor/view";
 import { labelOf } from "../review/cards";
 import { Review } from "../review/review";
@@ -30,8 +30,8 @@ export class Workspace {
   /** The index of the section at the top of the window. */
   readonly reading = signal(-1);
   readonly past = signal<{ text: Text; moment: string } | undefined>(undefined);
-  /** How the text has changed since `sections` was read, and when that began. */
-  private unoutlined?: { changes: ChangeDesc; since: number };
+  /** When the text first changed after `sections` was read. */
+  private unoutlined?: number;
   private glimpsed?: Text;
   private readonly outlining = setInterval(() => this.outlineIfDue(), PAUSE_MS);
 
@@ -48,7 +48,7 @@ export class Workspace {
     });
     const parts = [this.review, this.company, this.authors];
     const scrolling = EditorView.domEventObservers({ scroll: () => this.noteReading() });
-    const changing = EditorView.updateListener.of((update) => update.docChanged && this.noteChanges(update.changes));
+    const changing = EditorView.updateListener.of((update) => update.docChanged && (this.unoutlined ??= Date.now()));
     this.view = liveView(doc, [changing, parts.map((part) => part.extension), scrolling]);
     this.sections.value = outlineOf(this.view.state.doc);
     for (const part of parts) part.start(this.view);
@@ -65,20 +65,14 @@ export class Workspace {
 
   /** The sections of the text as it is at this instant. */
   outline(): Section[] {
-    const changes = this.unoutlined?.changes;
+    if (this.unoutlined) this.sections.value = outlineOf(this.view.state.doc);
     this.unoutlined = undefined;
-    if (changes) this.sections.value = outlineAfter(this.sections.peek(), changes, this.view.state.doc);
     return this.sections.peek();
-  }
-
-  private noteChanges(changes: ChangeDesc): void {
-    if (this.unoutlined) this.unoutlined.changes = this.unoutlined.changes.composeDesc(changes);
-    else this.unoutlined = { changes, since: Date.now() };
   }
 
   private outlineIfDue(): void {
     const { doc } = this.view.state;
-    if (doc === this.glimpsed || (this.unoutlined && Date.now() - this.unoutlined.since > OUTLINE_MS)) this.outline();
+    if (doc === this.glimpsed || (this.unoutlined && Date.now() - this.unoutlined > OUTLINE_MS)) this.outline();
     this.glimpsed = doc;
   }
 

@@ -1,0 +1,169 @@
+// Find and replace. CodeMirror highlights and steps through the matches; this panel gives it a pattern for the words
+// as a reader sees them, and counts.
+
+import {
+  closeSearchPanel,
+  findNext,
+  findPrevious,
+  getSearchQuery,
+  replaceAll,
+  replaceNext,
+  SearchQuery,
+  setSearchQuery,
+} from "@codemirror/search";
+import { type EditorView, type Panel, runScopeHandlers, type ViewUpdate } from "@codemirror/view";
+import { count } from "../ui/format";
+import { readerPattern, replacementFor } from "./reading";
+
+/** Counting reads the whole text, so after others' edits it waits. */
+const RECOUNT_MS = 1000;
+
+/** What was typed for each query that this panel made. Any other query came from the selection. */
+const typedFor = new WeakMap<SearchQuery, { words: string; pattern: boolean }>();
+
+function element<K extends keyof HTMLElementTagNameMap>(
+  tag: K,
+  properties: Partial<HTMLElementTagNameMap[K]>,
+): HTMLElementTagNameMap[K] {
+  return Object.assign(document.createElement(tag), properties);
+}
+
+export class FindPanel implements Panel {
+  readonly top = true;
+  readonly dom = element("div", { className: "cm-search", onkeydown: (event) => this.press(event) });
+  private readonly words = this.field("Find");
+  private readonly replacement = this.field("Replace");
+  private readonly matchCase = this.box();
+  private readonly pattern = this.box();
+  private readonly wholeWords = this.box();
+  private readonly status = element("span", { className: "cm-count", role: "status" });
+  private recounting?: ReturnType<typeof setTimeout>;
+
+  constructor(private readonly view: EditorView) {
+    const button = (name: string, textContent: string, onclick: () => void) =>
+      element("button", { className: "cm-button", type: "button", name, textContent, onclick });
+    const label = (box: HTMLElement, text: string) => {
+      const label = element("label", {});
+      label.append(box, text);
+      return label;
+    };
+    this.words.setAttribute("main-field", "true");
+    this.dom.append(
+      this.words,
+      button("next", "next", () => findNext(view)),
+      button("prev", "previous", () => findPrevious(view)),
+      label(this.matchCase, "match case"),
+      label(this.pattern, "pattern"),
+      label(this.wholeWords, "whole words"),
+      this.status,
+    );
+    if (!view.state.readOnly) {
+      const one = button("replace", "replace", () => this.replaceOne());
+      this.dom.append(
+        element("br", {}),
+        this.replacement,
+        one,
+        button("all", "replace all", () => this.replaceAll()),
+      );
+    }
+    const close = button("close", "×", () => closeSearchPanel(view));
+    this.dom.append(Object.assign(close, { className: "", ariaLabel: "close" }));
+    this.show(getSearchQuery(view.state));
+  }
+
+  mount(): void {
+    this.words.select();
+  }
+
+  update({ state, startState, docChanged }: ViewUpdate): void {
+    const query = getSearchQuery(state);
+    if (query !== getSearchQuery(startState) && !typedFor.has(query)) this.show(query);
+    if (docChanged) this.recounting ??= setTimeout(() => this.recount(), RECOUNT_MS);
+  }
+
+  destroy(): void {
+    clearTimeout(this.recounting);
+  }
+
+  private field(name: string): HTMLInputElement {
+    const field = element("input", { className: "cm-textfield", placeholder: name, ariaLabel: name });
+    field.oninput = () => this.commit();
+    return field;
+  }
+
+  private box(): HTMLInputElement {
+    return element("input", { type: "checkbox", onchange: () => this.commit() });
+  }
+
+  private show(query: SearchQuery): void {
+    const typed = typedFor.get(query);
+    this.words.value = typed?.words ?? query.search.replaceAll("\\n", " ");
+    this.pattern.checked = typed?.pattern ?? false;
+    this.replacement.value ||= query.replace;
+    [this.matchCase.checked, this.wholeWords.checked] = [query.caseSensitive, query.wholeWord];
+    // A view cannot be changed while it updates.
+    queueMicrotask(() => this.commit());
+  }
+
+  private commit(): void {
+    const typed = { words: this.words.value, pattern: this.pattern.checked };
+    const query = new SearchQuery({
+      search: typed.pattern ? typed.words : readerPattern(typed.words),
+      regexp: true,
+      caseSensitive: this.matchCase.checked,
+      wholeWord: this.wholeWords.checked,
+      replace: this.replacement.value,
+    });
+    typedFor.set(query, typed);
+    this.view.dispatch({ effects: setSearchQuery.of(query) });
+    this.recount();
+  }
+
+  private matches(): { from: number; to: number }[] {
+    const { state } = this.view;
+    const query = getSearchQuery(state);
+    return query.valid ? Array.from({ [Symbol.iterator]: () => query.getCursor(state) }) : [];
+  }
+
+  private say(text: string): void {
+    clearTimeout(this.recounting);
+    this.recounting = undefined;
+    this.status.textContent = text;
+  }
+
+  private recount(): void {
+    this.say(this.words.value && count(this.matches().length, "match", "matches"));
+  }
+
+  private replace(places: { from: number; to: number }[]): void {
+    const insert = (from: number, to: number) =>
+      replacementFor(this.view.state.sliceDoc(from, to), this.words.value, this.replacement.value);
+    const changes = places.map(({ from, to }) => ({ from, to, insert: insert(from, to) }));
+    this.view.dispatch({ changes, userEvent: "input.replace" });
+  }
+
+  private replaceOne(): void {
+    const { from, to } = this.view.state.selection.main;
+    if (this.pattern.checked) replaceNext(this.view);
+    else {
+      this.replace(this.matches().filter((match) => match.from === from && match.to === to));
+      findNext(this.view);
+    }
+    this.recount();
+  }
+
+  private replaceAll(): void {
+    if (this.view.state.readOnly) return;
+    const matches = this.matches();
+    if (this.pattern.checked) replaceAll(this.view);
+    else this.replace(matches);
+    this.say(`Replaced ${count(matches.length, "match", "matches")}`);
+  }
+
+  private press(event: KeyboardEvent): void {
+    if (runScopeHandlers(this.view, event, "search-panel")) event.preventDefault();
+    else if (event.key !== "Enter" || event.isComposing) return;
+    else if (event.target === this.words) (event.shiftKey ? findPrevious : findNext)(this.view);
+    else if (event.target === this.replacement) this.replaceOne();
+  }
+}

@@ -1,0 +1,69 @@
+// What the rest of the text says about each number. The twin of retract-prose's outline/sequence.rs.
+
+import type { Line } from "./line";
+import { hasWord, isCaption, isDivision, isInserted, type Marker, type Place } from "./marker";
+
+const CONTENTS = /^\P{Alpha}*((table of )?contents|index|inhalt|inhaltsverzeichnis|sommaire|目次)\P{Alpha}*$/iu;
+
+export interface Reading extends Place {
+  goesOn: boolean;
+  rivalled: boolean;
+}
+
+/** "Section 2 applies" begins a sentence and not a clause. */
+function opens(line: Line, marker: Marker): boolean {
+  if (line.heading || !hasWord(marker)) return true;
+  const setOff = /^[\s*_]*[.:\-–—（【]/.test(marker.rest);
+  const words = marker.rest.replace(/^[\s*_.:\-–—]+/, "");
+  if (/^[\p{Lower},;)]/u.test(words) || (marker.rest.startsWith("(") && /^\p{ASCII}*$/u.test(marker.cited)))
+    return false;
+  if (!words || isCaption(words)) return true;
+  const bracket = words.startsWith("(");
+  return isDivision(marker) ? !line.isLong && (setOff || !line.isStopped) && !bracket : setOff || !bracket;
+}
+
+function pageReference(text: string): "led" | "bare" | undefined {
+  const end = text.slice(-40);
+  if (/(\.\.\.|\. \.|…)\s*\d+$/.test(end)) return "led";
+  if (text.endsWith(")") && text.includes("](#") && /^[^[]{0,15}\[/.test(text)) return "led";
+  return /(\t| {2})\d+$/.test(end) ? "bare" : undefined;
+}
+
+/** Which lines are entries of a table of contents. */
+function contents(lines: Line[]): boolean[] {
+  const last = new Map<string | undefined, Line>();
+  for (const line of lines) last.set(line.marker?.label, line);
+  let announced = false;
+  let first: Line | undefined;
+  return lines.map((line) => {
+    const { marker } = line;
+    const [page, recurs] = [pageReference(line.text), marker !== undefined && last.get(marker.label) !== line];
+    const repeats = first && marker?.label === first.marker!.label && line.indent <= first.indent;
+    if (!page && (line.isLong || line.heading || repeats)) [announced, first] = [false, undefined];
+    announced ||= CONTENTS.test(line.text);
+    if (recurs && (announced || page)) first ??= line;
+    if (marker) announced = false;
+    return page === "led" || Boolean(first && (recurs || page));
+  });
+}
+
+/** For each line, the readings of its number. A line has none if it only cites a clause, or lists it in a table. */
+export function readingsOf(lines: Line[]): Reading[][] {
+  const listed = contents(lines);
+  const next = new Map<string, number[]>();
+  const all = lines.map((): Reading[] => []);
+  for (let index = lines.length - 1; index >= 0; index--) {
+    const line = lines[index]!;
+    const { marker } = line;
+    if (!marker || listed[index] || (!line.apart && lines[index - 1]?.cites) || !opens(line, marker)) continue;
+    all[index] = marker.readings.map((reading) => {
+      const list = next.get(reading.style) ?? [];
+      const at = (by: number) => list[reading.place + by] ?? Infinity;
+      const found = { ...reading, goesOn: at(1) < at(0), rivalled: at(0) < Math.min(at(1), at(-1)) };
+      if (!isInserted(marker)) list[reading.place] = index;
+      next.set(reading.style, list);
+      return found;
+    });
+  }
+  return all;
+}
