@@ -131,6 +131,8 @@ async def test_a_rewrite_is_stale_only_if_its_own_clause_changed(cluster: Cluste
         cluster.command("Lee", "edit", agent.doc, "$2,000,000", "$3,000,000")
         text = text.replace("greater", "lesser")
         stale = await agent.refused("rewrite_clause", run=run, clause="14", text=text, version=done["version"])
+        assert "this reply's `version`" in stale["next"]
+        assert not any(word in stale["message"] + stale["next"] for word in ("`base`", "colleague", "Quote"))
         text = stale["passages"][0]["quote"].replace("greater", "lesser")
         await agent.call("rewrite_clause", run=run, clause="14", text=text, version=stale["version"])
 

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use crate::compare::{hunks, rewrite};
-use crate::diff::Hunk;
+use crate::compare::{Hunk, hunks, rewrite};
 use crate::fold::{Folded, mark_len};
 use crate::matching::Haystack;
 use crate::search::similar;
@@ -90,7 +89,7 @@ pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) ->
         let after_word = !quote[..hunk.old.start].ends_with(char::is_whitespace);
         let start = in_found(hunk.old.start, !hunk.old.is_empty() || after_word).max(copied);
         let end = in_found(hunk.old.end, false).max(start);
-        let unseen = unpaired_marks(&quote[hunk.old.clone()], 0..hunk.old.len()) == Default::default();
+        let unseen = !quote[hunk.old.clone()].contains(['*', '_', '`']);
         let (opening, closing) = if unseen { unpaired_marks(found, start..end) } else { Default::default() };
         let words = &replacement[hunk.new];
         let (opening, closing) = if words.is_empty() { (closing, opening) } else { (opening, closing) };
@@ -111,7 +110,7 @@ fn word_by_word(hunk: Hunk, old: &str, new: &str) -> Vec<Hunk> {
     if before.len() != after.len() || before.iter().chain(&after).any(Range::is_empty) {
         return vec![hunk];
     }
-    before.into_iter().zip(after).map(|(old, new)| Hunk { old, new }).collect()
+    before.into_iter().zip(after).map(|(old, new)| Hunk { old, new, ..hunk }).collect()
 }
 
 /// The marks in `part` that open or close an emphasis whose other end is outside it.

@@ -104,19 +104,22 @@ fn a_part_of_a_title_names_no_clause_to_write() {
 
 #[test]
 fn no_rewrite_reaches_outside_its_clause() {
-    let pieces = "1.|2.|1.1|(a)|(i)|ii.|ARTICLE II|Exhibit A|第2条|【|】|§ 2a|# |## |**|* | *|- |```|---|Fees|pay|é|By:|.|:| |\t|\n|\n|\n\n|\r\n|\u{feff}";
+    let pieces = "1.|2.|1.1|(a)|(i)|ii.|ARTICLE II|Exhibit A|第2条|【|】|§ 2a|# |## |**|* | *|- |```|---|Fees|pay|é|By:|.|:| |\t|\n|\n|\n\n|\u{feff}";
     let pieces: Vec<&str> = pieces.split('|').collect();
     for seed in 0..20_000 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut some = |most| (0..rng.usize(..most)).map(|_| pieces[rng.usize(..pieces.len())]).collect::<String>();
-        let (text, new) = (some(30), some(8));
+        let (text, new) = (some(30).replace('\n', ["\n", "\r\n"][seed as usize % 2]), some(8));
         let clauses = outline(&text);
         for clause in &clauses {
             assert_eq!(find_clause_to_write(&clauses, &clause.name), Ok(clause), "seed {seed}");
             _ = find_clause_to_write(&clauses, &new);
             let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new) else { continue };
             let (after, span) = (apply(&text, &splices), &clause.span.bytes);
-            assert!(after.starts_with(&text[..span.start]) && after.ends_with(&text[span.end..]), "seed {seed}");
+            assert!(
+                after.starts_with(&text[..span.start]) && after.ends_with(&text[span.end..]),
+                "seed {seed}: {text:?} became {after:?}"
+            );
         }
     }
 }

@@ -25,6 +25,16 @@ fn an_edit_changes_only_the_words_that_differ() {
 }
 
 #[test]
+fn an_agents_plain_quotes_and_spaces_take_the_documents_style() {
+    let cluster = Cluster::start(3);
+    let text = "1.\tFees. Seller’s “Price” is due in 30\u{a0}days.\n\n2.\tLaw. English law.\n";
+    let quote = json!({"find": "Seller's \"Price\"", "replace": "Buyer's \"Fee\""});
+    assert_eq!(edited(&cluster, text, quote), text.replace("Seller’s “Price”", "Buyer’s “Fee”"));
+    let clause = json!({"clause": "1", "text": "1. Fees. Seller's \"Price\" is due in 60 days.\n"});
+    assert_eq!(edited(&cluster, text, clause), text.replace("30", "60"));
+}
+
+#[test]
 fn a_rewrite_in_doubt_is_refused_with_what_it_would_delete() {
     let cluster = Cluster::start(3);
     let text = "## 1. Late Fees\n\nPay.\n\n### 1.1 Tax\n\nExtra.\n\n### 1.2 Delay\n\nInterest.\n";

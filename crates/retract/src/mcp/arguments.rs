@@ -122,7 +122,7 @@ pub struct RewriteClause {
     /// The clause's number or heading.
     #[serde(deserialize_with = "clause")]
     pub clause: String,
-    /// The whole new clause, with its number, its heading and its sub-clauses.
+    /// The whole new clause, with its sub-clauses. Its heading stays if you leave it out. Empty deletes the clause.
     pub text: String,
     /// The `version` of the reply in which you read this clause.
     pub version: String,

@@ -38,11 +38,11 @@ impl Tools {
     /// It is refused if someone has edited the clause since you read it, and the reply has the clause as it is now.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn rewrite_clause(&self, Parameters(call): Parameters<arguments::RewriteClause>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, _| {
+        let result = self.on_doc(&call.doc, async |doc, _| {
             let edits = vec![api::Edit::Rewrite(api::Rewrite { text: call.text, clause: Some(call.clause) })];
             self.write(&doc, &call.run, edits, call.version, call.key).await
-        })
-        .await
+        });
+        with_rewrite_advice(result.await)
     }
 
     /// End your run. The reply has what the run changed, and the link to give to the reviewer.
@@ -92,4 +92,18 @@ impl Tools {
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
         }))
     }
+}
+
+/// The usual advice for these errors is about quotes, and a rewrite has none.
+fn with_rewrite_advice(result: CallToolResult) -> CallToolResult {
+    let Some(mut body) = result.structured_content.clone().filter(|body| body["passages"].is_array()) else {
+        return result;
+    };
+    body["next"] = match body["error"].as_str() {
+        Some("no_match") => "Nothing was changed. This is the clause as it is now. Keep what has changed in it, and send it again with this reply's `version`.",
+        Some("ambiguous") => "Nothing was changed. Do as the message says, and send it again.",
+        _ => return result,
+    }
+    .into();
+    CallToolResult::structured_error(body)
 }
