@@ -66,7 +66,7 @@ fn words(text: &str) -> Vec<String> {
 
 /// The caption that a line's text begins with, as in "Fees. Buyer pays", and what follows it.
 fn split_caption<'a>(line: &Line<'a>) -> (&'a str, &'a str) {
-    let rest = line.marker.as_ref().map_or(line.text, |marker| after_separator(marker.rest));
+    let rest = line.marker.as_deref().map_or(line.text, |marker| after_separator(marker.rest));
     if line.is_caption() {
         return rest.split_at(rest.len());
     }
@@ -84,7 +84,7 @@ fn split_caption<'a>(line: &Line<'a>) -> (&'a str, &'a str) {
 /// Whether the `first` line of a new text takes the place of the clause's `own`, rather than beginning its body.
 fn begins_with_heading(own: &Line, first: &Line, same_title: bool) -> bool {
     let headed = first.heading.is_some_and(|level| same_title || own.heading.is_none_or(|own| level <= own));
-    let Some((own_marker, marker)) = own.marker.as_ref().zip(first.marker.as_ref()) else {
+    let Some((own_marker, marker)) = own.marker.as_deref().zip(first.marker.as_deref()) else {
         return headed || same_title && first.marker.is_some();
     };
     let same_number = own_marker.cites_same(marker) && (own_marker.has_word() || own_marker.is_sibling_of(marker));
@@ -182,7 +182,7 @@ impl Wording {
 fn dropped_parts(text: &str, clauses: &[Clause], clause: &Clause, new: &str, kept: &Wording) -> Vec<Range<usize>> {
     let span = &clause.span.bytes;
     let inside = |other: &&Clause| other.depth > clause.depth && span.contains(&other.span.bytes.start);
-    let label = |line: &Line| line.marker.as_ref().map(|marker| marker.label.to_owned());
+    let label = |line: &Line| line.marker.as_deref().map(|marker| marker.label.to_owned());
     let mut labels: FxHashMap<Option<String>, usize> = FxHashMap::default();
     for line in lines(new).skip(1).filter(|line| line.marker.is_some() || line.heading.is_some()) {
         *labels.entry(label(&line)).or_default() += 1;

@@ -87,6 +87,12 @@ fn what_closes_the_document_outlives_its_last_clause() {
 }
 
 #[test]
+fn a_wrapped_disclaimer_in_capitals_is_all_part_of_its_clause() {
+    let text = "1. Fees. Pay.\n\n2. THE GOODS COME AS THEY ARE, WITHOUT ANY EXPRESS OR IMPLIED\nWARRANTY OF TITLE.\n\nBy: Ada\n";
+    assert_eq!(rewritten(text, "2", "").unwrap(), "1. Fees. Pay.\n\n\n\nBy: Ada\n");
+}
+
+#[test]
 fn clauses_that_an_open_fence_hides_are_not_deleted() {
     let text = "## 1. Form\n\n```\nfill in\n\n## 2. Law\n\nEnglish law applies.\n";
     assert!(matches!(rewritten(text, "1", "Any form."), Err(RewriteError::DropsDoubtful(_))));

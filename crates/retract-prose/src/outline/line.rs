@@ -8,7 +8,7 @@ use super::marker::{EMPHASIS, Marker};
 pub(super) const WRAP_WIDTH: usize = 120;
 const LONGEST_CAPTION: usize = 12;
 /// In bytes. A line that was wrapped by hand is longer.
-const LONGEST_PLAIN_CAPTION: usize = 50;
+pub(super) const LONGEST_PLAIN_CAPTION: usize = 50;
 const SMALL_WORDS: [&str; 8] = ["with", "from", "upon", "into", "under", "that", "this", "these"];
 /// How the lines that follow a contract's last clause begin.
 const CLOSINGS: &str = "in witness|as witness|witness the|signed by|signed for|signed as|signed on|signed and|signed at|\
@@ -46,7 +46,8 @@ pub(crate) struct Line<'a> {
     pub fenced: bool,
     /// The line below goes on in lower case.
     continued: bool,
-    pub marker: Option<Marker<'a>>,
+    /// Boxed, since most lines have none and all of a text's lines are held at once.
+    pub marker: Option<Box<Marker<'a>>>,
 }
 
 impl Line<'_> {
@@ -225,7 +226,7 @@ pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
             }
             let bulleted = text.strip_prefix(['-', '*', '+', '•']).filter(|rest| rest.starts_with([' ', '\t']));
             let text = bulleted.map_or(text, str::trim_start);
-            let marker = if fenced { None } else { Marker::parse(text, heading.is_some()) };
+            let marker = if fenced { None } else { Marker::parse(text, heading.is_some()).map(Box::new) };
             let apart =
                 std::mem::replace(&mut after_break, heading.is_some()) || heading.is_some() || bulleted.is_some();
             let below = lines.peek().map_or("", |below| below.trim_start());

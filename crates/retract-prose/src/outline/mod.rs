@@ -57,7 +57,7 @@ pub fn outline(text: &str) -> Vec<Clause> {
         let (above, below) = (lines[..index].last(), lines.get(index + 1));
         let place = line
             .marker
-            .as_ref()
+            .as_deref()
             .and_then(|marker| Candidate { line, marker, readings, above, open: &builder.open }.place());
         match (place, line.heading) {
             (Some((reading, depth)), _) => builder.begin(line, Some(reading), depth, below),
@@ -92,7 +92,7 @@ impl<'a, 'b> Builder<'a, 'b> {
         let afresh = depth < self.open.len() && reading.is_some_and(|reading| reading.place == 1);
         self.close_from(depth, if afresh { self.prose_end } else { self.end });
         let parent = self.open.last().filter(|open| open.reading.is_some() && !open.is_division());
-        let marker = line.marker.as_ref().zip(reading);
+        let marker = line.marker.as_deref().zip(reading);
         let item = marker.is_some_and(|(marker, reading)| is_item(line, marker, &reading, parent));
         let number =
             marker.map(|(marker, _)| match parent.and_then(|open| self.clauses[open.clause].number.as_ref()) {
@@ -142,7 +142,10 @@ impl<'a, 'b> Builder<'a, 'b> {
             let captioned = |open: &Open| under_heading && open.line.bytes == above.bytes;
             self.close_from(self.depth_within(|open| holds(open) || captioned(open)), self.end);
         }
-        let caption = is_caption(line.text) && !under_heading && (line.apart || !above.runs_on());
+        // A disclaimer in capitals that was wrapped by hand is no row of captions.
+        let goes_on = !begins_paragraph && !above.is_stopped() && self.prose_end == above.bytes.end;
+        let caption =
+            is_caption(line.text) && line.text.len() <= line::LONGEST_PLAIN_CAPTION && !under_heading && !goes_on;
         let stands_over = caption
             && line.apart
             && below.is_some_and(|below| below.apart)

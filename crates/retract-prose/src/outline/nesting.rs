@@ -25,7 +25,7 @@ impl Open<'_, '_> {
     }
 
     pub fn marker(&self) -> Option<&Marker<'_>> {
-        self.line.marker.as_ref().filter(|_| self.reading.is_some())
+        self.line.marker.as_deref().filter(|_| self.reading.is_some())
     }
 
     pub fn is_division(&self) -> bool {

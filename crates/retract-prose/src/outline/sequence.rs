@@ -26,9 +26,11 @@ pub(super) fn readings<'a>(lines: &[Line<'a>]) -> Vec<Vec<Reading<'a>>> {
     let mut all = vec![Vec::new(); lines.len()];
     for (index, line) in lines.iter().enumerate().rev() {
         let cited = index > 0 && !line.apart && lines[index - 1].cites();
-        let Some(marker) = line.marker.as_ref().filter(|marker| !listed[index] && !cited && opens(line, marker)) else {
+        let Some(marker) = line.marker.as_deref().filter(|marker| !listed[index] && !cited && opens(line, marker))
+        else {
             continue;
         };
+        all[index].reserve_exact(marker.readings.len());
         for &(style, place) in &marker.readings {
             let at = |place| next.get(&(style, place)).copied().unwrap_or(usize::MAX);
             let (before, same, after) = (at(place.wrapping_sub(1)), at(place), at(place + 1));
@@ -77,7 +79,7 @@ fn page_reference(text: &str) -> Option<bool> {
 /// first number comes again or prose begins.
 fn contents(lines: &[Line]) -> Vec<bool> {
     let mut later = FxHashSet::default();
-    let recurs = |line: &Line<'_>| line.marker.as_ref().is_some_and(|marker| !later.insert(marker.label.to_owned()));
+    let recurs = |line: &Line<'_>| line.marker.as_deref().is_some_and(|marker| !later.insert(marker.label.to_owned()));
     let mut recurring: Vec<bool> = lines.iter().rev().map(recurs).collect();
     recurring.reverse();
     let (mut announced, mut first) = (false, None::<(&str, usize)>);
@@ -85,7 +87,7 @@ fn contents(lines: &[Line]) -> Vec<bool> {
     for (line, recurs) in lines.iter().zip(recurring) {
         let page = page_reference(line.text);
         let repeats =
-            |(label, indent)| line.marker.as_ref().is_some_and(|own| own.label == label) && line.indent <= indent;
+            |(label, indent)| line.marker.as_deref().is_some_and(|own| own.label == label) && line.indent <= indent;
         if page.is_none() && (line.is_long() || line.heading.is_some() || first.is_some_and(repeats)) {
             (announced, first) = (false, None);
         }

@@ -56,13 +56,12 @@ export function readingsOf(lines: Line[]): Reading[][] {
     const line = lines[index]!;
     const { marker } = line;
     if (!marker || listed[index] || (!line.apart && lines[index - 1]?.cites) || !opens(line, marker)) continue;
-    all[index] = marker.readings.map((reading) => {
-      const list = next.get(reading.style) ?? [];
-      const at = (by: number) => list[reading.place + by] ?? Infinity;
-      const found = { ...reading, goesOn: at(1) < at(0), rivalled: at(0) < Math.min(at(1), at(-1)) };
-      if (!isInserted(marker)) list[reading.place] = index;
-      next.set(reading.style, list);
-      return found;
+    all[index] = marker.readings.map(({ style, form, stem, counting, place }) => {
+      const list = next.get(style) ?? [];
+      const [before, same, after] = [list[place - 1] ?? Infinity, list[place] ?? Infinity, list[place + 1] ?? Infinity];
+      if (!isInserted(marker)) list[place] = index;
+      next.set(style, list);
+      return { style, form, stem, counting, place, goesOn: after < same, rivalled: same < Math.min(after, before) };
     });
   }
   return all;
