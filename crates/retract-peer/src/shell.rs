@@ -119,7 +119,7 @@ impl Host for Tokio {
         Box::pin(async move {
             let result = shared.forwarder.forward(&addresses, request, repeat).await;
             shared.metrics.count_forward(result.is_ok());
-            result.map(|response| response.map(payload))
+            result
         })
     }
 

@@ -9,6 +9,7 @@ use retract_sync::{Action, Node, PeerId, Time};
 
 use crate::Core;
 use crate::failure::Result;
+use crate::forwarding::{ForwardError, Repeat};
 use crate::live::Socket;
 use crate::message::Response;
 
@@ -65,26 +66,4 @@ pub trait Host: Send + Sync {
 
     /// The reply that accepts a request for a live socket, and the socket once that reply has been sent.
     fn accept(&self, core: &Core, request: &Parts) -> Result<(Response, Task<Option<Socket>>)>;
-}
-
-/// An extension on a request that another peer passed on. It must not be passed on again.
-#[derive(Clone, Copy, Debug)]
-pub struct Forwarded;
-
-/// Whether a request may go to a second peer when the first one dies without answering.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Repeat {
-    /// A read, or a write that takes effect once wherever it is repeated.
-    Safe,
-    Never,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ForwardError {
-    #[error("no peer that holds this document can be reached")]
-    Unreachable,
-    #[error(
-        "the peer that holds this document failed or stopped answering, and the write may or may not have taken effect"
-    )]
-    OutcomeUnknown,
 }

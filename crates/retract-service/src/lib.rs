@@ -12,6 +12,7 @@ mod docs;
 mod edits;
 mod extract;
 mod failure;
+mod forwarding;
 mod guard;
 mod handle;
 mod host;
@@ -40,7 +41,8 @@ use std::sync::Arc;
 
 pub use self::core::{Core, Pending};
 pub use self::failure::Failure;
-pub use self::host::{Clock, ForwardError, Forwarded, Host, Repeat, Task};
+pub use self::forwarding::{Attempt, ForwardError, Forwarded, Forwarding, Repeat};
+pub use self::host::{Clock, Host, Task};
 pub use self::message::{IntoResponse, Payload, Request, Response, payload};
 use self::pace::Pace;
 pub use self::router::{Pattern, Service, no_such_route};

@@ -1,6 +1,6 @@
 //! Finds the handler for a request.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use http::request::Parts;
 use http::{HeaderValue, Method, header};
@@ -28,26 +28,28 @@ pub struct Pattern(pub &'static str);
 #[derive(Clone)]
 pub(crate) struct LastName(pub String);
 
+static PATHS: LazyLock<matchit::Router<Vec<Route>>> = LazyLock::new(|| {
+    let (mut all, mut paths) = (routes::table().into_routes(), matchit::Router::new());
+    while let Some(path) = all.first().map(|route| route.path) {
+        let routes = all.extract_if(.., |route| route.path == path).collect();
+        paths.insert(path, routes).expect("no two paths can be confused");
+    }
+    paths
+});
+
 /// The whole API of one peer. Cheap to clone.
 #[derive(Clone)]
 pub struct Service {
     api: Api,
-    paths: Arc<matchit::Router<Vec<Route>>>,
 }
 
 impl Service {
     pub fn new(core: Core) -> Self {
-        let (mut all, mut paths) = (routes::table().into_routes(), matchit::Router::new());
-        while let Some(path) = all.first().map(|route| route.path) {
-            let routes = all.extract_if(.., |route| route.path == path).collect();
-            paths.insert(path, routes).expect("no two paths can be confused");
-        }
-        let api = Api { pace: Arc::new(Pace::new(core.clone())), texts: Arc::default(), core };
-        Self { api, paths: Arc::new(paths) }
+        Self { api: Api { pace: Arc::new(Pace::new(core.clone())), texts: Arc::default(), core } }
     }
 
     pub async fn answer(&self, mut request: Request) -> Response {
-        let Ok(found) = self.paths.at(request.uri().path()) else { return no_such_route().into_response() };
+        let Ok(found) = PATHS.at(request.uri().path()) else { return no_such_route().into_response() };
         let (routes, name) = (found.value, found.params.iter().last().map(|(_, name)| LastName(name.to_owned())));
         if let Some(name) = name {
             request.extensions_mut().insert(name);

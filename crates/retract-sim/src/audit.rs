@@ -7,15 +7,34 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retract_store::{MemoryDisk, Request, Store, Stored};
 use retract_sync::{DocId, Node, Time};
-use retract_text::{ChangeId, Document, Version};
+use retract_text::{Document, RunId, Version};
 
 use crate::peer::Peer;
 use crate::world::{World, trace};
 
+/// A write, as far as its receipt names it.
+#[derive(Clone, Debug)]
+pub(crate) enum Written {
+    Version(Version),
+    /// The start of a run, or a revert.
+    Run(RunId),
+    Close(RunId),
+}
+
+impl Written {
+    fn is_in(&self, document: &Document) -> bool {
+        match self {
+            Written::Version(version) => document.holds(version),
+            Written::Run(run) => document.signature(*run).is_some(),
+            Written::Close(run) => document.run(*run).is_some_and(|run| run.closed_ms.is_some()),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Audit {
     /// Every change that a client was told is saved.
-    saved: BTreeMap<DocId, Vec<ChangeId>>,
+    saved: BTreeMap<DocId, Vec<Written>>,
     /// Disks as they were just before a fault destroyed data on them, by peer. What they held was truly confirmed.
     destroyed: Vec<(usize, MemoryDisk)>,
     /// The peers whose files a fault has damaged.
@@ -47,18 +66,19 @@ impl World {
         present.chain(self.audit.destroyed.iter().map(|(peer, disk)| (*peer, disk)))
     }
 
-    /// Whether `enough` machines hold or held the version, on the peers that `counts` accepts.
-    fn is_held(&self, doc: DocId, version: &Version, enough: usize, counts: impl Fn(usize) -> bool) -> bool {
+    /// Whether `enough` machines hold or held the write, on the peers that `counts` accepts.
+    fn is_held(&self, doc: DocId, written: &Written, enough: usize, counts: impl Fn(usize) -> bool) -> bool {
         let mut machines = BTreeSet::new();
         // Reading a disk is slow, so the likely ones come first.
-        let is_likely = |peer: usize| self.peers[peer].node().is_some_and(|node| node.summary(doc).is_some());
+        let is_likely = |peer: usize| self.peers[peer].peek(|node| node.summary(doc).is_some()) == Some(true);
         let likely = self.disks().filter(|&(peer, _)| is_likely(peer));
         likely.chain(self.disks()).filter(|&(peer, _)| counts(peer)).any(|(peer, disk)| {
             let machine = self.peers[peer].machine;
             // No peer can know that its medium loses what it has synced. That is the one loss that the run allows.
             let spoilt = self.audit.written.get(&(peer, doc)).filter(|_| self.audit.tampered.contains(&peer));
-            let holds =
-                || durable_document(disk, doc).holds(version) || spoilt.is_some_and(|it| it.rebuild().0.holds(version));
+            let holds = || {
+                written.is_in(&durable_document(disk, doc)) || spoilt.is_some_and(|it| written.is_in(&it.rebuild().0))
+            };
             if !machines.contains(&machine) && holds() {
                 machines.insert(machine);
             }
@@ -86,21 +106,30 @@ impl World {
     }
 
     /// A peer has just told a client that it has the change on disk, and perhaps that it is saved.
-    pub fn audit_answer(&mut self, origin: usize, doc: DocId, change: ChangeId, saved: bool) {
+    pub fn audit_answer(&mut self, origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
-            self.audit.saved.entry(doc).or_default().push(change);
+            self.audit.saved.entry(doc).or_default().push(change.clone());
         }
         // Reading disks is half the cost of a run, so only a quarter of the answers are held against them.
-        if change.hash[0] >= 64 {
+        if self.chance(0.75) {
             return;
         }
-        let (version, machine) = (change.into(), self.peers[origin].machine);
-        if !self.is_held(doc, &version, 1, |peer| peer == origin) {
-            self.fail(format!("p{origin} confirmed {change} of {doc}, which its own disk lacks"));
-        } else if saved && !self.is_held(doc, &version, 1, |peer| self.peers[peer].machine != machine) {
-            self.fail(format!("p{origin} said that {change} of {doc} is saved, but no other machine has it on disk"));
+        let machine = self.peers[origin].machine;
+        if !self.is_held(doc, &change, 1, |peer| peer == origin) {
+            self.fail(format!("p{origin} confirmed {change:?} of {doc}, which its own disk lacks"));
+        } else if saved && !self.is_held(doc, &change, 1, |peer| self.peers[peer].machine != machine) {
+            self.fail(format!("p{origin} said that {change:?} of {doc} is saved, but no other machine has it on disk"));
         }
         self.count("answers held against the disks", 1);
+    }
+
+    /// A client has worked out the text of a version, from `what`.
+    pub fn audit_text(&mut self, peer: usize, doc: DocId, version: &Version, expected: &str, what: &str) {
+        if let Some(Ok(text)) = self.look(peer, doc, |document| document.text_at(version))
+            && text != expected
+        {
+            self.fail(format!("p{peer} has {text:?} at {version} of {doc}, but {what} led to {expected:?}"));
+        }
     }
 
     /// A peer is about to drop its copy.
@@ -108,7 +137,7 @@ impl World {
         trace!(self, "p{dropper} drops {doc}");
         let copy = durable_document(&self.peers[dropper].disk, doc);
         // Stray changes without the document's first were never confirmed to anyone.
-        let Some(version) = copy.is_created().then(|| copy.version()) else { return };
+        let Some(version) = copy.is_created().then(|| Written::Version(copy.version())) else { return };
         // Passing a copy to another peer of the same machine changes nothing.
         let is_beside = |peer: usize| peer != dropper && self.peers[peer].machine == self.peers[dropper].machine;
         if !self.is_held(doc, &version, 2, |peer| peer != dropper) && !self.is_held(doc, &version, 1, is_beside) {
@@ -127,11 +156,11 @@ impl World {
     /// Asks to destroy data on a machine. Only a single loss is promised to be survived, so the answer is no while
     /// some saved change is on that machine alone. Otherwise anything goes, also right after another loss.
     pub fn may_destroy(&mut self, machine: usize) -> bool {
-        let is_safe = |(&doc, saved): (&DocId, &Vec<ChangeId>)| {
+        let is_safe = |(&doc, saved): (&DocId, &Vec<Written>)| {
             let mut rest = saved.clone();
             for peer in self.peers.iter().filter(|peer| peer.machine != machine && !peer.is_laptop()) {
                 let document = durable_document(&peer.disk, doc);
-                rest.retain(|&change| !document.holds(&change.into()));
+                rest.retain(|change| !change.is_in(&document));
             }
             rest.is_empty()
         };
@@ -162,8 +191,8 @@ impl World {
     /// themselves for pinned. One that has lost its disk no longer knows what it pinned.
     pub fn replicas(&self, doc: DocId) -> BTreeSet<usize> {
         let named = |peer: usize, pinned: bool| {
-            let node = self.peers[peer].node().filter(|node| node.summary(doc).is_some());
-            let replicas = node.into_iter().flat_map(move |node| node.replicas(doc));
+            let replicas = self.peers[peer].peek(|node| node.summary(doc).map(|_| node.replicas(doc)));
+            let replicas = replicas.flatten().into_iter().flatten();
             replicas.filter(move |it| it.pinned == pinned).map(|it| self.network.by_id[&it.peer])
         };
         let homes = (0..self.peers.len()).flat_map(|peer| named(peer, false));
@@ -174,7 +203,8 @@ impl World {
 
     /// How many of the peers that are gone for good some other peer has given up on.
     pub fn declared_dead(&self) -> usize {
-        let is_down = |id| self.peers.iter().filter_map(|peer| peer.node()?.member(id)).any(|member| member.down);
+        let is_down =
+            |id| self.peers.iter().filter_map(|peer| peer.peek(|node| Some(node.member(id)?.down))?).any(|down| down);
         self.peers.iter().filter(|peer| peer.process.is_none() && is_down(peer.id())).count()
     }
 
@@ -217,8 +247,8 @@ impl World {
                 let (a, b) = (document.operations(), copy.operations());
                 return Some(format!("{doc} differs on p{first} ({a} operations) and p{other} ({b})"));
             }
-            let lost = saved.iter().find(|&&change| !document.holds(&change.into()))?;
-            Some(format!("the replicas of {doc} lack the saved change {lost}"))
+            let lost = saved.iter().find(|change| !change.is_in(document))?;
+            Some(format!("the replicas of {doc} lack the saved change {lost:?}"))
         })
     }
 }

@@ -1,343 +1,259 @@
-//! One request of a client to one peer, in the steps that the HTTP layer takes.
+//! A client of the HTTP API: one request to one peer, and the retries of a write.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use bytes::Bytes;
+use http::{Method, header};
+use http_body_util::BodyExt;
+use retract_api::{Code, ErrorReply};
 use retract_check as check;
-use retract_sync::{DocId, EditRequest, Error, Filter, Need, NewDocument, Node, Outcome, Query, Target, Time, Writer};
-use retract_text::{ChangeId, Document, KeptKind, Key, RunId, Signature, Splice, Unit, Version};
+use retract_service::access::{Claims, Kind};
+use retract_service::{Forwarded, Response};
+use retract_sync::DocId;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 
+use crate::audit::Written;
+use crate::errands::Served;
+use crate::host::EPOCH_MS;
 use crate::tasks::Sim;
-use crate::world::{MS, trace};
+use crate::tokens;
+use crate::world::{MS, SECOND, trace};
+
+/// Longer than any clock is ever off.
+const TOKEN_AGE_MS: u64 = 86_400_000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Request {
+    pub method: Method,
+    pub path: String,
+    pub body: Value,
+    pub doc: Option<DocId>,
+    /// It is for this process alone, and may not be passed on.
+    pub only: Option<Served>,
+}
+
+impl Request {
+    pub fn get(path: &str) -> Self {
+        Self { method: Method::GET, ..Self::post(path, Value::Null) }
+    }
+
+    pub fn post(path: &str, body: Value) -> Self {
+        Self { method: Method::POST, path: path.to_owned(), body, doc: None, only: None }
+    }
+
+    pub fn get_in(doc: DocId, rest: &str) -> Self {
+        Self { method: Method::GET, ..Self::post_in(doc, rest, Value::Null) }
+    }
+
+    pub fn post_in(doc: DocId, rest: &str, body: Value) -> Self {
+        Self { doc: Some(doc), ..Self::post(&format!("/v1/docs/{doc}{rest}"), body) }
+    }
+
+    pub fn with_query(mut self, pair: &str) -> Self {
+        self.path = format!("{}{}{pair}", self.path, if self.path.contains('?') { '&' } else { '?' });
+        self
+    }
+}
 
 /// Why a call has no result.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Failed {
-    /// The process is gone. What it was asked to do may have happened.
-    Died,
-    Refused(Error),
+    /// What the peer was asked to do may have happened.
+    Unknown,
+    /// It must have no effect.
+    Refused(Box<retract_api::Error>),
 }
 
-#[derive(Clone, Debug)]
-pub(crate) enum Write {
-    Create {
-        content: NewDocument,
-    },
-    /// An automatic run is closed by its peer after a pause.
-    OpenRun {
-        automatic: bool,
-    },
-    CloseRun(RunId),
-    Edit(Edit),
-    /// The peer first waits until it holds `after`.
-    Revert {
-        target: Target,
-        after: Option<Version>,
-    },
-    Undo(RunId),
-    Pin(bool),
+pub(crate) struct Answer<T> {
+    pub result: Result<T, Failed>,
+    /// The process that answered, or else the one that was asked.
+    pub by: Served,
+    pub call: check::Call,
 }
 
-#[derive(Clone, Debug)]
-pub(crate) struct Edit {
-    pub run: RunId,
-    pub base: Version,
-    /// Each an offset, a length to delete and a text to insert.
-    pub splices: Vec<(usize, usize, String)>,
-    /// The writer's text afterwards.
-    pub expected: String,
-}
-
-impl Write {
-    /// For a trace, where the characters would be noise.
-    fn name(&self) -> String {
-        match self {
-            Write::Create { content } => format!("Create with {} replicas", content.replicas),
-            Write::Edit(Edit { run, base, splices, .. }) => format!(
-                "Edit in {run} at {base} {:?}",
-                splices.iter().map(|(at, delete, insert)| (at, delete, insert.chars().count())).collect::<Vec<_>>()
-            ),
-            other => format!("{other:?}"),
-        }
+impl<T> Answer<T> {
+    pub fn refusal(&self) -> Option<Code> {
+        if let Err(Failed::Refused(error)) = &self.result { Some(error.code) } else { None }
     }
 }
 
-/// A write with all that its retries repeat.
-#[derive(Clone, Debug)]
-pub(crate) struct Intent {
-    pub writer: Writer,
-    pub key: Option<Key>,
-    pub write: Write,
+/// The reply to a write.
+pub(crate) trait Receipt: DeserializeOwned + Clone + 'static {
+    fn is_saved(&self) -> bool;
+    fn written(&self) -> Option<Written>;
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Accepted {
-    pub change: ChangeId,
-    pub saved: bool,
+macro_rules! receipts {
+    ($($reply:ident: |$it:ident| $written:expr,)*) => {$(
+        impl Receipt for retract_api::$reply {
+            fn is_saved(&self) -> bool {
+                self.saved
+            }
+
+            fn written(&self) -> Option<Written> {
+                let $it = self;
+                $written
+            }
+        }
+    )*};
 }
 
-/// A connection to one process, for one document.
+receipts! {
+    DocCreated: |it| Some(Written::Version(name(&it.version))),
+    EditReply: |it| Some(Written::Version(name(&it.version))),
+    Receipt: |it| Some(Written::Version(name(&it.version))),
+    RunOpened: |it| Some(Written::Run(name(&it.run))),
+    RunClosed: |it| Some(Written::Close(name(&it.run))),
+    RevertReply: |it| it.revert.as_deref().map(name).map(Written::Run),
+}
+
+/// Reads a name that a peer gave.
+pub(crate) fn name<T: std::str::FromStr>(text: &str) -> T {
+    text.parse().unwrap_or_else(|_| panic!("a peer gave the name {text}"))
+}
+
+/// Is told of each attempt at a write, also of one that its client has given up on.
+pub(crate) type Observer<T> = Rc<dyn Fn(&Answer<T>)>;
+
+/// The bearer of one token.
 #[derive(Clone)]
-pub(crate) struct Call {
-    sim: Sim,
-    pub peer: usize,
-    start: u32,
-    doc: DocId,
-    wait_ms: u64,
-    sent_us: u64,
-    /// The caller accepts the peer's own copy, as a laptop's editor does.
-    stale: bool,
+pub(crate) struct Client {
+    pub sim: Sim,
+    pub claims: Rc<Claims>,
+    pub token: Rc<str>,
 }
 
-impl Call {
-    /// To exactly this peer.
-    pub fn to(sim: &Sim, peer: usize, doc: DocId, wait_ms: u64) -> Call {
-        let start = sim.world().peers[peer].starts;
-        Call { sim: sim.clone(), peer, start, doc, wait_ms, sent_us: sim.now(), stale: false }
+impl Client {
+    pub fn new(sim: &Sim, author: &str, kind: Kind) -> Self {
+        Self::with_claims(sim, Claims::issue(author, kind, EPOCH_MS - TOKEN_AGE_MS, sim.draw(0..u64::MAX)))
     }
 
-    /// To the peer that `entry` passes the request on to. Now and then it takes its last resort, and serves it itself.
-    pub fn through(sim: &Sim, entry: usize, doc: DocId, wait_ms: u64) -> Call {
-        let last_resort = sim.chance(0.05);
-        let world = sim.world();
-        let route = world.peers[entry].node().map(|node| node.route(doc)).filter(|route| !route.local && !last_resort);
-        let mut others = route.into_iter().flat_map(|route| route.peers).map(|id| world.network.by_id[&id]);
-        let peer = others.find(|&other| world.can_connect(entry, other)).unwrap_or(entry);
-        let stale = world.peers[peer].is_laptop();
-        drop(world);
-        Call { stale, ..Call::to(sim, peer, doc, wait_ms) }
+    pub fn with_claims(sim: &Sim, claims: Claims) -> Self {
+        Self { sim: sim.clone(), token: tokens::sign(&claims).into(), claims: Rc::new(claims) }
     }
 
-    /// The call as the checker's record has it, ending now.
-    pub fn ended(&self) -> check::Call {
-        let (doc, peer) = (self.doc.to_string(), format!("p{}", self.peer));
-        check::Call { doc, peer, sent_us: self.sent_us, ended_us: self.sim.now() }
-    }
-
-    async fn on_node<T>(&self, call: impl FnOnce(&mut Node, Time) -> Result<T, Error>) -> Result<T, Failed> {
-        let (peer, start) = (self.peer, self.start);
-        let is_gone = |it: &crate::peer::Peer| it.starts != start || it.process.is_none();
-        let is_ready = |it: &crate::peer::Peer| is_gone(it) || it.is_responsive();
-        self.sim.wait_for(u64::MAX, 20 * MS, |world| is_ready(&world.peers[peer])).await;
-        let mut world = self.sim.world();
-        if is_gone(&world.peers[peer]) {
-            return Err(Failed::Died);
-        }
-        world.with_node(peer, call).map_err(Failed::Refused)
-    }
-
-    async fn need(&self, need: Need) -> Result<Outcome, Failed> {
-        let ticket = self.on_node(|node, now| Ok(node.request(now, need, self.wait_ms))).await?;
-        let (reply, answer) = self.sim.reply(None);
-        self.sim.world().peers[self.peer].process_mut().waiting.insert(ticket, reply);
-        answer.await.flatten().ok_or(Failed::Died)?.map_err(Failed::Refused)
-    }
-
-    async fn written(&self, need: Need) -> Result<ChangeId, Failed> {
-        match self.need(need).await? {
-            Outcome::Written(change) => Ok(change),
-            other => panic!("a write ended in {other:?}"),
-        }
-    }
-
-    async fn open(&self) -> Result<Outcome, Failed> {
-        self.need(Need::Open { doc: self.doc, stale: self.stale }).await
-    }
-
-    /// Only a refusal before the change is made counts as one.
-    pub async fn write(&self, intent: Rc<Intent>) -> Result<Accepted, Failed> {
-        let result = match self.make_change(&intent).await {
-            Ok(change) => match self.need(Need::Saved { doc: self.doc, change }).await {
-                Ok(outcome) => Ok(Accepted { change, saved: outcome == Outcome::Saved(true) }),
-                Err(_) => Err(Failed::Died),
-            },
-            Err(Failed::Refused(Error::DiskFailed(_))) => Err(Failed::Died),
-            Err(failed) => Err(failed),
-        };
+    pub fn any_server(&self) -> usize {
         let world = self.sim.world();
-        trace!(world, "p{} {} {} since {} ms: {result:?}", self.peer, self.doc, intent.write.name(), self.sent_us / MS);
-        result
+        let servers = world.peers.iter().enumerate().filter(|(_, peer)| !peer.is_laptop() && peer.process.is_some());
+        let servers: Vec<usize> = servers.map(|(number, _)| number).collect();
+        drop(world);
+        self.sim.pick(servers).unwrap_or(0)
     }
 
-    async fn make_change(&self, intent: &Intent) -> Result<ChangeId, Failed> {
-        let (doc, writer, key) = (self.doc, intent.writer.clone(), intent.key);
-        match intent.write.clone() {
-            Write::Create { content } => self.written(Need::Create { doc, content, writer, key }).await,
-            Write::Pin(pinned) => self.written(Need::Pin { doc, pinned }).await,
-            Write::OpenRun { automatic } => {
-                self.open().await?;
-                self.on_node(|node, now| {
-                    let signature = Signature { automatic, ..node.sign(now, &writer, "work") };
-                    node.write(now, doc, |document| document.open_run(&signature, key))
-                })
-                .await
+    pub fn any_wait_ms(&self) -> u64 {
+        [0, 20, 300, 2_000, 5_000][self.sim.draw(0..5) as usize]
+    }
+
+    /// One request to one peer. The client hangs up when its patience ends, if it has any bound.
+    pub async fn ask<T: DeserializeOwned>(&self, peer: usize, request: &Request, patience: Option<u64>) -> Answer<T> {
+        let (sim, sent_us) = (&self.sim, self.sim.now());
+        let asked = Served { peer, start: sim.world().peers[peer].starts, repeated: false };
+        let response = match request.only {
+            Some(only) if (only.peer, only.start) != (peer, asked.start) => None,
+            _ => {
+                let answered = sim.world().serve(peer, self.encode(request));
+                sim.until(patience.map_or(u64::MAX, |patience| sent_us + patience), answered).await.and_then(Result::ok)
             }
-            Write::CloseRun(run) => {
-                self.need(Need::Run { doc, run }).await?;
-                self.on_node(|node, now| node.close_run(now, doc, &writer, run)).await
-            }
-            Write::Edit(edit) => self.edit(&writer, key, &edit).await,
-            Write::Revert { target, after } => {
-                if let Some(version) = after {
-                    self.need(Need::Version { doc, version }).await?;
+        };
+        let by = response.as_ref().and_then(|response| response.extensions().get().copied()).unwrap_or(asked);
+        let (status, body) = match response {
+            Some(response) => read_response(response).await,
+            None => (0, Bytes::new()),
+        };
+        let (Request { method, path, body: sent, .. }, author) = (request, &self.claims.author);
+        let (got, since_ms) = (String::from_utf8_lossy(&body), sent_us / MS);
+        trace!(
+            sim.world(),
+            "{author} p{peer} {method} {path} {sent} since {since_ms} ms: p{} {status} {got:.600}", by.peer
+        );
+        let invalid = |why| panic!("the reply to {method} {path} is not valid: {why}");
+        let result = match status {
+            200..300 => Ok(serde_json::from_slice(&body).unwrap_or_else(invalid)),
+            0 | 421 => Err(Failed::Unknown),
+            _ => match serde_json::from_slice(&body).expect("a refusal is JSON") {
+                ErrorReply { error } if status < 500 || error.code == Code::CatchingUp => {
+                    Err(Failed::Refused(error.into()))
                 }
-                let named = match target {
-                    Target::Through(_, last) | Target::Span { last, .. } => Some(Version::from(last)),
-                    _ => None,
-                };
-                let revert = self.written(Need::Revert { doc, target, writer, reason: String::new(), key }).await?;
-                // By the time that a client could look, the missing change has usually arrived.
-                let follows =
-                    |document: &mut Document| named.is_none_or(|it| document.includes(&revert.into(), &it) == Ok(true));
-                if let Ok(false) = self.on_node(|node, now| node.read(now, doc, follows)).await {
-                    self.sim
-                        .world()
-                        .fail(format!("p{} wrote revert {revert} without the change that it names", self.peer));
+                _ => Err(Failed::Unknown),
+            },
+        };
+        let doc = request.doc.map(|doc| doc.to_string()).unwrap_or_default();
+        Answer { result, by, call: check::Call { doc, peer: format!("p{}", by.peer), sent_us, ended_us: sim.now() } }
+    }
+
+    /// A request that a healed cluster must grant.
+    pub async fn require<T: DeserializeOwned>(&self, peer: usize, request: &Request) -> Option<T> {
+        let result = self.ask(peer, request, None).await.result;
+        result.map_err(|why| self.sim.world().fail(format!("p{peer} answers {} with {why:?}", request.path))).ok()
+    }
+
+    /// Tries a write on a few peers, beginning with `entry`, which it leaves at the last one.
+    pub async fn send<T: Receipt>(
+        &self,
+        request: &Request,
+        entry: &mut usize,
+        observer: Option<Observer<T>>,
+    ) -> Option<T> {
+        let mut best = None;
+        for _ in 0..4 {
+            let patience = if self.sim.chance(0.05) { MS } else { self.sim.draw(200 * MS..3 * SECOND) };
+            let attempt = self.clone().attempt(*entry, request.clone(), patience, observer.clone());
+            match self.sim.within(patience, attempt).await {
+                Some(Ok(receipt)) if receipt.is_saved() || self.sim.chance(0.7) => return Some(receipt),
+                Some(Ok(receipt)) => best = Some(receipt),
+                Some(Err(Failed::Refused(error))) if !matches!(error.code, Code::MissingChanges | Code::CatchingUp) => {
+                    break;
                 }
-                Ok(revert)
+                Some(Err(_)) | None => {}
             }
-            Write::Undo(revert) => {
-                self.need(Need::Run { doc, run: revert }).await?;
-                self.on_node(|node, now| {
-                    let signature = node.sign(now, &writer, "");
-                    node.write(now, doc, |document| document.undo(revert, &signature, key))
-                })
-                .await
+            if request.only.is_none() {
+                *entry = self.any_server();
             }
         }
+        best
     }
 
-    async fn edit(&self, writer: &Writer, key: Option<Key>, edit: &Edit) -> Result<ChangeId, Failed> {
-        use retract_text::Error::{Missing, UnknownRun};
-        let (doc, Edit { run, base, splices, expected }) = (self.doc, edit);
-        let splices: Vec<_> = splices
-            .iter()
-            .map(|&(at, delete, ref insert)| retract_text::Step::Typed(Splice { at, delete, insert }))
-            .collect();
-        let request = EditRequest { run: Some(*run), base: Some(base), steps: &splices, unit: Unit::Scalar, key };
-        let apply = |node: &mut Node, now| {
-            let change = node.edit(now, doc, writer, &request)?;
-            let text = node.read(now, doc, |document| document.text_at(&change.into()))??;
-            assert!(text == *expected, "{change} of {doc} does not name its base with its splices applied");
-            Ok(change)
-        };
-        self.open().await?;
-        match self.on_node(apply).await {
-            Err(Failed::Refused(Error::Text(Missing(_) | UnknownRun(_)))) => {}
-            result => return result,
+    async fn attempt<T: Receipt>(
+        self,
+        peer: usize,
+        mut request: Request,
+        patience: u64,
+        observer: Option<Observer<T>>,
+    ) -> Result<T, Failed> {
+        request.body["wait_ms"] = self.any_wait_ms().into();
+        if self.sim.world().peers[peer].is_laptop() {
+            request = request.with_query("stale=true");
         }
-        self.need(Need::Run { doc, run: *run }).await?;
-        self.need(Need::Version { doc, version: base.clone() }).await?;
-        self.on_node(apply).await
+        // A request can linger on its way, and arrive after its own retry.
+        let sent_us = self.sim.now();
+        self.sim.sleep(if self.sim.chance(0.02) { 0..3 * SECOND } else { 50..500 }).await;
+        let mut answer: Answer<T> = self.ask(peer, &request, self.sim.chance(0.3).then_some(patience)).await;
+        answer.call.sent_us = sent_us;
+        if let (Ok(receipt), Some(doc)) = (&answer.result, request.doc)
+            && let Some(written) = receipt.written()
+        {
+            self.sim.world().audit_answer(answer.by.peer, doc, written, receipt.is_saved());
+        }
+        if let Some(observer) = observer {
+            if answer.by.repeated {
+                observer(&Answer { result: Err(Failed::Unknown), by: answer.by, call: answer.call.clone() });
+            }
+            observer(&answer);
+        }
+        answer.result
     }
 
-    /// Reads the text, and lists the runs at the same moment. `after` is a write's key and its change.
-    pub async fn read(&self, after: Option<(String, ChangeId)>) -> Result<(Vec<char>, Version), Failed> {
-        let opened = match &after {
-            Some((_, change)) => self.need(Need::Version { doc: self.doc, version: (*change).into() }).await,
-            None => self.open().await,
-        };
-        if let Err(Failed::Refused(Error::NoSuchDocument)) = opened {
-            let denied = check::Event::Denied(self.ended());
-            self.sim.world().record.push(denied);
+    pub fn encode(&self, request: &Request) -> http::Request<Bytes> {
+        let mut encoded = http::Request::builder().method(&request.method).uri(&request.path);
+        if request.only.is_some() {
+            encoded = encoded.extension(Forwarded);
         }
-        trace!(self.sim.world(), "p{} {} read since {} ms: {opened:?}", self.peer, self.doc, self.sent_us / MS);
-        opened?;
-        let look = |document: &mut Document| (document.text(), document.version(), list_runs(document));
-        let (text, version, runs) = self.on_node(|node, now| node.read(now, self.doc, look)).await?;
-        let (call, characters) = (self.ended(), text.chars().collect());
-        let read = check::Read { call: call.clone(), after: after.map(|it| it.0), version: version.to_string(), text };
-        if !self.stale {
-            self.sim
-                .world()
-                .record
-                .extend([check::Event::Read(read), check::Event::Listing(check::Listing { call, runs })]);
-        }
-        Ok((characters, version))
-    }
-
-    /// Follows the document for a while as an editor does. The patches must lead to the peer's own text.
-    pub async fn watch(&self) -> Result<(), Failed> {
-        let doc = self.doc;
-        self.open().await?;
-        let mut shown: Vec<char> = self
-            .on_node(|node, now| {
-                node.watch(doc)?;
-                node.read(now, doc, |document| document.text().chars().collect())
-            })
-            .await?;
-        self.sim.world().peers[self.peer].process_mut().watched.insert(doc, Vec::new());
-        self.sim.sleep(0..4_000 * MS).await;
-        self.on_node(|node, _| {
-            node.unwatch(doc);
-            Ok(())
-        })
-        .await?;
-        let told = self.sim.world().peers[self.peer].process_mut().watched.remove(&doc).unwrap_or_default();
-        for patch in told.iter().flat_map(|changed| &changed.patches) {
-            let at = patch.at.chars as usize;
-            shown.splice(at..at + patch.delete.chars as usize, patch.insert.chars());
-        }
-        let Some(last) = told.last() else { return Ok(()) };
-        let text =
-            self.on_node(|node, now| Ok(node.read(now, doc, |document| document.text_at(&last.version))??)).await?;
-        if !text.chars().eq(shown) {
-            self.sim.world().fail(format!("the patches that p{} gave for {doc} do not lead to its text", self.peer));
-        }
-        self.sim.world().count("changes shown to watchers", told.len() as u64);
-        Ok(())
-    }
-
-    pub async fn close_automatic_runs(&self) -> Result<(), Failed> {
-        let automatic = |document: &mut Document| -> Vec<RunId> {
-            document.runs().filter(|(_, signature)| signature.automatic).map(|(run, _)| run).collect()
-        };
-        self.open().await?;
-        self.on_node(|node, now| {
-            let runs = node.read(now, self.doc, automatic)?;
-            runs.into_iter()
-                .try_for_each(|run| node.write(now, self.doc, |it| it.close_run(run, now.unix_ms)).map(drop))
-        })
-        .await
-    }
-
-    pub async fn list_documents(&self) -> Result<BTreeSet<DocId>, Failed> {
-        match self.need(Need::Survey(Query::Documents(Filter { limit: 100, ..Filter::default() }))).await? {
-            Outcome::Surveyed(survey) => Ok(survey.documents.iter().map(|(doc, _)| *doc).collect()),
-            other => panic!("a survey ended in {other:?}"),
-        }
-    }
-
-    /// Records every report of an open document, and rehashes its history.
-    pub async fn read_reports(&self) -> Result<(), Failed> {
-        let call = self.ended();
-        let look = |document: &mut Document| {
-            document.verify()?;
-            document.reverts().map(|revert| report(document, revert, &call)).collect::<Result<Vec<_>, _>>()
-        };
-        let reports = self.on_node(|node, now| Ok(node.read(now, self.doc, look)??)).await?;
-        self.sim.world().record.extend(reports.into_iter().map(check::Event::Report));
-        Ok(())
+        let body = if request.body.is_null() { Bytes::new() } else { request.body.to_string().into() };
+        encoded.header(header::AUTHORIZATION, format!("Bearer {}", self.token)).body(body).expect("names are URL-safe")
     }
 }
 
-fn list_runs(document: &Document) -> Vec<check::ListedRun> {
-    let runs = document.runs().filter_map(|(run, _)| document.run(run));
-    runs.map(|it| check::ListedRun { run: it.run.to_string(), edits: it.edits.into(), reverted: it.reverted }).collect()
-}
-
-fn report(document: &Document, revert: RunId, call: &check::Call) -> Result<check::Report, retract_text::Error> {
-    let kept = document.report(revert)?.into_iter().map(|kept| check::Kept {
-        kind: match kept.kind {
-            KeptKind::NotRestored => check::KeptKind::NotRestored,
-            KeptKind::AlreadyRemoved => check::KeptKind::AlreadyRemoved,
-            KeptKind::NotRemoved => check::KeptKind::NotRemoved,
-            KeptKind::Stranded => check::KeptKind::Stranded,
-        },
-        text: kept.text,
-        at: kept.at.chars as usize,
-        by: kept.by.into_iter().map(|(author, change)| (author, change.to_string())).collect(),
-    });
-    let reverted = document.revert_info(revert).is_some_and(|info| info.reverted);
-    Ok(check::Report { call: call.clone(), revert: revert.to_string(), reverted, kept: kept.collect() })
+async fn read_response(response: Response) -> (u16, Bytes) {
+    (response.status().as_u16(), response.into_body().collect().await.expect("it is in memory").to_bytes())
 }

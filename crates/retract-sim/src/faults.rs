@@ -4,10 +4,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use retract_api::Draining;
 use retract_check::{Event, FaultKind};
+use retract_service::access::Kind;
 use retract_store::{Disk, MemoryDisk};
 use retract_sync::MemberState;
+use serde_json::json;
 
+use crate::calls::{Client, Request};
 use crate::network::Weather;
 use crate::peer::machine_name;
 use crate::scenario::Scenario;
@@ -256,10 +260,10 @@ impl Nemesis {
             FailedFsync | FullDisk => Some(self.fail_disks(fault, peers).await),
             ClockJump => {
                 let skew_ms = self.sim.draw(0..7_200_000) as i64 - 3_600_000;
-                self.each(peers, |world, peer| world.peers[peer].skew_ms = skew_ms);
+                self.each(peers, |world, peer| world.peers[peer].set_skew(skew_ms));
                 Some(FaultKind::Other)
             }
-            Drain => self.drain(machine, peers),
+            Drain => self.drain(machine, peers).await,
             _ => self.destroy(fault, machine, peers).await,
         }
     }
@@ -286,22 +290,22 @@ impl Nemesis {
         machine >= MIN_MACHINES && !self.sim.world().peers[peers[0]].is_laptop()
     }
 
-    fn drain(&self, machine: usize, peers: &[usize]) -> Option<FaultKind> {
+    async fn drain(&self, machine: usize, peers: &[usize]) -> Option<FaultKind> {
         let is_known = |world: &World, asked: usize| {
-            let member = |peer: &usize| world.peers[asked].node()?.member(world.peers[*peer].id());
+            let member =
+                |peer: &usize| world.peers[asked].peek(|node| node.member(world.peers[*peer].id()).cloned())?;
             let is_active = |peer| member(peer).is_some_and(|it| it.state == MemberState::Active && !it.down);
             world.peers[asked].is_responsive() && !world.peers[asked].is_laptop() && peers.iter().all(is_active)
         };
         if !self.may_leave(machine, peers) {
             return None;
         }
-        let mut world = self.sim.world();
-        let able: Vec<usize> = (0..world.peers.len()).filter(|&asked| is_known(&world, asked)).collect();
-        let asked = world.pick(able)?;
-        for &peer in peers {
-            let id = world.peers[peer].id();
-            world.with_node(asked, |node, now| node.drain(now, id)).ok()?;
-        }
+        let count = self.sim.world().peers.len();
+        let able: Vec<usize> = (0..count).filter(|&asked| is_known(&self.sim.world(), asked)).collect();
+        let asked = self.sim.world().pick(able)?;
+        let drain = Request::post("/v1/cluster/drain", json!({"machine": machine_name(machine)}));
+        // Whatever the answer, the drain may have begun.
+        Client::new(&self.sim, "operator", Kind::Admin).ask::<Draining>(asked, &drain, Some(SECOND)).await;
         Some(FaultKind::Other)
     }
 

@@ -1,4 +1,4 @@
-//! Whole Retract clusters in one thread: the real node, store and text engine on a simulated clock, network and disk.
+//! Whole Retract clusters in one thread: the real service, node, store and text engine on a simulated clock, network and disk.
 //!
 //! All chance comes from the seed, so a seed and a commit replay a run exactly. A run is judged twice: by `audit`,
 //! which looks at the disks while it goes on, and by `retract-check`, which sees only what the clients saw.
@@ -6,12 +6,16 @@
 mod audit;
 mod calls;
 mod clients;
+mod errands;
 mod faults;
+mod host;
+mod live;
 mod network;
 mod peer;
 mod scale;
 mod scenario;
 mod tasks;
+mod tokens;
 mod world;
 
 use std::collections::BTreeMap;
@@ -54,7 +58,7 @@ fn play(seed: u64, tracing: bool) -> Result<Passed, String> {
     let world = World::new(rng, Network::new(latency), tracing);
     let mut world = Sim::run(world, TIME_LIMIT, |sim| scenario.play(sim));
     for process in std::mem::take(&mut world.peers).into_iter().filter_map(|peer| peer.process) {
-        world.count_work(&process.node);
+        process.core.peek(|node| world.count_work(node));
     }
     if let Some(failure) = world.failure {
         return Err(failure);

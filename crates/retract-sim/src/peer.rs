@@ -1,20 +1,20 @@
-//! One simulated peer: the real node and the real store, with the threads of a real peer turned into events.
+//! One simulated peer: the real service, node and store, with the threads of a real peer turned into events.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use retract_service::{Clock, Core, Service, Task};
 use retract_store::{Completion, Finished, MemoryDisk, Options, Store};
-use retract_sync::{Action, Changed, Config, Credential, DocId, Node, Outcome, PeerId, Profile, Ticket, Time, Tuning};
+use retract_sync::{Action, Config, Credential, Node, PeerId, Profile, Time, Tuning};
 
+use crate::host::{Effect, Mailbox, PeerClock};
 use crate::network::Link;
-use crate::tasks::Reply;
-use crate::world::{MS, World, trace};
-
-/// What the wall clock reads when a run begins.
-const EPOCH_MS: u64 = 1_800_000_000_000;
-
-/// `None` if the process died first.
-pub(crate) type Answer = Option<Result<Outcome, retract_sync::Error>>;
+use crate::tasks::Runnable;
+use crate::world::{Event, MS, World, trace};
 
 /// How every peer of a run is set up.
 #[derive(Clone, Debug)]
@@ -39,13 +39,15 @@ pub(crate) struct Peer {
 }
 
 pub(crate) struct Process {
-    pub node: Node,
+    pub core: Core,
+    pub service: Service,
+    pub clock: Arc<PeerClock>,
     pub links: BTreeMap<usize, Link>,
-    pub waiting: BTreeMap<Ticket, Reply<Answer>>,
-    /// What each watched document has told its one watcher.
-    pub watched: BTreeMap<DocId, Vec<Changed>>,
+    /// The service's tasks, and what has them polled.
+    tasks: FuturesUnordered<Task>,
+    waker: Waker,
+    mailbox: Mailbox,
     store: Store<MemoryDisk>,
-    started_at: u64,
     /// When the next tick is due. Others in the queue are stale.
     tick_at: u64,
     drain_due: bool,
@@ -56,8 +58,31 @@ pub(crate) struct Process {
     held: Option<Vec<Input>>,
 }
 
+impl Drop for Process {
+    /// A task in the mailbox holds the service, which holds the mailbox.
+    fn drop(&mut self) {
+        self.tasks.clear();
+        self.mailbox.take();
+    }
+}
+
+impl Process {
+    pub fn spawn(&self, task: Task) {
+        self.tasks.push(task);
+        self.waker.wake_by_ref();
+    }
+
+    /// Whether it has a request, a socket or a sweep in hand. The task that writes to the sockets never ends.
+    pub fn is_serving(&self) -> bool {
+        self.tasks.len() > 1
+    }
+}
+
 pub(crate) enum Input {
     Tick,
+    PollTasks,
+    /// Work that the service has given to another thread.
+    OffLoop(Box<dyn FnOnce()>),
     /// Carry out the node's actions. It comes a moment after their cause, so that several inputs share it.
     Drain,
     Handshake {
@@ -98,8 +123,9 @@ impl Peer {
         self.config.me.owner.is_some()
     }
 
-    pub fn node(&self) -> Option<&Node> {
-        self.process.as_ref().map(|process| &process.node)
+    /// `None` unless it is running.
+    pub fn peek<T>(&self, look: impl FnOnce(&Node) -> T) -> Option<T> {
+        self.process.as_ref().map(|process| process.core.peek(look))
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -110,10 +136,9 @@ impl Peer {
         self.process.as_mut().expect("only a running peer acts")
     }
 
-    fn time(&self, now: u64) -> Time {
-        let started_at = self.process.as_ref().map_or(now, |process| process.started_at);
-        let steady_ms = (now - started_at) * self.clock_rate / 1000 / MS;
-        Time { steady_ms, unix_ms: (EPOCH_MS + now / MS).saturating_add_signed(self.skew_ms) }
+    pub fn set_skew(&mut self, skew_ms: i64) {
+        self.skew_ms = skew_ms;
+        self.process.iter().for_each(|process| process.clock.set_skew(skew_ms));
     }
 
     fn credential(&self) -> Credential {
@@ -172,19 +197,26 @@ impl World {
         let (torn, damage) = (recovered.torn_bytes, recovered.damage.clone());
         peer.config.seed = self.rng.u64(..);
         peer.starts += 1;
+        let clock = Arc::new(PeerClock::new(&self.time, peer.clock_rate, peer.skew_ms, self.rng.u64(..)));
+        let (node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
+        let core = Core::new(node, peer.config.me.clone(), crate::tokens::gate(), clock.clone(), mailbox.clone());
+        let deliver = Box::pin(core.rooms().deliver());
         peer.process = Some(Box::new(Process {
-            node: Node::new(peer.time(self.now), peer.config.clone(), recovered),
+            service: Service::new(core.clone()),
+            core,
+            clock,
             links: BTreeMap::new(),
-            waiting: BTreeMap::new(),
-            watched: BTreeMap::new(),
+            tasks: FuturesUnordered::new(),
+            waker: self.runnable.waker(Runnable::Peer(number)),
+            mailbox,
             store,
-            started_at: self.now,
             tick_at: u64::MAX,
             drain_due: false,
             commit_due: false,
             jobs: VecDeque::new(),
             held: None,
         }));
+        peer.process_mut().spawn(deliver);
         trace!(self, "p{number} starts; {torn} bytes torn, damage {damage:?}");
         self.count("starts that cut a torn tail", u64::from(torn > 0));
         self.count("starts that found damage", u64::from(!damage.is_empty()));
@@ -196,7 +228,7 @@ impl World {
     pub fn stop(&mut self, number: usize, power_loss: bool) {
         let Some(mut process) = self.peers[number].process.take() else { return };
         trace!(self, "p{number} {}", if power_loss { "loses power" } else { "is killed" });
-        self.count_work(&process.node);
+        process.core.peek(|node| self.count_work(node));
         let disk = self.peers[number].disk.clone();
         disk.fail_after(Some(self.rng.u64(..3)));
         process.store.commit();
@@ -209,7 +241,6 @@ impl World {
             process.links.iter().for_each(|(&far, link)| self.reset(number, far, link.connection));
         }
         self.peers[number].starts += 1;
-        process.waiting.into_values().for_each(|reply| reply.send(self, None));
     }
 
     pub fn count_work(&mut self, node: &Node) {
@@ -232,13 +263,8 @@ impl World {
 
     /// Calls into a running node, and sees to it that its actions are carried out.
     pub fn with_node<T>(&mut self, number: usize, call: impl FnOnce(&mut Node, Time) -> T) -> T {
-        let time = self.peers[number].time(self.now);
-        let process = self.peers[number].process_mut();
-        let result = call(&mut process.node, time);
-        if !std::mem::replace(&mut process.drain_due, true) {
-            let at = self.after(0..100);
-            self.post(at, number, Input::Drain);
-        }
+        let result = self.peers[number].process_mut().core.with(call);
+        self.empty_mailbox(number);
         result
     }
 
@@ -253,6 +279,12 @@ impl World {
                 process.tick_at = u64::MAX;
                 self.with_node(number, Node::handle_tick);
             }
+            Input::PollTasks => {
+                let mut context = Context::from_waker(&process.waker);
+                while let Poll::Ready(Some(())) = process.tasks.poll_next_unpin(&mut context) {}
+                self.empty_mailbox(number);
+            }
+            Input::OffLoop(work) => work(),
             Input::Drain => self.drain(number),
             Input::Handshake { address } => self.finish_handshake(number, address),
             Input::DialFailed { address } => self.with_node(number, |node, now| node.handle_dial_failed(now, &address)),
@@ -283,17 +315,38 @@ impl World {
     }
 
     fn drain(&mut self, number: usize) {
-        self.peers[number].process_mut().drain_due = false;
-        while let Some(action) = self.peers[number].process_mut().node.poll_action() {
-            self.act(number, action);
-        }
-        let rate = self.peers[number].clock_rate;
         let process = self.peers[number].process_mut();
-        let elapsed = process.node.next_deadline().saturating_mul(MS * 1000).div_ceil(rate);
-        let at = process.started_at.saturating_add(elapsed).max(self.now + MS);
+        process.drain_due = false;
+        process.core.flush();
+        self.empty_mailbox(number);
+        let process = self.peers[number].process_mut();
+        let deadline = process.core.peek(Node::next_deadline).saturating_mul(MS);
+        let at = process.clock.when(deadline).max(self.now + MS);
         if at < process.tick_at {
             process.tick_at = at;
             self.post(at, number, Input::Tick);
+        }
+    }
+
+    fn empty_mailbox(&mut self, number: usize) {
+        for effect in self.peers[number].process_mut().mailbox.take() {
+            let process = self.peers[number].process_mut();
+            match effect {
+                Effect::Touch if process.drain_due => {}
+                Effect::Touch => {
+                    process.drain_due = true;
+                    let at = self.after(0..100);
+                    self.post(at, number, Input::Drain);
+                }
+                Effect::Act(action) => self.act(number, action),
+                Effect::Spawn(task) => process.spawn(task),
+                Effect::Wake { at, waker } => self.schedule(at, Event::Wake(waker)),
+                Effect::OffLoop(work) => {
+                    let at = self.after_disk(number);
+                    self.post(at, number, Input::OffLoop(work));
+                }
+                Effect::Forward(errand) => self.launch(move |sim| errand.run(sim, number)),
+            }
         }
     }
 
@@ -317,14 +370,7 @@ impl World {
                 let at = self.after_disk(number);
                 self.post(at, number, Input::RunNodeJob(Box::new(job)));
             }
-            Action::Done { ticket, result } => match self.peers[number].process_mut().waiting.remove(&ticket) {
-                Some(reply) => reply.send(self, Some(result)),
-                None => self.fail(format!("p{number} ended {ticket:?} twice")),
-            },
-            Action::Changed(changed) => {
-                self.peers[number].process_mut().watched.entry(changed.doc).and_modify(|told| told.push(changed));
-            }
-            Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
+            _ => {}
         }
     }
 

@@ -5,11 +5,13 @@ use std::fmt;
 use std::rc::Rc;
 
 use fastrand::Rng;
+use retract_api::DocCreated;
+use retract_service::access::Kind;
 use retract_store::Options;
-use retract_sync::{Counters, DocId, NewDocument, Node, Tuning, Writer};
-use retract_text::{AuthorKind, Key};
+use retract_sync::{Counters, Tuning};
+use serde_json::json;
 
-use crate::calls::{Call, Intent, Write};
+use crate::calls::{Client, Request};
 use crate::network::Network;
 use crate::peer::Setup;
 use crate::tasks::Sim;
@@ -52,12 +54,9 @@ pub fn measure_scale(machines: usize) -> Result<Scale, String> {
     world.failure.map_or(Ok(scale.get()), Err)
 }
 
-fn nodes(world: &World) -> impl Iterator<Item = &Node> {
-    world.peers.iter().filter_map(|peer| peer.node())
-}
-
 fn mean(world: &World, of: impl Fn(Counters) -> u64) -> f64 {
-    nodes(world).map(|node| of(node.counters())).sum::<u64>() as f64 / world.peers.len() as f64
+    world.peers.iter().filter_map(|peer| peer.peek(|node| of(node.counters()))).sum::<u64>() as f64
+        / world.peers.len() as f64
 }
 
 async fn measure(sim: &Sim, machines: usize) -> Scale {
@@ -72,13 +71,14 @@ async fn measure(sim: &Sim, machines: usize) -> Scale {
         }
     }
     let (last_start, peers) = (sim.now(), machines * PEERS_PER_MACHINE);
-    sim.wait_for(u64::MAX, 100 * MS, |world| nodes(world).all(|node| node.members().count() == peers)).await;
+    sim.wait_for(u64::MAX, 100 * MS, |world| world.is_formed()).await;
     let formation_ms = (sim.now() - last_start) / MS;
     let formation_bytes_per_peer = mean(&sim.world(), |counters| counters.bytes_sent);
 
     sim.sleep_until(sim.now() + 5 * SECOND).await;
+    let creator = Client::new(sim, "creator", Kind::Person);
     for number in 0..peers * DOCUMENTS_PER_PEER {
-        sim.spawn(create(sim.clone(), number));
+        sim.spawn(create(sim.clone(), creator.clone(), number));
     }
     // Long enough for the links that the creations opened to close again.
     sim.sleep_until(sim.now() + 70 * SECOND).await;
@@ -98,14 +98,12 @@ async fn measure(sim: &Sim, machines: usize) -> Scale {
     }
 }
 
-async fn create(sim: Sim, number: usize) {
+async fn create(sim: Sim, creator: Client, number: usize) {
     sim.sleep(0..5 * SECOND).await;
-    let key = number.to_string();
-    let content = NewDocument { title: key.clone(), text: "Terms".into(), replicas: 3, access: Vec::new() };
-    let writer = Writer { author: "creator".into(), kind: AuthorKind::Person };
-    let intent = Intent { writer, key: Some(Key::new("creator", &key, b"")), write: Write::Create { content } };
+    let create =
+        Request::post("/v1/docs", json!({"title": number.to_string(), "text": "Terms", "key": number.to_string()}));
     let entry = number % sim.world().peers.len();
-    let result = Call::to(&sim, entry, DocId::for_key("creator", &key), 5_000).write(Rc::new(intent)).await;
+    let result = creator.ask::<DocCreated>(entry, &create, None).await.result;
     if !result.as_ref().is_ok_and(|accepted| accepted.saved) {
         sim.world().fail(format!("p{entry} did not save a new document: {result:?}"));
     }

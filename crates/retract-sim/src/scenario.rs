@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
+use retract_api::{DocList, RunClosed, RunList};
 use retract_check::Event;
+use retract_service::access::Kind;
 use retract_store::{Options, Store};
-use retract_sync::{DocId, MemberState, Tuning};
+use retract_sync::{DocId, MemberState, Node, Tuning};
+use serde_json::json;
 
-use crate::calls::Call;
+use crate::calls::{Client, Request};
 use crate::clients::{Desk, LAPTOP_OWNER};
 use crate::faults::{FAULTS, Fault, Nemesis};
 use crate::peer::{Peer, Setup};
@@ -85,6 +88,11 @@ impl Scenario {
         }
     }
 
+    /// Waits about as long as `edits` take a writer. A long pause now and then lets a document go idle, and leave memory.
+    pub async fn think(&self, sim: &Sim, edits: u64) {
+        sim.sleep(0..if sim.chance(0.03) { 4 * SECOND } else { 2 * edits * self.pace }).await;
+    }
+
     pub fn start_machine(&self, world: &mut World, machine: usize, join: &[usize]) {
         let office = machine.checked_rem(self.offices).map_or(String::new(), |office| format!("office{office}"));
         let (skew_ms, clock_rate) = (world.rng.i64(-2_000..2_000), world.rng.u64(980..1020));
@@ -106,22 +114,23 @@ impl Scenario {
         sim.sleep_until(self.faults_until).await;
         sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;
         trace!(sim.world(), "all faults have ended");
-        check_convergence(&sim, &desks).await;
+        check_convergence(&sim).await;
+        sim.wait_for(u64::MAX, 50 * MS, |world| !world.is_serving()).await;
 
-        let docs: Vec<DocId> = desks.iter().map(|desk| desk.doc).collect();
+        let docs: Vec<DocId> = desks.iter().map(|desk| desk.doc()).collect();
         self.await_repair(&sim, &docs, "the heal").await;
         close_automatic_runs(&sim, &docs).await;
         self.await_repair(&sim, &docs, "the last close").await;
         let at_us = sim.now() + 1;
         sim.sleep_until(at_us).await;
         sim.world().record.push(Event::Settled { at_us });
-        read_every_replica(&sim, &docs).await;
+        read_every_replica(&sim, &desks).await;
 
         // These reads count as final too, so the checker wants the same versions, runs and reports from them.
         if sim.chance(0.1) {
             self.restore_to_new_cluster(&mut sim.world());
             self.await_repair(&sim, &docs, "a restore").await;
-            read_every_replica(&sim, &docs).await;
+            read_every_replica(&sim, &desks).await;
         }
     }
 
@@ -165,17 +174,14 @@ impl Scenario {
             let laptop = world.add_peer(&self.setup, self.machines, &[0, 1, 2], owner);
             world.start(laptop);
         }
-        let is_formed = |world: &mut World| {
-            world.peers.iter().filter_map(|peer| peer.node()).all(|node| node.members().count() == world.peers.len())
-        };
-        if !sim.wait_for(10 * SECOND, 20 * MS, is_formed).await {
+        if !sim.wait_for(10 * SECOND, 20 * MS, |world| world.is_formed()).await {
             sim.world().fail("the cluster did not form".into());
         }
     }
 }
 
 /// Promise 2, from the moment of the heal.
-async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
+async fn check_convergence(sim: &Sim) {
     let (mut healed, mut dead) = (sim.now(), sim.world().declared_dead());
     let (mut written, mut writes, dead_at_heal) = (healed, 0, dead);
     // Neither later writes nor new homes buy any time for what the replicas had at the heal.
@@ -187,8 +193,8 @@ async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
             world.fail(format!("5 s after the heal, {why}"));
         }
         // Peers write too, when they close an automatic run.
-        let total = world.peers.iter().filter_map(Peer::node).map(|node| node.counters().changes_written).sum();
-        if std::mem::replace(&mut writes, total) != total || desks.iter().any(|desk| Rc::strong_count(desk) > 1) {
+        let total = world.peers.iter().filter_map(|peer| peer.peek(|node| node.counters().changes_written)).sum();
+        if std::mem::replace(&mut writes, total) != total || sim.has_other_tasks() {
             written = world.now;
         }
         world.note_former_replicas(at_heal.as_deref().unwrap_or_default());
@@ -206,30 +212,24 @@ async fn check_convergence(sim: &Sim, desks: &[Rc<Desk>]) {
 
 /// Otherwise a peer could close one between two of the final reads.
 async fn close_automatic_runs(sim: &Sim, docs: &[DocId]) {
+    let admin = Client::new(sim, "operator", Kind::Admin);
     for &doc in docs {
-        let peer = *sim.world().replicas(doc).first().expect("the document has been repaired");
-        if let Err(why) = Call::to(sim, peer, doc, 5_000).close_automatic_runs().await {
-            sim.world().fail(format!("p{peer} cannot close the runs of {doc}: {why:?}"));
+        let peer = *sim.world().replicas(doc).iter().next().expect("the document has been repaired");
+        let Some(RunList { runs, .. }) = admin.require(peer, &Request::get_in(doc, "/runs?limit=1000")).await else {
+            return;
+        };
+        for run in runs.iter().filter(|run| run.automatic && run.open) {
+            admin
+                .require::<RunClosed>(peer, &Request::post_in(doc, &format!("/runs/{}/close", run.run), json!({})))
+                .await;
         }
     }
 }
 
 /// Anything that an operator would still have to worry about.
 fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
-    for (peer, node) in world.peers.iter().filter_map(|peer| Some((peer, peer.node()?))) {
-        let status = node.status();
-        let left = node.member(node.id()).is_none_or(|me| me.state == MemberState::Left);
-        let worries = status.unsaved_changes + status.behind + status.handing_off + status.damaged;
-        if worries > 0 || (left && status.documents > 0) {
-            return Some(format!("{} has {status:?}", peer.name()));
-        }
-        let is_running = |id| world.peers[world.network.by_id[&id]].process.is_some();
-        let is_stale = |it: &&retract_sync::Member| {
-            !it.is_laptop() && (it.state == MemberState::Draining && !it.down || it.down == is_running(it.id()))
-        };
-        if let Some(member) = node.members().find(is_stale).filter(|_| !left && !peer.is_laptop()) {
-            return Some(format!("{} still has {member:?}", peer.name()));
-        }
+    if let Some(worry) = world.peers.iter().find_map(|peer| peer.peek(|node| find_worry(world, peer, node))?) {
+        return Some(worry);
     }
     let is_short = |&&doc: &&DocId| {
         let homes = world.replicas(doc).into_iter().map(|peer| &world.peers[peer]).filter(|peer| !peer.is_laptop());
@@ -239,20 +239,38 @@ fn find_unrepaired(world: &World, docs: &[DocId]) -> Option<String> {
     short.or_else(|| world.find_divergence())
 }
 
-async fn read_every_replica(sim: &Sim, docs: &[DocId]) {
+fn find_worry(world: &World, peer: &Peer, node: &Node) -> Option<String> {
+    let status = node.status();
+    let left = node.member(node.id()).is_none_or(|me| me.state == MemberState::Left);
+    let worries = status.unsaved_changes + status.behind + status.handing_off + status.damaged;
+    if worries > 0 || (left && status.documents > 0) {
+        return Some(format!("{} has {status:?}", peer.name()));
+    }
+    let is_running = |id| world.peers[world.network.by_id[&id]].process.is_some();
+    let is_stale = |it: &&retract_sync::Member| {
+        !it.is_laptop() && (it.state == MemberState::Draining && !it.down || it.down == is_running(it.id()))
+    };
+    let member = node.members().find(is_stale).filter(|_| !left && !peer.is_laptop())?;
+    Some(format!("{} still has {member:?}", peer.name()))
+}
+
+async fn read_every_replica(sim: &Sim, desks: &[Rc<Desk>]) {
     let is_server =
-        |peer: &Peer| !peer.is_laptop() && peer.node().is_some_and(|it| it.members().any(|m| m.id() == it.id()));
+        |peer: &Peer| !peer.is_laptop() && peer.peek(|it| it.members().any(|m| m.id() == it.id())) == Some(true);
     let asked = sim.world().peers.iter().rposition(is_server).expect("some server runs");
-    let listed = Call::to(sim, asked, docs[0], 5_000).list_documents().await;
-    if !listed.as_ref().is_ok_and(|listed| listed.iter().eq(BTreeSet::from_iter(docs))) {
+    let admin = Client::new(sim, "operator", Kind::Admin);
+    let Some(DocList { docs: listed, .. }) = admin.require(asked, &Request::get("/v1/docs")).await else { return };
+    let listed: BTreeSet<String> = listed.into_iter().map(|doc| doc.id).collect();
+    let docs: BTreeSet<String> = desks.iter().map(|desk| desk.doc().to_string()).collect();
+    if listed != docs {
         sim.world().fail(format!("p{asked} lists {listed:?}, and not {docs:?}"));
     }
-    for &doc in docs {
-        let replicas = sim.world().replicas(doc);
+    for desk in desks {
+        let replicas = sim.world().replicas(desk.doc());
         for peer in replicas {
-            let call = Call::to(sim, peer, doc, 5_000);
-            if let Err(why) = async { call.read(None).await.and(call.read_reports().await) }.await {
-                sim.world().fail(format!("p{peer} cannot give the final state of {doc}: {why:?}"));
+            desk.read_final_state(&admin, peer).await;
+            if let Some(Err(why)) = sim.world().look(peer, desk.doc(), |document| document.verify()) {
+                panic!("the history of {} on p{peer} does not rehash: {why}", desk.doc());
             }
         }
     }

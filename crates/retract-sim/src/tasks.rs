@@ -1,16 +1,58 @@
 //! Clients and faults are `async` functions, so that each reads as its story. This runs them on simulated time.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
 
+use futures_channel::oneshot;
+use futures_util::future::{Either, select};
+
+use crate::peer::Input;
 use crate::world::{Event, World};
 
-pub(crate) type TaskId = usize;
 type Task = Pin<Box<dyn Future<Output = ()>>>;
+
+/// A task that the world has asked for, having no way to start one itself.
+pub(crate) type Launch = Box<dyn FnOnce(Sim) -> Task>;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Runnable {
+    Task(usize),
+    /// The tasks of its service.
+    Peer(usize),
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct RunQueue(Arc<Mutex<VecDeque<Runnable>>>);
+
+struct Wakeup(RunQueue, Runnable);
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.0.0.lock().expect("there is one thread").push_back(self.1);
+    }
+}
+
+impl RunQueue {
+    pub fn waker(&self, runnable: Runnable) -> Waker {
+        Arc::new(Wakeup(self.clone(), runnable)).into()
+    }
+
+    fn pop(&self) -> Option<Runnable> {
+        self.0.lock().expect("there is one thread").pop_front()
+    }
+}
+
+impl World {
+    pub fn launch<F: Future<Output = ()> + 'static>(&mut self, task: impl FnOnce(Sim) -> F + 'static) {
+        self.launches.push(Box::new(|sim| Box::pin(task(sim))));
+    }
+}
 
 /// A task's way to the world.
 #[derive(Clone)]
@@ -19,32 +61,22 @@ pub(crate) struct Sim(Rc<Shared>);
 struct Shared {
     world: RefCell<World>,
     /// Empty while a task is being polled, and once it has ended.
-    tasks: RefCell<Vec<Option<Task>>>,
-    current: Cell<TaskId>,
-}
-
-/// Where one task waits for a value.
-pub(crate) struct Reply<T> {
-    task: TaskId,
-    value: Rc<RefCell<Option<T>>>,
-}
-
-impl<T> Reply<T> {
-    pub fn send(self, world: &mut World, value: T) {
-        *self.value.borrow_mut() = Some(value);
-        world.runnable.push_back(self.task);
-    }
+    tasks: RefCell<Vec<Option<(Task, Waker)>>>,
+    running: Cell<usize>,
 }
 
 impl Sim {
     /// Runs until `main` ends, an invariant breaks or the time is up, and gives the world back.
     pub fn run<F: Future<Output = ()> + 'static>(world: World, limit: u64, main: impl FnOnce(Sim) -> F) -> World {
-        let sim = Sim(Rc::new(Shared { world: world.into(), tasks: RefCell::default(), current: Cell::new(0) }));
+        let sim = Sim(Rc::new(Shared { world: world.into(), tasks: RefCell::default(), running: Cell::new(0) }));
         sim.spawn(main(sim.clone()));
         while sim.0.tasks.borrow()[0].is_some() && sim.world().failure.is_none() {
-            let next = sim.world().runnable.pop_front();
+            let launches = std::mem::take(&mut sim.world().launches);
+            launches.into_iter().for_each(|launch| sim.spawn(launch(sim.clone())));
+            let next = sim.world().runnable.pop();
             match next {
-                Some(task) => sim.poll(task),
+                Some(Runnable::Task(task)) => sim.poll(task),
+                Some(Runnable::Peer(peer)) => sim.world().deliver(peer, Input::PollTasks),
                 None if sim.now() > limit => sim.world().fail("the run did not end".into()),
                 None => sim.world().step(),
             }
@@ -53,11 +85,11 @@ impl Sim {
         Rc::into_inner(sim.0).expect("only tasks hold the world").world.into_inner()
     }
 
-    fn poll(&self, id: TaskId) {
-        let Some(mut task) = self.0.tasks.borrow_mut()[id].take() else { return };
-        self.0.current.set(id);
-        if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.0.tasks.borrow_mut()[id] = Some(task);
+    fn poll(&self, id: usize) {
+        let Some((mut task, waker)) = self.0.tasks.borrow_mut()[id].take() else { return };
+        match task.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Pending => self.0.tasks.borrow_mut()[id] = Some((task, waker)),
+            Poll::Ready(()) => self.0.running.update(|running| running - 1),
         }
     }
 
@@ -78,26 +110,36 @@ impl Sim {
         self.world().rng.u64(range)
     }
 
-    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        let mut tasks = self.0.tasks.borrow_mut();
-        self.world().runnable.push_back(tasks.len());
-        tasks.push(Some(Box::pin(task)));
+    pub fn pick<T>(&self, items: impl IntoIterator<Item = T>) -> Option<T> {
+        let items: Vec<T> = items.into_iter().collect();
+        self.world().pick(items)
     }
 
-    /// A place for a value, and the wait for it. The wait gives `None` at the deadline, if there is one.
-    pub fn reply<T>(&self, deadline: Option<u64>) -> (Reply<T>, impl Future<Output = Option<T>> + use<T>) {
-        let (sim, task, value) = (self.clone(), self.0.current.get(), Rc::new(RefCell::new(None)));
-        deadline.into_iter().for_each(|at| self.world().schedule(at, Event::Wake(task)));
-        let reply = Reply { task, value: value.clone() };
-        let wait = poll_fn(move |_| match value.take() {
-            None if deadline.is_none_or(|at| sim.now() < at) => Poll::Pending,
-            value => Poll::Ready(value),
-        });
-        (reply, wait)
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        let mut tasks = self.0.tasks.borrow_mut();
+        let waker = self.world().runnable.waker(Runnable::Task(tasks.len()));
+        waker.wake_by_ref();
+        tasks.push(Some((Box::pin(task), waker)));
+        self.0.running.update(|running| running + 1);
+    }
+
+    /// Whether any client, fault or request on its way is left beside the caller.
+    pub fn has_other_tasks(&self) -> bool {
+        self.0.running.get() > 1
     }
 
     pub async fn sleep_until(&self, at: u64) {
-        self.reply::<()>(Some(at)).1.await;
+        let mut is_set = false;
+        poll_fn(|context| {
+            if self.now() >= at {
+                return Poll::Ready(());
+            }
+            if !std::mem::replace(&mut is_set, true) {
+                self.world().schedule(at, Event::Wake(context.waker().clone()));
+            }
+            Poll::Pending
+        })
+        .await;
     }
 
     pub async fn sleep(&self, delay: Range<u64>) {
@@ -115,13 +157,18 @@ impl Sim {
         true
     }
 
-    /// Waits for `work` up to a timeout. Work that is given up on carries on, as a request does on a server.
+    /// Drops `work` at the deadline.
+    pub async fn until<T>(&self, deadline: u64, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.sleep_until(deadline))).await {
+            Either::Left((value, _)) => Some(value),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Waits for `work` up to a timeout. Work that is given up on carries on.
     pub async fn within<T: 'static>(&self, timeout: u64, work: impl Future<Output = T> + 'static) -> Option<T> {
-        let ((reply, wait), sim) = (self.reply(Some(self.now() + timeout)), self.clone());
-        self.spawn(async move {
-            let value = work.await;
-            reply.send(&mut sim.world(), value);
-        });
-        wait.await
+        let (done, value) = oneshot::channel();
+        self.spawn(async move { drop(done.send(work.await)) });
+        self.until(self.now() + timeout, value).await?.ok()
     }
 }

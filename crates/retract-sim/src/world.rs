@@ -1,21 +1,24 @@
 //! The simulated world: one clock, one source of chance, and one queue that orders all that happens.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Waker;
 
 use fastrand::Rng;
 
 use crate::audit::Audit;
 use crate::network::Network;
 use crate::peer::{Input, Peer};
-use crate::tasks::TaskId;
+use crate::tasks::{Launch, RunQueue};
 
 /// Simulated time is in microseconds.
 pub(crate) const MS: u64 = 1_000;
 pub(crate) const SECOND: u64 = 1_000 * MS;
 
 pub(crate) enum Event {
-    Wake(TaskId),
+    Wake(Waker),
     /// For one start of one peer. It is dropped if that process has died, and held while it is paused.
     Peer {
         peer: usize,
@@ -26,12 +29,15 @@ pub(crate) enum Event {
 
 pub(crate) struct World {
     pub now: u64,
+    /// The same, for the clocks that the peers read.
+    pub time: Arc<AtomicU64>,
     pub rng: Rng,
     /// By time, and then by the order of scheduling.
     queue: BTreeMap<(u64, u64), Event>,
     scheduled: u64,
-    /// Tasks to poll before the clock moves on.
-    pub runnable: VecDeque<TaskId>,
+    /// What to poll before the clock moves on.
+    pub runnable: RunQueue,
+    pub launches: Vec<Launch>,
     pub peers: Vec<Peer>,
     pub network: Network,
     pub audit: Audit,
@@ -60,10 +66,12 @@ impl World {
     pub fn new(rng: Rng, network: Network, tracing: bool) -> Self {
         World {
             now: 0,
+            time: Arc::default(),
             rng,
             queue: BTreeMap::new(),
             scheduled: 0,
-            runnable: VecDeque::new(),
+            runnable: RunQueue::default(),
+            launches: Vec::new(),
             peers: Vec::new(),
             network,
             audit: Audit::default(),
@@ -89,8 +97,9 @@ impl World {
     pub fn step(&mut self) {
         let ((at, _), event) = self.queue.pop_first().expect("a waiting task has an event to wake it");
         self.now = at;
+        self.time.store(at, Ordering::Relaxed);
         match event {
-            Event::Wake(task) => self.runnable.push_back(task),
+            Event::Wake(waker) => waker.wake(),
             Event::Peer { peer, start, input } if self.peers[peer].starts == start => self.deliver(peer, input),
             Event::Peer { .. } => {}
         }
@@ -118,7 +127,7 @@ impl World {
 
     pub fn fail(&mut self, why: String) {
         for peer in &self.peers {
-            trace!(self, "{} ends with {:?}", peer.name(), peer.node().map(retract_sync::Node::status));
+            trace!(self, "{} ends with {:?}", peer.name(), peer.peek(retract_sync::Node::status));
         }
         self.failure.get_or_insert(format!("at {} ms: {why}", self.now / MS));
     }

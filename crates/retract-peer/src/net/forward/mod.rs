@@ -19,11 +19,11 @@ use futures_util::stream::FuturesUnordered;
 use hyper::client::conn::http2::SendRequest;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use retract_api::{Code, ErrorReply};
-use retract_service::{ForwardError, Forwarded, Repeat};
+use retract_service::{Attempt, ForwardError, Forwarded, Forwarding, Payload, Repeat};
 use tokio::sync::OnceCell;
 use tower::ServiceExt;
 
+use super::api::payload;
 use super::secure::{Purpose, Secure, Stream};
 
 /// A silent machine is given up after the sum of these two, which leaves half a second of the 2 s for the next one.
@@ -62,43 +62,32 @@ impl Forwarder {
     }
 
     /// Tries the peers at `addresses`, best first, until one takes the request.
-    ///
-    /// If all decline, the most telling refusal is the reply. But a refusal promises that nothing took effect, so none
-    /// is passed on once a write may have reached a peer that did not say what became of it.
     pub async fn forward(
         &self,
         addresses: &[String],
         mut request: Request<Bytes>,
         repeat: Repeat,
-    ) -> Result<Response<Body>, ForwardError> {
+    ) -> Result<Response<Payload>, ForwardError> {
         let upgrade = Upgrade::take(&mut request);
         let mut untried: Vec<&str> = addresses.iter().map(String::as_str).collect();
         untried.sort_by_cached_key(|address| self.is_suspect(address));
-        let (mut refusal, mut in_doubt) = (Err(ForwardError::Unreachable), false);
-        while let Some((address, connection)) = self.connect_to_any(&mut untried).await {
-            let (reply, maybe_done) = match attempt(connection, copy_for_link(&request, upgrade.is_some())).await {
-                Attempt::Answered(response) if response.status().is_success() => {
-                    return Ok(match upgrade {
-                        Some(upgrade) => upgrade.tunnel(response),
-                        None => response,
-                    });
+        let mut forwarding = Forwarding::new(request.method(), repeat);
+        while let Some((address, mut connection)) = self.connect_to_any(&mut untried).await {
+            let attempt = match connection.try_send_request(copy_for_link(&request, upgrade.is_some())).await {
+                Ok(response) => Attempt::Answered(response.map(|body| payload(Body::new(body)))),
+                Err(mut error) => {
+                    self.suspect(address);
+                    if error.take_message().is_some() { Attempt::Unsent } else { Attempt::Unanswered }
                 }
-                Attempt::Answered(_) if in_doubt => break,
-                Attempt::Answered(response) => return Ok(response),
-                Attempt::Failed { reply, maybe_done } => (reply, maybe_done),
             };
-            in_doubt |= maybe_done && request.method() != Method::GET;
-            match reply {
-                None => self.suspect(address),
-                // "Catching up" tells the client more than "not here".
-                Some(reply) if refusal.is_err() || reply.status().is_server_error() => refusal = Ok(reply),
-                Some(_) => {}
-            }
-            if in_doubt && repeat == Repeat::Never {
+            if !forwarding.goes_on_after(attempt).await {
                 break;
             }
         }
-        if in_doubt { Err(ForwardError::OutcomeUnknown) } else { refusal }
+        forwarding.end().map(|response| match upgrade {
+            Some(upgrade) if response.status().is_success() => upgrade.tunnel(response),
+            _ => response,
+        })
     }
 
     /// Marks a peer to be tried last. The links call this too, since they often notice a death first.
@@ -155,36 +144,6 @@ impl Forwarder {
 
     fn routes(&self) -> std::sync::MutexGuard<'_, HashMap<String, Route>> {
         self.routes.lock().expect("no holder of the lock panics")
-    }
-}
-
-enum Attempt {
-    Answered(Response<Body>),
-    /// The peer is silent, or has said that another should be asked.
-    Failed {
-        reply: Option<Response<Body>>,
-        maybe_done: bool,
-    },
-}
-
-async fn attempt(mut connection: SendRequest<Body>, request: Request<Body>) -> Attempt {
-    let response = match connection.try_send_request(request).await {
-        Ok(response) => response.map(Body::new),
-        Err(mut error) => return Attempt::Failed { reply: None, maybe_done: error.take_message().is_none() },
-    };
-    match response.status() {
-        StatusCode::MISDIRECTED_REQUEST => Attempt::Failed { reply: Some(response), maybe_done: false },
-        // A peer whose disk fails or stalls may already have sent the change to the others.
-        StatusCode::SERVICE_UNAVAILABLE => {
-            let (parts, body) = response.into_parts();
-            let Ok(body) = axum::body::to_bytes(body, STREAM_WINDOW as usize).await else {
-                return Attempt::Failed { reply: None, maybe_done: true };
-            };
-            let untouched =
-                serde_json::from_slice(&body).is_ok_and(|reply: ErrorReply| reply.error.code == Code::CatchingUp);
-            Attempt::Failed { reply: Some(Response::from_parts(parts, body.into())), maybe_done: !untouched }
-        }
-        _ => Attempt::Answered(response),
     }
 }
 
@@ -262,7 +221,7 @@ impl Upgrade {
         Some(Self { client: request.extensions_mut().remove()?, accept })
     }
 
-    fn tunnel(self, mut response: Response<Body>) -> Response<Body> {
+    fn tunnel(self, mut response: Response<Payload>) -> Response<Payload> {
         let replica = hyper::upgrade::on(&mut response);
         tokio::spawn(async move {
             if let (Ok(client), Ok(replica)) = tokio::join!(self.client, replica) {
@@ -276,7 +235,7 @@ impl Upgrade {
         parts.headers.insert(header::CONNECTION, HeaderValue::from_static("upgrade"));
         parts.headers.insert(header::UPGRADE, HeaderValue::from_static("websocket"));
         parts.headers.insert(header::SEC_WEBSOCKET_ACCEPT, self.accept);
-        Response::from_parts(parts, Body::empty())
+        Response::from_parts(parts, Payload::default())
     }
 }
 

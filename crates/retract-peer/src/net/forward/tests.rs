@@ -88,7 +88,7 @@ async fn ask(
 ) -> Result<(StatusCode, Bytes), ForwardError> {
     let addresses: Vec<String> = replicas.iter().map(|replica| replica.address.clone()).collect();
     let response = forwarder.forward(&addresses, Request::post(path).body("text".into()).unwrap(), repeat).await?;
-    Ok((response.status(), axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap()))
+    Ok((response.status(), axum::body::to_bytes(Body::new(response.into_body()), usize::MAX).await.unwrap()))
 }
 
 /// A forwarder with a connection to `a` that has just gone silent, and a healthy `b`.

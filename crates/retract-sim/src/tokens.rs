@@ -1,0 +1,17 @@
+//! Real tokens, signed with one key for all runs.
+
+use std::sync::LazyLock;
+
+use retract_service::access::{Claims, Gate};
+use ring::signature::{Ed25519KeyPair, KeyPair};
+
+static KEY: LazyLock<Ed25519KeyPair> =
+    LazyLock::new(|| Ed25519KeyPair::from_seed_unchecked(&[7; 32]).expect("any 32 bytes are a seed"));
+
+pub(crate) fn gate() -> Gate {
+    Gate::new(KEY.public_key().as_ref().try_into().expect("a public key has 32 bytes"))
+}
+
+pub(crate) fn sign(claims: &Claims) -> String {
+    claims.to_token(&KEY)
+}
