@@ -51,7 +51,8 @@ pub fn joins(before: &[char], after: &[char]) -> bool {
 /// Where the value, or else the single character, that starts at `start` ends.
 #[inline]
 pub(crate) fn token_end(chars: &[char], start: usize) -> usize {
-    (start + 1..chars.len()).find(|&at| !joined_at(chars, at)).unwrap_or(chars.len())
+    let plain = chars[start..].iter().take_while(|c| c.is_ascii_alphanumeric()).count();
+    (start + plain.max(1)..chars.len()).find(|&at| !joined_at(chars, at)).unwrap_or(chars.len())
 }
 
 /// Whether one value spans the place before `chars[at]`.

@@ -112,6 +112,7 @@ fn new_and_deleted_clauses_are_whole_lines_and_numbers_change_alone() {
             "1. Fees are due.\n\n[|2. Audit. Buyer may audit.\n\n][2|3]. Term. It is one year.\n\n[3|4]. Law.\n",
             "[|2. Audit. The audit is yearly.\n\n][2|3]. The term is [one year|two years].",
             "Pay:\n(a) fees;\n[(b) tax;\n|]([c|b]) costs; and\n([d|c]) duties.\n",
+            "#### 7.1 [Voting|voting] Rights.",
             "**[5.1|6.1].** [Use|Care] of Data.",
             "One.\n[|\nTwo.\n]",
             "One.[|\n\nTwo.]",

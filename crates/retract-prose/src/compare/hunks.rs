@@ -107,8 +107,9 @@ impl Hunks<'_> {
     fn settle(&mut self, old: &Part, new: &Part, grain: Grain) {
         let finer = match grain {
             Grain::Line => Grain::Sentence,
-            Grain::Sentence => Grain::Word,
-            Grain::Word => return self.trim(old, new),
+            // The same characters may be a number on one side only, where they are no sentence of their own.
+            Grain::Sentence if old.number().is_empty() == new.number().is_empty() => Grain::Word,
+            Grain::Sentence | Grain::Word => return self.trim(old, new),
         };
         let (Some((mut x, last_x)), Some((mut y, last_y))) = (old.breaks(grain), new.breaks(grain)) else {
             return self.settle(old, new, finer);

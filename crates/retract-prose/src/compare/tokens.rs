@@ -35,16 +35,20 @@ impl<'a> Tokens<'a> {
     pub fn new(text: &'a str) -> Self {
         let end = u32::try_from(text.len()).expect("a text is shorter than 4 GiB");
         let mut tokens = Vec::with_capacity(text.len() / 5);
-        let (mut line, mut offsets) = (Vec::new(), Vec::new());
-        for (at, c) in text.char_indices().chain([(text.len(), '\n')]) {
-            offsets.push(at as u32);
-            if is_line_end(c) {
-                push_line(&line, &offsets, &mut tokens);
-                line.clear();
-                offsets.clear();
+        let (mut folded, mut offsets, mut start) = (Vec::new(), Vec::new(), 0);
+        for line in text.split_inclusive(is_line_end) {
+            let words = line.trim_end_matches(is_line_end);
+            folded.clear();
+            if words.is_ascii() {
+                folded.extend(words.bytes().map(|byte| if byte == b'\t' { ' ' } else { char::from(byte) }));
+                push_line(&folded, |at| start + at as u32, &mut tokens);
             } else {
-                line.push(plain(c));
+                offsets.clear();
+                offsets.extend(words.char_indices().map(|(at, _)| at as u32).chain([words.len() as u32]));
+                folded.extend(words.chars().map(plain));
+                push_line(&folded, |at| start + offsets[at], &mut tokens);
             }
+            start += line.len() as u32;
         }
         tokens.push(Token { start: end, end, key: 0, kind: Kind::Mark, opens: Grain::Line });
         Self { text, tokens }
@@ -86,8 +90,8 @@ impl<'a> Tokens<'a> {
     }
 }
 
-/// Adds the tokens of a line whose styles are folded. `offsets` has the byte of each character, and of the line's end.
-fn push_line(line: &[char], offsets: &[u32], tokens: &mut Vec<Token>) {
+/// Adds the tokens of a line whose styles are folded. `byte` turns an offset into it into one into the text.
+fn push_line(line: &[char], byte: impl Fn(usize) -> u32, tokens: &mut Vec<Token>) {
     // A number takes the marks that close it, as in `**5.1.**`. Alone on its line it is all that the line says.
     let numbered = clause_number(line)
         .map(|number| number.end + line[number.end..].iter().take_while(|&&c| c != ' ' && !is_letter(c)).count())
@@ -114,7 +118,7 @@ fn push_line(line: &[char], offsets: &[u32], tokens: &mut Vec<Token>) {
             false => Kind::Mark,
         };
         let key = line[start..end].iter().fold(0, |hash, &c| mix(hash, c.into()));
-        tokens.push(Token { start: offsets[start], end: offsets[end], key, kind, opens });
+        tokens.push(Token { start: byte(start), end: byte(end), key, kind, opens });
     }
 }
 

@@ -61,7 +61,7 @@ pub(super) struct Changes {
 
 pub(super) fn changes(windows: &[Window]) -> Changes {
     let (mut gone, mut come) = (Vec::new(), FxHashSet::default());
-    for window in windows {
+    for window in windows.iter().filter(|window| may_start_line(window)) {
         let (mut before, mut now) = (numbers(&window.before, window.start), numbers(&window.now, window.start));
         // Lines that are the same drop out first, so that a number is not taken for that of its neighbour.
         cancel(&mut before, &mut now, |number| (number.name.clone(), number.title.clone()));
@@ -73,6 +73,13 @@ pub(super) fn changes(windows: &[Window]) -> Changes {
     // A line that was only moved has its number still.
     gone.retain(|number| !come.contains(&(number.name.clone(), number.title.clone())));
     Changes { any, gone }
+}
+
+/// Whether a hunk holds a line end, or has no more before it on its line than a label and a number.
+fn may_start_line(Window { hunk, start, now, .. }: &Window) -> bool {
+    let lead = now[..hunk.range.start - start].rsplit(|&c| is_line_end(c)).next().unwrap_or_default();
+    let mut words = lead.split(|c| c.is_whitespace()).filter(|word| word.iter().any(|&c| is_letter(c)));
+    words.nth(2).is_none() || hunk.now.contains(is_line_end) || hunk.before.contains(is_line_end)
 }
 
 /// Takes out of both lists as many numbers of each key as they have in common.
