@@ -1,4 +1,5 @@
-//! Pure functions on text: quotes, word diffs, outlines and search. The same input gives the same output everywhere.
+//! Pure functions on text: words and sentences, comparison, quotes, outlines, search, and what a revert breaks at a
+//! distance. The same input gives the same output everywhere.
 //!
 //! ```
 //! use retract_prose::{apply, find_clause, outline, replace_quote};

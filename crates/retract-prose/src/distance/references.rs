@@ -66,6 +66,9 @@ fn stale(scene: &Scene, citations: impl Iterator<Item = Citation>, gone: &[Numbe
 
 /// The citations that a hunk wrote all or part of. A heading such as `Section 3. Term` is none.
 fn written_in(window: &Window) -> Vec<Citation> {
+    if !numbering::may_number(&window.hunk.now) {
+        return Vec::new();
+    }
     let mut found = citations(&window.now);
     found.iter_mut().for_each(|citation| citation.range = shifted(&citation.range, window.start));
     found.retain(|citation| overlap(&citation.range, &window.hunk.range));
