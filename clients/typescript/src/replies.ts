@@ -745,6 +745,10 @@ export interface RevertReply {
    */
   kept: Kept[];
   /**
+   * For `{author}`: their own reverts of other people's work, which are lifted.
+   */
+  lifts?: string[];
+  /**
    * The affected text changed between `previewed` and this revert.
    */
   moved?: boolean;
@@ -768,15 +772,28 @@ export interface RevertReply {
   state: State;
   undone_by?: Signed;
   /**
+   * For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back.
+   */
+  unreachable?: string[];
+  /**
    * The document's version, which the offsets refer to.
    */
   version: string;
 }
 export interface Revoked {
   /**
+   * The spellings of the named author that peers have seen write or sign in. If there is none, the name may be
+   * wrong, and nothing that is in use is known to have been revoked.
+   */
+  authors: string[];
+  /**
    * Empty where an author was named.
    */
   token_id: string;
+  /**
+   * Where an author was named: tokens that are dated after this still work.
+   */
+  until_ms: number | null;
 }
 export interface RunClosed {
   /**
@@ -841,6 +858,10 @@ export interface Sweep {
   complete: boolean;
   docs: SweptDoc[];
   /**
+   * For a dry run: pass this as `previewed`.
+   */
+  preview?: string;
+  /**
    * Names the sweep on every peer, also after restarts. Null for a dry run.
    */
   sweep: string | null;
@@ -852,11 +873,15 @@ export interface Sweep {
 export interface SweptDoc {
   doc: string;
   /**
-   * How many edits those runs hold.
+   * How many edits `runs` hold.
    */
   edits: number;
   error: Failure | null;
   kept: Kept[];
+  /**
+   * The author's own reverts of other people's work, which are lifted.
+   */
+  lifts: string[];
   /**
    * This document's revert, which can also be read or undone alone.
    */

@@ -93,14 +93,25 @@ pub struct Draining {
 pub struct Revoke {
     /// The token itself, or its ID.
     pub token: String,
-    /// In place of `token`: all that were issued to this author until now.
+    /// In place of `token`: all that were issued until now to this author, in any case or spacing of the name.
     pub author: Option<String>,
+    /// With `author`: the time by the clock that dates the tokens, in case the peers' clocks are behind it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub now_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Revoked {
     /// Empty where an author was named.
     pub token_id: String,
+    /// The spellings of the named author that peers have seen write or sign in. If there is none, the name may be
+    /// wrong, and nothing that is in use is known to have been revoked.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub authors: Vec<String>,
+    /// Where an author was named: tokens that are dated after this still work.
+    #[schema(required = true)]
+    pub until_ms: Option<u64>,
 }
 
 /// The documents that the answering peer keeps a copy of, to work on offline.

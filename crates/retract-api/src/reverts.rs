@@ -123,6 +123,12 @@ pub struct RevertReply {
     pub contested: Vec<Passage>,
     /// The runs whose edits it names.
     pub runs: Vec<String>,
+    /// For `{author}`: their own reverts of other people's work, which are lifted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lifts: Vec<String>,
+    /// For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unreachable: Vec<String>,
     /// False if it changes no text, as when the edits were already taken back.
     pub changed: bool,
     /// For a dry run, what would be removed and restored.

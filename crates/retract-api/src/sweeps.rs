@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::common::is_default;
 use crate::{Error, Kept, Time};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -15,6 +16,9 @@ pub struct SweepRequest {
     /// Says what would happen, and changes nothing.
     #[serde(default)]
     pub dry_run: bool,
+    /// The `preview` of a dry run. The sweep then takes back nothing that the dry run did not list.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub previewed: Option<String>,
     #[serde(default)]
     #[schema(max_length = 1000)]
     pub reason: String,
@@ -36,6 +40,10 @@ pub struct Sweep {
     /// Names the sweep on every peer, also after restarts. Null for a dry run.
     #[schema(required = true)]
     pub sweep: Option<String>,
+    /// For a dry run: pass this as `previewed`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    #[schema(nullable = false)]
+    pub preview: Option<String>,
     /// Every peer was asked, and no document is `pending` or `failed` or unsaved.
     pub complete: bool,
     pub docs: Vec<SweptDoc>,
@@ -52,7 +60,11 @@ pub struct SweptDoc {
     #[schema(required = true)]
     pub revert: Option<String>,
     pub runs: Vec<String>,
-    /// How many edits those runs hold.
+    /// The author's own reverts of other people's work, which are lifted.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub lifts: Vec<String>,
+    /// How many edits `runs` hold.
     pub edits: u32,
     pub kept: Vec<Kept>,
     pub saved: bool,
@@ -69,7 +81,7 @@ pub enum SweptState {
     Reverted,
     /// Taken back, and that has been undone.
     Restored,
-    /// Unchanged. Resuming the sweep tries again.
+    /// Unchanged, or after an undo not wholly restored. Repeating the call tries again.
     Failed,
 }
 
@@ -78,6 +90,11 @@ pub enum SweptState {
 #[serde(deny_unknown_fields)]
 pub struct SweepStep {
     pub action: SweepAction,
+    /// What existed here when the sweep began, as a time or as a list. With neither, the replica looks that up.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub until_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub only: Option<Vec<String>>,
     pub wait_ms: Option<u64>,
 }
 

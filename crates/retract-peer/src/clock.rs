@@ -16,28 +16,31 @@ pub(crate) fn random<const N: usize>() -> [u8; N] {
 
 /// Counts the node's steady time from the peer's start.
 #[derive(Clone, Copy)]
-pub(crate) struct Clock(Instant);
+pub(crate) struct Clock {
+    started: Instant,
+    error_ms: i64,
+}
 
 impl Clock {
-    pub fn start() -> Self {
-        Self(Instant::now())
+    pub fn start(error_ms: i64) -> Self {
+        Self { started: Instant::now(), error_ms }
     }
 
     pub fn instant(self, steady_ms: u64) -> Instant {
-        self.0 + Duration::from_millis(steady_ms)
+        self.started + Duration::from_millis(steady_ms)
     }
 }
 
 impl retract_service::Clock for Clock {
     fn now(&self) -> Time {
-        Time { steady_ms: self.elapsed().as_millis() as u64, unix_ms: now_ms() }
+        Time { steady_ms: self.elapsed().as_millis() as u64, unix_ms: now_ms().saturating_add_signed(self.error_ms) }
     }
 
     fn elapsed(&self) -> Duration {
-        self.0.elapsed()
+        self.started.elapsed()
     }
 
     fn sleep_until(&self, elapsed: Duration) -> Task {
-        Box::pin(tokio::time::sleep_until((self.0 + elapsed).into()))
+        Box::pin(tokio::time::sleep_until((self.started + elapsed).into()))
     }
 }

@@ -30,6 +30,8 @@ pub struct Config {
     /// Any peers of the cluster. With none, and nothing stored, this peer begins a new cluster.
     pub join: Vec<String>,
     pub tuning: Tuning,
+    /// Added to the time of day, so that a test can give peers in one process clocks that disagree.
+    pub clock_error_ms: i64,
 }
 
 impl Config {
@@ -48,6 +50,7 @@ impl Config {
             transport: Transport::Loopback,
             join: Vec::new(),
             tuning: Tuning::default(),
+            clock_error_ms: 0,
         }
     }
 }

@@ -151,7 +151,8 @@ async fn assemble(
     profile.name = config.name.unwrap_or_else(|| format!("{}-{:.4}", profile.machine, profile.id.to_string()));
     log_start(&profile, &recovered);
 
-    let (clock, metrics, secure) = (Clock::start(), Metrics::new(), Secure::new(&config.credential)?);
+    let (clock, metrics, secure) =
+        (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
     let seed = u64::from_le_bytes(random());
     let settings = retract_sync::Config { me: profile.clone(), join: config.join, seed, tuning: config.tuning };
     let node = Node::new(clock.now(), settings, recovered);

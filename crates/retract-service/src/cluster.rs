@@ -3,16 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use retract_api::{
-    ClusterStatus, Code, DocAtRisk, Drain, Draining, Health, Me, PeerStatus, Pins, Read, Revoke, Revoked,
-};
+use retract_api::{ClusterStatus, Code, DocAtRisk, Drain, Draining, Health, Me, PeerStatus, Pins, Read};
 use retract_sync::{DocId, MIN_REPLICAS, Member, MemberState, Need, Node, Outcome, PeerId, Query, Status, Survey};
 
-use super::extract::{Body, Caller, Name, Reply, check_name, parse_doc, wait_ms};
+use super::extract::{Body, Caller, Name, Reply, parse_doc, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::{Handle, written};
 use super::{Api, views};
-use crate::access::{Claims, Revocation};
 
 /// How long a question to the whole cluster waits for a silent peer.
 const SURVEY_WAIT_MS: u64 = 2_000;
@@ -132,29 +129,6 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
         return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));
     }
     Reply::ok(Draining { peers })
-}
-
-pub(super) async fn revoke(api: Api, caller: Caller, Body(request): Body<Revoke>) -> Result<Reply<Revoked>> {
-    caller.require_admin()?;
-    let revocation = match (request.token.trim(), request.author) {
-        ("", Some(author)) => {
-            check_name("author", &author)?;
-            Revocation::Author { author, until_ms: api.core.now().unix_ms }
-        }
-        (id, None) if id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
-            Revocation::Id(id.to_ascii_lowercase())
-        }
-        (token, None) => Revocation::Id(
-            Claims::unverified(token)
-                .map_err(|_| Failure::bad("`token` must be a token or its ID of 16 hex digits"))?
-                .id,
-        ),
-        _ => return Err(Failure::bad("give `token` or `author`, not both")),
-    };
-
-    let token_id = if let Revocation::Id(id) = &revocation { id.clone() } else { String::new() };
-    api.core.revoke(revocation).await?;
-    Reply::ok(Revoked { token_id })
 }
 
 pub(super) async fn pins(api: Api, caller: Caller) -> Result<Reply<Pins>> {

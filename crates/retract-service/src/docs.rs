@@ -1,8 +1,9 @@
-//! Making, listing, reading, renaming and sharing documents.
+//! Making, listing, reading and renaming documents.
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Query, Summary, Time, attribute,
+    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Query, Summary, Survey, Time,
+    attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -92,7 +93,7 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         limit: if caller.0.docs.is_some() { ALL_DOCUMENTS } else { limit as u32 + 1 },
         ..Filter::default()
     };
-    let (mut found, unreachable) = find(&api, &caller, filter).await?;
+    let Found { docs: mut found, unreachable, .. } = find(&api, &caller, filter).await?;
     let more = found.len() > limit;
     found.truncate(limit);
     let next = found.last().filter(|_| more).map(|(doc, summary)| format!("{}-{doc}", summary.changed_ms));
@@ -105,12 +106,22 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
     Reply::ok(DocList { docs: found.into_iter().map(view).collect(), next, unreachable })
 }
 
-/// The cluster's documents that pass the filter and that the caller may read, and the peers that did not answer.
-pub(super) async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<(Vec<(DocId, Summary)>, Vec<String>)> {
+/// The cluster's documents that pass a filter and that the caller may read.
+pub struct Found {
+    pub docs: Vec<(DocId, Summary)>,
+    /// The peers that did not answer.
+    pub unreachable: Vec<String>,
+    /// As in [`Survey`].
+    pub clock_ms: u64,
+    pub slowest_clock_ms: u64,
+}
+
+pub(super) async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
-    let mut survey = survey(api, caller, Query::Documents(Filter { reader, ..filter })).await?;
-    survey.documents.retain(|(doc, summary)| caller.may_read(*doc, summary));
-    Ok((survey.documents, peer_names(api, &survey.silent)))
+    let Survey { documents: mut docs, silent, clock_ms, slowest_clock_ms, .. } =
+        survey(api, caller, Query::Documents(Filter { reader, ..filter })).await?;
+    docs.retain(|(doc, summary)| caller.may_read(*doc, summary));
+    Ok(Found { docs, unreachable: peer_names(api, &silent), clock_ms, slowest_clock_ms })
 }
 
 fn parse_cursor(cursor: &str) -> Result<(u64, DocId)> {

@@ -25,6 +25,7 @@ mod reading;
 mod relay;
 mod resolve;
 mod reverts;
+mod rights;
 mod router;
 mod routes;
 mod runs;
@@ -34,6 +35,7 @@ mod sweeps;
 #[cfg(test)]
 mod test_clock;
 mod texts;
+mod tokens;
 mod views;
 mod wording;
 

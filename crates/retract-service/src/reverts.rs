@@ -1,7 +1,7 @@
 //! Reverts, their previews and undos, and the reports on them.
 
 use retract_api::{Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
-use retract_sync::{Need, Outcome, Target};
+use retract_sync::{AuthorWork, Need, Outcome, Target, lifted_by};
 use retract_text::{ChangeId, Document, Hunk, Key, RunId, Selection, Size, Unit, Version};
 
 use super::extract::{
@@ -10,8 +10,8 @@ use super::extract::{
 use super::failure::{Failure, Result};
 use super::handle::{Handle, written};
 use super::reading::{Outlined, find_clause_to_write};
-use super::runs;
 use super::views::{self, Side, Text};
+use super::{rights, runs};
 
 pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
     check_name("reason", &request.reason)?;
@@ -20,18 +20,30 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         handle.caller.require_writer()?;
     }
     let target = target(&handle, &request).await?;
+    // Any other selection names its edits, and is refused if they are out of reach.
+    let by_author = matches!(target, Target::Author(_));
+    let unreachable = || {
+        let replicas = if by_author { handle.api.core.peek(|node| views::replicas(node, handle.doc)) } else { vec![] };
+        replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
+    };
     if request.dry_run {
-        return Reply::ok(preview(&handle, target, unit, wait).await?);
+        let reply = preview(&handle, target, unit, wait).await?;
+        return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
     let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
     let need = Need::Revert { doc: handle.doc, target, writer: handle.caller.writer(), reason: request.reason, key };
-    match handle.api.core.request(need, wait).await {
+    let (outcome, unreachable) = (handle.api.core.request(need, wait).await, unreachable());
+    let Reply(status, reply) = match outcome {
         Err(retract_sync::Error::NothingSelected) => Reply::ok(nothing_selected(&handle).await?),
         outcome => receipt(&handle, written(outcome?), previewed, unit, wait).await,
-    }
+    }?;
+    let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
+    let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
+    let (changed, lifts) = (reply.changed || !lifts.is_empty(), lifts.iter().map(RunId::to_string).collect());
+    Ok(Reply(status, RevertReply { unreachable, lifts, changed, ..reply }))
 }
 
 /// The request's one selection.
@@ -60,7 +72,10 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<Target> {
         }
         (None, None, None, Some(author)) if narrowings == 0 => {
             let (since_ms, until_ms) = parse_period(since.as_ref(), until.as_ref())?;
-            Ok(Target::Author { author: author.clone(), since_ms, until_ms })
+            if !request.dry_run {
+                rights::require_taking_back(&handle.caller, author)?;
+            }
+            Ok(Target::Author(AuthorWork { author: author.clone(), since_ms, until_ms, only: None }))
         }
         _ => Err(Failure::bad(
             "give one selection: {run}, {run, through}, {run, include_unseen}, {run, passages}, {run, clause}, \
@@ -98,7 +113,7 @@ pub async fn select(handle: &Handle, target: Target, wait: u64) -> Result<Option
 }
 
 async fn preview(handle: &Handle, target: Target, unit: Unit, wait: u64) -> Result<RevertReply> {
-    let Some(selection) = select(handle, target, wait).await? else {
+    let Some(selection) = select(handle, target.clone(), wait).await? else {
         return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
     };
     let runs = match &selection {
@@ -106,11 +121,15 @@ async fn preview(handle: &Handle, target: Target, unit: Unit, wait: u64) -> Resu
         Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![run.to_string()],
     };
     let preview = |document: &mut Document| {
-        let preview = document.preview(&selection)?;
+        let (preview, lifts) = match &target {
+            Target::Author(work) => (work.preview(document)?, work.lifts(document)),
+            _ => (document.preview(&selection)?, Vec::new()),
+        };
         Ok(RevertReply {
             saved: false,
             kept: preview.kept.into_iter().map(|kept| views::kept(document, kept, unit)).collect(),
             runs,
+            lifts: lifts.iter().map(RunId::to_string).collect(),
             changed: !preview.hunks.is_empty(),
             hunks: Some(views::hunks(preview.hunks, unit, Side::Older, &|range| document.slice(range))),
             ..no_revert(document)
@@ -135,6 +154,8 @@ fn no_revert(document: &Document) -> RevertReply {
         outvoted: Vec::new(),
         contested: Vec::new(),
         runs: Vec::new(),
+        lifts: Vec::new(),
+        unreachable: Vec::new(),
         changed: false,
         hunks: None,
         moved: false,
@@ -209,7 +230,11 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
 pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
     let undo = |node: &mut retract_sync::Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
-        Ok(node.write_revert(now, handle.doc, |document| document.undo(revert, &signature, key))?)
+        let is_retry = |document: &Document| key.is_some_and(|key| document.written_with(key) != Ok(None));
+        node.read(now, handle.doc, |document| {
+            if is_retry(document) { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
+        })??;
+        Ok(node.undo(now, handle.doc, revert, &signature, key)?)
     };
     handle.write((Some(revert), None), wait, undo).await
 }

@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use super::extract::Reply;
 use super::spec::Table;
-use super::{Api, cluster, docs, edits, live, places, reading, reverts, runs, sharing, sweeps};
+use super::{Api, cluster, docs, edits, live, places, reading, reverts, runs, sharing, sweeps, tokens};
 
 /// The OpenAPI spec. `docs/openapi.json` is a copy.
 pub fn openapi() -> Value {
@@ -116,7 +116,7 @@ fn operating(table: &mut Table) {
         .about("Whether everything is safe").reply::<ClusterStatus>();
     table.call("POST /v1/cluster/drain", "drain", cluster::drain)
         .about("Move every document off a machine").body::<Drain>().reply::<Draining>();
-    table.call("POST /v1/tokens/revoke", "revoke", cluster::revoke)
+    table.call("POST /v1/tokens/revoke", "revoke", tokens::revoke)
         .about("Revoke a token, or all of an author's").body::<Revoke>().reply::<Revoked>();
     table.call("GET /v1/pins", "listPins", cluster::pins)
         .about("The documents that this laptop keeps").reply::<Pins>();

@@ -3,7 +3,7 @@
 use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Step, Unit, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, Job, Names, PeerId, Summary};
+use crate::{AuthorWork, DocId, Job, Names, PeerId, Summary};
 
 /// Something for the caller to do.
 pub enum Action {
@@ -113,12 +113,8 @@ pub enum Target {
         run: RunId,
         ids: Vec<String>,
     },
-    /// Every run that the author began from `since_ms` up to and including `until_ms`, but not the import.
-    Author {
-        author: String,
-        since_ms: u64,
-        until_ms: u64,
-    },
+    /// The author's runs, and their reverts of other people's.
+    Author(AuthorWork),
 }
 
 /// A client's edit. Without a run, it goes into the writer's automatic one.
@@ -207,6 +203,8 @@ pub struct Survey {
     pub authors: Names,
     /// The median of the answering peers' clocks, which a minority of wrong ones cannot move.
     pub clock_ms: u64,
+    /// The lowest reading among them. Each was taken after the survey began.
+    pub slowest_clock_ms: u64,
     /// The servers that did not answer, or whose failed disk leaves them no answer worth having.
     pub silent: Vec<PeerId>,
 }

@@ -14,12 +14,13 @@
 //! | A change's way in, and the saved rule | `apply`, `push`, `saving`, `runs` |
 //! | Finding and fetching what is missing | `entropy`, `pull`, `transfer`, `merge`, `catch_up`, `handoff` |
 //! | Documents in and out of memory | `catalog`, `residency`, `jobs` |
-//! | Clients' requests that wait | `requests`, `reverts`, `survey`, `status` |
+//! | Clients' requests that wait | `requests`, `reverts`, `authors`, `survey`, `status` |
 //! | What is left for the caller to do | `actions` |
 
 mod access;
 mod actions;
 mod apply;
+mod authors;
 mod catalog;
 mod catch_up;
 mod config;
@@ -53,6 +54,7 @@ mod twins;
 mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
+pub use authors::{AuthorWork, lifted_by, reverts_in_force};
 pub use config::{Config, Tuning};
 pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;

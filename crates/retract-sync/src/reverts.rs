@@ -118,26 +118,13 @@ impl Node {
                 require!(self.step_passages(doc, request, &selection));
                 selection
             }
-            Target::Author { author, since_ms, until_ms } => {
+            Target::Author(work) => {
                 if self.poll_replicas(doc, request).waiting {
                     return self.missing(request, || "this peer is still catching up with a replica".to_owned());
                 }
-                let document = &self.live[&doc].document;
-                let mut runs: Vec<RunId> = (document.runs())
-                    // The import has no time.
-                    .filter(|(_, begun)| {
-                        begun.author == *author && ((*since_ms).max(1)..=*until_ms).contains(&begun.time_ms)
-                    })
-                    .map(|(run, _)| run)
-                    .collect();
-                if runs.is_empty() {
-                    return Some(Err(Error::NothingSelected));
-                }
-                // The engine does this for several runs. Otherwise an undo would bring back what another revert took.
-                if matches!(runs[..], [run] if document.run(run).is_some_and(|run| run.reverted)) {
-                    runs.clear();
-                }
-                Selection::Runs(runs)
+                return Some(
+                    work.select(&self.live[&doc].document).map(Outcome::Selected).ok_or(Error::NothingSelected),
+                );
             }
         };
         Some(Ok(Outcome::Selected(selection)))
@@ -178,6 +165,9 @@ impl Node {
             let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
             return Some(self.write(self.now, doc, key_alone).map(Outcome::Written));
         };
+        if let Target::Author(work) = target {
+            return Some(self.take_back(self.now, doc, work, &signature, key).map(Outcome::Written));
+        }
         let revert = |document: &mut Document| document.revert(&selection, &signature, key);
         Some(self.write_revert(self.now, doc, revert).map(Outcome::Written))
     }

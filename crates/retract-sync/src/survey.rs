@@ -67,6 +67,7 @@ struct Inquiry {
     authors: Names,
     /// How far each peer's clock is ahead of this one's.
     leads_ms: BTreeMap<PeerId, i64>,
+    slowest_clock_ms: u64,
     found: Found,
 }
 
@@ -149,6 +150,7 @@ impl Node {
             frozen: BTreeSet::new(),
             authors: Names::new(),
             leads_ms: BTreeMap::new(),
+            slowest_clock_ms: u64::MAX,
             question: question.clone(),
             found,
         };
@@ -256,6 +258,7 @@ impl Node {
         inquiry.statuses.extend(report.status.map(|status| (report.from, status)));
         inquiry.frozen.extend(report.frozen.then_some(report.from));
         inquiry.leads_ms.insert(report.from, report.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed());
+        inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.unix_ms);
         for (name, issued_ms) in report.authors {
             let latest = inquiry.authors.entry(name).or_default();
             *latest = issued_ms.max(*latest);
@@ -295,6 +298,7 @@ impl Node {
             documents,
             authors: inquiry.authors,
             clock_ms: self.now.unix_ms.saturating_add_signed(leads_ms.get(leads_ms.len() / 2).copied().unwrap_or(0)),
+            slowest_clock_ms: inquiry.slowest_clock_ms,
             silent: inquiry.unheard.union(&inquiry.frozen).copied().collect(),
         };
         self.finish(ticket, Ok(Outcome::Surveyed(Box::new(survey))));

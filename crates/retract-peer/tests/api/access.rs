@@ -12,7 +12,7 @@ fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
     let run = agent.open_run(doc);
     let change = agent.replace(doc, Some(&run), "30", "60").ok()["change"].take();
     let revert = string(&agent.revert(doc, json!({"first": change, "last": change})).ok()["revert"]);
-    let sweep = string(&agent.post("/v1/sweeps", json!({"author": "nobody"})).ok()["sweep"]);
+    let sweep = string(&cluster.admin(0).post("/v1/sweeps", json!({"author": "nobody"})).ok()["sweep"]);
     let bodies = json!({
         "createDoc": {"title": "T"}, "renameDoc": {"title": "T"}, "shareDoc": {"authors": null},
         "edit": {"edits": [{"find": "England", "replace": "Wales"}]}, "undoOwn": {"first": change, "last": change},

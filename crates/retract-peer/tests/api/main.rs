@@ -6,6 +6,8 @@ mod documents;
 mod edits;
 mod live;
 mod reverts;
+mod reviewers;
+mod revoking;
 mod sharing;
 mod spec;
 mod support;

@@ -14,6 +14,8 @@ pub const CONTRACT: &str = "# Services Agreement\n\n\
     ## 2. Term\n\nThe term is one year. Either party may end it on 90 days\u{2019} notice.\n\n\
     ## 3. Law\n\nThe law of England governs.\n";
 
+pub const HOUR_MS: i64 = 3_600_000;
+
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
@@ -36,14 +38,20 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(size: usize) -> Self {
+        Self::with_clock_errors(&vec![0; size])
+    }
+
+    /// One peer for each entry, whose clock is so many milliseconds ahead.
+    pub fn with_clock_errors(errors_ms: &[i64]) -> Self {
+        let size = errors_ms.len();
         let folder = tempfile::tempdir().unwrap();
         let key_file = folder.path().join("key");
         let key = ClusterKey::create(&key_file).unwrap();
         let mut peers: Vec<Peer> = Vec::new();
-        for index in 0..size {
+        for (index, &clock_error_ms) in errors_ms.iter().enumerate() {
             let (name, credential) = (format!("m{index}"), Credential::load(&key_file).unwrap());
             let join = peers.first().map(|first| first.profile().address.clone()).into_iter().collect();
-            let config = Config { join, ..Config::local(folder.path().join(&name), credential, &name) };
+            let config = Config { join, clock_error_ms, ..Config::local(folder.path().join(&name), credential, &name) };
             let page = |_: &str, _| axum::Router::new().route("/", axum::routing::get(async || "a page"));
             peers.push(Peer::start(config, page).unwrap());
         }

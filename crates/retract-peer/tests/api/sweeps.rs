@@ -1,8 +1,8 @@
 //! One agent taken back in many documents.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::support::{CONTRACT, Cluster, column, eventually, list, string};
+use crate::support::{CONTRACT, Cluster, HOUR_MS, column, eventually, list, string};
 
 #[test]
 fn a_sweep_is_previewed_made_followed_and_undone_on_different_peers() {
@@ -70,4 +70,77 @@ fn a_retry_spares_work_begun_since_even_if_the_first_found_none() {
     assert_eq!(cluster.settled_text(&doc), CONTRACT.replace("30", "60"));
     cluster.person(2, "ada").post("/v1/sweeps", json!({"author": "ben", "key": "k"})).refused(409, "key_reused");
     assert_eq!(list(&cluster.admin(3).get("/v1/docs").ok()["docs"]).len(), 1, "the key's record is in no list");
+}
+
+#[test]
+fn a_sweep_takes_all_work_so_far_and_none_later_whatever_the_clocks() {
+    for (sweeper, later_peer) in [(0, 1), (1, 0), (2, 0), (2, 1)] {
+        let cluster = Cluster::with_clock_errors(&[-HOUR_MS, 0, HOUR_MS]);
+        let docs = [0, 1, 2].map(|peer| {
+            let doc = cluster.document(CONTRACT);
+            cluster.agent(peer).replace(&doc, None, "30", "60").ok();
+            cluster.settled_text(&doc);
+            doc
+        });
+        let later = cluster.document(CONTRACT);
+        let sweep = cluster.person(sweeper, "ada").post("/v1/sweeps", json!({"author": "drafter"})).ok();
+        assert_eq!(docs.map(|doc| cluster.settled_text(&doc)), [CONTRACT; 3]);
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        cluster.agent(later_peer).replace(&later, None, "30", "60").ok();
+        let resume = format!("/v1/sweeps/{}/resume", string(&sweep["sweep"]));
+        assert_eq!(list(&cluster.person(1, "ben").post(&resume, json!({})).ok()["docs"]).len(), 3);
+        assert!(cluster.settled_text(&later).contains("60 days"));
+    }
+}
+
+#[test]
+fn a_confirmation_does_no_more_than_was_previewed() {
+    let cluster = Cluster::with_clock_errors(&[0, 0, 0, 0, -HOUR_MS]);
+    let [one, two, three] = [(); 3].map(|()| cluster.document(CONTRACT));
+    let (ada, agent) = (cluster.person(0, "ada"), cluster.agent(4));
+    let rewrite = |doc: &str, find, replace| agent.replace(doc, Some(&agent.open_run(doc)), find, replace).ok();
+    rewrite(&one, "30", "60");
+    rewrite(&two, "30", "60");
+    let preview = ada.post("/v1/sweeps", json!({"author": "drafter", "dry_run": true})).ok();
+    rewrite(&two, "England", "Wales");
+    rewrite(&three, "England", "Wales");
+    ada.post("/v1/sweeps", json!({"author": "ben", "previewed": preview["preview"]})).refused(400, "bad_request");
+    ada.post("/v1/sweeps", json!({"author": "drafter", "previewed": "p1"})).refused(400, "bad_request");
+    let sweep = ada.post("/v1/sweeps", json!({"author": "drafter", "previewed": preview["preview"]})).ok();
+    assert_eq!(column(&sweep["docs"], "runs"), column(&preview["docs"], "runs"));
+    for peer in 0..5 {
+        let (ben, name) = (cluster.person(peer, "ben"), string(&sweep["sweep"]));
+        assert_eq!(ben.post(&format!("/v1/sweeps/{name}/resume"), json!({})).ok()["docs"], sweep["docs"]);
+        ben.post(&format!("{three}/sweeps/{name}"), json!({"action": "revert"})).ok();
+    }
+    let wales = CONTRACT.replace("England", "Wales");
+    assert_eq!([one, two, three].map(|doc| cluster.settled_text(&doc)), [CONTRACT, &wales, &wales]);
+    ada.post("/v1/sweeps", json!({"author": "Drafter"})).refused(400, "bad_request");
+}
+
+#[test]
+fn undoing_a_sweep_restores_a_toggled_document_or_says_why_not() {
+    let cluster = Cluster::start(3);
+    let [toggled, reverted_anew] = [(); 2].map(|()| cluster.document(CONTRACT));
+    let (agent, ada, ben) = (cluster.agent(0), cluster.person(0, "ada"), cluster.person(0, "ben"));
+    [&toggled, &reverted_anew].iter().for_each(|doc| drop(agent.replace(doc, None, "30", "60").ok()));
+    let sweep = ada.post("/v1/sweeps", json!({"author": "drafter"})).ok();
+    let entry = |sweep: &Value, doc: &str| {
+        list(&sweep["docs"]).iter().find(|entry| doc.ends_with(&string(&entry["doc"]))).unwrap().clone()
+    };
+    let undo =
+        |doc: &str, it: Value| ben.post(&format!("{doc}/reverts/{}/undo", string(&it["revert"])), json!({})).ok();
+    (0..4).fold(entry(&sweep, &toggled), |last, _| undo(&toggled, last));
+    undo(&reverted_anew, entry(&sweep, &reverted_anew));
+    let anew = ben.revert(&reverted_anew, json!({"author": "drafter"})).ok();
+
+    let undo_all = || ada.post(&format!("/v1/sweeps/{}/undo", string(&sweep["sweep"])), json!({}));
+    let undone = undo_all().status(202);
+    assert_eq!(entry(&undone, &toggled)["state"], "restored");
+    let why = string(&entry(&undone, &reverted_anew)["error"]["message"]);
+    assert!(why.contains("ben") && why.contains(&string(&anew["revert"])), "{why}");
+    assert_eq!(cluster.settled_text(&reverted_anew), CONTRACT);
+    undo(&reverted_anew, anew);
+    undo_all().ok();
+    assert!([toggled, reverted_anew].iter().all(|doc| cluster.settled_text(doc).contains("60 days")));
 }

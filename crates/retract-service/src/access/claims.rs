@@ -50,6 +50,9 @@ pub struct Claims {
     pub docs: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub read_only: bool,
+    /// Lets an agent do what otherwise only people may: undo anyone's revert, and take back another author.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reviewer: bool,
 }
 
 impl Claims {
@@ -63,6 +66,7 @@ impl Claims {
             expires_ms: issued_ms + DEFAULT_LIFE_MS,
             docs: None,
             read_only: false,
+            reviewer: false,
         }
     }
 
@@ -71,7 +75,7 @@ impl Claims {
         self.docs.as_ref().is_none_or(|docs| docs.iter().any(|listed| listed == doc))
     }
 
-    /// Reads a token's claims without checking its signature, to name it in a revocation.
+    /// Reads a token's claims without checking its signature, as a laptop does with its own.
     pub fn unverified(token: &str) -> Result<Self, Denied> {
         Self::from_signed_part(split(token)?.0)
     }
@@ -100,14 +104,28 @@ pub(super) fn split(token: &str) -> Result<(&str, Vec<u8>), Denied> {
 pub enum Revocation {
     /// The one with this [`Claims::id`].
     Id(String),
-    /// All of an author's that were issued up to a time, for when nobody knows their IDs.
+    /// All of an author's that were issued up to a time, for when nobody knows their IDs. The digest is of the name
+    /// in any case and spacing, and is as short for a long name.
+    Name { digest: String, until_ms: u64 },
+    /// The same by the exact name, as earlier releases stored it.
     Author { author: String, until_ms: u64 },
+}
+
+impl Revocation {
+    pub fn of_name(author: &str, until_ms: u64) -> Self {
+        Self::Name { digest: name_digest(author), until_ms }
+    }
+}
+
+pub(super) fn name_digest(author: &str) -> String {
+    blake3::hash(retract_sync::fold_name(author).as_bytes()).to_hex()[..32].to_owned()
 }
 
 impl fmt::Display for Revocation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Id(id) => write!(f, "id:{id}"),
+            Self::Name { digest, until_ms } => write!(f, "name:{until_ms}:{digest}"),
             Self::Author { author, until_ms } => write!(f, "author:{until_ms}:{author}"),
         }
     }
@@ -119,6 +137,10 @@ impl FromStr for Revocation {
     fn from_str(text: &str) -> Result<Self, Denied> {
         let parse = || match text.split_once(':')? {
             ("id", id) => Some(Self::Id(id.to_owned())),
+            ("name", rest) => {
+                let (until_ms, digest) = rest.split_once(':')?;
+                Some(Self::Name { digest: digest.to_owned(), until_ms: until_ms.parse().ok()? })
+            }
             ("author", rest) => {
                 let (until_ms, author) = rest.split_once(':')?;
                 Some(Self::Author { author: author.to_owned(), until_ms: until_ms.parse().ok()? })

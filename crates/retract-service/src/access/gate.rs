@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use ring::signature::{ED25519, UnparsedPublicKey};
 
-use super::claims::split;
+use super::claims::{name_digest, split};
 use super::{Claims, Revocation};
 
 /// Above the number of authors that one peer serves. A full cache is emptied, which costs each a new check.
@@ -34,6 +34,7 @@ struct State {
     /// By the hash of the token, so that neither memory nor the time of a look-up gives a token away.
     verified: HashMap<blake3::Hash, Arc<Claims>>,
     revoked_ids: HashSet<String>,
+    revoked_names: HashMap<String, u64>,
     revoked_authors: HashMap<String, u64>,
 }
 
@@ -64,7 +65,9 @@ impl Gate {
     /// Whether claims that were verified earlier still hold. Live connections ask this as they go.
     pub fn recheck(&self, claims: &Claims, now_ms: u64) -> Result<(), Denied> {
         let state = self.state();
-        let author_revoked = state.revoked_authors.get(&claims.author).is_some_and(|&until| claims.issued_ms <= until);
+        let by_name = (!state.revoked_names.is_empty()).then(|| state.revoked_names.get(&name_digest(&claims.author)));
+        let until_ms = by_name.flatten().max(state.revoked_authors.get(&claims.author));
+        let author_revoked = until_ms.is_some_and(|&until_ms| claims.issued_ms <= until_ms);
         if author_revoked || state.revoked_ids.contains(&claims.id) {
             Err(Denied::Revoked)
         } else if now_ms >= claims.expires_ms {
@@ -77,13 +80,12 @@ impl Gate {
     /// Takes effect on this peer alone. The roster is what spreads and stores a revocation.
     pub fn revoke(&self, revocation: Revocation) {
         let mut state = self.state();
-        match revocation {
-            Revocation::Id(id) => drop(state.revoked_ids.insert(id)),
-            Revocation::Author { author, until_ms } => {
-                let until = state.revoked_authors.entry(author).or_default();
-                *until = until_ms.max(*until);
-            }
-        }
+        let (known_ms, until_ms) = match revocation {
+            Revocation::Id(id) => return state.revoked_ids.extend([id]),
+            Revocation::Name { digest, until_ms } => (state.revoked_names.entry(digest).or_default(), until_ms),
+            Revocation::Author { author, until_ms } => (state.revoked_authors.entry(author).or_default(), until_ms),
+        };
+        *known_ms = until_ms.max(*known_ms);
     }
 
     /// Takes over the roster's revocations, in their printed form.
@@ -91,7 +93,8 @@ impl Gate {
         printed.filter_map(|text| text.parse().ok()).for_each(|revocation| self.revoke(revocation));
     }
 
-    fn check_signature(&self, token: &str) -> Result<Claims, Denied> {
+    /// The claims of a token of this cluster, also if it has expired or been revoked.
+    pub fn check_signature(&self, token: &str) -> Result<Claims, Denied> {
         let (signed, signature) = split(token)?;
         self.public_key.verify(signed.as_bytes(), &signature).map_err(|_| Denied::Foreign)?;
         Claims::from_signed_part(signed)

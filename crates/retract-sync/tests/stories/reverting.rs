@@ -90,7 +90,8 @@ fn an_authors_runs_are_gathered_from_the_replicas_first() {
     let doc = cluster.create("ada", "Pay.");
     cluster.cut("ada", "cyd");
     cluster.append_saved("ada", doc, " One.");
-    let of = |author: &str| revert(doc, Target::Author { author: author.into(), since_ms: 0, until_ms: u64::MAX });
+    let work = |author: &str| AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, only: None };
+    let of = |author| revert(doc, Target::Author(work(author)));
     cluster.written("cyd", of("lawyer"), 5_000).unwrap();
     assert_eq!(cluster.own_text("cyd", doc), "Pay.");
     assert_eq!(

@@ -55,7 +55,7 @@ impl Action for Start {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let Self { author, period: Period { since, until }, dry_run, reason } = self;
         let wait_ms = if dry_run { Some(api::limits::WAIT_MS) } else { WAIT.wait_ms };
-        let request = api::SweepRequest { author, since, until, dry_run, reason, key: None, wait_ms };
+        let request = api::SweepRequest { author, since, until, dry_run, reason, wait_ms, ..Default::default() };
         let started = context.client.start_sweep(request).await?;
         let Some(id) = started.sweep.clone() else {
             return context.print(&started, |sweep| report(sweep, "resume"));
@@ -149,6 +149,10 @@ fn report(sweep: &api::Sweep, again: &str) {
         let edits: u64 = docs.iter().map(|doc| u64::from(doc.edits)).sum();
         (!docs.is_empty()).then(|| format!("{} in {}", count(edits, "edit"), count(docs.len(), "document")))
     };
+    let lifts: usize = sweep.docs.iter().map(|doc| doc.lifts.len()).sum();
+    if lifts > 0 {
+        say!("\nThe sweep also covers {} that the author made of other people's work.", count(lifts, "revert"));
+    }
     let Some(id) = sweep.sweep.as_deref().map(line) else {
         return say!(
             "\nThis would take back {}. Nothing was changed.",

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use retract_client::api;
 use retract_peer::access::Kind;
 
 use crate::connect::{Connection, find_doc, short};
-use crate::terminal::{count, line, say};
+use crate::terminal::{count, line, say, time};
 
 #[derive(clap::Args)]
 pub struct Drain {
@@ -64,12 +64,19 @@ pub struct Revoke {
 
 impl Revoke {
     pub async fn run(self) -> Result<()> {
-        let request = api::Revoke { token: self.revoked.unwrap_or_default(), author: self.all_of };
+        let now_ms = self.all_of.is_some().then(retract_peer::now_ms);
+        let request = api::Revoke { token: self.revoked.unwrap_or_default(), author: self.all_of, now_ms };
         let revoked = self.connection.client(Kind::Admin)?.revoke(&request).await?;
-        match request.author {
-            Some(author) => say!("Revoked every token that was made for {} until now.", line(&author)),
-            None => say!("Revoked the token {}.", line(&revoked.token_id)),
-        }
+        let (Some(author), Some(until_ms)) = (request.author, revoked.until_ms) else {
+            say!("Revoked the token {}.", line(&revoked.token_id));
+            return Ok(());
+        };
+        ensure!(
+            !revoked.authors.is_empty(),
+            "no peer has seen anyone write or sign in as {author:?}, so check the name; \
+             if unused tokens were made for it, they are now revoked"
+        );
+        say!("Revoked every token that was made for {} until {}.", line(&revoked.authors.join(", ")), time(until_ms));
         Ok(())
     }
 }

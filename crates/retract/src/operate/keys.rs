@@ -80,6 +80,9 @@ pub struct Token {
     /// Limit the token to reading
     #[arg(long)]
     read_only: bool,
+    /// Let an agent undo people's reverts and sweep other authors, as a person can
+    #[arg(long, conflicts_with = "read_only")]
+    reviewer: bool,
 }
 
 impl Token {
@@ -92,7 +95,7 @@ impl Token {
         ensure!(self.docs.len() <= MAX_DOCS, "a token can name at most {MAX_DOCS} documents");
         ensure!(self.docs.is_empty() || kind != Kind::Admin, "an admin's token cannot be limited to documents");
         let docs = Some(self.docs).filter(|docs| !docs.is_empty());
-        let claims = Claims { docs, read_only: self.read_only, ..self.grant.claims(kind)? };
+        let claims = Claims { docs, read_only: self.read_only, reviewer: self.reviewer, ..self.grant.claims(kind)? };
         self.grant.print(&claims, &ClusterKey::load(&self.grant.key)?.sign(&claims));
         Ok(())
     }

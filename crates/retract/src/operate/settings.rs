@@ -111,6 +111,7 @@ impl Settings {
             ensure!(url.starts_with("https://") || url.starts_with("http://"), "--url starts with https:// or http://");
         }
         Ok(Config {
+            clock_error_ms: 0,
             dir: required(self.dir, "dir")?,
             credential: Credential::load(&required(self.key, "key")?)?,
             name: named("--name", self.name)?,

@@ -145,3 +145,13 @@ async fn the_servers_take_the_record_of_a_sweep_that_began_on_a_laptop() {
     .await;
     assert!(own.docs(&Default::default()).await.unwrap().docs.is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoking_a_name_that_nobody_bears_is_no_success() {
+    let cluster = Cluster::start(3).await;
+    let token = cluster.token("Rosa");
+    with_token(&cluster, 2, &token).me().await.unwrap();
+    assert!(fail(&mut cluster.command(0, "admin", &["revoke", "--author", "Rossa"]), 1).contains("check the name"));
+    assert!(succeed(&mut cluster.command(0, "admin", &["revoke", "--author", "rosa"])).contains("made for Rosa"));
+    refused_by(&cluster, 2, &token).await;
+}

@@ -1,0 +1,117 @@
+//! An agent answers to its reviewers, and taking it back leaves nothing of what it did.
+
+use retract_peer::access::{Claims, Kind, new_claims};
+use serde_json::{Value, json};
+
+use crate::support::{CONTRACT, Client, Cluster, Reply, column, eventually, string};
+
+fn rewrite(author: &Client, doc: &str, find: &str, replace: &str) -> String {
+    let run = author.open_run(doc);
+    author.replace(doc, Some(&run), find, replace).ok();
+    author.post(&format!("{doc}/runs/{run}/close"), json!({})).ok();
+    run
+}
+
+fn undo(client: &Client, doc: &str, reply: &Value) -> Reply {
+    client.post(&format!("{doc}/reverts/{}/undo", string(&reply["revert"])), json!({}))
+}
+
+#[test]
+fn an_agent_cannot_lift_a_persons_revert_by_any_way() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    let run = json!({"run": rewrite(&agent, &doc, "30", "60")});
+    let before = agent.revert(&doc, run.clone()).ok();
+    let hers = ada.revert(&doc, run.clone()).ok();
+    let after = agent.revert(&doc, run.clone()).ok();
+    for revert in [&before, &hers, &after] {
+        undo(&agent, &doc, revert).refused(403, "forbidden");
+    }
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+
+    // Once she has restored the run, the agent's own reverts are its to undo again.
+    undo(&ada, &doc, &after).ok();
+    let own = agent.revert(&doc, run).ok();
+    undo(&agent, &doc, &own).ok();
+
+    let sweep = ada.post("/v1/sweeps", json!({"author": "drafter"})).ok();
+    let name = string(&sweep["sweep"]);
+    agent.post(&format!("/v1/sweeps/{name}/undo"), json!({})).refused(403, "forbidden");
+    assert_eq!(agent.post(&format!("{doc}/sweeps/{name}"), json!({"action": "undo"})).body["state"], "failed");
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+
+    let trusted = cluster.claiming(0, &Claims { reviewer: true, ..new_claims("checker", Kind::Agent) });
+    undo(&trusted, &doc, &sweep["docs"][0]).ok();
+    let checked = trusted.post("/v1/sweeps", json!({"author": "drafter"})).ok();
+    undo(&agent, &doc, &checked["docs"][0]).refused(403, "forbidden");
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+}
+
+#[test]
+fn an_agent_takes_back_one_run_of_another_author_but_not_the_author() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    let run = rewrite(&ada, &doc, "England", "Wales");
+    let name = string(&ada.post("/v1/sweeps", json!({"author": "ada", "until": 1})).ok()["sweep"]);
+    agent.post("/v1/sweeps", json!({"author": "ada"})).refused(403, "forbidden");
+    agent.post(&format!("/v1/sweeps/{name}/resume"), json!({})).refused(403, "forbidden");
+    agent.post(&format!("{doc}/sweeps/{name}"), json!({"action": "revert"})).refused(403, "forbidden");
+    agent.revert(&doc, json!({"author": "ada"})).refused(403, "forbidden");
+    agent.post("/v1/sweeps", json!({"author": "ada", "dry_run": true})).ok();
+    assert!(cluster.settled_text(&doc).contains("Wales"));
+    agent.revert(&doc, json!({"run": run})).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+}
+
+#[test]
+fn taking_back_an_author_lifts_the_reverts_that_only_they_made() {
+    let cluster = Cluster::start(3);
+    let (agent, ada, ben) = (cluster.agent(0), cluster.person(0, "ada"), cluster.person(0, "ben"));
+    let [wrote_too, only_reverted, agreed] = [(); 3].map(|()| cluster.document(CONTRACT));
+    for doc in [&wrote_too, &only_reverted, &agreed] {
+        let runs = [rewrite(&ada, doc, "England", "Wales"), rewrite(&ada, doc, "one year", "two years")];
+        // An earlier revert that was undone holds nothing.
+        undo(&ben, doc, &ben.revert(doc, json!({"run": runs[0]})).ok()).ok();
+        runs.iter().for_each(|run| drop(agent.revert(doc, json!({"run": run})).ok()));
+        if doc == &agreed {
+            ben.revert(doc, json!({"run": runs[1]})).ok();
+        }
+    }
+    rewrite(&agent, &wrote_too, "30", "60");
+    agent.revert(&wrote_too, json!({"run": rewrite(&agent, &wrote_too, "90", "10")})).ok();
+    let texts = || [&wrote_too, &only_reverted, &agreed].map(|doc| cluster.settled_text(doc));
+    let (before, wales) = (texts(), CONTRACT.replace("England", "Wales"));
+    let hers = wales.replace("one year", "two years");
+
+    let preview = ada.revert(&wrote_too, json!({"author": "drafter", "dry_run": true})).ok();
+    assert_eq!(column(&preview["hunks"], "inserted"), json!(["30", "two years", "Wales"]));
+    let sweep = ada.post("/v1/sweeps", json!({"author": "drafter"})).ok();
+    assert_eq!(column(&sweep["docs"], "state"), json!(vec!["reverted"; 3]));
+    assert_eq!(texts(), [hers.clone(), hers.clone(), wales]);
+    let undone = ada.post(&format!("/v1/sweeps/{}/undo", string(&sweep["sweep"])), json!({})).ok();
+    assert_eq!((column(&undone["docs"], "state"), texts()), (json!(vec!["restored"; 3]), before));
+
+    let doc = cluster.document(CONTRACT);
+    let revert = agent.revert(&doc, json!({"run": rewrite(&ada, &doc, "England", "Wales")})).ok();
+    let taken = ada.revert(&doc, json!({"author": "drafter"})).ok();
+    assert_eq!((&taken["lifts"], &taken["changed"]), (&json!([revert["revert"]]), &json!(true)));
+    assert!(cluster.settled_text(&doc).contains("Wales"));
+}
+
+#[test]
+fn taking_back_an_author_names_the_replicas_that_could_not_be_asked() {
+    let mut cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let ada = cluster.person(0, "ada");
+    rewrite(&cluster.agent(0), &doc, "30", "60");
+    let lost = cluster.person(2, "ada").get("/v1/me").ok()["peer"].take();
+    assert_eq!(ada.revert(&doc, json!({"author": "drafter", "dry_run": true})).ok()["unreachable"], json!(null));
+    cluster.stop(2);
+    for request in [json!({"author": "drafter", "dry_run": true}), json!({"author": "drafter"}), json!({"author": "x"})]
+    {
+        let reply = eventually("it answers", || Some(ada.revert(&doc, request.clone())).filter(|it| it.code == 200));
+        assert_eq!(reply.body["unreachable"], json!([lost]));
+    }
+}

@@ -1,0 +1,74 @@
+//! A revocation stops what it names, whatever the spelling and the clocks.
+
+use retract_peer::access::{Claims, ClusterKey, Kind, new_claims};
+use retract_peer::now_ms;
+use serde_json::json;
+
+use crate::support::{CONTRACT, Client, Cluster, HOUR_MS, eventually, list, string};
+
+fn assert_refused_everywhere(cluster: &Cluster, client: &Client) {
+    let refuses = |peer| cluster.bearing(peer, &client.token).get("/v1/me").code == 401;
+    eventually("every peer refuses", || (0..3).all(refuses).then_some(()));
+}
+
+#[test]
+fn an_author_is_revoked_in_any_spelling_and_at_any_length() {
+    let cluster = Cluster::start(3);
+    let (admin, long) = (cluster.admin(0), "律".repeat(100));
+    for (name, typed) in [("Ada Byron", " ada  BYRON"), ("Zoë Strauß", "ZOE\u{308} STRAUSS"), (&long, &long)] {
+        let bearer = cluster.person(2, name);
+        bearer.get("/v1/me").ok();
+        assert_eq!(admin.post("/v1/tokens/revoke", json!({"author": typed})).ok()["authors"], json!([name]));
+        assert_refused_everywhere(&cluster, &bearer);
+    }
+    cluster.person(1, "Ada").get("/v1/me").ok();
+    assert_eq!(admin.post("/v1/tokens/revoke", json!({"author": "Adda"})).ok()["authors"], json!([]));
+    admin.post("/v1/tokens/revoke", json!({"author": " "})).refused(400, "bad_request");
+    let foreign = ClusterKey::generate().sign(&new_claims("Ada", Kind::Person));
+    admin.post("/v1/tokens/revoke", json!({"token": foreign})).refused(400, "bad_request");
+}
+
+#[test]
+fn a_peer_with_a_wrong_clock_revokes_all_tokens_so_far_and_no_later_one() {
+    let cluster = Cluster::with_clock_errors(&[-HOUR_MS, 0, HOUR_MS]);
+    let old_admin = Claims { issued_ms: 1, ..new_claims("operator", Kind::Admin) };
+    for (peer, author) in [(0, "ada"), (2, "ben")] {
+        let unused = cluster.person(1, author);
+        cluster.claiming(peer, &old_admin).post("/v1/tokens/revoke", json!({"author": author})).ok();
+        assert_refused_everywhere(&cluster, &unused);
+        cluster
+            .claiming(peer, &Claims { issued_ms: now_ms() + 60_000, ..new_claims(author, Kind::Person) })
+            .get("/v1/me")
+            .ok();
+    }
+}
+
+#[test]
+fn tokens_from_a_clock_that_is_ahead_of_every_peer_are_revoked() {
+    let cluster = Cluster::with_clock_errors(&[-HOUR_MS; 3]);
+    let admin = cluster.claiming(0, &Claims { issued_ms: 1, ..new_claims("operator", Kind::Admin) });
+    let (used, unused) = (cluster.person(2, "ada"), cluster.person(2, "ben"));
+    used.get("/v1/me").ok();
+    admin.post("/v1/tokens/revoke", json!({"author": "ada"})).ok();
+    admin.post("/v1/tokens/revoke", json!({"author": "ben", "now_ms": now_ms()})).ok();
+    [used, unused].iter().for_each(|bearer| assert_refused_everywhere(&cluster, bearer));
+}
+
+#[test]
+fn a_sweep_stops_when_its_token_is_revoked() {
+    let mut cluster = Cluster::start(3);
+    let (agent, ada, admin) = (cluster.agent(0), cluster.person(0, "ada"), cluster.admin(0));
+    let docs: Vec<String> = (0..60).map(|_| cluster.document(CONTRACT)).collect();
+    docs.iter().for_each(|doc| drop(agent.replace(doc, None, "30", "60").ok()));
+    // Alone, the peer holds its first 48 documents for seconds, waiting to save them.
+    [1, 2].into_iter().for_each(|peer| cluster.stop(peer));
+    let sweep = string(&ada.post("/v1/sweeps", json!({"author": "drafter", "wait_ms": 0})).body["sweep"]);
+    let reverted = || docs.iter().filter(|doc| admin.get(doc).ok()["text"] == CONTRACT).count();
+    eventually("the sweep is under way", || (reverted() > 0).then_some(()));
+    admin.post("/v1/tokens/revoke", json!({"token": ada.token})).ok();
+    let at_revocation = reverted();
+    assert!(at_revocation < docs.len());
+    // The report waits to save the same documents, so it comes after the sweep's own waits have ended.
+    assert_eq!(list(&admin.get(&format!("/v1/sweeps/{sweep}")).ok()["docs"]).len(), docs.len());
+    assert_eq!(reverted(), at_revocation);
+}

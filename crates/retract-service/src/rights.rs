@@ -1,0 +1,42 @@
+//! What a token may take back and undo. An agent answers to its reviewers, unless its token makes it one.
+
+use retract_api::Code;
+use retract_sync::reverts_in_force;
+use retract_text::{AuthorKind, Document, RevertInfo, RunId};
+
+use crate::Api;
+use crate::access::Kind;
+use crate::extract::Caller;
+use crate::failure::{Failure, Result};
+
+fn is_reviewer(caller: &Caller) -> bool {
+    caller.0.kind != Kind::Agent || caller.0.reviewer
+}
+
+/// For work that goes on long after its token was checked.
+pub(super) fn require_good_token(api: &Api, caller: &Caller) -> Result<()> {
+    Ok(api.core.gate().recheck(&caller.0, api.core.now().unix_ms)?)
+}
+
+/// For taking back all of an author's work, in one document or in all.
+pub fn require_taking_back(caller: &Caller, author: &str) -> Result<()> {
+    caller.require_writer()?;
+    if is_reviewer(caller) || author == caller.author() {
+        return Ok(());
+    }
+    Err(Failure::new(Code::Forbidden, "an agent may take back single runs, but not another author; ask a person"))
+}
+
+/// Reverts of the same edits share one level, so an agent that undid its own would lift its reviewer's too.
+pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> Result<()> {
+    let Some(undone) = document.revert_info(revert).filter(|_| !is_reviewer(caller)) else { return Ok(()) };
+    let is_own = |run: &RunId| document.signature(*run).is_some_and(|begun| begun.author == caller.author());
+    let outranks = |other: &RevertInfo| {
+        other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))
+    };
+    let alongside = undone.runs.iter().flat_map(|&run| reverts_in_force(document, run));
+    let Some(other) = std::iter::once(undone.clone()).chain(alongside).find(outranks) else { return Ok(()) };
+    let message =
+        format!("an agent may not undo what {} decided about these edits; ask a person", other.signature.author);
+    Err(Failure::new(Code::Forbidden, message))
+}

@@ -1,0 +1,206 @@
+//! Takes back one author's work across the cluster, with one revert in each document.
+//!
+//! No peer keeps a sweep's progress. Its name says what it selects, and each document's revert carries a key made from
+//! that name. So any peer can report on it, resume it or undo it, whatever became of the one that began it.
+
+mod document;
+mod plan;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
+use http::{HeaderMap, Request, header};
+use http_body_util::BodyExt;
+use retract_api::{
+    Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, Wait, limits,
+};
+use retract_sync::{DocId, Filter, Summary};
+
+pub use self::document::step;
+use self::document::{failed, pending};
+use self::plan::{Bound, Plan, Scope};
+use crate::docs::{ALL_DOCUMENTS, Found, find};
+use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
+use crate::failure::{Failure, Result};
+use crate::handle::{Handle, saved};
+use crate::pace::Held;
+use crate::{Api, relay, rights, sharing};
+
+/// Documents in hand at once. More finishes sooner, and bunches the work that typists on the replicas wait behind.
+const AT_ONCE: usize = 48;
+
+/// What a sweep counts against its caller's memory while it runs, which allows some thirty at once.
+const SWEEP_BYTES: usize = 8 << 20;
+
+pub(super) async fn start(
+    api: Api,
+    caller: Caller,
+    headers: HeaderMap,
+    Body(request): Body<SweepRequest>,
+) -> Result<Reply<Sweep>> {
+    check_name("author", &request.author)?;
+    check_name("reason", &request.reason)?;
+    let (since_ms, until_ms) = parse_period(request.since.as_ref(), request.until.as_ref())?;
+    let SweepRequest { author, reason, key, dry_run, previewed, .. } = request;
+    let previewed = previewed.map(|preview| Scope::previewed(&author, &preview)).transpose()?;
+    let nonce = key
+        .as_ref()
+        .map_or_else(|| api.core.random(), |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
+    let key = caller.key(key.as_deref(), &("sweep", &author, since_ms, until_ms))?;
+    let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason };
+    let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
+    let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
+    let found = sweeper.find().await?;
+    let Sweeper { api, caller, plan, .. } = &mut sweeper;
+    if found.docs.is_empty() {
+        // Otherwise a name in the wrong case would give a complete sweep of nothing.
+        sharing::check_names(api, caller, std::slice::from_ref(&plan.author)).await?;
+    }
+    if dry_run {
+        let author = plan.author.clone();
+        let Reply(status, sweep) = sweeper.run(found, previewed.unwrap_or(Scope::until(u64::MAX)), None).await?;
+        return Ok(Reply(status, Sweep { sweep: None, preview: Some(Scope::preview(&author, &sweep.docs)), ..sweep }));
+    }
+    let (scope, wait) = (previewed.unwrap_or_else(|| Scope::so_far(&plan.author, &found)), wait_ms(request.wait_ms));
+    let (scope, record) = plan.settle(api, caller, scope, key, wait).await?;
+    let record_saved = record.map(|change| saved(api, plan.record(), change, wait));
+    let reply = sweeper.run(found, scope, request.wait_ms).await?;
+    OptionFuture::from(record_saved).await.transpose()?;
+    Ok(reply)
+}
+
+pub(super) async fn read(api: Api, caller: Caller, headers: HeaderMap, name: Name) -> Result<Reply<Sweep>> {
+    Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Look)?.run_again(None).await
+}
+
+pub(super) async fn resume(
+    api: Api,
+    caller: Caller,
+    headers: HeaderMap,
+    name: Name,
+    Body(request): Body<Wait>,
+) -> Result<Reply<Sweep>> {
+    Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Revert)?.run_again(request.wait_ms).await
+}
+
+pub(super) async fn undo(
+    api: Api,
+    caller: Caller,
+    headers: HeaderMap,
+    name: Name,
+    Body(request): Body<Wait>,
+) -> Result<Reply<Sweep>> {
+    let sweeper = Sweeper::new(api, caller, headers, Plan::parse(&name.0)?, SweepAction::Undo)?;
+    let reply = sweeper.run_again(request.wait_ms).await?;
+    let refusal = |doc: &SweptDoc| doc.error.clone().filter(|error| error.code == Code::Forbidden);
+    match reply.1.docs.iter().map(refusal).collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) {
+        Some(everywhere) => Err(Failure(Box::new(everywhere))),
+        None => Ok(reply),
+    }
+}
+
+/// One pass over the documents, on the peer that took the request.
+struct Sweeper {
+    api: Api,
+    caller: Caller,
+    /// The caller's token goes with each step, so a sweep can do nothing that they could not.
+    headers: HeaderMap,
+    plan: Plan,
+    action: SweepAction,
+    _held: Held,
+}
+
+impl Sweeper {
+    fn new(api: Api, caller: Caller, headers: HeaderMap, plan: Plan, action: SweepAction) -> Result<Self> {
+        if action != SweepAction::Look {
+            rights::require_taking_back(&caller, &plan.author)?;
+        }
+        let mut held = api.pace.account(&caller).hold()?;
+        held.grow(SWEEP_BYTES)?;
+        Ok(Self { api, caller, headers, plan, action, _held: held })
+    }
+
+    async fn find(&self) -> Result<Found> {
+        let author = Some((self.plan.author.clone(), self.plan.since_ms));
+        find(&self.api, &self.caller, Filter { author, limit: ALL_DOCUMENTS, ..Filter::default() }).await
+    }
+
+    async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
+        let scope = match self.plan.scope(&self.api).await {
+            // An undo finds the sweep's reverts by their key, so it must not depend on a record that may be lost.
+            Err(_) if self.action == SweepAction::Undo => Scope::until(0),
+            scope => scope?,
+        };
+        let found = self.find().await?;
+        self.run(found, scope, wait).await
+    }
+
+    async fn run(self, found: Found, scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
+        let Found { docs: mut found, unreachable, .. } = found;
+        found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
+        let in_scope =
+            |(doc, summary): (DocId, Summary)| Some(((doc, scope.bound(doc)?), Some(pending(doc, summary.title))));
+        let (steps, progress): (Vec<_>, Vec<_>) = found.into_iter().filter_map(in_scope).unzip();
+        let progress = Arc::new(Mutex::new(progress));
+        let (name, action) = (self.plan.name(), self.action);
+        // A task of its own goes on after the wait runs out or the client hangs up.
+        let (core, account) = (self.api.core.clone(), self.api.pace.account(&self.caller));
+        let visits = self.visit_all(steps, progress.clone());
+        let work = core.spawn(async move { account.meter(0, visits).await });
+        let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
+        let finished = core.within(Duration::from_millis(patience), work).await.is_some();
+        let docs: Vec<SweptDoc> =
+            progress.lock().expect("no holder of the lock panics").iter().flatten().cloned().collect();
+        let is_done = |doc: &SweptDoc| match doc.state {
+            SweptState::Pending => action == SweepAction::Undo,
+            SweptState::Reverted | SweptState::Restored => doc.saved,
+            SweptState::Failed => false,
+        };
+        let complete = finished && unreachable.is_empty() && docs.iter().all(is_done);
+        Reply::written(
+            complete || action == SweepAction::Look,
+            Sweep { sweep: Some(name), preview: None, complete, docs, unreachable },
+        )
+    }
+
+    async fn visit_all(self, steps: Vec<(DocId, Bound)>, progress: Arc<Mutex<Vec<Option<SweptDoc>>>>) {
+        let (sweeper, progress) = (&self, &progress);
+        let visit = |(index, (doc, bound)): (usize, (DocId, Bound))| async move {
+            let result = sweeper.visit(doc, bound).await;
+            let entry = &mut progress.lock().expect("no holder of the lock panics")[index];
+            *entry = match result {
+                Ok(swept) => Some(swept).filter(|swept| !swept.runs.is_empty() || !swept.lifts.is_empty()),
+                // It was found through an old copy, from before it was restricted.
+                Err(failure) if failure.code() == Code::Forbidden => None,
+                Err(failure) => entry.take().map(|doc| failed(doc, failure)),
+            };
+        };
+        futures_util::stream::iter(steps.into_iter().enumerate()).for_each_concurrent(AT_ONCE, visit).await;
+    }
+
+    async fn visit(&self, doc: DocId, bound: Bound) -> Result<SweptDoc> {
+        rights::require_good_token(&self.api, &self.caller)?;
+        let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}", self.plan.name()));
+        let request = request.header(header::AUTHORIZATION, &self.headers[header::AUTHORIZATION]).body(());
+        let (parts, ()) = request.expect("names are URL-safe").into_parts();
+        let (until_ms, only) = match bound.clone() {
+            Bound::Until(time_ms) => (Some(time_ms), None),
+            Bound::Only(ids) => (None, Some(ids)),
+        };
+        let body = to_json(&SweepStep { action: self.action, until_ms, only, wait_ms: None }).into();
+        let Some(response) = relay::pass_on(&self.api, &parts, &body).await? else {
+            let handle = Handle::open(self.api.clone(), self.caller.clone(), doc, &Read::default()).await?;
+            return document::visit(&handle, &self.plan, &bound, self.action, wait_ms(None)).await;
+        };
+        let succeeded = response.status().is_success();
+        let broken = || Failure::new(Code::Unavailable, "the replica's answer broke off");
+        let bytes = response.into_body().collect().await.map_err(|_| broken())?.to_bytes();
+        if succeeded {
+            return serde_json::from_slice(&bytes).map_err(|_| broken());
+        }
+        Err(serde_json::from_slice(&bytes)
+            .map_or_else(|_| broken(), |reply: ErrorReply| Failure(Box::new(reply.error))))
+    }
+}

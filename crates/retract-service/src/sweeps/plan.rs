@@ -1,0 +1,182 @@
+//! What a sweep selects. That is settled when it starts, so that a retry or a resumption spares later work.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use retract_api::{Code, SweptDoc};
+use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, Need, NewDocument, attribute};
+use retract_text::{ChangeId, Document, Key};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Api;
+use crate::docs::Found;
+use crate::extract::{Caller, check_name, parse_doc, parse_run, to_json, wait_ms};
+use crate::failure::{Failure, Result};
+
+/// Each starts a kind of packed text, and carries its format's version.
+const NAME: &str = "s1";
+const SCOPE: &str = "r1";
+const PREVIEW: &str = "p1";
+
+/// The attribute of a sweep's record that holds its scope.
+const RECORDED_SCOPE: &str = "scope";
+
+fn pack(prefix: &str, value: &impl Serialize) -> String {
+    format!("{prefix}{}", URL_SAFE_NO_PAD.encode(postcard::to_stdvec(value).expect("it is plain data")))
+}
+
+fn unpack<T: DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
+    postcard::from_bytes(&URL_SAFE_NO_PAD.decode(text.strip_prefix(prefix)?).ok()?).ok()
+}
+
+/// Which of the author's work in one document existed when the sweep began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Bound {
+    Until(u64),
+    /// The runs and reverts that a preview listed.
+    Only(Vec<String>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scope {
+    docs: BTreeMap<DocId, Bound>,
+    /// The bound in every other document. `None` leaves them alone.
+    elsewhere_ms: Option<u64>,
+}
+
+impl Scope {
+    pub fn until(time_ms: u64) -> Self {
+        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms) }
+    }
+
+    /// All that the author has done so far, whatever the clocks say. Nothing begun from now on is stamped before the
+    /// slowest of them, and work that a faster one has stamped later than that shows in its document's summary.
+    pub fn so_far(author: &str, found: &Found) -> Self {
+        // Where peers are silent, so are their summaries, and leaving work behind would be the worse mistake.
+        let floor_ms = if found.unreachable.is_empty() { found.slowest_clock_ms } else { found.clock_ms };
+        let later = found.docs.iter().filter_map(|(doc, summary)| {
+            let (_, last_ms) = summary.authors.iter().find(|(name, _)| name == author)?;
+            (*last_ms > floor_ms).then_some((*doc, Bound::Until(*last_ms)))
+        });
+        Self { docs: later.collect(), elsewhere_ms: Some(floor_ms) }
+    }
+
+    /// What a dry run hands out, for [`Scope::previewed`].
+    pub fn preview(author: &str, docs: &[SweptDoc]) -> String {
+        let listed = |it: &SweptDoc| Some((parse_doc(&it.doc).ok()?, Bound::Only([&it.runs[..], &it.lifts].concat())));
+        pack(PREVIEW, &(author, Self { docs: docs.iter().filter_map(listed).collect(), elsewhere_ms: None }))
+    }
+
+    pub fn previewed(author: &str, preview: &str) -> Result<Self> {
+        let unpacked = unpack::<(String, Self)>(PREVIEW, preview).filter(|(previewed, _)| previewed == author);
+        let wrong = || Failure::bad("`previewed` must be the `preview` of a dry run for the same author");
+        unpacked.map(|(_, scope)| scope).ok_or_else(wrong)
+    }
+
+    pub fn bound(&self, doc: DocId) -> Option<Bound> {
+        self.docs.get(&doc).cloned().or(self.elsewhere_ms.map(Bound::Until))
+    }
+
+    /// The one time that says it all, if there is one.
+    fn as_time(&self) -> Option<u64> {
+        self.elsewhere_ms.filter(|_| self.docs.is_empty())
+    }
+}
+
+/// A sweep's name is this, packed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    /// The same for a retry with the same key.
+    pub nonce: [u8; 16],
+    pub author: String,
+    pub since_ms: u64,
+    pub until_ms: u64,
+    /// The scope, as a time. Zero where it takes more to say, and is in the sweep's record.
+    pub began_ms: u64,
+    pub reason: String,
+}
+
+impl Plan {
+    pub fn name(&self) -> String {
+        pack(NAME, self)
+    }
+
+    pub fn parse(name: &str) -> Result<Self> {
+        let plan: Self = unpack(NAME, name).ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
+        check_name("author", &plan.author)?;
+        check_name("reason", &plan.reason).map(|()| plan)
+    }
+
+    /// Of its revert in each document. Under no author's name, so that any reviewer's resumption finds the work done.
+    pub fn key(&self) -> Key {
+        let name = format!("sweep revert {}", URL_SAFE_NO_PAD.encode(self.nonce));
+        Key::new("", &name, &to_json(&(&self.author, self.since_ms, self.until_ms)))
+    }
+
+    /// Hashed again, since a caller's own key for a new document could be the one that the nonce was made from.
+    pub fn record(&self) -> DocId {
+        DocId::for_key("", &URL_SAFE_NO_PAD.encode(self.nonce))
+    }
+
+    pub fn work(&self, bound: &Bound) -> Result<AuthorWork> {
+        let (until_ms, only) = match bound {
+            Bound::Until(time_ms) => (self.until_ms.min(*time_ms), None),
+            Bound::Only(ids) => {
+                (self.until_ms, Some(ids.iter().map(|id| parse_run(id)).collect::<Result<BTreeSet<_>>>()?))
+            }
+        };
+        Ok(AuthorWork { author: self.author.clone(), since_ms: self.since_ms, until_ms, only })
+    }
+
+    /// Settles the scope, which for a retry is that of the first try. Also gives the record's last change, if the key
+    /// or the scope needs a record. That is an empty document that nobody can open, and so is kept like any other.
+    pub(super) async fn settle(
+        &mut self,
+        api: &Api,
+        caller: &Caller,
+        scope: Scope,
+        key: Option<Key>,
+        wait: u64,
+    ) -> Result<(Scope, Option<ChangeId>)> {
+        if let (Some(time_ms), None) = (scope.as_time(), key) {
+            self.began_ms = time_ms;
+            return Ok((scope, None));
+        }
+        // Servers take a document from a laptop only if its owner is listed.
+        let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::RECORD.to_owned(), caller.author().to_owned()]);
+        let content = NewDocument { title: String::new(), text: String::new(), replicas, access };
+        let doc = self.record();
+        api.core.request(Need::Create { doc, content, writer: caller.writer(), key }, wait).await?;
+        // The scope is a change of its own, since two tries must build the same first change.
+        let (stored, once) = (pack(SCOPE, &scope), Some(Key::new("", RECORDED_SCOPE, &[])));
+        let (change, scope) = api.core.with(|node, now| {
+            let signature = node.sign(now, &caller.writer(), "");
+            let write = |record: &mut Document| record.set_attributes(&[(RECORDED_SCOPE, &stored)], &signature, once);
+            Ok::<_, Failure>((node.write(now, doc, write)?, node.read(now, doc, |record| recorded(record))??))
+        })?;
+        self.began_ms = scope.as_time().unwrap_or(0);
+        Ok((scope, Some(change)))
+    }
+
+    pub(super) async fn scope(&self, api: &Api) -> Result<Scope> {
+        if self.began_ms > 0 {
+            return Ok(Scope::until(self.began_ms));
+        }
+        let doc = self.record();
+        match api.core.request(Need::Open { doc, stale: false }, wait_ms(None)).await {
+            Err(retract_sync::Error::NoSuchDocument) => Err(unrecorded()),
+            Err(error) => Err(error.into()),
+            Ok(_) => api.core.with(|node, now| node.read(now, doc, |record| recorded(record)))?,
+        }
+    }
+}
+
+fn recorded(record: &Document) -> Result<Scope> {
+    record.attribute(RECORDED_SCOPE).and_then(|stored| unpack(SCOPE, stored)).ok_or_else(unrecorded)
+}
+
+fn unrecorded() -> Failure {
+    Failure::new(Code::NotFound, "this peer finds no record of what that sweep selects; ask a server, or start another")
+}

@@ -1,0 +1,170 @@
+//! Taking back an author: their runs are reverted, and their reverts of other people's work are lifted.
+//!
+//! Each lift is an ordinary undo. The changes are written in one step, and the last of them stands for all: the others
+//! bear its signature with the next nonce, and undoing it undoes them too. Saving it saves them, as its ancestors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_text::{ChangeId, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version};
+
+use crate::{DocId, Error, Node, Time};
+
+/// What one author began from `since_ms` up to and including `until_ms`, but not the import.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AuthorWork {
+    pub author: String,
+    pub since_ms: u64,
+    pub until_ms: u64,
+    /// Only these runs and reverts, as a preview listed them.
+    pub only: Option<BTreeSet<RunId>>,
+}
+
+impl AuthorWork {
+    fn holds(&self, run: RunId, begun: &Signature) -> bool {
+        // The import has no time.
+        let in_time = (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms);
+        begun.author == self.author && in_time && self.only.as_ref().is_none_or(|only| only.contains(&run))
+    }
+
+    /// With those that are already taken back.
+    pub fn runs(&self, document: &Document) -> Vec<RunId> {
+        document.runs().filter(|(run, begun)| self.holds(*run, begun)).map(|(run, _)| run).collect()
+    }
+
+    /// Their reverts that alone hold someone else's work. Reverts of the same edits share one level, so lifting one
+    /// that another reviewer also made would overrule that reviewer.
+    pub fn lifts(&self, document: &Document) -> Vec<RunId> {
+        let is_theirs = |run: RunId| document.signature(run).is_some_and(|begun| begun.author == self.author);
+        let made =
+            document.reverts().filter(|&revert| document.signature(revert).is_some_and(|it| self.holds(revert, it)));
+        let mut holders: BTreeMap<RunId, Vec<RevertInfo>> = BTreeMap::new();
+        let mut holds_alone = |info: &RevertInfo| {
+            let mut holds_any = false;
+            for &run in &info.runs {
+                let in_force = holders.entry(run).or_insert_with(|| reverts_in_force(document, run));
+                if is_theirs(run) || in_force.iter().any(|other| other.whole == info.whole && !is_theirs(other.revert))
+                {
+                    return false;
+                }
+                holds_any |= in_force.iter().any(|other| other.revert == info.revert);
+            }
+            holds_any
+        };
+        made.filter_map(|revert| document.revert_info(revert))
+            .filter(|it| holds_alone(it))
+            .map(|it| it.revert)
+            .collect()
+    }
+
+    /// The runs to revert. The engine leaves out those already taken back only from a selection of several.
+    fn selection(&self, document: &Document) -> Vec<RunId> {
+        let mut runs = self.runs(document);
+        runs.retain(|&run| !matches!(document.check_open(run), Err(retract_text::Error::RunReverted(_))));
+        runs
+    }
+
+    /// What a revert would name, or `None` if the author did nothing in that time.
+    pub(crate) fn select(&self, document: &Document) -> Option<Selection> {
+        let any = !self.runs(document).is_empty() || !self.lifts(document).is_empty();
+        any.then(|| Selection::Runs(self.selection(document)))
+    }
+
+    /// What taking the author back would do now. With reverts to lift, it is tried on a copy.
+    pub fn preview(&self, document: &mut Document) -> Result<Preview, retract_text::Error> {
+        let (selection, lifts) = (Selection::Runs(self.selection(document)), self.lifts(document));
+        let Some(signature) = lifts.first().and_then(|&lift| document.signature(lift)) else {
+            return document.preview(&selection);
+        };
+        let mut copy = document.clone();
+        for lift in lifts {
+            copy.undo(lift, signature, None)?;
+        }
+        let preview = copy.preview(&selection)?;
+        copy.revert(&selection, signature, None)?;
+        Ok(Preview { hunks: copy.hunks_since(&document.version())?, ..preview })
+    }
+}
+
+/// The reverts that hold some or all of a run now. One that was undone does not, even if a later one has taken the
+/// same edits back again.
+pub fn reverts_in_force(document: &Document, run: RunId) -> Vec<RevertInfo> {
+    let all = document.reverts_of(run).into_iter().filter_map(|revert| document.revert_info(revert));
+    let (mut standing, lifted): (Vec<_>, Vec<_>) = all.partition(|info| info.reverted && info.undone_by.is_none());
+    let undone: BTreeSet<RunId> = lifted.iter().filter_map(|info| info.undoes).collect();
+    standing.retain(|info| !undone.contains(&info.revert));
+    // An undo also lifts the other reverts of the whole run that it had seen.
+    let whole_undos = lifted.iter().filter(|info| info.whole && info.undoes.is_some() && info.undone_by.is_some());
+    let seen: Version = whole_undos.map(|info| info.change.head()).collect();
+    let was_seen =
+        |info: &RevertInfo| !seen.heads().is_empty() && document.includes(&seen, &info.change.into()) == Ok(true);
+    standing.retain(|info| !(info.whole && was_seen(info)));
+    standing
+}
+
+fn for_companions(signature: &Signature) -> Signature {
+    Signature { nonce: signature.nonce.wrapping_add(1), ..signature.clone() }
+}
+
+/// The undos that were written with a revert or an undo, and that it stands for.
+fn companions(document: &Document, revert: RunId) -> Vec<RunId> {
+    let Some(signature) = document.signature(revert).map(for_companions) else { return Vec::new() };
+    document.reverts().filter(|&other| document.signature(other) == Some(&signature)).collect()
+}
+
+/// The reverts that were lifted when an author was taken back by this change.
+pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
+    companions(document, revert).into_iter().chain([revert]).filter_map(|it| document.revert_info(it)?.undoes).collect()
+}
+
+impl Node {
+    /// Takes back what this peer holds of an author's work. [`crate::Need::Revert`] catches up first.
+    pub fn take_back(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        work: &AuthorWork,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<ChangeId, Error> {
+        let (runs, mut lifts) = self.read(now, doc, |document| (work.selection(document), work.lifts(document)))?;
+        if let Some(last) = lifts.pop_if(|_| runs.is_empty()) {
+            self.write_companions(now, doc, lifts, signature, key)?;
+            return self.write_revert(now, doc, |document| document.undo(last, signature, key));
+        }
+        self.write_companions(now, doc, lifts, signature, key)?;
+        self.write_revert(now, doc, |document| document.revert(&Selection::Runs(runs), signature, key))
+    }
+
+    /// Undoes a revert or an undo, with those that it stands for.
+    pub fn undo(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        revert: RunId,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<ChangeId, Error> {
+        let others = self.read(now, doc, |document| companions(document, revert))?;
+        self.write_companions(now, doc, others, signature, key)?;
+        self.write_revert(now, doc, |document| document.undo(revert, signature, key))
+    }
+
+    /// Writes none for a retry, which the last change's key will answer.
+    fn write_companions(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        reverts: Vec<RunId>,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<(), Error> {
+        let document = self.document(doc)?;
+        if key.map(|key| document.written_with(key)).transpose()?.flatten().is_none() {
+            let signature = for_companions(signature);
+            for revert in reverts {
+                self.write(now, doc, |document| document.undo(revert, &signature, None))?;
+            }
+        }
+        Ok(())
+    }
+}
