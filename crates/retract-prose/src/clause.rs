@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use unicode_segmentation::UnicodeSegmentation;
 
 use crate::fold::Folded;
-use crate::outline::{Line, after_separator, is_caption, lines};
+use crate::outline::{Line, Marker, after_separator, is_caption, lines};
 use crate::span::Ruler;
 use crate::{Clause, Excerpt, Splice, outline, rewrite};
 
@@ -99,6 +99,17 @@ fn begins_with_heading(own: &Line, first: &Line, same_title: bool) -> bool {
     !marker.extends(own_marker) && (headed || same_title || alike)
 }
 
+/// The rest of a new text that has the clause's number but no title, where the clause has one.
+fn after_repeated_number<'a>(own: &Line, first: &Line<'a>, new: &'a str) -> Option<&'a str> {
+    let (own_marker, marker) = own.marker.as_deref().zip(first.marker.as_deref())?;
+    let titled = own.heading.is_some() || is_caption(split_caption(own).0);
+    let untitled = first.heading.is_none() && split_caption(first).0.is_empty();
+    let listed = || lines(new).skip(1).any(|line| line.marker.is_some_and(|next| next.is_sibling_of(marker)));
+    let body = after_separator(marker.rest);
+    let repeats = titled && untitled && own_marker.cited == marker.cited && Marker::parse(body, false).is_none();
+    (repeats && !body.is_empty() && !listed()).then(|| &new[offset_in(new, body)..])
+}
+
 /// `new` as the whole clause: with as much of the old heading as it lacks, and without blank space around it.
 fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
     let new = new[lines(new).next().map_or(0, |first| first.bytes.start)..].trim_end();
@@ -110,6 +121,9 @@ fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
     let bare_title = body.is_empty() && first.marker.is_none() && is_title(first.text);
     let (new_caption, same_title) = if bare_title { (first.text, true) } else { (new_caption, is_title(new_caption)) };
     let title_line = bare_title || first.is_caption();
+    if let Some(body) = after_repeated_number(&own, &first, new).filter(|_| !same_title) {
+        return with_heading(old, clause, body);
+    }
     if begins_with_heading(&own, &first, same_title) {
         let marked = first.heading.is_none() && own.heading.is_some();
         let lead = &old[..if marked { offset_in(old, own.text) } else { old.len() - old.trim_start().len() }];
@@ -131,7 +145,9 @@ fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
         && own.heading.is_none()
         && !caption.is_empty()
         && body.is_empty()
-        && first.bytes.end == new.len();
+        && first.bytes.end == new.len()
+        && (first.is_caption() && !first.is_stopped()
+            || clause.number.as_ref().is_some_and(|number| number.ends_with(')')));
     if first.marker.is_none() && (only_words || !body.is_empty()) {
         let emphasised = old[..offset_in(old, caption)].contains(['*', '_']);
         let recaptioned = !emphasised && (only_words || !new_caption.is_empty() && !new_body.is_empty());
@@ -156,7 +172,8 @@ fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
 
 /// The other clause whose number and title the new text has.
 fn mistaken_for<'a>(clauses: &'a [Clause], clause: &Clause, new: &str) -> Option<&'a Clause> {
-    let first = outline(new).into_iter().next().filter(|first| first.number.is_some() && !first.title.is_empty())?;
+    let heads = |first: &Clause| first.span.bytes.start == 0 && first.number.is_some() && !first.title.is_empty();
+    let first = outline(new).into_iter().next().filter(heads)?;
     let same = |other: &&Clause| other.number == first.number && other.title == first.title;
     clauses.iter().find(same).filter(|_| first.number != clause.number && first.title != clause.title)
 }
@@ -220,6 +237,15 @@ fn dropped_in_doubt(text: &str, clauses: &[Clause], clause: &Clause, new: &str, 
         !is_clause(line) && (numbered || unclosed && line.text.starts_with('#'))
     };
     let mut doubtful: Vec<_> = own.iter().filter(like_clause).map(place).collect();
+    // A heading without a number or marks, in capitals or bold, with text below it.
+    let is_heading = |pair: &&[Line]| {
+        let (above, line) = (&pair[0], &pair[1]);
+        let loud = line.text.starts_with("**")
+            || line.text.contains(char::is_uppercase) && !line.text.contains(char::is_lowercase);
+        let alone = line.apart && pair[2].apart && above.is_stopped() && !above.text.ends_with(':');
+        alone && loud && line.marker.is_none() && !is_clause(line) && line.is_caption() && !line.is_stopped()
+    };
+    doubtful.extend(own.windows(3).filter(is_heading).map(|pair| place(&pair[1])));
 
     let is_last =
         clauses.iter().find(|next| next.span.bytes.start >= span.end).is_none_or(|next| begins_afresh(text, next));

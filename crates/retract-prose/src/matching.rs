@@ -76,6 +76,9 @@ impl<'a> Haystack<'a> {
         match after[..] {
             _ if is_combining_mark(right) || self.folded.start(at) < self.folded.end(at) => false,
             _ if CHINESE_NUMERALS.contains(left) && CHINESE_NUMERALS.contains(right) => false,
+            // A time, a date or a fraction is one number.
+            [':' | '/', next, ..] if left.is_numeric() && next.is_numeric() => false,
+            _ if matches!(before[..], [.., digit, ':' | '/'] if digit.is_numeric()) && right.is_numeric() => false,
             // Korean joins particles to the end of a word.
             _ if jamo(right) && (!start || !jamo(left)) => right < '\u{1160}',
             // "Buyer" stands in "Buyer's" and "acheteur" in "l'acheteur", but "can" does not in "can't".

@@ -14,11 +14,11 @@ fn a_clause_keeps_as_much_of_its_heading_as_the_new_text_lacks() {
         (
             "## 2. Law\n\nEnglish law applies.",
             "2",
-            &["", "## 2. Law\n\n", "2. Law\n\n", "Law\n\n", "\n## 2. Law\n\n"][..],
+            &["", "## 2. Law\n\n", "2. Law\n\n", "2. ", "Law\n\n", "\n## 2. Law\n\n"][..],
         ),
         ("2. Law\n------\nEnglish law applies.", "2", &["", "2. Law\n------\n"]),
         ("**2. Law.** English law applies.", "Law", &["", "Law. ", "**2. Law.** "]),
-        ("   2. Law. English law applies.", "2", &["", "2. Law. "]),
+        ("   2. Law. English law applies.", "2", &["", "2. ", "2. Law. "]),
         ("2. Governing law\n\nEnglish law applies.", "2", &["", "2. Governing law\n\n"]),
         ("2. Limits of liability\nEnglish law applies.", "2", &["", "Limits of liability\n"]),
         ("2. Governing law. English law applies.", "2", &["", "Governing law. "]),
@@ -47,6 +47,7 @@ fn a_heading_that_is_sent_replaces_the_old_one() {
         rewritten("1. Buyer pays. It may wait.", "1", "Buyer owes. It may wait.").unwrap(),
         "1. Buyer owes. It may wait."
     );
+    assert_eq!(rewritten("1. Governing law\n", "1", "Welsh law.").unwrap(), "1. Governing law\n\nWelsh law.\n");
     assert!(matches!(rewritten(text, "1", "## 2. Law\n\nWelsh law."), Err(RewriteError::OtherClause(_))));
 }
 
@@ -93,6 +94,17 @@ fn a_wrapped_disclaimer_in_capitals_is_all_part_of_its_clause() {
 }
 
 #[test]
+fn a_section_without_a_number_is_not_deleted_with_the_clause_above_it() {
+    for heading in ["SECRECY", "**Secrecy**"] {
+        let text = format!("1. Fees\n\nPay.\n\n{heading}\n\nTell nobody.\n\n2. Law\n\nEnglish law.\n");
+        let Err(RewriteError::DropsDoubtful(lost)) = rewritten(&text, "1", "Pay more.") else { panic!() };
+        assert_eq!(lost[0].text, heading);
+    }
+    let text = "第1条\u{3000}売る。\n（代金）\n第2条\u{3000}払う。\n";
+    assert_eq!(rewritten(text, "1", "買う。"), Ok(text.replace("売る", "買う")));
+}
+
+#[test]
 fn clauses_that_an_open_fence_hides_are_not_deleted() {
     let text = "## 1. Form\n\n```\nfill in\n\n## 2. Law\n\nEnglish law applies.\n";
     assert!(matches!(rewritten(text, "1", "Any form."), Err(RewriteError::DropsDoubtful(_))));
@@ -120,6 +132,11 @@ fn no_rewrite_reaches_outside_its_clause() {
         for clause in &clauses {
             assert_eq!(find_clause_to_write(&clauses, &clause.name), Ok(clause), "seed {seed}");
             _ = find_clause_to_write(&clauses, &new);
+            let own = &text[clause.span.bytes.clone()];
+            assert!(
+                !matches!(rewrite_clause(&text, &clauses, clause, own), Ok(splices) if !splices.is_empty()),
+                "seed {seed}"
+            );
             let Ok(splices) = rewrite_clause(&text, &clauses, clause, &new) else { continue };
             let (after, span) = (apply(&text, &splices), &clause.span.bytes);
             assert!(

@@ -14,6 +14,8 @@ fn a_part_of_a_word_or_number_is_no_match() {
         ("any un**lawful** use", "lawful use"),
         ("any un\u{ad}lawful use", "lawful use"),
         ("pay 1,500 now", "500"),
+        ("by 10:30 or 1/2", "30"),
+        ("by 10:30 or 1/2", "or 1"),
         ("pay 30.5 now", "pay 30"),
         ("the Buyer can’t sell", "Buyer can"),
         ("un cafe\u{301} noir", "un cafe"),

@@ -102,7 +102,11 @@ impl Line<'_> {
 /// A few words in capitals or title case, with no sentence after them.
 pub(crate) fn is_caption(text: &str) -> bool {
     let text = text.trim_matches(|c: char| c.is_whitespace() || "*_.:-–—)".contains(c));
-    if text.len() > 2 * WRAP_WIDTH || text.ends_with([',', ';', '。', '、']) || text.contains(". ") {
+    if text.len() > 2 * WRAP_WIDTH
+        || text.ends_with([',', ';', '。', '、'])
+        || text.contains(". ")
+        || text.contains(".*")
+    {
         return false;
     }
     let lower = |word: &str| word.starts_with(char::is_lowercase) && word.len() > 3 && !SMALL_WORDS.contains(&word);

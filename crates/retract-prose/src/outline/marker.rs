@@ -78,6 +78,12 @@ impl<'a> Marker<'a> {
         self.rank < BARE
     }
 
+    /// It has no word, bracket or stop.
+    pub(super) fn is_unmarked(&self) -> bool {
+        let stopped = self.rest.trim_start_matches(['*', '_', '\\']).starts_with(['.', ')', '）', '．', '、']);
+        !(self.has_word() || stopped || self.cited.ends_with([')', '）']))
+    }
+
     pub fn is_attachment(&self) -> bool {
         self.rank == 0
     }

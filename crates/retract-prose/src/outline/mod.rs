@@ -151,7 +151,11 @@ impl<'a, 'b> Builder<'a, 'b> {
             && below.is_some_and(|below| below.apart)
             && !line.is_stopped()
             && !line.text.contains(|c: char| c.is_lowercase() || c.is_numeric());
-        self.end = if stands_over { self.end } else { line.bytes.end };
+        // Japanese drafting puts a clause's title in brackets on the line above its number.
+        let titles_next = line.text.starts_with('（')
+            && line.text.ends_with('）')
+            && below.is_some_and(|below| below.marker.is_some());
+        self.end = if stands_over || titles_next { self.end } else { line.bytes.end };
         self.prose_end = if caption { self.prose_end } else { line.bytes.end };
     }
 }

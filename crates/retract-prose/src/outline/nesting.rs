@@ -61,11 +61,8 @@ impl<'a> Candidate<'a, '_> {
     /// Nothing but its number marks it as a clause: "1.5 times the fee", "30 Business Days".
     fn may_be_quantity(&self) -> bool {
         let rest = self.marker.rest.trim_start_matches(['*', '_', '\\']);
-        let unstopped = !self.marker.has_word()
-            && !self.marker.cited.ends_with([')', '）'])
-            && !rest.starts_with(['.', ')', '）', '．', '、']);
         let lower = rest.trim_start().starts_with(|c: char| c.is_lowercase() || c == '%');
-        self.line.heading.is_none() && unstopped && (lower || !self.marker.label.contains('.'))
+        self.line.heading.is_none() && self.marker.is_unmarked() && (lower || !self.marker.label.contains('.'))
     }
 
     /// The next number of an open list.
@@ -93,7 +90,10 @@ impl<'a> Candidate<'a, '_> {
         let quantity = self.may_be_quantity() && self.open[depth].line.is_caption() && !self.line.is_caption();
         let listed = self.above.is_some_and(|above| above.bytes == self.open[depth].line.bytes);
         let doubtful = self.mid_sentence() && !listed && (reading.rivalled || quantity) || reading.rivalled && quantity;
-        (!doubtful).then_some((reading, depth))
+        // "5 Park Lane" does not follow "4. Notices".
+        let marked = self.open[depth].marker().is_some_and(|sibling| !sibling.is_unmarked());
+        let unlike = marked && self.may_be_quantity() && reading.style.stem.is_empty() && !reading.goes_on;
+        (!doubtful && !unlike).then_some((reading, depth))
     }
 
     /// The first of a list, or a number out of sequence.

@@ -56,7 +56,8 @@ fn opens(line: &Line, marker: &Marker) -> bool {
     {
         return false;
     }
-    let titled = words.is_empty() || is_caption(words);
+    let titled =
+        words.is_empty() || is_caption(words) || words.starts_with('(') && words.find(')') == Some(words.len() - 1);
     if marker.is_division() {
         titled || !line.is_long() && (set_off || !line.is_stopped()) && !words.starts_with('(')
     } else {

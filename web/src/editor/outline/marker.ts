@@ -39,13 +39,16 @@ export interface Marker {
 
 export const isDivision = (marker: Marker): boolean => marker.rank < FIRST_CLAUSE_RANK;
 export const hasWord = (marker: Marker): boolean => marker.rank < BARE;
+export const isUnmarked = (marker: Marker): boolean =>
+  !hasWord(marker) && !/[)）]$/.test(marker.cited) && !/^[*_\\]*[.)）．、]/.test(marker.rest);
 export const isInserted = (marker: Marker): boolean => /^\d.*[a-z]$|[の의]/i.test(marker.label);
 
 /** A few words in capitals or title case, with no sentence after them. */
 export function isCaption(line: string): boolean {
   if (line.length > 500) return false;
   const text = line.replace(/^[\s*_.:\-–—)]+|[\s*_.:\-–—)]+$/g, "");
-  if (text.length > 240 || /[,;。、]$|\. /.test(text) || !/^[(（"“[]*(?!\p{Lower})\p{Alpha}/u.test(text)) return false;
+  if (text.length > 240 || /[,;。、]$|\.[ *]/.test(text) || !/^[(（"“[]*(?!\p{Lower})\p{Alpha}/u.test(text))
+    return false;
   const words = text.split(/\s+/);
   if (/^\p{Lower}/u.test(words.at(-1)!)) return false;
   return words.length <= 12 && !words.some((word) => /^\p{Lower}.../u.test(word) && !SMALL_WORDS.includes(word));

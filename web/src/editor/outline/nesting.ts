@@ -1,7 +1,7 @@
 // Whether a number begins a clause, and inside which. The twin of retract-prose's outline/nesting.rs.
 
 import type { Line } from "./line";
-import { BARE, hasWord, isDivision, isInserted, type Marker, places } from "./marker";
+import { BARE, hasWord, isDivision, isInserted, isUnmarked, type Marker, places } from "./marker";
 import type { Reading } from "./sequence";
 
 const DEEPEST = 24;
@@ -45,8 +45,7 @@ export class Candidate {
   private get mayBeQuantity(): boolean {
     const { marker } = this;
     const rest = marker.rest.replace(/^[*_\\]+/, "");
-    const unstopped = !hasWord(marker) && !/[)）]$/.test(marker.cited) && !/^[.)）．、]/.test(rest);
-    return !this.line.heading && unstopped && (/^\s*[\p{Lower}%]/u.test(rest) || !marker.label.includes("."));
+    return !this.line.heading && isUnmarked(marker) && (/^\s*[\p{Lower}%]/u.test(rest) || !marker.label.includes("."));
   }
 
   private asNext(): Placed | undefined {
@@ -66,6 +65,7 @@ export class Candidate {
     const { reading, depth } = best;
     const sibling = this.open[depth]!.line;
     const quantity = this.mayBeQuantity && sibling.isCaption && !line.isCaption;
+    if (!isUnmarked(sibling.marker!) && this.mayBeQuantity && !reading.stem && !reading.goesOn) return undefined;
     const wrapped = this.midSentence && this.above !== sibling;
     return (wrapped && (reading.rivalled || quantity)) || (reading.rivalled && quantity) ? undefined : [reading, depth];
   }

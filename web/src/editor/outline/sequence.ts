@@ -17,7 +17,7 @@ function opens(line: Line, marker: Marker): boolean {
   const words = marker.rest.replace(/^[\s*_.:\-–—]+/, "");
   if (/^[\p{Lower},;)]/u.test(words) || (marker.rest.startsWith("(") && /^\p{ASCII}*$/u.test(marker.cited)))
     return false;
-  if (!words || isCaption(words)) return true;
+  if (!words || isCaption(words) || /^\([^)]*\)$/.test(words)) return true;
   const bracket = words.startsWith("(");
   return isDivision(marker) ? !line.isLong && (setOff || !line.isStopped) && !bracket : setOff || !bracket;
 }
