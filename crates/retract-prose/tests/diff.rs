@@ -263,6 +263,14 @@ fn any_two_texts_are_bridged() {
         }
         let taken = compare(&old, &new, Styles::Take);
         assert_eq!(apply(&old, &taken), new, "seed {seed}");
+        let start = old.floor_char_boundary(rng.usize(..=old.len()));
+        let end = old.floor_char_boundary(rng.usize(start..=old.len()));
+        let span = Span { bytes: start..end, chars: chars(&old[..start]).len()..chars(&old[..end]).len() };
+        let pasted = new[new.floor_char_boundary(start)..new.floor_char_boundary(end + rng.usize(..9))].to_owned();
+        let wanted = [&old[..start], &pasted, &old[end..]].concat();
+        assert_eq!(apply(&old, &compare_in(&old, &span, &pasted, Styles::Take)), wanted, "seed {seed}");
+        let rewritten = apply(&old, &compare_in(&old, &span, &pasted, Styles::Keep));
+        assert_eq!(folded(&rewritten), folded(&wanted), "seed {seed}");
         let kept = compare(&old, &new, Styles::Keep);
         assert_eq!(folded(&apply(&old, &kept)), folded(&new), "seed {seed}");
         assert!(!kept.iter().any(|each| matches!(each, Difference::Restyle(_))), "seed {seed}");

@@ -1,8 +1,8 @@
 //! Turns what lies between matched tokens into hunks that follow the structure of the text.
 //!
-//! Such a stretch has a head, which finishes the line of the token before it, then whole lines, and a tail, which starts
-//! the line of the token after it. Heads are compared with heads and tails with tails, so that a new clause is whole
-//! lines. The same is then done for sentences. Whatever is not kept along the way is a hunk.
+//! Such a stretch has a head, which finishes the line of the token before it, then whole lines, and a tail, which
+//! starts the line of the token after it. Heads are compared with heads and tails with tails, so that a new clause is
+//! whole lines. The same is then done for sentences. Whatever is not kept along the way is a hunk.
 
 use std::ops::Range;
 

@@ -69,8 +69,8 @@ impl Matcher<'_> {
             .collect()
     }
 
-    /// The longest match may take `Buyer will` from a new sentence, and the rest from the changed one after it. So where
-    /// two sentences share more with each other than with any other, they are matched alone, unless that loses words.
+    /// The longest match may take `Buyer will` from a new sentence, and the rest from the changed one after it. So
+    /// two sentences that share more with each other than with any other are matched alone, unless that loses words.
     fn gather(&self, matched: Vec<Point>, within: &Ranges) -> Vec<Point> {
         let old = self.old.units(within.0.clone(), Grain::Sentence);
         let new = self.new.units(within.1.clone(), Grain::Sentence);

@@ -52,7 +52,7 @@ pub(super) fn with_quotes(new: &str, last: char, samples: &[&str]) -> String {
 
     let (mut styled, mut copied, mut opens) = (String::with_capacity(new.len()), 0, false);
     for (at, c) in new.char_indices().filter(|&(_, c)| matches!(plain(c), '"' | '\'')) {
-        // Emphasis stands on either side of a quotation mark, so it is looked past. A mark after a mark does as that did.
+        // Emphasis may stand on either side of a mark, so it is looked past. A mark after a mark does as that did.
         let between = new[copied..at].trim_end_matches(['*', '_']).chars().next_back();
         if let Some(last) = between.or((copied == 0).then_some(last)) {
             opens = last.is_whitespace() || matches!(last, '(' | '[' | '{' | '/' | '-' | '–' | '—');
