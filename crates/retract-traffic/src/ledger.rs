@@ -177,6 +177,14 @@ impl Ledger {
         standing.fold(0, |out, target| out | self.held_by(&self.targets[target])) & view.acts
     }
 
+    /// What decides the text: the acts in effect, and those of which only passages are taken back. Such an act's
+    /// punctuation may lie in another passage.
+    pub(crate) fn state(&self, view: View) -> [Set; 2] {
+        let standing = (0..self.targets.len()).filter(|&target| self.stands(target, view)).map(|target| &self.targets[target]);
+        let wholly = standing.filter(|target| target.acts.is_none() || !target.by_reviewer);
+        [view.acts & !self.out(view), wholly.fold(self.out(view), |out, target| out & !self.held_by(target))]
+    }
+
     pub(crate) fn flip(&mut self, target: usize, view: &mut View) {
         self.targets[target].flips |= 1 << self.flips;
         view.flips |= 1 << self.flips;
@@ -337,15 +345,18 @@ impl Ledger {
     /// The acts behind a passage with these two sides. `None` if its words do not tell.
     pub(crate) fn passage(&self, run: usize, sides: [&str; 2], view: View) -> Option<Set> {
         let own = self.acts_of(run) & view.acts;
-        let sides = sides.map(|side| self.read(&chars(side), view));
+        let [old, new] = sides.map(|side| self.read(&chars(side), view));
         let mut behind = 0;
         for act in members(own) {
             let group = self.linked(act, own, |a, b| meet(&a.new, &b.gone));
             let mut found = Vec::new();
-            for (net, side) in self.net(group).iter().zip(&sides) {
+            for (net, [side, opposite]) in self.net(group).iter().zip([[&old, &new], [&new, &old]]) {
                 for spelling in net.iter().map(|&word| &self.words[word].spelling) {
-                    self.spellings[spelling].get(1).is_none().then_some(())?;
-                    found.push(side.iter().any(|shown| shown.spelling == *spelling));
+                    let is_in = |side: &[Shown]| side.iter().any(|shown| shown.spelling == *spelling);
+                    if self.spellings[spelling].len() > 1 || is_in(opposite) {
+                        return None;
+                    }
+                    found.push(is_in(side));
                 }
             }
             let inside = *found.first().filter(|&first| found.iter().all(|each| each == first))?;

@@ -59,7 +59,7 @@ pub(crate) struct Player {
     /// How many changes there were after the last review or heal.
     settled: usize,
     /// The text that each set of acts in effect has given.
-    texts: BTreeMap<Set, String>,
+    texts: BTreeMap<[Set; 2], String>,
     /// The text that each step left where it was made. `None` if it was not played.
     pub(crate) trace: Vec<Option<String>>,
     /// How many steps came before the first merge of concurrent edits, whose ties may fall either way.
@@ -81,7 +81,7 @@ impl Player {
             reviewed: Vec::new(),
             apart: false,
             settled: 0,
-            texts: [(0, text.to_owned())].into(),
+            texts: [([0, 0], text.to_owned())].into(),
             trace: Vec::new(),
             calm_steps: None,
             counts: Counts::default(),
@@ -291,14 +291,10 @@ impl Player {
         let text = self.peers.text(peer);
         require(text == spell(wanted), FaultKind::EditDiffers, || format!("wanted {}", quoted(&spell(wanted))))?;
         // A step that changed no word may yet have changed a space, and with it what any set of acts gives.
-        if self.texts.insert(self.live(peer), text.clone()).is_some_and(|earlier| earlier != text) {
+        if self.texts.insert(self.ledger.state(self.views[peer]), text.clone()).is_some_and(|earlier| earlier != text) {
             self.texts.clear();
         }
         self.spread().map(|()| true)
-    }
-
-    fn live(&self, peer: usize) -> Set {
-        self.views[peer].acts & !self.ledger.out(self.views[peer])
     }
 
     fn ctrl_z(&mut self, name: &str, redo: bool) -> Played {
@@ -378,7 +374,7 @@ impl Player {
     fn count_review(&mut self, target: usize) {
         let (ledger, view) = (&self.ledger, self.views[REVIEWER]);
         let (held, run) = (ledger.held_by(&ledger.targets[target]) & view.acts, ledger.targets[target].run);
-        let others = members(self.live(REVIEWER) & !ledger.acts_of(run));
+        let others = members(view.acts & !ledger.out(view) & !ledger.acts_of(run));
         let contests = |other: usize| {
             members(held).any(|act| !has(ledger.acts[act].saw, other) && ledger.acts[act].adjoins(&ledger.acts[other]))
         };
@@ -391,7 +387,7 @@ impl Player {
         let (text, view) = (self.peers.text(peer), self.views[peer]);
         let verdict = judge(&self.ledger, view, &chars(&text));
         verdict.faults.into_iter().next().map_or(Ok(()), Err)?;
-        let earlier = self.texts.entry(view.acts & !self.ledger.out(view)).or_insert_with(|| text.clone());
+        let earlier = self.texts.entry(self.ledger.state(view)).or_insert_with(|| text.clone());
         require(*earlier == text, FaultKind::NotExact, || format!("it was {}", quoted(earlier)))?;
 
         if !verdict.merged.is_empty() {

@@ -56,8 +56,11 @@ impl<'a> Scene<'a> {
         &self.ledger.acts[act]
     }
 
+    /// The acts of its run. Those that a revert of a passage has parted from it may count as someone else's.
     fn own(&self, act: usize) -> Set {
-        self.ledger.acts_of(self.act(act).run) & self.known
+        let passages = self.ledger.targets.iter().filter(|target| target.by_reviewer).filter_map(|target| target.acts);
+        let run = self.ledger.acts_of(self.act(act).run) & self.known;
+        passages.fold(run, |own, passage| own & if has(passage, act) { passage } else { !passage })
     }
 
     /// The acts of other runs that count, and whose authors had heard of this one.
@@ -135,7 +138,7 @@ impl<'a> Scene<'a> {
 
     /// The pastes that altered one side of a run's work in a sentence, and so supplied it there. `word` is in that sentence.
     fn suppliers(&self, act: usize, side: Side, word: WordId) -> Set {
-        let theirs = self.words(self.own(act), side);
+        let theirs = self.words(self.ledger.acts_of(self.act(act).run), side);
         let supplies = |paste: &Act| {
             let sentence = paste.sentence_of(word);
             paste.gone.iter().chain(&paste.flanks).any(|each| theirs.contains(each) && sentence.contains(each))

@@ -73,7 +73,7 @@ impl Due {
     pub(crate) fn is_in(&self, kept: &[Kept]) -> bool {
         kept.iter().any(|entry| match self {
             Self::Shown(range) => entry.range.start <= range.end && range.start <= entry.range.end,
-            Self::Hidden { spelling, partly } => *partly || entry.text.contains(spelling),
+            Self::Hidden { spelling, partly } => *partly || entry.text.contains(spelling.trim_matches(|c: char| !c.is_alphanumeric())),
         })
     }
 }
