@@ -8,6 +8,7 @@ mod crashes;
 mod forwarding;
 mod operating;
 mod relay;
+mod released;
 mod settings;
 mod sharing;
 mod startup;

@@ -84,7 +84,7 @@ async fn metrics_need_a_token_and_neither_they_nor_the_logs_hold_text() {
     assert!(!log.contains("Zanzibar") && !log.contains("rt1."), "{log}");
 }
 
-fn http() -> reqwest::ClientBuilder {
+pub fn http() -> reqwest::ClientBuilder {
     // Making the project's own client installs the TLS provider that this one needs too.
     retract_client::Client::new(["http://127.0.0.1"], "").unwrap();
     reqwest::Client::builder().no_proxy()

@@ -1,0 +1,212 @@
+//! Opens what the first release stored, and compares with what that release said of it. `tests/released/make.py` made both.
+
+use std::collections::BTreeMap;
+use std::process::Command;
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, SOON, eventually, retract, succeed};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/ab9a881.tar.gz");
+
+#[derive(Deserialize)]
+struct Record {
+    docs: Vec<Stored>,
+    in_flight: Vec<InFlight>,
+    pin: String,
+    laptop_token: String,
+    sweep: String,
+    /// Each document's text once its `undos` and then the sweep are undone.
+    after_its_undo: BTreeMap<String, String>,
+}
+
+#[derive(Deserialize)]
+struct Stored {
+    id: String,
+    doc: Value,
+    versions: BTreeMap<String, String>,
+    runs: Value,
+    reverts: Value,
+    authorship: Value,
+    has_places: bool,
+    undos: Vec<Undo>,
+}
+
+#[derive(Deserialize)]
+struct Undo {
+    revert: String,
+    text: String,
+}
+
+/// The last request of an open run, and the text with it. Only peer 0 had received it.
+#[derive(Deserialize)]
+struct InFlight {
+    doc: String,
+    by: String,
+    request: Value,
+    text: String,
+}
+
+/// A cluster that has the old key and folders, none of whose peers runs yet.
+async fn unpacked() -> (Cluster, Record) {
+    let cluster = Cluster::plan(3, &[]).await;
+    succeed(Command::new("tar").args(["-xzf", ARCHIVE, "--no-same-owner", "-C"]).arg(cluster.dir.path()));
+    let record = serde_json::from_slice(&std::fs::read(cluster.dir.path().join("record.json")).unwrap()).unwrap();
+    (cluster, record)
+}
+
+/// Plain HTTP, since the requests and replies are those of the old release's clients.
+async fn attempt(url: &str, token: &str, path: &str, body: Option<&Value>) -> Value {
+    let (http, url) = (crate::settings::http().build().unwrap(), format!("{url}/v1{path}"));
+    let request = body.map_or_else(|| http.get(&url), |body| http.post(&url).body(body.to_string()));
+    serde_json::from_str(&request.bearer_auth(token).send().await.unwrap().text().await.unwrap()).unwrap()
+}
+
+async fn call(url: &str, token: &str, path: &str, body: Option<&Value>) -> Value {
+    let reply = attempt(url, token, path, body).await;
+    assert!(reply["error"].is_null(), "{path} with {body:?}: {reply}");
+    reply
+}
+
+async fn get(cluster: &Cluster, peer: usize, path: &str) -> Value {
+    call(&cluster.peers[peer].url, &cluster.token("admin"), path, None).await
+}
+
+/// Later releases may add fields to a reply, and nothing else.
+fn says(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => then.iter().all(|(key, value)| says(&now[key], value)),
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| says(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+async fn is_as_recorded(cluster: &Cluster, peer: usize, stored: &Stored) {
+    let get = async |path: &str| get(cluster, peer, &format!("/docs/{}{path}", stored.id)).await;
+    let title = &stored.doc["title"];
+    for (now, then) in [
+        (&get("").await, &stored.doc),
+        (&get("/runs").await["runs"], &stored.runs),
+        (&get("/reverts").await["reverts"], &stored.reverts),
+        (&get("/authorship").await["stretches"], &stored.authorship),
+    ] {
+        assert!(says(now, then), "{title} on peer {peer} has\n{now}\nand had\n{then}");
+    }
+    for (version, text) in &stored.versions {
+        assert_eq!(get(&format!("?at={version}")).await["text"], *text, "{title} on peer {peer} at {version}");
+    }
+    let places = &get("/places").await["places"];
+    assert_eq!(*places != json!([]), stored.has_places, "{title} on peer {peer} has the unsettled places {places}");
+}
+
+async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
+    let token = cluster.token("rae");
+    for stored in &record.docs {
+        for (index, Undo { revert, text }) in stored.undos.iter().enumerate() {
+            let path = format!("/docs/{}/reverts/{revert}/undo", stored.id);
+            call(&cluster.peers[index % 3].url, &token, &path, Some(&json!({}))).await;
+            assert_eq!(
+                cluster.agreed(&stored.id, 0..3, SOON).await.text,
+                *text,
+                "{}, undo {index}",
+                stored.doc["title"]
+            );
+        }
+    }
+    let undone = call(&cluster.peers[1].url, &token, &format!("/sweeps/{}/undo", record.sweep), Some(&json!({}))).await;
+    assert_eq!(undone["complete"], true, "{undone}");
+    for (doc, text) in &record.after_its_undo {
+        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, *text);
+    }
+}
+
+async fn resend(cluster: &Cluster, peer: usize, record: &Record) {
+    for InFlight { doc, by, request, .. } in &record.in_flight {
+        call(&cluster.peers[peer].url, &cluster.token(by), &format!("/docs/{doc}/edits"), Some(request)).await;
+    }
+}
+
+async fn each_request_shows_once(cluster: &Cluster, record: &Record) {
+    assert!(!record.in_flight.is_empty());
+    for InFlight { doc, request, text, .. } in &record.in_flight {
+        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, *text, "{request}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_folders_open_whole_and_their_reverts_can_be_undone() {
+    let (mut cluster, record) = unpacked().await;
+    for peer in &cluster.peers {
+        succeed(retract().args(["verify", "--dir"]).arg(&peer.dir));
+    }
+    cluster.start_all().await;
+    for stored in &record.docs {
+        for peer in 0..3 {
+            is_as_recorded(&cluster, peer, stored).await;
+        }
+    }
+    undos_give_the_old_texts(&cluster, &record).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_backup_restores_whole_and_its_reverts_can_be_undone() {
+    let (old, record) = unpacked().await;
+    let mut cluster = Cluster::plan(3, &[]).await;
+    succeed(retract().args(["restore", "--dir"]).arg(&cluster.peers[0].dir).arg(old.dir.path().join("backup")));
+    cluster.start_all().await;
+    for stored in &record.docs {
+        cluster.agreed(&stored.id, 0..3, SOON).await;
+        is_as_recorded(&cluster, 2, stored).await;
+    }
+    each_request_shows_once(&cluster, &record).await;
+    resend(&cluster, 1, &record).await;
+    each_request_shows_once(&cluster, &record).await;
+    undos_give_the_old_texts(&cluster, &record).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_laptop_keeps_its_pin_with_no_server_in_reach() {
+    let (mut cluster, record) = unpacked().await;
+    let laptop = cluster.plan_laptop(&cluster.dir.path().join("laptop.key"));
+    cluster.spawn(laptop);
+    eventually(SOON, async || cluster.only(laptop, "lee").health().await).await;
+    let path = format!("/docs/{}?stale=true", record.pin);
+    let doc = call(&cluster.peers[laptop].url, &record.laptop_token, &path, None).await;
+    assert!(says(&doc, &record.docs[0].doc), "{doc}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_the_old_release_took_shows_once_when_it_is_sent_again() {
+    let (mut cluster, record) = unpacked().await;
+    cluster.start_all().await;
+    each_request_shows_once(&cluster, &record).await;
+    for peer in 0..3 {
+        resend(&cluster, peer, &record).await;
+    }
+    each_request_shows_once(&cluster, &record).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new() {
+    let (mut cluster, record) = unpacked().await;
+    cluster.spawn(1);
+    cluster.spawn(2);
+    cluster.ready(1).await;
+    cluster.ready(2).await;
+    // A peer may take the request, or put it off. If it calls an automatic run closed, the editor opens another.
+    for InFlight { doc, by, request, .. } in &record.in_flight {
+        let (url, token, mut request) = (&cluster.peers[1].url, cluster.token(by), request.clone());
+        let (edits, runs) = (format!("/docs/{doc}/edits"), format!("/docs/{doc}/runs"));
+        request["wait_ms"] = json!(200);
+        if attempt(url, &token, &edits, Some(&request)).await["error"]["code"] == "run_closed" && by != "agent" {
+            request["run"] = call(url, &token, &runs, Some(&json!({}))).await["run"].take();
+            attempt(url, &token, &edits, Some(&request)).await;
+        }
+    }
+    cluster.spawn(0);
+    cluster.ready(0).await;
+    each_request_shows_once(&cluster, &record).await;
+}

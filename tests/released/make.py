@@ -1,0 +1,332 @@
+"""Records what a released binary stores: `python3 make.py PATH/TO/retract NAME` writes NAME.tar.gz beside this script.
+
+The archive holds three servers' folders, a laptop's, a backup, their throwaway key, and `record.json` with what that binary
+said of them. crates/retract/tests/end_to_end/released.rs opens it with the present one. Linux only, for its addresses.
+"""
+
+from __future__ import annotations
+
+import json
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from functools import cache
+from itertools import product
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+SERVERS, LAPTOP = (0, 1, 2), 3
+TEXT = (
+    "1. Fees. Customer will pay $2,500 within 30 days after the invoice date. Late sums bear interest.\n"
+    "2. Liability. Provider is not liable for delay. Liability is capped at the fees paid.\n"
+    "3. Law. English law governs this “Agreement” 📜.\n"
+)
+
+
+def host(peer: int) -> str:
+    """The folders remember these, so they are addresses at which no later test has anything."""
+    return f"127.83.41.{peer + 1}"
+
+
+def wait_for(what: str, holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            if holds():
+                return
+        except OSError:
+            pass
+        assert time.monotonic() < deadline, f"{what}: not within 30 s"
+        time.sleep(0.05)
+
+
+class Cluster:
+    def __init__(self, binary: str, folder: Path) -> None:
+        self.binary, self.folder = binary, folder
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.command("init", "key")
+        self.token = cache(self.make_token)
+        self.laptop_token = self.command("laptop", "--author", "lee", "--expires", "100y", "--key", "key", "laptop.key")
+
+    def command(self, *arguments: str) -> str:
+        return subprocess.check_output([self.binary, *arguments], cwd=self.folder, text=True).strip()
+
+    def make_token(self, author: str) -> str:
+        kind = author if author in ("agent", "admin") else "person"
+        return self.command("token", "--key", "key", "--author", author, "--kind", kind)
+
+    def start(self, *peers: int) -> None:
+        for peer in peers:
+            flags = f"--dir peer{peer} --machine m{peer} --http {host(peer)}:7400 --log error --join "
+            flags += ",".join(f"{host(server)}:7300" for server in SERVERS)
+            flags += " --key laptop.key" if peer == LAPTOP else f" --key key --listen {host(peer)}:7300"
+            command = [self.binary, "peer", *flags.split()]
+            self.processes[peer] = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.DEVNULL)
+        wait_for("the peers are ready", lambda: all(map(self.ready, peers)))
+
+    def ready(self, peer: int) -> bool:
+        health = self.call("/health", peer=peer)
+        return bool(health["ready"] and health["peers"] >= len(SERVERS))
+
+    def kill(self, *peers: int) -> None:
+        for process in [self.processes.pop(peer) for peer in peers]:
+            process.kill()
+            process.wait()
+
+    def call(self, path: str, body: Json | None = None, by: str = "admin", peer: int = 0, method: str = "") -> Json:
+        token = self.laptop_token if peer == LAPTOP else self.token(by)
+        data = None if body is None else json.dumps(body).encode()
+        url, headers = f"http://{host(peer)}:7400/v1{path}", {"Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(url, data, headers, method=method or ("POST" if data else "GET"))
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as response:
+                reply: Json = json.load(response)
+        except urllib.error.HTTPError as error:
+            raise OSError(f"{path}: {error.read().decode()}") from error
+        return reply
+
+
+class Doc:
+    """A document, and every version that it has had."""
+
+    def __init__(self, cluster: Cluster, title: str) -> None:
+        made = cluster.call("/docs", {"title": title, "text": TEXT}, "importer")
+        self.cluster, self.id, self.versions = cluster, made["id"], [made["version"]]
+        self.runs: dict[str, str] = {}
+        self.reverts: list[str] = []
+
+    def call(self, path: str = "", body: Json | None = None, by: str = "admin") -> Json:
+        reply = self.cluster.call(f"/docs/{self.id}{path}", body, by)
+        if body is not None:
+            self.versions += [each["version"] for each in (reply, self.call("?brief=true")) if "version" in each]
+        return reply
+
+    def run(self, by: str) -> str:
+        if by not in self.runs:
+            self.runs[by] = self.call("/runs", {"label": f"Work of {by}"}, by)["run"]
+        return self.runs[by]
+
+    def splice(self, pattern: str) -> Json:
+        """The splice that `before[old|new]after` stands for in the present text."""
+        before, old, new, after = pattern.replace("]", "[").replace("|", "[").split("[")
+        text = self.call()["text"]
+        assert text.count(before + old + after) == 1, f"{pattern!r} is not once in {text!r}"
+        return {"at": text.index(before + old + after) + len(before), "delete": len(old), "insert": new}
+
+    def edit(self, by: str, *edits: Json, base: str | None = None) -> str:
+        body = {"run": self.run(by), "base": base or self.call()["version"], "edits": list(edits)}
+        return str(self.call("/edits", body, by)["change"])
+
+    def quote(self, find: str, replace: str) -> str:
+        return self.edit("agent", {"find": find, "replace": replace})
+
+    def type(self, by: str, pattern: str) -> list[str]:
+        """Backspaces and types, with a change for each key."""
+        at, delete, new = self.splice(pattern).values()
+        keys = [{"at": at + i, "delete": 1, "insert": ""} for i in reversed(range(delete))]
+        keys += [{"at": at + i, "delete": 0, "insert": key} for i, key in enumerate(new)]
+        return [self.edit(by, key) for key in keys]
+
+    def close(self, by: str) -> str:
+        self.call(f"/runs/{self.runs[by]}/close", {}, by)
+        return self.runs.pop(by)
+
+    def revert(self, **selection: object) -> str:
+        self.reverts.append(self.call("/reverts", selection | {"reason": "Not agreed"}, "rae")["revert"])
+        return self.reverts[-1]
+
+    def undo(self, revert: str) -> str:
+        self.reverts.append(self.call(f"/reverts/{revert}/undo", {}, "rae")["revert"])
+        return self.reverts[-1]
+
+    def record(self) -> Json:
+        runs = self.call("/runs")["runs"]
+        # A peer closes an automatic run whenever it next can.
+        runs = [
+            {"run": run["run"], "author": run["author"], "edits": run["edits"]} if run["open"] else run for run in runs
+        ]
+        now = self.call()
+        return {
+            "id": self.id,
+            "doc": {key: now.get(key) for key in ("title", "text", "authors")},
+            "versions": {version: self.call(f"?at={version}")["text"] for version in self.versions},
+            "runs": [{key: value for key, value in run.items() if value is not None} for run in runs],
+            "reverts": self.call("/reverts")["reverts"],
+            "authorship": self.call("/authorship")["stretches"],
+            "has_places": bool(self.call("/places")["places"]),
+        }
+
+    def undo_everything(self) -> list[Json]:
+        """Undoes each revert and undo, the newest first, then the oldest first."""
+        order = self.reverts[::-1] + self.reverts
+        return [{"revert": revert, "text": self.undo(revert) and self.call()["text"]} for revert in order]
+
+
+def contested(doc: Doc) -> str:
+    """An agent's run that lawyers have covered, kept, retyped and typed into."""
+    doc.quote("$2,500 within 30 days", "$1,000 within 60 days")
+    doc.quote("is not liable", "is liable")
+    doc.quote("capped at the fees paid", "unlimited for every kind of loss")
+    doc.quote("English", "New York")
+    doc.type("lee", "[60|45] days")
+    doc.type("lee", "$1,[0|5]00")
+    doc.type("kim", "unlimi[ted|ted]")
+    doc.type("kim", "every [|known ]kind")
+    doc.type("lee", "Yor[k law|k statute]")
+    doc.type("kim", "delay[|q]")
+    doc.type("kim", "delay[q|]")
+    return doc.close("agent")
+
+
+def whole_revert(doc: Doc) -> None:
+    revert = doc.revert(run=contested(doc))
+    doc.type("kim", "is [not|never] liable")
+    doc.undo(doc.undo(revert))
+    doc.revert(run=doc.close("lee"))
+
+
+def partial_reverts(doc: Doc) -> None:
+    changes = [doc.quote("30 days", "two months"), doc.quote("delay", "any loss"), doc.quote("English", "Irish")]
+    doc.edit(
+        "agent", {"text": doc.call()["text"].replace(" Late sums bear interest.", "") + "4. Notices go by post.\n"}
+    )
+    keys = doc.type("lee", "[Customer|Custodian]")
+    doc.type("kim", "two [months|weeks]")
+    run = doc.close("agent")
+    doc.revert(first=changes[0], last=changes[1])
+    doc.revert(first=keys[3], last=keys[-1])
+    passages = doc.call(f"/runs/{run}/passages")["passages"]
+    doc.revert(run=run, passages=[each["id"] for each in passages if "Irish" in each["written"]])
+    doc.revert(run=run, clause="1")
+
+
+def forks_and_ctrl_z(doc: Doc) -> None:
+    doc.run("agent"), doc.run("lee")
+    base, splices = doc.call()["version"], [doc.splice(each) for each in ("[30|90] days", "[English|Swiss]", "3[0|5] ")]
+    for by, splice in zip(("agent", "agent", "lee"), splices, strict=True):
+        doc.edit(by, splice, base=base)
+    for pattern, flips in (("delay[| or loss]", [False]), ("[Late|Overdue]", [False, True])):
+        keys = doc.type("kim", pattern)
+        for redo in flips:
+            doc.call("/edits/undo", {"run": doc.run("kim"), "first": keys[0], "last": keys[-1], "redo": redo}, "kim")
+    doc.call("/edits", {"base": doc.call()["version"], "edits": [doc.splice("paid[| last year]")]}, "sam")
+    doc.revert(run=doc.close("agent"))
+
+
+def sharing(doc: Doc) -> None:
+    doc.call("/rename", {"title": "Shared with a few"}, "importer")
+    doc.call("/share", {"authors": ["lee", "rae"]}, "importer")
+    doc.type("lee", "[Law|Courts]. ")
+
+
+def settled(action: str) -> Callable[[Doc], None]:
+    def story(doc: Doc) -> None:
+        doc.revert(run=contested(doc))
+        while places := doc.call("/places")["places"]:
+            try:
+                doc.call(f"/places/{places[0]['id']}/settle", {"action": action}, "sam")
+            except OSError:  # The place has nothing to remove.
+                doc.call(f"/places/{places[0]['id']}/settle", {"action": "leave"}, "sam")
+
+    return story
+
+
+STORIES = {
+    "A whole revert": whole_revert,
+    "Partial reverts": partial_reverts,
+    "Forks and Ctrl-Z": forks_and_ctrl_z,
+    "Sharing": sharing,
+} | {f"Settled with {action}": settled(action) for action in ("leave", "remove", "restore")}
+
+
+def last_request(cluster: Cluster, by: str, form: str, keyed: bool) -> tuple[Doc, Json]:
+    """A document with an open run, and an edit for it that the old rules narrow, or that covers and keeps."""
+    doc = Doc(cluster, f"In flight: {by}, {form}" + ", with a key" * keyed)
+    doc.edit("kim", doc.splice("[30 days|2 months]"))
+    first = {"base": doc.call()["version"], "edits": [doc.splice("[Late|Overdue]")]}
+    run = doc.call("/edits", first | ({"run": doc.run(by)} if by == "agent" else {}), by)["run"]
+    edits = {
+        "splice": [doc.splice("[within 2 months after|within 3 months of]")],
+        "splices": [doc.splice("paid.[| Taxes are extra.]"), doc.splice("[2 months|six weeks]")],
+        "quote": [{"find": "$2,500 within 2 months", "replace": "$2,700 within one calendar month"}],
+    }[form]
+    return doc, {"run": run, "base": doc.call()["version"], "edits": edits} | ({"key": "last"} if keyed else {})
+
+
+def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
+    cluster.start(*SERVERS, LAPTOP)
+    docs = [Doc(cluster, title) for title in STORIES]
+    for doc, story in zip(docs, STORIES.values(), strict=True):
+        story(doc)
+
+    # A restore stores snapshots. So peer 0 has those, with a log tail for what follows, and the others have only logs.
+    cluster.kill(0)
+    cluster.command("backup", "--dir", "peer0", "first-backup")
+    cluster.command("restore", "--dir", "peer0", "first-backup")
+    assert len(list(cluster.folder.glob("peer0/doc-*"))) >= len(docs), "peer 0 has no snapshots"
+    cluster.start(0)
+    for doc in docs[:3]:
+        doc.edit("bot", doc.splice("governs[| and binds]"))
+        doc.close("bot")
+    sweep = cluster.call("/sweeps", {"author": "bot", "reason": "A bad release"}, "rae")
+    assert sweep["complete"] and len(sweep["docs"]) == 3, sweep
+    cluster.call(f"/pins/{docs[0].id}", {}, peer=LAPTOP, method="PUT")
+    wait_for(
+        "the laptop has its pin",
+        lambda: cluster.call(f"/docs/{docs[0].id}", peer=LAPTOP)["text"] == docs[0].call()["text"],
+    )
+    ways = [
+        *product(["agent"], ["splice", "splices", "quote"], [False, True]),
+        *product(["lee"], ["splice", "splices"], [False]),
+    ]
+    waiting = [(by, *last_request(cluster, by, form, keyed)) for by, form, keyed in ways]
+    wait_for("everything is saved", lambda: cluster.call("/cluster")["safe"])
+    time.sleep(2)  # Saved is two replicas, and the third should have it all too.
+    record: Json = {"docs": [doc.record() for doc in docs], "in_flight": []}
+    record |= {"pin": docs[0].id, "laptop_token": cluster.laptop_token}
+
+    # The last requests reach peer 0 alone.
+    cluster.kill(1, 2, LAPTOP)
+    for by, doc, request in waiting:
+        assert not doc.call("/edits", request | {"wait_ms": 200}, by)["saved"]
+        record["in_flight"].append({"doc": doc.id, "by": by, "request": request, "text": doc.call()["text"]})
+    cluster.kill(0)
+    cluster.command("backup", "--dir", "peer0", "backup")
+    for name in ("key", "laptop.key", "backup", "peer0", "peer1", "peer2", "peer3"):
+        archive.add(cluster.folder / name, name, filter=anonymous)
+
+    cluster.start(*SERVERS)
+    for doc, entry in zip(docs, record["docs"], strict=True):
+        entry["undos"] = doc.undo_everything()
+    assert cluster.call(f"/sweeps/{sweep['sweep']}/undo", {}, "rae")["complete"]
+    return record | {"sweep": sweep["sweep"], "after_its_undo": {doc.id: doc.call()["text"] for doc in docs}}
+
+
+def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+    entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+    return entry
+
+
+def main(binary: str, name: str) -> None:
+    path = Path(__file__).with_name(f"{name}.tar.gz")
+    with tempfile.TemporaryDirectory(prefix="retract-") as folder, tarfile.open(path, "w:gz") as archive:
+        cluster = Cluster(str(Path(binary).resolve()), Path(folder))
+        try:
+            record = make(cluster, archive)
+        finally:
+            cluster.kill(*cluster.processes)
+        Path(folder, "record.json").write_text(json.dumps(record, indent=1))
+        archive.add(Path(folder, "record.json"), "record.json", filter=anonymous)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    main(*sys.argv[1:])
