@@ -155,7 +155,8 @@ async fn assemble(
         (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
     let seed = u64::from_le_bytes(random());
     let settings = retract_sync::Config { me: profile.clone(), join: config.join, seed, tuning: config.tuning };
-    let node = Node::new(clock.now(), settings, recovered);
+    let mut node = Node::new(clock.now(), settings, recovered);
+    config.credential.notary().into_iter().for_each(|notary| node.set_notary(notary));
     let (disk, completions) = Disk::start(store, folder, metrics.commits.clone());
     let shared = Arc::new(Shared {
         touched: Notify::new(),

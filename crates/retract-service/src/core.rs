@@ -14,7 +14,7 @@ use futures_util::future::{Either, select};
 use retract_sync::{Action, Error, Need, Node, Outcome, Profile, Ticket, Time};
 use rustc_hash::FxHashMap;
 
-use crate::access::{Claims, Denied, Gate, Revocation};
+use crate::access::{Claims, Denied, Gate, Revocation, proof_of};
 use crate::host::{Clock, Host};
 use crate::live::Rooms;
 
@@ -116,6 +116,9 @@ impl Core {
     pub fn admit(&self, token: &str) -> Result<Arc<Claims>, Denied> {
         let claims = self.gate().verify(token, self.now().unix_ms)?;
         self.drive(|node, _| node.note_bearer(&claims.author, claims.issued_ms));
+        if let Some((scope, proof)) = self.profile().owner.as_ref().and_then(|_| proof_of(token, &claims)) {
+            self.with(|node, _| node.keep_proof(scope, proof));
+        }
         Ok(claims)
     }
 

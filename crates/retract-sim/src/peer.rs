@@ -198,7 +198,10 @@ impl World {
         peer.config.seed = self.rng.u64(..);
         peer.starts += 1;
         let clock = Arc::new(PeerClock::new(&self.time, peer.clock_rate, peer.skew_ms, self.rng.u64(..)));
-        let (node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
+        let (mut node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
+        if !peer.is_laptop() {
+            node.set_notary(crate::tokens::notary());
+        }
         let core = Core::new(node, peer.config.me.clone(), crate::tokens::gate(), clock.clone(), mailbox.clone());
         let deliver = Box::pin(core.rooms().deliver());
         peer.process = Some(Box::new(Process {

@@ -311,6 +311,7 @@ impl Node {
         self.digests.replace(doc, &entry.others, entry.fingerprint, 0);
         self.mending.remove(doc);
         self.resuming.remove(doc);
+        self.keeping.forget(doc);
         self.actions.push_back(Action::Disk(Request::Drop { doc: doc.0 }));
     }
 }

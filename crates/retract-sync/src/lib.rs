@@ -9,7 +9,7 @@
 //! | Concern | Modules |
 //! | --- | --- |
 //! | Who is in the cluster, and where a document lives | `roster`, `gossip`, `placement` |
-//! | Links | `contacts`, `links`, `wire`, `laptops` |
+//! | Links | `contacts`, `links`, `wire`, `laptops`, `evidence` |
 //! | Who may open a document, and which authors exist | `access`, `names` |
 //! | A change's way in, and the saved rule | `apply`, `push`, `saving`, `runs` |
 //! | Finding and fetching what is missing | `entropy`, `pull`, `transfer`, `merge`, `catch_up`, `handoff` |
@@ -26,6 +26,7 @@ mod catch_up;
 mod config;
 mod contacts;
 mod entropy;
+mod evidence;
 mod gossip;
 mod handoff;
 mod ids;
@@ -56,6 +57,7 @@ mod wire;
 pub use access::{Access, AccessAction, AccessChange};
 pub use authors::{AuthorWork, lifted_by, reverts_in_force};
 pub use config::{Config, Tuning};
+pub use evidence::{Grant, Notary};
 pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;
 pub use jobs::{Job, JobResult};

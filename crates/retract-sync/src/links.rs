@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::entropy::Comparison;
 use crate::wire::{self, Beat, DocMessage, Message, Urgency};
-use crate::{Action, Credential, DocId, PeerId};
+use crate::{Action, Credential, DocId, Grant, PeerId};
 
 /// A frame goes out once it is this full, so that one link's bulk does not sit in one allocation.
 const FULL_FRAME_BYTES: usize = 256 << 10;
@@ -22,6 +22,8 @@ pub(crate) struct Link {
     pub next_roster_ms: u64,
     pub last_beat: Beat,
     pub comparison: Comparison,
+    /// The proofs of tokens that a laptop last sent, each with what it turned out to show.
+    pub grants: BTreeMap<String, Option<Grant>>,
     /// The frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
     sent: u32,
@@ -39,6 +41,7 @@ impl Link {
             next_roster_ms: 0,
             last_beat: Beat::default(),
             comparison: Comparison::default(),
+            grants: BTreeMap::new(),
             expected: 0,
             sent: 0,
             frame: Vec::new(),
@@ -84,6 +87,10 @@ impl Links {
 
     pub fn is_server(&self, peer: PeerId) -> bool {
         self.open.get(&peer).is_some_and(Link::is_server)
+    }
+
+    pub fn is_laptop(&self, peer: PeerId) -> bool {
+        self.open.get(&peer).is_some_and(|link| !link.is_server())
     }
 
     /// By how much to multiply the work in flight, so that a long link moves about as much as a short one.

@@ -10,6 +10,7 @@ use crate::catalog::{Changes, Entry};
 use crate::catch_up::Turns;
 use crate::contacts::Contacts;
 use crate::entropy::Digests;
+use crate::evidence::{self, Keeping, Notary};
 use crate::gossip::Gossip;
 use crate::handoff::Handoffs;
 use crate::links::Links;
@@ -88,6 +89,9 @@ pub struct Node {
     pub(crate) requests: Requests,
     pub(crate) surveys: Surveys,
     pub(crate) bearers: Names,
+    /// A server has the one, and a laptop uses the other.
+    pub(crate) notary: Option<Notary>,
+    pub(crate) keeping: Keeping,
 }
 
 impl Node {
@@ -131,6 +135,8 @@ impl Node {
             requests: Requests::default(),
             surveys: Surveys::default(),
             bearers: Names::new(),
+            notary: None,
+            keeping: recovered.blobs.get(evidence::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.first_mark = node.random() >> 9;
         node.clock = node.first_mark;
@@ -246,6 +252,7 @@ impl Node {
             Completion::Loaded { doc, stored } => self.on_loaded(DocId(doc), stored),
             Completion::SnapshotWanted { doc } => self.want_snapshot(DocId(doc)),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
+            Completion::BlobStored { name } if name == evidence::BLOB => self.on_evidence_stored(),
             Completion::BlobStored { .. } => {}
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
             Completion::Blocked { reason } | Completion::Failed { reason } => self.on_disk_unusable(reason),
@@ -318,6 +325,8 @@ impl Node {
         match message {
             DocMessage::Pull { mark, .. } if !self.link_may_touch(from, doc) => self.say_absent(from, doc, mark),
             _ if !self.link_may_say(from, doc, &message) => {}
+            DocMessage::Sealed { seals, message } => self.on_sealed(from, doc, seals, message),
+            DocMessage::Push { changes, .. } if self.links.is_laptop(from) && !self.vet_push(from, doc, changes) => {}
             DocMessage::Push { mark, urgency, changes } => {
                 self.on_push(doc, Pushed { origin: from, mark, urgency }, changes)
             }

@@ -6,6 +6,7 @@ use retract_text::{Backlog, Change, Head, Version};
 use serde_bytes::ByteBuf;
 
 use crate::contacts::Reach;
+use crate::evidence::{Suspects, Verdict};
 use crate::ids::{all_peers_of, mix};
 use crate::wire::{DocMessage, Mark, Quality, Slice};
 use crate::{DocId, MAX_REPLICAS, MIN_REPLICAS, Node, PeerId};
@@ -49,6 +50,7 @@ struct Pull {
     window: usize,
     /// Someone needs an answer newer than this time.
     wanted_after: Mark,
+    suspects: Suspects,
 }
 
 /// A peer holds a version that this one may lack.
@@ -94,6 +96,10 @@ impl Pulls {
     /// A pull from a peer that has just died must not keep another from starting.
     fn is_advancing(&self, doc: DocId, now_ms: u64) -> bool {
         self.active.range(all_peers_of(doc)).any(|(_, pull)| now_ms - pull.progress_ms < STALL_MS)
+    }
+
+    pub fn suspects(&mut self, doc: DocId, laptop: PeerId) -> Option<&mut Suspects> {
+        self.active.get_mut(&(doc, laptop)).map(|pull| &mut pull.suspects)
     }
 
     pub fn is_lagging(&self, doc: DocId, peer: PeerId) -> bool {
@@ -242,7 +248,15 @@ impl Node {
         }
         self.counters.pulls += 1;
         let (first, progress_ms) = (self.mark(), self.now.steady_ms);
-        let pull = Pull { first, sent_ms: None, repeat_ms: 0, progress_ms, window: 0, wanted_after };
+        let pull = Pull {
+            first,
+            sent_ms: None,
+            repeat_ms: 0,
+            progress_ms,
+            window: 0,
+            wanted_after,
+            suspects: Suspects::default(),
+        };
         self.pulls.active.insert((doc, peer), pull);
         if self.ensure_loaded(doc) {
             self.send_pull(doc, peer);
@@ -288,7 +302,12 @@ impl Node {
         self.note_round_trip(doc, from);
         let room = slice.end.is_none() && self.pulls.slices_in_flight(from).max(1) < self.links.stretch(from);
         let changes = slice.changes.iter().filter_map(|bytes| Change::decode(bytes).ok());
-        self.receive(doc, changes);
+        if self.links.is_server(from) {
+            self.receive(doc, changes);
+        } else if self.vet_slice(from, doc, slice.mark, changes, slice.evidence.map(|it| *it)) == Verdict::Refused {
+            // Requests that wait for the laptop's word must not wait for what will never be taken.
+            return self.end_pull(doc, from, Answer { mark: slice.mark, has_copy: true, twin: None }, Quality::Partial);
+        }
         let second = self.pulls.is_streaming_from_other(doc, from);
         let writable = self.check_writable().is_ok();
         let (Some(pull), Some(live)) = (self.pulls.active.get_mut(&(doc, from)), self.live.get(&doc)) else { return };
@@ -362,15 +381,14 @@ impl Node {
     pub(crate) fn on_pull(&mut self, from: PeerId, doc: DocId, mark: Mark, known: &[Head], takes_snapshot: bool) {
         if self.needs_upgrade(doc) {
             // As from a damaged copy: the document exists, and this peer can vouch for none of it.
-            let slice = Slice { mark, changes: Vec::new(), end: Some(Version::default()), quality: Quality::Partial };
+            let slice = Slice::empty(mark, Version::default(), Quality::Partial);
             return self.links.tell(from, doc, DocMessage::Slice(slice));
         }
         let Some(entry) = self.docs.get(&doc).filter(|entry| entry.is_created()) else {
             return self.say_absent(from, doc, mark);
         };
         let Some(live) = self.live.get(&doc) else {
-            let slice =
-                Slice { mark, changes: Vec::new(), end: Some(entry.summary.version.clone()), quality: entry.quality() };
+            let slice = Slice::empty(mark, entry.summary.version.clone(), entry.quality());
             return self.links.tell(from, doc, DocMessage::Slice(slice));
         };
         let bulky = if known.is_empty() {
@@ -393,16 +411,18 @@ impl Node {
         let (Some(mut cursor), Some(live)) = (self.pulls.cursors.remove(&(doc, from)), self.live.get(&doc)) else {
             return;
         };
-        let mut changes = Vec::new();
+        let mut next = Vec::new();
         if !cursor.backlog.is_empty() {
-            let next = live.document.next_changes(&mut cursor.backlog, self.tuning.slice_bytes);
-            changes.extend(next.iter().map(|change| ByteBuf::from(change.bytes())));
+            next = live.document.next_changes(&mut cursor.backlog, self.tuning.slice_bytes);
         }
+        let changes = next.iter().map(|change| ByteBuf::from(change.bytes())).collect();
         let end = cursor.backlog.is_empty().then(|| cursor.end.clone());
-        let slice = Slice { mark: cursor.mark, changes, end, quality: self.docs[&doc].quality() };
+        let has_evidence = end.is_some() && !next.is_empty() && self.own_entry().is_laptop();
+        let evidence = has_evidence.then(|| Box::new(self.keeping.evidence(doc)));
+        let slice = Slice { mark: cursor.mark, changes, end, quality: self.docs[&doc].quality(), evidence };
         if slice.end.is_none() {
             self.pulls.cursors.insert((doc, from), Cursor { used_ms: self.now.steady_ms, ..cursor });
         }
-        self.links.tell(from, doc, DocMessage::Slice(slice));
+        self.tell_sealed(from, doc, DocMessage::Slice(slice), || next.iter().map(|it| it.id().head()).collect());
     }
 }

@@ -48,20 +48,23 @@ impl Node {
 
     pub(crate) fn send_row(&mut self) {
         let Some(Row { doc, mark, .. }) = self.outgoing.row.take() else { return };
+        let mut row = std::mem::take(&mut self.outgoing.changes);
         if let Some(entry) = self.docs.get(&doc) {
-            let (confirmers, changes) = (self.confirmers(entry.homes()), Bytes::new(&self.outgoing.changes));
-            for peer in &entry.others {
-                let spare = confirmers.as_ref().is_some_and(|two| !two.contains(peer));
+            let (confirmers, changes) = (self.confirmers(entry.homes()), Bytes::new(&row));
+            // If the document is not in any digest, nothing else keeps these links up.
+            let needs_links = entry.fingerprint == 0;
+            for peer in entry.others.clone() {
+                let spare = confirmers.as_ref().is_some_and(|two| !two.contains(&peer));
                 let urgency = if spare { Urgency::Spare } else { Urgency::Needed };
-                self.links.tell(*peer, doc, DocMessage::Push { mark, urgency, changes });
-            }
-            if entry.fingerprint == 0 {
-                // The document is not in any digest, so nothing else keeps these links up.
-                entry.others.clone().into_iter().for_each(|peer| self.want(peer));
+                self.tell_sealed(peer, doc, DocMessage::Push { mark, urgency, changes }, || wire::heads_in(changes));
+                if needs_links {
+                    self.want(peer);
+                }
             }
         }
-        self.outgoing.changes.clear();
-        self.outgoing.changes.shrink_to(2 * FULL_ROW_BYTES);
+        row.clear();
+        row.shrink_to(2 * FULL_ROW_BYTES);
+        self.outgoing.changes = row;
     }
 
     pub(crate) fn on_push(&mut self, doc: DocId, push: Pushed, changes: &[u8]) {

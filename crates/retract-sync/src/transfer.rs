@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use retract_store::Request;
-use retract_text::Received;
+use retract_text::{Received, Version};
 use serde_bytes::Bytes;
 
 use crate::jobs::{Built, Work};
@@ -47,6 +47,7 @@ struct Outgoing {
     mark: Mark,
     /// `None` while the snapshot is being made.
     bytes: Option<Vec<u8>>,
+    version: Version,
     /// How far the receiver has got, and how far parts have gone out.
     asked: Option<u64>,
     sent: usize,
@@ -80,9 +81,9 @@ impl Node {
         live.is_some_and(|live| !live.document.is_created() && live.salvage.is_none() && !live.transfer_failed)
     }
 
-    /// What a laptop sends is checked against its owner's rights as it arrives, which a merge could not do.
+    /// What a laptop sends is vetted change by change, which a snapshot would get round.
     pub(crate) fn wants_bulk(&self, doc: DocId, from: PeerId) -> bool {
-        self.would_take_snapshot(doc) || (self.would_merge(doc) && self.links.is_server(from))
+        self.links.is_server(from) && (self.would_take_snapshot(doc) || self.would_merge(doc))
     }
 
     /// The answer to a pull was "that is a lot; take a snapshot". If there is no room now, the pull is repeated.
@@ -97,7 +98,7 @@ impl Node {
     }
 
     pub(crate) fn on_part(&mut self, from: PeerId, doc: DocId, mark: Mark, (offset, total): (u64, u64), part: &[u8]) {
-        let merges = self.would_merge(doc) && self.links.is_server(from);
+        let merges = self.would_merge(doc);
         let awaited = self.transfers.incoming.get_mut(&doc).filter(|it| (it.from, it.mark) == (from, mark));
         let Some(Incoming { stage, .. }) = awaited else { return };
         let Stage::Fetching { bytes, asked_ms, progress_ms } = stage else { return };
@@ -232,17 +233,22 @@ impl Node {
                 outgoing.sent = offset as usize;
             }
             let until = bytes.len().min(offset as usize + WINDOW_PARTS * part_bytes);
-            for part in bytes[outgoing.sent.min(until)..until].chunks(part_bytes) {
-                let (offset, part) = (outgoing.sent as u64, Bytes::new(part));
-                outgoing.sent += part.len();
-                self.links.tell(from, doc, DocMessage::Part { mark, offset, total, part });
+            let (start, version) = (outgoing.sent.min(until), outgoing.version.clone());
+            let window = bytes[start..until].to_vec();
+            outgoing.sent += window.len();
+            for (offset, part) in (start as u64..).step_by(part_bytes).zip(window.chunks(part_bytes).map(Bytes::new)) {
+                self.tell_sealed(from, doc, DocMessage::Part { mark, offset, total, part }, || {
+                    version.heads().to_vec()
+                });
             }
         } else if offset > 0 || !self.live.contains_key(&doc) {
             // An empty snapshot says that there is none, so that the asker turns to another peer at once.
             self.links.tell(from, doc, DocMessage::Part { mark, offset, total: 0, part: Bytes::new(&[]) });
         } else if let Some(live) = self.live.get_mut(&doc).filter(|_| others < AT_ONCE) {
             live.touched_ms = used_ms;
-            self.transfers.outgoing.insert((doc, from), Outgoing { mark, bytes: None, asked: None, sent: 0, used_ms });
+            let outgoing =
+                Outgoing { mark, bytes: None, version: live.document.version(), asked: None, sent: 0, used_ms };
+            self.transfers.outgoing.insert((doc, from), outgoing);
             let document = Box::new(live.document.clone());
             self.actions.push_back(Action::Work(Job(Work::Export { doc, to: from, mark, document })));
         }

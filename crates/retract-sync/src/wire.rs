@@ -6,6 +6,7 @@ use retract_text::{Change, Head, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
+use crate::evidence::{Evidence, Seal};
 use crate::{DocId, Member, Names, PeerId, Query, Status, Summary};
 
 const FORMAT: u8 = 4;
@@ -112,6 +113,12 @@ pub(crate) enum DocMessage<'a> {
     /// An editor has opened the document, so edits will follow: load it.
     Warm,
     Presence(#[serde(borrow)] &'a Bytes),
+    /// For a laptop: a whole message that carries changes, and the seals to store before taking it.
+    Sealed {
+        seals: Vec<Seal>,
+        #[serde(borrow)]
+        message: &'a Bytes,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -121,6 +128,15 @@ pub(crate) struct Slice {
     /// On the last slice: what the sender held when asked.
     pub end: Option<Version>,
     pub quality: Quality,
+    /// On the last slice from a laptop.
+    pub evidence: Option<Box<Evidence>>,
+}
+
+impl Slice {
+    /// A whole answer without changes.
+    pub fn empty(mark: Mark, end: Version, quality: Quality) -> Self {
+        Self { mark, changes: Vec::new(), end: Some(end), quality, evidence: None }
+    }
 }
 
 /// Whether a save waits for the answer to a push.
@@ -211,6 +227,12 @@ pub(crate) fn take(bytes: &[u8]) -> Result<(Message<'_>, &[u8]), BadFrame> {
 
 pub(crate) fn put_change(out: &mut Vec<u8>, change: &[u8]) {
     postcard::to_io(Bytes::new(change), out).expect("a vector takes any length");
+}
+
+/// The names of a push's changes.
+pub(crate) fn heads_in(mut row: &[u8]) -> Vec<Head> {
+    let next = || take_change(row).ok().inspect(|(_, rest)| row = rest).map(|(change, _)| change.id().head());
+    std::iter::from_fn(next).collect()
 }
 
 /// The first change of a push, and the bytes after it.

@@ -59,7 +59,7 @@ mod views;
 mod words;
 
 pub use branch::Branch;
-pub use change::Change;
+pub use change::{Change, Label};
 pub use document::Document;
 pub use error::Error;
 pub use history::Backlog;

@@ -128,6 +128,13 @@ impl Credential {
         }
     }
 
+    /// With which a server vets what laptops send.
+    pub(crate) fn notary(&self) -> Option<retract_sync::Notary> {
+        let Self::Cluster(key) = self else { return None };
+        let seal_key = blake3::derive_key("retract 1: seals on changes sent to laptops", &key.0);
+        Some(retract_service::access::notary(seal_key, key.token_key()))
+    }
+
     /// The owner's token, if this is a laptop's credential.
     pub fn laptop_token(&self) -> Option<&str> {
         match self {

@@ -88,9 +88,12 @@ impl Claims {
     /// `rt1.CLAIMS.SIGNATURE`, where the signature covers all that precedes its dot.
     pub fn to_token(&self, key: &ring::signature::Ed25519KeyPair) -> String {
         let json = serde_json::to_vec(self).expect("claims are plain data");
-        let signed = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(json));
-        format!("{signed}.{}", URL_SAFE_NO_PAD.encode(key.sign(signed.as_bytes())))
+        sign(&format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(json)), key)
     }
+}
+
+pub(super) fn sign(signed: &str, key: &ring::signature::Ed25519KeyPair) -> String {
+    format!("{signed}.{}", URL_SAFE_NO_PAD.encode(key.sign(signed.as_bytes())))
 }
 
 /// A token's signed part and its signature.

@@ -2,6 +2,9 @@
 
 mod claims;
 mod gate;
+mod proof;
 
 pub use claims::{Claims, Kind, Revocation};
 pub use gate::{Denied, Gate};
+pub use proof::notary;
+pub(crate) use proof::proof_of;

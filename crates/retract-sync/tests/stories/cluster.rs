@@ -40,6 +40,11 @@ pub fn writer(author: &str) -> Writer {
     Writer { author: author.to_owned(), kind: AuthorKind::Person }
 }
 
+/// A sound proof is `token of NAME`.
+fn check_proof(proof: &str) -> Option<Grant> {
+    Some(Grant { author: proof.strip_prefix("token of ")?.to_owned(), kind: AuthorKind::Person, docs: None })
+}
+
 pub fn creation(doc: DocId, text: &str, key: Option<Key>) -> Need {
     let content = NewDocument { title: "Terms".into(), text: text.into(), replicas: 3, access: Vec::new() };
     Need::Create { doc, content, writer: writer("clerk"), key }
@@ -103,7 +108,11 @@ impl Cluster {
         peer.config.seed += 1;
         let options = Options { segment_bytes: 32 << 10, ..Options::default() };
         let (store, recovered) = Store::open(peer.disk.clone(), options).unwrap();
-        peer.running = Some((Node::new(now, peer.config.clone(), recovered), store));
+        let mut node = Node::new(now, peer.config.clone(), recovered);
+        if peer.config.me.owner.is_none() {
+            node.set_notary(Notary { seal_key: [7; 32], check_proof: Box::new(check_proof) });
+        }
+        peer.running = Some((node, store));
         peer.done.clear();
     }
 

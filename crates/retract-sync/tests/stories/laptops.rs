@@ -6,7 +6,7 @@ use retract_sync::*;
 use crate::cluster::{Cluster, creation, writer};
 
 /// Three servers, and Lou's laptop with one pinned document.
-fn office() -> (Cluster, DocId) {
+pub fn office() -> (Cluster, DocId) {
     let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
     cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
     cluster.pass(1_000);
@@ -139,6 +139,7 @@ fn a_document_made_offline_reaches_its_homes() {
     let (mut cluster, _) = office();
     cluster.isolate("laptop");
     let doc = cluster.node("laptop").new_doc_id();
+    cluster.node("laptop").keep_proof("clerk".into(), "token of clerk".into());
     let change = cluster.written("laptop", creation(doc, "Draft.", None), 0).unwrap();
     cluster.pass(5_000);
     cluster.heal();

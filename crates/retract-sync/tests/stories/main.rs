@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod cluster;
+mod evidence;
 mod laptops;
 mod later_release;
 mod membership;

@@ -1,8 +1,10 @@
 //! The one canonical encoding of a change. docs/change-format.md gives the layout.
 
+mod label;
 mod opening;
 mod operation;
 
+pub use label::Label;
 pub(crate) use opening::{Opening, RULES, Role};
 pub(crate) use operation::{Ref, RefSpan, WireEffect, WireOp, WireTarget};
 

@@ -155,3 +155,23 @@ async fn revoking_a_name_that_nobody_bears_is_no_success() {
     assert!(succeed(&mut cluster.command(0, "admin", &["revoke", "--author", "rosa"])).contains("made for Rosa"));
     refused_by(&cluster, 2, &token).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_servers_take_what_another_token_wrote_on_a_laptop_that_has_since_restarted() {
+    let mut cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", "Pay within 30 days.").await;
+    let (laptop, _, token) = cluster.start_laptop().await;
+    with_token(&cluster, laptop, &token).pin(doc.id(), true).await.unwrap();
+    cluster.cut(true);
+    let quote = api::Quote { find: "30".into(), replace: "60".into(), clause: None };
+    let edit = api::EditRequest { edits: vec![api::Edit::Quote(quote)], wait_ms: Some(200), ..Default::default() };
+    assert!(!cluster.only(laptop, "agent").doc(doc.id()).edit(edit).await.unwrap().saved);
+    cluster.kill([laptop]);
+    cluster.cut(false);
+    cluster.spawn(laptop);
+    eventually(SOON, async || match cluster.only(0, "Rosa").doc(doc.id()).read().await {
+        Ok(read) if read.text == "Pay within 60 days." => Ok(()),
+        other => Err(other),
+    })
+    .await;
+}

@@ -1,0 +1,124 @@
+//! The laptop's side: it stores each seal before it takes the change, so no crash leaves it with one and not the other.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use retract_store::Request;
+use retract_text::{Document, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Evidence, MAX_PROOFS, Seal};
+use crate::{Action, DocId, Node, PeerId};
+
+pub(crate) const BLOB: &str = "evidence";
+const FORMAT: u8 = 1;
+
+/// A seal is dropped once one of this many later ones covers it.
+const NEWEST_SEALS: usize = 8;
+/// Seals of changes that never arrive are covered by nothing, so the oldest of a document go past this many.
+const MAX_SEALS: usize = 16_384;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    /// Each after what its token allows, in words. Oldest first.
+    proofs: Vec<(String, String)>,
+    /// Oldest first.
+    seals: BTreeMap<DocId, Vec<Seal>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Keeping {
+    stored: Stored,
+    unstored: bool,
+    /// While a write is under way: how many of the waiting messages it covers.
+    storing: Option<usize>,
+    waiting: VecDeque<(PeerId, DocId, Vec<u8>)>,
+}
+
+impl Keeping {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        Some(Self { stored: postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?, ..Self::default() })
+    }
+
+    pub fn evidence(&self, doc: DocId) -> Evidence {
+        let proofs = self.stored.proofs.iter().map(|(_, proof)| proof.clone()).collect();
+        Evidence { seals: self.stored.seals.get(&doc).cloned().unwrap_or_default(), proofs }
+    }
+
+    pub fn forget(&mut self, doc: DocId) {
+        if !self.waiting.iter().any(|(_, other, _)| *other == doc) {
+            self.stored.seals.remove(&doc);
+        }
+    }
+}
+
+/// Drops the seals of changes that the newest sealed ones descend from.
+fn prune(seals: &mut Vec<Seal>, document: &Document) {
+    let alone = |seal: &Seal| Version::from(vec![seal.head]);
+    let newest: Version = seals
+        .iter()
+        .rev()
+        .filter(|seal| document.holds(&alone(seal)))
+        .take(NEWEST_SEALS)
+        .map(|seal| seal.head)
+        .collect();
+    seals.retain(|seal| newest.heads().contains(&seal.head) || document.includes(&newest, &alone(seal)) != Ok(true));
+}
+
+impl Node {
+    /// On a laptop: a token that may write was shown. Its proof replaces any other with the same `scope`.
+    pub fn keep_proof(&mut self, scope: String, proof: String) {
+        let proofs = &mut self.keeping.stored.proofs;
+        if proofs.iter().any(|(_, known)| *known == proof) {
+            return;
+        }
+        proofs.retain(|(known, _)| *known != scope);
+        proofs.push((scope, proof));
+        proofs.drain(..proofs.len().saturating_sub(MAX_PROOFS));
+        self.keeping.unstored = true;
+        self.store_evidence();
+    }
+
+    /// `message` waits until its seals are stored. If there is no room, the sender's repeat makes up for it.
+    pub(crate) fn on_sealed(&mut self, from: PeerId, doc: DocId, seals: Vec<Seal>, message: &[u8]) {
+        if !self.links.is_server(from) || self.queued_bytes > self.tuning.orphan_bytes {
+            return;
+        }
+        let kept = self.keeping.stored.seals.entry(doc).or_default();
+        let known: BTreeSet<Seal> = kept.iter().copied().collect();
+        kept.extend(seals.into_iter().filter(|seal| !known.contains(seal)));
+        self.keeping.unstored |= kept.len() > known.len();
+        kept.drain(..kept.len().saturating_sub(MAX_SEALS));
+        if !self.keeping.unstored && self.keeping.storing.is_none() {
+            return self.dispatch_all(from, message);
+        }
+        self.queued_bytes += message.len();
+        self.keeping.waiting.push_back((from, doc, message.to_vec()));
+        self.store_evidence();
+    }
+
+    fn store_evidence(&mut self) {
+        let keeping = &mut self.keeping;
+        if keeping.storing.is_none() && (keeping.unstored || !keeping.waiting.is_empty()) {
+            (keeping.unstored, keeping.storing) = (false, Some(keeping.waiting.len()));
+            let bytes = postcard::to_extend(&keeping.stored, vec![FORMAT]).expect("a vector takes any length");
+            self.actions.push_back(Action::Disk(Request::PutBlob { name: BLOB.to_owned(), bytes }));
+        }
+    }
+
+    pub(crate) fn on_evidence_stored(&mut self) {
+        let covered = self.keeping.storing.unwrap_or(0);
+        let messages: Vec<_> = self.keeping.waiting.drain(..covered).collect();
+        for doc in messages.iter().map(|(_, doc, _)| *doc).collect::<BTreeSet<_>>() {
+            // A crash could otherwise take the newer change, and leave the older without its seal.
+            let is_durable = self.docs.get(&doc).is_some_and(|entry| entry.appended <= self.disk.durable);
+            let (seals, live) = (self.keeping.stored.seals.get_mut(&doc), self.live.get(&doc));
+            seals.zip(live).filter(|_| is_durable).into_iter().for_each(|(seals, live)| prune(seals, &live.document));
+        }
+        for (from, _, message) in messages {
+            self.queued_bytes -= message.len();
+            self.dispatch_all(from, &message);
+        }
+        self.keeping.storing = None;
+        self.store_evidence();
+    }
+}

@@ -1,0 +1,163 @@
+//! The server's side: it seals what it sends to a laptop, and judges what it gets from one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_text::{AuthorKind, Change, Head, Label, RunId, Signature, Version};
+use serde_bytes::Bytes;
+
+use super::{Evidence, Grant, MAX_PROOFS, Notary};
+use crate::wire::{self, DocMessage, Mark, Message};
+use crate::{AccessChange, DocId, Node, PeerId, attribute};
+
+/// The rest of a laptop's answer, from its first change that needs evidence. That comes at the end.
+#[derive(Default)]
+pub(crate) struct Suspects {
+    mark: Mark,
+    changes: Vec<Change>,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Nothing was refused, though some may be missing or held back.
+    Open,
+    /// The laptop has nothing more that this peer would take.
+    Refused,
+}
+
+/// A change of access is read by what it says of its author, which must be what its signature says.
+fn is_honest((name, value): &(&str, &str), by: &Signature) -> bool {
+    let matches = |change: AccessChange| {
+        change.author == by.author && change.by_admin == (by.kind == AuthorKind::Admin) && by.kind != AuthorKind::Agent
+    };
+    !name.starts_with(attribute::ACCESS_CHANGE) || AccessChange::read(name, value).is_some_and(matches)
+}
+
+impl Node {
+    /// A server needs this before it meets a laptop. Without it, it believes none but the laptop's owner.
+    pub fn set_notary(&mut self, notary: Notary) {
+        self.notary = Some(notary);
+    }
+
+    /// Sends a message that carries changes. To a laptop, it goes with seals for those that `heads` gives.
+    pub(crate) fn tell_sealed(
+        &mut self,
+        to: PeerId,
+        doc: DocId,
+        message: DocMessage,
+        heads: impl FnOnce() -> Vec<Head>,
+    ) {
+        let notary = self.notary.as_ref().filter(|_| self.links.is_laptop(to));
+        let Some(notary) = notary else { return self.links.tell(to, doc, message) };
+        let (seals, mut encoded) = (heads().into_iter().map(|head| notary.seal(doc, head)).collect(), Vec::new());
+        wire::put(&mut encoded, &Message::Doc(doc, message));
+        self.links.tell(to, doc, DocMessage::Sealed { seals, message: Bytes::new(&encoded) });
+    }
+
+    /// Whether the laptop's owner, or the holder of a token that it has proved, could have written the change there.
+    fn may_have_written(&self, laptop: PeerId, doc: DocId, label: &Label, by: Option<&Signature>) -> bool {
+        let (Some(link), Some(by)) = (self.links.open.get(&laptop), label.signature.as_ref().or(by)) else {
+            return false;
+        };
+        // Whoever bears a name may go on with its runs. Posing as an agent gains nothing.
+        let suffices = |kind| label.signature.is_none() || by.kind == kind || by.kind == AuthorKind::Agent;
+        let covers = |grant: &Grant| grant.docs.as_ref().is_none_or(|docs| docs.contains(&doc));
+        let mut grants = link.grants.values().flatten();
+        let known = (link.owner() == Some(&by.author) && suffices(AuthorKind::Person))
+            || grants.any(|grant| grant.author == by.author && suffices(grant.kind) && covers(grant));
+        // Any replica ends an automatic run that its own peer has left open.
+        label.only_closes || (known && label.attributes.iter().all(|attribute| is_honest(attribute, by)))
+    }
+
+    fn needs_no_seal(&self, laptop: PeerId, doc: DocId, change: &Change) -> bool {
+        let (Some(live), Ok(label)) = (self.live.get(&doc), change.label()) else { return false };
+        self.may_have_written(laptop, doc, &label, live.document.signature(change.id().run))
+            || live.document.holds(&change.id().into())
+    }
+
+    /// A push carries no evidence, so one that needs any is fetched again by a pull.
+    pub(crate) fn vet_push(&mut self, laptop: PeerId, doc: DocId, mut row: &[u8]) -> bool {
+        let mut opened: BTreeMap<RunId, Signature> = BTreeMap::new();
+        while let Ok((change, rest)) = wire::take_change(row) {
+            let (Some(live), Ok(label), run) = (self.live.get(&doc), change.label(), change.id().run) else {
+                return false;
+            };
+            if !self.may_have_written(laptop, doc, &label, live.document.signature(run).or(opened.get(&run))) {
+                self.note_lag(doc, laptop, change.id().into(), true);
+                return false;
+            }
+            opened.extend(label.signature.map(|signature| (run, signature)));
+            row = rest;
+        }
+        row.is_empty()
+    }
+
+    /// Takes what it can of one slice from a laptop. `evidence` comes with the last.
+    pub(crate) fn vet_slice(
+        &mut self,
+        laptop: PeerId,
+        doc: DocId,
+        mark: Mark,
+        changes: impl Iterator<Item = Change>,
+        evidence: Option<Evidence>,
+    ) -> Verdict {
+        let kept = self.pulls.suspects(doc, laptop).map(std::mem::take);
+        let mut suspects = kept.filter(|kept| kept.mark == mark).unwrap_or(Suspects { mark, ..Suspects::default() });
+        for change in changes {
+            if suspects.changes.is_empty() && self.needs_no_seal(laptop, doc, &change) {
+                self.receive(doc, [change]);
+            } else {
+                suspects.bytes += change.bytes().len();
+                suspects.changes.push(change);
+            }
+        }
+        match evidence {
+            Some(evidence) => self.judge(laptop, doc, suspects.changes, evidence),
+            // What only a laptop holds of others' work is short. Other servers have the rest.
+            None if suspects.bytes > self.tuning.unsynced_bytes => Verdict::Refused,
+            None => {
+                self.pulls.suspects(doc, laptop).into_iter().for_each(|kept| *kept = std::mem::take(&mut suspects));
+                Verdict::Open
+            }
+        }
+    }
+
+    fn judge(&mut self, laptop: PeerId, doc: DocId, changes: Vec<Change>, evidence: Evidence) -> Verdict {
+        if changes.is_empty() {
+            return Verdict::Open;
+        }
+        let mut sealed = self.weigh(laptop, doc, evidence);
+        let parents = |change: &Change| change.label().map(|label| label.parents).unwrap_or_default();
+        for change in changes.iter().rev() {
+            if sealed.contains(&change.id().head()) {
+                sealed.extend(parents(change));
+            }
+        }
+        let (mut refused, mut has_gap) = (BTreeSet::new(), false);
+        for change in changes {
+            let (mut lacking, head) = (parents(&change), change.id().head());
+            lacking.retain(|parent| !self.holds(doc, &Version::from(vec![*parent])));
+            has_gap |= lacking.iter().any(|parent| !refused.contains(parent));
+            if lacking.is_empty() && (sealed.contains(&head) || self.needs_no_seal(laptop, doc, &change)) {
+                self.receive(doc, [change]);
+            } else {
+                refused.insert(head);
+            }
+        }
+        // A lost slice can have held the link to a seal, so the pull is repeated.
+        if refused.is_empty() || has_gap { Verdict::Open } else { Verdict::Refused }
+    }
+
+    /// Notes the link's sound proofs, and gives the changes whose seals are sound.
+    fn weigh(&mut self, laptop: PeerId, doc: DocId, Evidence { seals, proofs }: Evidence) -> BTreeSet<Head> {
+        let (Some(notary), Some(link)) = (&self.notary, self.links.open.get_mut(&laptop)) else {
+            return BTreeSet::new();
+        };
+        let mut known = std::mem::take(&mut link.grants);
+        for proof in proofs.into_iter().take(MAX_PROOFS) {
+            let grant = known.remove(&proof).unwrap_or_else(|| (notary.check_proof)(&proof));
+            link.grants.insert(proof, grant);
+        }
+        seals.iter().filter(|seal| notary.made(doc, seal)).map(|seal| seal.head).collect()
+    }
+}

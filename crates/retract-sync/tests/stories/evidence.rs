@@ -1,0 +1,111 @@
+//! What servers take from a laptop. Writing straight to its node does what an altered program could.
+
+use retract_store::MemoryDisk;
+use retract_sync::*;
+use retract_text::AuthorKind;
+
+use crate::cluster::{Cluster, creation, writer};
+use crate::laptops::office;
+
+const SERVERS: [&str; 3] = ["ada", "ben", "cyd"];
+
+#[track_caller]
+fn assert_servers_have(cluster: &mut Cluster, doc: DocId, text: &str) {
+    cluster.pass(8_000);
+    for name in SERVERS {
+        assert_eq!(cluster.read(name, doc).unwrap(), text, "on {name}");
+    }
+}
+
+#[test]
+fn a_laptop_writes_under_no_other_name_and_in_nobody_elses_run() {
+    for in_her_run in [false, true] {
+        let (mut cluster, doc) = office();
+        let run = cluster.open_run("ada", doc, "kim");
+        cluster.append("ada", doc, "kim", Some(run), " Hers.");
+        cluster.pass(100);
+        cluster.append("laptop", doc, "lou", None, " Mine.");
+        cluster.node("laptop").keep_proof("kim".into(), "a guess at kim's".into());
+        let forged = cluster.append("laptop", doc, "kim", in_her_run.then_some(run), " Forged.");
+        assert!(!cluster.is_saved("laptop", doc, forged));
+        assert_servers_have(&mut cluster, doc, "Pay. Hers. Mine.");
+        // A restarted server asks the laptop too, and is not kept waiting by it.
+        cluster.power_off("ben");
+        cluster.start("ben");
+        assert_servers_have(&mut cluster, doc, "Pay. Hers. Mine.");
+    }
+}
+
+#[test]
+fn a_laptop_cannot_revert_or_share_as_someone_else_or_as_an_admin() {
+    let admin = Writer { kind: AuthorKind::Admin, ..writer("lou") };
+    for (signer, claimed) in [(writer("kim"), writer("kim")), (admin.clone(), admin), (writer("lou"), writer("kim"))] {
+        let (mut cluster, doc) = office();
+        let now = cluster.now();
+        let [signature, claimed] = [signer, claimed].map(|by| cluster.node("laptop").sign(now, &by, ""));
+        let written = cluster.node("laptop").write(now, doc, |document| {
+            let change = Access::of(document).change_to(Some(&["lou".to_owned()]), &claimed);
+            Access::write(document, change.as_ref(), &signature, None)
+        });
+        assert!(!cluster.is_saved("laptop", doc, written.unwrap()));
+        assert!(cluster.node("ada").summary(doc).unwrap().access.is_empty());
+    }
+    let (mut cluster, doc) = office();
+    let run = cluster.append("ada", doc, "kim", None, " Hers.").run;
+    let need = Need::Revert { doc, target: Target::Run(run), writer: writer("max"), reason: String::new(), key: None };
+    cluster.written("laptop", need, 1_000).unwrap();
+    assert_servers_have(&mut cluster, doc, "Pay. Hers.");
+}
+
+#[test]
+fn a_laptop_hands_over_no_document_made_under_another_name_however_long() {
+    let mut cluster = Cluster::tuned(&SERVERS, Tuning { transfer_operations: 5, ..Tuning::default() });
+    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+    cluster.pass(1_000);
+    cluster.isolate("laptop");
+    let doc = cluster.node("laptop").new_doc_id();
+    cluster.written("laptop", creation(doc, "Draft.", None), 0).unwrap();
+    (0..20).for_each(|_| _ = cluster.append("laptop", doc, "lou", None, "!"));
+    cluster.heal();
+    cluster.pass(8_000);
+    assert_eq!(cluster.holders(doc), ["laptop"]);
+    cluster.node("laptop").keep_proof("clerk".into(), "token of clerk".into());
+    assert_servers_have(&mut cluster, doc, &format!("Draft.{}", "!".repeat(20)));
+}
+
+#[test]
+fn a_tokens_work_on_a_laptop_is_taken_after_a_restart_offline() {
+    let (mut cluster, doc) = office();
+    cluster.isolate("laptop");
+    cluster.node("laptop").keep_proof("agent".into(), "token of agent".into());
+    cluster.append("laptop", doc, "agent", None, " Drafted.");
+    cluster.append("laptop", doc, "lou", None, " Checked.");
+    cluster.pass(10);
+    cluster.power_off("laptop");
+    cluster.start("laptop");
+    cluster.heal();
+    assert_servers_have(&mut cluster, doc, "Pay. Drafted. Checked.");
+}
+
+#[test]
+fn the_owners_work_is_taken_when_it_builds_on_changes_that_every_server_lost() {
+    for lost in [1, 40] {
+        let (mut cluster, doc) = office();
+        cluster.cut("ada", "ben");
+        cluster.cut("ada", "cyd");
+        cluster.cut("laptop", "ben");
+        cluster.cut("laptop", "cyd");
+        for _ in 0..lost {
+            cluster.append("ada", doc, "kim", None, "+");
+            cluster.pass(5);
+        }
+        cluster.isolate("laptop");
+        cluster.restart_with("ada", MemoryDisk::default());
+        cluster.append("laptop", doc, "lou", None, " Train.");
+        cluster.pass(10);
+        cluster.power_off("laptop");
+        cluster.start("laptop");
+        cluster.heal();
+        assert_servers_have(&mut cluster, doc, &format!("Pay.{} Train.", "+".repeat(lost)));
+    }
+}

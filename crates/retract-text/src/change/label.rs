@@ -1,0 +1,46 @@
+//! What a change says of itself, for a peer that must decide whether to take it before applying it.
+
+use super::{Change, Header, Place, WireEffect, WireOp};
+use crate::codec::Reader;
+use crate::{Error, Head, Signature};
+
+#[derive(Debug)]
+pub struct Label<'a> {
+    /// If it opens a run. Otherwise it is by whoever opened its run.
+    pub signature: Option<Signature>,
+    /// With the change before it in its run.
+    pub parents: Vec<Head>,
+    pub attributes: Vec<(&'a str, &'a str)>,
+    /// It ends its run, and does nothing else.
+    pub only_closes: bool,
+}
+
+impl Change {
+    pub fn label(&self) -> Result<Label<'_>, Error> {
+        let (mut reader, mut parents) = (Reader::new(self.bytes()), Vec::new());
+        let header = Header::read(&mut reader)?;
+        header.read_rest(&mut reader, |parent| {
+            parents.push(parent.head());
+            Ok(())
+        })?;
+        let run = header.place.first().map(|(run, _)| run);
+        let (mut attributes, mut only_closes) = (Vec::new(), run.is_some());
+        while !reader.is_empty() {
+            let operation = WireOp::read(&mut reader, header.format(), run)?;
+            only_closes &= operation.text.is_empty() && matches!(operation.effects[..], [WireEffect::Close(_)]);
+            for effect in operation.effects {
+                if let WireEffect::Attribute(name, value) = effect {
+                    attributes.push((name, value));
+                }
+            }
+        }
+        let signature = match header.place {
+            Place::Opens(opening) => Some(opening.signature),
+            Place::Follows { prev, .. } => {
+                parents.push(prev.head());
+                None
+            }
+        };
+        Ok(Label { signature, parents, attributes, only_closes })
+    }
+}
