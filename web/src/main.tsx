@@ -8,9 +8,8 @@ import { SignInPage } from "./pages/signIn";
 import { SweepPage } from "./pages/sweep";
 import { replace, route } from "./route";
 import "./styles/index.css";
-import { LiveDocument } from "./sync/document";
 import { guardDoubleClicks } from "./ui/clicks";
-import { attempt, Notices } from "./ui/notices";
+import { Notices } from "./ui/notices";
 
 const signingIn = signal(false);
 
@@ -39,10 +38,8 @@ effect(() => {
   });
 });
 
-effect(() => {
-  const who = account.value;
-  if (who) attempt(LiveDocument.sendAbandoned(who.client, who.me.author, route.peek().doc));
-});
+// Documents close when the page goes, so one that the browser brings back from its cache starts afresh.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 render(
   <>

@@ -1,10 +1,13 @@
 // Chromium, and a tab of the editor as a person uses it.
 
+import { join } from "node:path";
 import type { EditorView } from "@codemirror/view";
-import { type Browser, chromium, type Page, type WebSocketRoute } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, type Page, type WebSocketRoute } from "playwright-core";
 import { afterEach, beforeEach, expect } from "vitest";
 import { launchOptions } from "./chromium";
 import { Cluster } from "./cluster";
+
+const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 
 /** Stands between a tab and the peers, to slow its sockets or cut it off. */
 export class Network {
@@ -14,7 +17,8 @@ export class Network {
 
   constructor(private readonly page: Page) {}
 
-  async install(): Promise<void> {
+  async install(down: boolean): Promise<void> {
+    this.down = down;
     await this.page.context().routeWebSocket(/\/live$/, (socket) => {
       if (this.down) return socket.close();
       const server = socket.connectToServer();
@@ -101,12 +105,49 @@ export class Tab {
   saved(): Promise<void> {
     return this.shows("Saved on two machines", ".save-state");
   }
+
+  /** Another tab of the same browser, behind the same `Network`. */
+  async sibling(url = this.page.url()): Promise<Tab> {
+    const tab = new Tab(await this.page.context().newPage());
+    await tab.page.goto(url);
+    return tab;
+  }
+
+  /** From now on the page can be reloaded offline. */
+  cached(): Promise<void> {
+    return this.page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  }
+
+  /** All that the site has in the browser's storage. */
+  async storage(): Promise<string> {
+    return JSON.stringify(await this.page.context().storageState({ indexedDB: true }));
+  }
+
+  async throttle(kbitPerS: number): Promise<void> {
+    const tools = await this.page.context().newCDPSession(this.page);
+    const speed = { downloadThroughput: kbitPerS * 125, uploadThroughput: kbitPerS * 125 };
+    await tools.send("Network.enable");
+    await tools.send("Network.emulateNetworkConditions", { offline: false, latency: 20, ...speed });
+  }
+
+  async upload(...files: [name: string, content: string | Buffer][]): Promise<void> {
+    const [chooser] = await Promise.all([this.page.waitForEvent("filechooser"), this.button("Import").click()]);
+    await chooser.setFiles(
+      files.map(([name, content]) => ({ name, mimeType: "text/plain", buffer: Buffer.from(content) })),
+    );
+  }
+
+  async signOut(): Promise<void> {
+    await this.button(/^Account/).click();
+    await this.button("Sign out").click();
+  }
 }
 
 /** A cluster and a browser. A script error or a breach of the page's content policy fails the test. */
 export class World {
   cluster!: Cluster;
   private browser!: Browser;
+  private onDisk?: BrowserContext;
   private errors: string[] = [];
 
   static forEachTest({ machines = 3, grace = "1h" } = {}): World {
@@ -125,23 +166,51 @@ export class World {
   }
 
   private async stop(): Promise<void> {
-    await this.browser.close();
+    await Promise.all([this.browser.close(), this.onDisk?.close()]);
     await this.cluster.stop();
     expect(this.errors).toEqual([]);
   }
 
   /** A browser of its own, signed in by a link to one peer. `network` puts a `Network` in front of its sockets. */
   async open(author: string, peer: number, route: Record<string, string> = {}, network = false): Promise<Tab> {
-    const context = await this.browser.newContext({ viewport: { width: 1440, height: 900 }, locale: "en-GB" });
+    return this.visit(await this.browser.newContext(WINDOW), author, peer, route, network);
+  }
+
+  /** As `open`, with its sockets refused if `down`, in a browser whose profile is on disk and outlives `crash`. */
+  async openOnDisk(author: string, doc: string, down = false): Promise<Tab> {
+    const options = { ...(await launchOptions()), ...WINDOW };
+    this.onDisk = await chromium.launchPersistentContext(join(this.cluster.dir, "profile"), options);
+    return this.visit(this.onDisk, author, 0, { doc }, true, down);
+  }
+
+  /** Kills every process of that browser. */
+  async crash(): Promise<void> {
+    const tools = await this.onDisk!.browser()!.newBrowserCDPSession();
+    const { processInfo } = await tools.send("SystemInfo.getProcessInfo");
+    const closed = this.onDisk!.waitForEvent("close");
+    const { id } = processInfo.find(({ type }) => type === "browser")!;
+    // Playwright starts it as the leader of a process group of its own.
+    process.kill(-id, "SIGKILL");
+    await closed;
+  }
+
+  private async visit(
+    context: BrowserContext,
+    author: string,
+    peer: number,
+    route: Record<string, string>,
+    network: boolean,
+    down = false,
+  ): Promise<Tab> {
     context.on("weberror", (error) => this.errors.push(error.error().stack ?? ""));
     context.on("console", (message) => {
       if (/Content Security Policy|CodeMirror|update listener/.test(message.text())) this.errors.push(message.text());
     });
     const tab = new Tab(await context.newPage());
-    if (network) await tab.network.install();
+    if (network) await tab.network.install(down);
     const fragment = new URLSearchParams({ token: this.cluster.token(author), ...route });
     await tab.page.goto(`${this.cluster.peers[peer]!.url}/#${fragment.toString()}`);
-    if (route.doc) await tab.saved();
+    if (route.doc && !down) await tab.saved();
     return tab;
   }
 

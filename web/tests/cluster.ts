@@ -16,8 +16,10 @@ interface Peer {
   listen: string;
   dir: string;
   pid: number;
+  key: string;
 }
 
+const QUIET = { stdio: "pipe" } as const;
 const BUILDS = ["release", "debug"].map((profile) => join(import.meta.dirname, "../../target", profile, "retract"));
 
 function binary(): string {
@@ -29,7 +31,7 @@ function binary(): string {
 export class Cluster {
   readonly peers: Peer[] = [];
   private readonly children: ChildProcess[] = [];
-  private readonly dir = mkdtempSync(join(tmpdir(), "retract-editor-"));
+  readonly dir = mkdtempSync(join(tmpdir(), "retract-editor-"));
   private readonly key = join(this.dir, "key");
 
   private constructor(private readonly grace: string) {}
@@ -76,20 +78,30 @@ export class Cluster {
     return this.run(this.peers[index]!);
   }
 
-  async addMachine(): Promise<void> {
-    const name = `machine${this.peers.length}`;
-    const peer = { name, machine: name, url: "", listen: "127.0.0.1:0", dir: join(this.dir, name), pid: 0 };
+  async addMachine(name = `machine${this.peers.length}`, key = this.key): Promise<void> {
+    const peer = { name, machine: name, url: "", listen: "127.0.0.1:0", dir: join(this.dir, name), pid: 0, key };
     await this.run(peer);
     this.peers.push(peer);
   }
 
+  /** Adds an author's laptop, with a document pinned. Returns its token. */
+  async addLaptop(author: string, doc: string): Promise<string> {
+    const credential = join(this.dir, "credential");
+    const printed = execFileSync(binary(), ["laptop", "--key", this.key, "--author", author, credential], QUIET);
+    const token = /rt\d\.\S+/.exec(printed.toString())![0];
+    await this.addMachine("laptop", credential);
+    const { url } = this.peers.at(-1)!;
+    await expect.poll(() => fetch(`${url}/v1/health`).then((reply) => reply.json())).toMatchObject({ ready: true });
+    execFileSync(binary(), ["pin", doc, "--url", url, "--token", token], QUIET);
+    return token;
+  }
+
   private async run(peer: Peer): Promise<void> {
-    const { dir, name, machine, listen, url } = peer;
+    const { dir, name, machine, listen, url, key } = peer;
     const http = url ? new URL(url).host : "127.0.0.1:0";
-    const others: Record<string, string> = this.peers.length
-      ? { join: this.peers.map((other) => other.listen).join() }
-      : {};
-    const flags = { dir, name, machine, listen, http, key: this.key, grace: this.grace, ...others };
+    const servers = this.peers.filter((other) => other.key === this.key);
+    const others: Record<string, string> = servers.length ? { join: servers.map((other) => other.listen).join() } : {};
+    const flags = { dir, name, machine, listen, http, key, grace: this.grace, ...others };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
     this.children.push(child);
@@ -98,7 +110,7 @@ export class Cluster {
       child.once("exit", (code) => reject(new Error(`${name} did not start: exit code ${code}`)));
     });
     const profile = JSON.parse(line.toString()) as { url: string; address: string };
-    Object.assign(peer, { url: profile.url, listen: profile.address, pid: child.pid });
+    Object.assign(peer, { url: profile.url, listen: profile.address || listen, pid: child.pid });
   }
 
   async stop(): Promise<void> {

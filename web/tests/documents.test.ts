@@ -6,11 +6,6 @@ import { CONTRACT } from "./contract";
 // Five peers, so that some tabs reach a document through a peer that does not hold it.
 const world = World.forEachTest({ machines: 5 });
 
-async function upload(tab: Tab, name: string, buffer: Buffer): Promise<void> {
-  const [chooser] = await Promise.all([tab.page.waitForEvent("filechooser"), tab.button("Import").click()]);
-  await chooser.setFiles({ name, mimeType: "text/markdown", buffer });
-}
-
 async function exported(tab: Tab, menu: string): Promise<Buffer> {
   await tab.button(menu).click();
   const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button("Export").click()]);
@@ -22,7 +17,7 @@ test("files come back byte for byte, and typing keeps Windows line ends", async 
   const windows = `\uFEFF${CONTRACT.replaceAll("\n", "\r\n")}`;
   const files = { unix: CONTRACT, mixed: "a\r\nb\nc\rd\t \u00a0\u2028\n\n", windows };
   for (const [name, text] of Object.entries(files)) {
-    await upload(ana, `${name}.md`, Buffer.from(text));
+    await ana.upload([`${name}.md`, text]);
     await ana.saved();
     expect(await exported(ana, "More")).toEqual(Buffer.from(text));
     await ana.page.getByRole("link", { name: "All documents" }).click();
@@ -53,8 +48,8 @@ test("files come back byte for byte, and typing keeps Windows line ends", async 
 
 test("a file that is not UTF-8 is refused by name", async () => {
   const ana = await world.open("Ana", 0);
-  await upload(ana, "old.txt", Buffer.from("café", "latin1"));
-  await ana.shows("“old.txt” is not UTF-8 text");
+  await ana.upload(["old.txt", Buffer.from("café", "latin1")]);
+  await ana.shows("“old.txt” was not imported. It is not UTF-8 text");
   await ana.shows("No documents yet");
 });
 
@@ -87,7 +82,7 @@ test("a document is made, renamed, found from every peer, and restricted", async
   await ana.place("Terms.");
   await ana.type(" Secret.");
   await expect.poll(() => readers[0]!.text()).toBe("Terms. Secret.");
-  expect(await readers[1]!.text()).toBe("Terms.");
+  expect(await readers[1]!.page.content()).not.toMatch(/Terms\.|Secret/);
 });
 
 test("a bad token or link gets a message", async () => {

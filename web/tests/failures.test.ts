@@ -34,7 +34,7 @@ test.for(["SIGKILL", "SIGSTOP"] as const)("typing goes on at another replica aft
 test("typing on a train survives a reload and merges with what the office did", async () => {
   const doc = await create();
   const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
-  await ana.page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  await ana.cached();
   await ana.network.setDown(true);
   await ana.place("by noon");
   await ana.type(" sharp");
@@ -59,7 +59,7 @@ test("typing on a train survives a reload and merges with what the office did", 
     [1, 2],
   );
   await ana.saved();
-  expect(await ana.page.evaluate(() => Object.keys(localStorage).filter((key) => /outbox|copy/.test(key)))).toEqual([]);
+  await expect.poll(() => ana.storage()).not.toMatch(/outbox\.v1|copy\.v1|sharp|Hirer/);
 });
 
 test("what a closed tab left unsent goes out when the browser next opens the editor", async () => {
@@ -111,7 +111,7 @@ test("without locks, as over plain HTTP, a second tab leaves the first's typing 
   const doc = await create("One.");
   const ana = await world.open("Ana", 0, { doc }, true);
   await ana.page.context().addInitScript(() => Object.defineProperty(navigator, "locks", { value: undefined }));
-  await ana.page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+  await ana.cached();
   await ana.page.reload();
   await ana.place("One.");
   await ana.network.setDown(true);

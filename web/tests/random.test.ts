@@ -96,7 +96,7 @@ test(
     tabs.forEach((tab, index) => (tab.network.delayMs = index * 8));
     // Two blocks of CJK, and one beyond the basic plane, whose characters take two UTF-16 units.
     const typists = [0x4e00, 0x7000, 0x20000].map((alphabet, index) => new Typist(tabs[index]!, alphabet));
-    for (const { page } of tabs) await page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
+    for (const tab of tabs) await tab.cached();
     const typing = Promise.all(typists.map((typist) => typist.work()));
     await Promise.all([typing, killPeers(typing)]);
     for (const tab of tabs) await tab.saved();

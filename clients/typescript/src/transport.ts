@@ -72,10 +72,7 @@ export class Transport {
   }
 
   async get<T>(path: string[], query: Query = {}): Promise<T> {
-    const given = Object.entries(query).flatMap(([name, value]) =>
-      value === undefined ? [] : [[name, String(value)]],
-    );
-    return (await this.#call(`${route(path)}?${new URLSearchParams(given).toString()}`)) as T;
+    return (await this.#call(route(path, query))) as T;
   }
 
   async *pages<T>(path: string[], field: string, query: Query): AsyncGenerator<T> {
@@ -87,8 +84,8 @@ export class Transport {
     } while (cursor);
   }
 
-  async post<T>(path: string[], body: object): Promise<T> {
-    return (await this.#call(route(path), JSON.stringify(body, refuseBadDates))) as T;
+  async post<T>(path: string[], body: object, query: Query = {}): Promise<T> {
+    return (await this.#call(route(path, query), JSON.stringify(body, refuseBadDates))) as T;
   }
 
   write<T>(path: string[], body: { key?: string } & Record<string, unknown>): Promise<T> {
@@ -198,9 +195,10 @@ function read(url: string, status: number, text: string): { status: number; repl
   throw new RetractError(`${url} is not a Retract peer: it answered with status ${status}`);
 }
 
-function route(path: string[]): string {
+function route(path: string[], query: Query): string {
   if (path.some((part) => /^\.{0,2}$/.test(part))) throw new TypeError("a name is empty, or only dots");
-  return `/v1/${path.map(encodeURIComponent).join("/")}`;
+  const given = Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, String(value)]]));
+  return `/v1/${path.map(encodeURIComponent).join("/")}${given.length ? "?" : ""}${new URLSearchParams(given).toString()}`;
 }
 
 /** JSON has null for an invalid date, and a revert with `since: null` would reach back to the beginning. */

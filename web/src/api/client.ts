@@ -1,27 +1,20 @@
-// HTTP calls, which move on to the next known peer when one does not answer.
+// HTTP calls. The TypeScript client's transport does the retries and moves on from a peer that does not answer.
 
-import type { Failure } from "./types";
+import { Refused, Unreachable } from "../../../clients/typescript/src/errors";
+import { type Query, Transport } from "../../../clients/typescript/src/transport";
 
-const TIMEOUT_MS = 15_000;
-/** A call may rightly take long, so a peer is judged by its health call, which is due within this time. */
-const PULSE_MS = 750;
-/** For a revert, a peer that has just answered quickly is judged sooner: after so many times as long, and no sooner than this. */
-const PULSE_MARGIN = 4;
-const QUICKEST_PULSE_MS = 100;
+export { Refused as ApiError };
+
+/** Someone is waiting, so a call gives up soon. Every known peer is tried at least once. */
+const PATIENCE_MS = 3000;
+/** A body this large can fill a slow line for longer than a peer has to answer its health call. */
+const LARGE_BODY = 20_000;
+const LARGE_PATIENCE_MS = 90_000;
 const MOST_PEERS = 12;
-const MOST_TRIES = 5;
-
-export class ApiError extends Error {
-  constructor(
-    readonly code: string,
-    message: string,
-  ) {
-    super(message);
-  }
-}
 
 /** As a sentence. */
 export function messageOf(error: unknown): string {
+  if (error instanceof Unreachable) return "No peer can be reached. Check your connection and try again.";
   const text = (error as { message?: string }).message ?? String(error);
   return text.charAt(0).toUpperCase() + text.slice(1) + (/[.!?]$/.test(text) ? "" : ".");
 }
@@ -36,88 +29,98 @@ export function path(parts: TemplateStringsArray, ...names: string[]): string {
   return String.raw(parts, ...names.map(encodeURIComponent));
 }
 
-type Query = Record<string, string | number | boolean | undefined>;
-
 export function encodeQuery(query: Query): string {
   const pairs = Object.entries(query).filter(([, value]) => value !== undefined && value !== "");
   return new URLSearchParams(pairs.map(([name, value]) => [name, String(value)])).toString();
 }
 
+interface Hooks {
+  peersChanged?(peers: string[]): void;
+  /** The token is no longer accepted. */
+  refused?(reason: string): void;
+}
+
 export class Client {
-  /** The peer that gave the last answer, and the pulse that this has earned it. */
-  private last = { peer: "", pulse: PULSE_MS };
+  private readonly transport: Transport;
+  /** Documents whose peer could reach no other replica, with that peer. */
+  private readonly stale = new Map<string, string>();
+  /** The keys of writes that may or may not have taken effect, by what they asked for. */
+  private readonly inDoubt = new Map<string, string>();
 
   constructor(
     readonly token: string,
-    /** The first is asked first. */
-    public peers: string[],
-    private readonly hooks: { peersChanged?: (peers: string[]) => void; refused?: (error: ApiError) => void } = {},
-  ) {}
+    peers: string[],
+    readonly hooks: Hooks = {},
+  ) {
+    const onPeers = () => hooks.peersChanged?.(this.peers);
+    this.transport = new Transport(peers, token, { patienceMs: PATIENCE_MS, acceptUnsaved: true, onPeers });
+  }
+
+  /** The first is asked first. */
+  get peers(): string[] {
+    return this.transport.peers.slice(0, MOST_PEERS);
+  }
 
   /** Puts these peers first. */
   prefer(urls: string[]): void {
-    this.peers = [...new Set([...urls, ...this.peers])].slice(0, MOST_PEERS);
-    this.hooks.peersChanged?.(this.peers);
+    this.transport.prefer(urls);
+  }
+
+  /** Says whether the first peer's own copy of a document will do, although that peer cannot catch up. */
+  acceptStale(doc: string, accept: boolean): void {
+    if (accept) this.stale.set(doc, this.peers[0]!);
+    else this.stale.delete(doc);
   }
 
   get<Reply>(route: string, query: Query = {}): Promise<Reply> {
-    const search = encodeQuery(query);
-    return this.call(search ? `${route}?${search}` : route);
+    const given = Object.fromEntries(Object.entries(query).filter(([, value]) => value !== ""));
+    return this.call(route, (parts, extra) => this.transport.get(parts, { ...given, ...extra }));
   }
 
   /** For calls that are safe to repeat as they are. */
-  post<Reply>(route: string, body: object): Promise<Reply> {
-    return this.call(route, JSON.stringify(body));
+  async post<Reply>(route: string, body: object): Promise<Reply> {
+    const transport = JSON.stringify(body).length < LARGE_BODY ? this.transport : await this.patientTransport();
+    return this.call(route, (parts, extra) => transport.post(parts, body, extra));
   }
 
-  /** Adds a key, so that trying again on another peer takes effect once. */
-  write<Reply>(route: string, body: object): Promise<Reply> {
-    return this.call(route, JSON.stringify({ ...body, key: randomId() }), route.includes("/reverts"));
-  }
-
-  private async call<Reply>(route: string, body?: string, urgent = false): Promise<Reply> {
-    let failure = new ApiError("unreachable", "No peer can be reached. Check your connection and try again.");
-    const peers = this.peers.slice(0, MOST_TRIES);
-    for (const peer of peers) {
-      const began = performance.now();
-      const pulse = urgent && peer === this.last.peer ? this.last.pulse : PULSE_MS;
-      // The last is not hurried, so that a cluster that is merely slow still gets to answer.
-      const answer = await this.ask(peer, route, body, peer === peers.at(-1) ? TIMEOUT_MS : pulse).catch(
-        () => undefined,
-      );
-      if (!answer) continue;
-      const earned = Math.ceil((performance.now() - began) * PULSE_MARGIN);
-      this.last = { peer, pulse: Math.min(PULSE_MS, Math.max(QUICKEST_PULSE_MS, earned)) };
-      if (answer.status < 300) {
-        if (peer !== this.peers[0]) this.prefer([peer]);
-        return answer.json as Reply;
-      }
-      const { code, message } = (answer.json as { error: Failure }).error;
-      failure = new ApiError(code, message);
-      if (answer.status === 401) this.hooks.refused?.(failure);
-      if (answer.status < 500) break;
-    }
-    throw failure;
-  }
-
-  private async ask(peer: string, route: string, body: string | undefined, pulse: number) {
-    const abort = new AbortController();
-    const giveUp = () => abort.abort();
-    const probe = () => fetch(`${peer}/v1/health`, { signal: AbortSignal.timeout(pulse) }).catch(giveUp);
-    const [probes, timer] = [setInterval(() => void probe(), pulse), setTimeout(giveUp, TIMEOUT_MS)];
+  /** Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply. */
+  async write<Reply>(route: string, body: object): Promise<Reply> {
+    const request = route + JSON.stringify(body);
+    const key = this.inDoubt.get(request) ?? randomId();
+    this.inDoubt.set(request, key);
     try {
-      const response = await fetch(`${peer}/v1${route}`, {
-        method: body === undefined ? "GET" : "POST",
-        headers: { Authorization: `Bearer ${this.token}`, ...(body && { "Content-Type": "application/json" }) },
-        body,
-        signal: abort.signal,
+      const reply = await this.post<Reply>(route, { ...body, key });
+      // After another write, asking the same again is a new wish. A new document depends on nothing before it.
+      for (const other of this.inDoubt.keys()) if (!other.startsWith("/docs{")) this.inDoubt.delete(other);
+      this.inDoubt.delete(request);
+      return reply;
+    } catch (error) {
+      if (error instanceof Refused && error.code === "key_reused") this.inDoubt.delete(request);
+      throw error;
+    }
+  }
+
+  /** A short call comes first, so that nobody waits long to hear that there is no connection. */
+  private async patientTransport(): Promise<Transport> {
+    await this.get("/me");
+    return new Transport(this.peers, this.token, { patienceMs: LARGE_PATIENCE_MS, acceptUnsaved: true });
+  }
+
+  /** As on the live socket, a peer's own copy of a document is the last resort. */
+  private async call<Reply>(route: string, send: (parts: string[], extra: Query) => Promise<Reply>): Promise<Reply> {
+    const parts = route.split("/").slice(1).map(decodeURIComponent);
+    const doc = parts[0] === "docs" ? parts[1] : undefined;
+    const stale = doc !== undefined && this.stale.get(doc) === this.peers[0];
+    try {
+      return await send(parts, stale ? { stale } : {}).catch(async (error: unknown) => {
+        if (!(error instanceof Unreachable) || doc === undefined || stale) throw error;
+        const reply = await send(parts, { stale: true });
+        this.acceptStale(doc, true);
+        return reply;
       });
-      // A reply that has begun may fill a slow line, and leave no room for the probe.
-      clearInterval(probes);
-      return { status: response.status, json: (await response.json()) as unknown };
-    } finally {
-      clearInterval(probes);
-      clearTimeout(timer);
+    } catch (error) {
+      if (error instanceof Refused && error.code === "unauthorized") this.hooks.refused?.(messageOf(error));
+      throw error;
     }
   }
 }

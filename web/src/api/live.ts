@@ -33,6 +33,8 @@ export interface Welcome extends Attributes {
   replicas: Replica[];
   peer: string;
   read_only: boolean;
+  /** How long the oldest unsaved change on that peer has waited, or 0. Older peers do not say. */
+  unsaved_ms?: number;
 }
 
 export interface Change {
@@ -65,6 +67,7 @@ export interface PeerMessage {
   revert?: object;
   attributes?: Attributes;
   presence?: Presence;
+  pong?: { unsaved_ms?: number };
 }
 
 /** A version's `digest`: its 32-bit FNV-1a hash. */

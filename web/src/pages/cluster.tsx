@@ -2,7 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
-import type { Account } from "../account";
+import { type Account, learnPeers } from "../account";
 import { messageOf } from "../api/client";
 import type { ClusterStatus, PeerStatus } from "../api/types";
 import { href } from "../route";
@@ -135,8 +135,7 @@ export function ClusterPage({ account }: { account: Account }) {
         .catch((error) => void (problem.value = messageOf(error)));
       if (!status.value) return;
       problem.value = "";
-      const up = status.value.peers.filter((peer) => peer.up && !peer.laptop).map((peer) => peer.url);
-      account.client.prefer([account.client.peers[0]!, ...up.slice(0, 3)]);
+      learnPeers(account.client, status.value);
     });
     refresher.poke();
     return () => refresher.stop();

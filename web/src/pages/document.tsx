@@ -7,7 +7,7 @@ import type { Account } from "../account";
 import { pastView, reveal } from "../editor/view";
 import { ReviewPanel } from "../review/panel";
 import { replace, route } from "../route";
-import { LiveDocument } from "../sync/document";
+import type { LiveDocument } from "../sync/document";
 import { count, hueOf } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { useTitle } from "./frame";
@@ -108,6 +108,7 @@ function Screen({ account, doc }: { account: Account; doc: LiveDocument }) {
 
 function Opening({ doc }: { doc?: LiveDocument }) {
   const [state, waiting] = [doc?.state.value, doc?.waiting.value ?? 0];
+  useTitle("");
   const failed = state === "stuck" || state === "offline";
   return (
     <main class="centred stack">
@@ -123,7 +124,7 @@ function Opening({ doc }: { doc?: LiveDocument }) {
 export function DocumentPage({ account, id }: { account: Account; id: string }) {
   const doc = useSignal<LiveDocument | undefined>(undefined);
   useEffect(() => {
-    const opening = LiveDocument.open(account.client, account.me.author, id);
+    const opening = account.courier.open(id);
     attempt(opening.then((opened) => (doc.value = opened)));
     return () => void opening.then((opened) => opened.leave());
   }, []);

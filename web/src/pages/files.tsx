@@ -1,9 +1,7 @@
 // What can be done to a whole document, from the home page or from within it.
 
-import { useSignal } from "@preact/signals";
 import { type Client, path } from "../api/client";
-import { href } from "../route";
-import { attempt, notify } from "../ui/notices";
+import { notify } from "../ui/notices";
 import { Dialog } from "../ui/parts";
 
 /** A file's text exactly, with its line ends and any byte order mark. */
@@ -12,7 +10,7 @@ export async function readText(file: File): Promise<string> {
   try {
     return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
   } catch {
-    throw new Error(`“${file.name}” is not UTF-8 text. Save it as Markdown or plain text, in UTF-8, and import that.`);
+    throw new Error("It is not UTF-8 text. Save it as Markdown or plain text, in UTF-8, and import that.");
   }
 }
 
@@ -58,7 +56,7 @@ export function TitleDialog(props: {
   );
 }
 
-interface DocDialog {
+export interface DocDialog {
   client: Client;
   id: string;
   title: string;
@@ -68,47 +66,4 @@ interface DocDialog {
 export function RenameDialog({ client, id, title, onClose }: DocDialog) {
   const rename = async (title: string) => warnIfUnsaved(await client.write(path`/docs/${id}/rename`, { title }));
   return <TitleDialog heading="Rename" action="Rename" title={title} submit={rename} onClose={onClose} />;
-}
-
-export function ShareDialog({ client, id, title, authors, onClose }: DocDialog & { authors: string[] | null }) {
-  const restricted = useSignal(authors !== null);
-  const link = `${location.origin}/${href({ doc: id })}`;
-  const share = async (form: FormData) => {
-    const names = restricted.value ? (form.get("authors") as string).split("\n").map((name) => name.trim()) : null;
-    warnIfUnsaved(await client.write(path`/docs/${id}/share`, { authors: names?.filter(Boolean) ?? null }));
-  };
-  const copied = useSignal(false);
-  const copy = () => attempt(navigator.clipboard.writeText(link).then(() => (copied.value = true)));
-  return (
-    <Dialog title={`Share “${title}”`} action="Save" submit={share} onClose={onClose}>
-      <div class="row">
-        <label class="grow">
-          Link (it holds no token)
-          <input readOnly value={link} onFocus={(event) => event.currentTarget.select()} />
-        </label>
-        {navigator.clipboard && (
-          <button type="button" onClick={copy}>
-            {copied.value ? "Copied" : "Copy"}
-          </button>
-        )}
-      </div>
-      <fieldset>
-        <legend>Who can open it</legend>
-        <label class="choice">
-          <input type="radio" name="access" checked={!restricted.value} onChange={() => (restricted.value = false)} />
-          Everyone in the firm
-        </label>
-        <label class="choice">
-          <input type="radio" name="access" checked={restricted.value} onChange={() => (restricted.value = true)} />
-          Only you and named authors
-        </label>
-      </fieldset>
-      {restricted.value && (
-        <label>
-          People and agents, one on each line, spelt as they sign in
-          <textarea name="authors" rows={4} defaultValue={authors?.join("\n")} />
-        </label>
-      )}
-    </Dialog>
-  );
 }

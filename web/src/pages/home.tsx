@@ -7,12 +7,13 @@ import type { Account } from "../account";
 import { type Client, messageOf, path } from "../api/client";
 import type { Doc, DocCreated, DocList, DocSummary } from "../api/types";
 import { go, href } from "../route";
-import { count, when } from "../ui/format";
+import { count, shorten, when } from "../ui/format";
 import { attempt, notify } from "../ui/notices";
 import { Icon, Menu, Problem } from "../ui/parts";
 import { Refresher } from "../ui/refresher";
-import { download, readText, RenameDialog, ShareDialog, TitleDialog, warnIfUnsaved } from "./files";
+import { download, readText, RenameDialog, TitleDialog, warnIfUnsaved } from "./files";
 import { Frame } from "./frame";
+import { ShareDialog } from "./sharing";
 
 const PAGE = 50;
 const MOST = 1000;
@@ -25,12 +26,18 @@ async function create(client: Client, title: string, text: string): Promise<stri
 
 function useDocuments(client: Client) {
   const [query, limit, problem] = [useSignal(""), useSignal(PAGE), useSignal("")];
-  const found = useSignal<DocList | undefined>(undefined);
+  /** With the words that it answers, which may not be the latest typed. */
+  const found = useSignal<(DocList & { words: string }) | undefined>(undefined);
   const refresher = useMemo(() => {
     const load = async () => {
-      problem.value = await client
-        .get<DocList>("/docs", { q: query.value.trim(), limit: limit.value })
-        .then((list) => ((found.value = list), ""), messageOf);
+      const words = query.value.trim();
+      try {
+        found.value = { ...(await client.get<DocList>("/docs", { q: words, limit: limit.value })), words };
+        problem.value = "";
+      } catch (error) {
+        if (found.value?.words !== words) found.value = undefined;
+        problem.value = messageOf(error);
+      }
       return !problem.value;
     };
     return new Refresher(250, load);
@@ -47,8 +54,7 @@ function useDocuments(client: Client) {
 function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: (dialog?: VNode) => void }) {
   const { client, me } = account;
   const common = { client, id: doc.id, title: doc.title, onClose: () => show() };
-  const read = (brief: boolean) => client.get<Doc>(path`/docs/${doc.id}`, { brief });
-  const share = async () => show(<ShareDialog {...common} authors={(await read(true)).authors} />);
+  const read = () => client.get<Doc>(path`/docs/${doc.id}`);
   return (
     <li>
       <a href={href({ doc: doc.id })}>
@@ -59,25 +65,34 @@ function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: 
       </a>
       <Menu label={`Actions for ${doc.title}`} face={<Icon name="more" />}>
         {!me.read_only && <button onClick={() => show(<RenameDialog {...common} />)}>Rename</button>}
-        {!me.read_only && <button onClick={() => attempt(share())}>Share</button>}
-        <button onClick={() => attempt(read(false).then(({ title, text }) => download(title, text)))}>Export</button>
+        {!me.read_only && <button onClick={() => show(<ShareDialog {...common} />)}>Share</button>}
+        <button onClick={() => attempt(read().then(({ title, text }) => download(title, text)))}>Export</button>
       </Menu>
     </li>
   );
 }
 
-function Start({ client, show }: { client: Client; show: (dialog?: VNode) => void }) {
+function Start(props: { client: Client; show: (dialog?: VNode) => void; report: (failures: string[]) => void }) {
+  const { client, show, report } = props;
   const picker = useRef<HTMLInputElement>(null);
+  const importing = useSignal("");
   const importFiles = async () => {
     const files = [...picker.current!.files!];
     picker.current!.value = "";
-    // All are read first, so that one bad file leaves nothing half imported.
-    const texts = await Promise.all(files.map(readText));
-    for (const [index, { name }] of files.entries()) {
-      const doc = await create(client, name.replace(/\.(md|markdown)$/i, ""), texts[index]!);
-      if (files.length === 1) return go({ doc });
+    const failures: string[] = [];
+    report([]);
+    for (const file of files) {
+      importing.value = file.name;
+      try {
+        const doc = await create(client, file.name.replace(/\.(md|markdown)$/i, ""), await readText(file));
+        if (files.length === 1) return go({ doc });
+      } catch (error) {
+        failures.push(`“${file.name}” was not imported. ${messageOf(error)}`);
+      }
     }
-    notify(`Imported ${count(files.length, "document")}.`);
+    importing.value = "";
+    report(failures);
+    if (files.length > 1) notify(`Imported ${files.length - failures.length} of ${count(files.length, "file")}.`);
     show();
   };
   const blank = async (title: string) => go({ doc: await create(client, title, "") });
@@ -93,7 +108,12 @@ function Start({ client, show }: { client: Client; show: (dialog?: VNode) => voi
         hidden
         onChange={() => attempt(importFiles())}
       />
-      <button onClick={() => picker.current!.click()}>Import</button>
+      <span class="muted" role="status">
+        {importing.value && `Importing “${shorten(importing.value, 40)}”…`}
+      </span>
+      <button disabled={importing.value !== ""} onClick={() => picker.current!.click()}>
+        Import
+      </button>
       <button class="primary" onClick={askTitle}>
         New document
       </button>
@@ -104,17 +124,23 @@ function Start({ client, show }: { client: Client; show: (dialog?: VNode) => voi
 export function HomePage({ account }: { account: Account }) {
   const { query, limit, found, problem, reload } = useDocuments(account.client);
   const dialog = useSignal<VNode | undefined>(undefined);
+  const failures = useSignal<string[]>([]);
   const show = (next?: VNode) => {
     dialog.value = next;
     if (!next) reload();
   };
-  const { docs, next, unreachable = [] } = found.value ?? {};
+  const { docs, next, words, unreachable = [] } = found.value ?? {};
   return (
     <Frame account={account} title="Documents">
       <div class="row heading">
         <h1 class="grow">Documents</h1>
-        {!account.me.read_only && <Start client={account.client} show={show} />}
+        {!account.me.read_only && (
+          <Start client={account.client} show={show} report={(all) => (failures.value = all)} />
+        )}
       </div>
+      {failures.value.map((failure) => (
+        <Problem key={failure} text={failure} />
+      ))}
       <div class="search" role="search">
         <Icon name="search" />
         <input
@@ -133,11 +159,11 @@ export function HomePage({ account }: { account: Account }) {
         </p>
       )}
       <h2 class="label" aria-live="polite">
-        {query.value.trim() && docs ? `${count(docs.length, "match", "matches")}${next ? " so far" : ""}` : "Recent"}
+        {words && docs ? `${count(docs.length, "match", "matches")}${next ? " so far" : ""}` : "Recent"}
       </h2>
       {docs?.length === 0 && (
         <p class="empty">
-          {query.value.trim()
+          {words
             ? "No title holds those words."
             : "No documents yet. Start a new one, or import a Markdown or text file."}
         </p>

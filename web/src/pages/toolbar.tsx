@@ -5,9 +5,10 @@ import { type Signal, useSignal } from "@preact/signals";
 import type { Account } from "../account";
 import { reveal } from "../editor/view";
 import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
-import { download, RenameDialog, ShareDialog } from "./files";
+import { download, RenameDialog } from "./files";
 import { AccountMenu } from "./frame";
 import { SaveStatus } from "./saving";
+import { ShareDialog } from "./sharing";
 import type { Workspace } from "./workspace";
 
 const MOST_FACES = 7;
@@ -131,7 +132,7 @@ export function Toolbar(props: {
       />
       <AccountMenu account={account} />
       {dialog.value === "rename" && <RenameDialog {...common} />}
-      {dialog.value === "share" && <ShareDialog {...common} authors={doc.authors.value} />}
+      {dialog.value === "share" && <ShareDialog {...common} />}
       {dialog.value === "keys" && <Shortcuts onClose={common.onClose} />}
     </header>
   );

@@ -2,117 +2,142 @@
 
 import type { ChangeDesc, ChangeSet } from "@codemirror/state";
 import { batch, signal } from "@preact/signals";
-import { type Client, path } from "../api/client";
+import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
+import type { Courier } from "./courier";
 import { Link } from "./link";
+import { Safety, type SaveState, SAVING_MS } from "./safety";
 import { type Obstacle, Session } from "./session";
 import { Shelf } from "./shelf";
 
-/** Saving takes milliseconds. A wait longer than this gets a label that says where the typing is. */
-const SAVING_MS = 1500;
 /** "Saving" stays up this long after the last save, so that the label does not flicker with each key. */
 const STEADY_MS = 400;
 const VERSION_PATIENCE_MS = 2000;
 
-export type SaveState = "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck";
-
 export class LiveDocument {
   readonly title = signal("");
-  readonly authors = signal<string[] | null>(null);
   readonly readOnly = signal(false);
-  readonly machine = signal("");
   /** There is a text to show. */
   readonly ready = signal(false);
   readonly state = signal<SaveState>("connecting");
+  /** This tab's unsaved keystrokes. */
   readonly waiting = signal(0);
+  /** Those of other tabs, open or closed, that are overdue and have reached no peer. */
+  readonly elsewhere = signal(0);
   readonly obstacle = signal<Obstacle | undefined>(undefined);
-  readonly storageFull = signal(false);
-  readonly session: Session;
+  readonly storageFailed = signal(false);
+  readonly client: Client;
   readonly route: string;
+  readonly session: Session;
+  readonly safety: Safety;
   readonly onChange = new Set<(changes: ChangeSet, own: boolean) => void>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
   /** Set once nobody is looking: the document closes itself when all is saved. */
   private leaving = false;
-  private closed = false;
+  private closing?: Promise<void>;
   private steadying?: ReturnType<typeof setTimeout>;
-  private slow?: { oldest: unknown; timer: ReturnType<typeof setTimeout>; late: boolean };
+  private overdue?: ReturnType<typeof setTimeout>;
+  private readonly unsubscribe: () => void;
 
-  /** Carries on from what an earlier tab left. If several did, the rest is sent in the background. */
-  static async open(client: Client, author: string, id: string): Promise<LiveDocument> {
-    const [own, ...others] = await Shelf.abandoned(author, id);
-    for (const shelf of others) new LiveDocument(client, id, shelf).leave();
-    return new LiveDocument(client, id, own ?? (await Shelf.fresh(author, id)));
-  }
-
-  /** Sends what closed tabs left unsaved, in every document but one. */
-  static async sendAbandoned(client: Client, author: string, except?: string): Promise<void> {
-    for (const id of Shelf.unsavedDocs(author).filter((id) => id !== except)) {
-      for (const shelf of await Shelf.abandoned(author, id)) new LiveDocument(client, id, shelf).leave();
-    }
-  }
-
-  private constructor(
-    readonly client: Client,
+  constructor(
+    private readonly courier: Courier,
     readonly id: string,
     private readonly shelf: Shelf,
   ) {
+    const client = (this.client = courier.client);
     this.route = path`/docs/${id}`;
-    const copy = shelf.readCopy();
-    this.title.value = copy?.title ?? "";
-    this.waiting.value = shelf.outbox.waiting;
+    this.title.value = shelf.copy?.title ?? "";
+    this.safety = new Safety(client, id, courier.author, () => this.refresh());
     this.session = new Session(
       client.token,
       shelf.outbox,
-      copy?.text,
+      shelf.copy?.text,
       (events) => new Link(client, `${this.route}/live`, events),
       {
         ready: () => (this.ready.value = true),
         changed: (changes, own) => this.onChange.forEach((listener) => listener(changes, own)),
         heard: (message) => this.hear(message),
         moved: () => this.refresh(),
+        store: (stored) => void shelf.flush().then(stored),
+        shutOut: (obstacle) => this.shutOut(obstacle),
       },
     );
-    addEventListener("pagehide", this.putAway);
+    shelf.source = () => this.copy(false);
+    shelf.onFailure = () => this.refresh();
+    this.unsubscribe = courier.heads.subscribe(() => this.refresh());
+    addEventListener("pagehide", this.part);
     addEventListener("beforeunload", this.warn);
+  }
+
+  get shelfName(): string {
+    return this.shelf.name;
   }
 
   private hear(message: PeerMessage): void {
     const { welcome } = message;
     const attributes = welcome ?? message.attributes;
-    if (attributes) [this.title.value, this.authors.value] = [attributes.title, attributes.authors];
+    if (attributes) this.title.value = attributes.title;
     if (welcome) {
       this.readOnly.value = welcome.read_only;
-      this.machine.value = welcome.replicas.find((replica) => replica.peer === welcome.peer)?.machine ?? welcome.peer;
+      this.client.acceptStale(this.id, this.session.acceptsStale);
     }
+    this.safety.hear(message, this.session.version);
+    if (message.pong) this.refresh();
     this.onMessage.forEach((listener) => listener(message));
   }
 
-  private store(held: boolean): void {
-    const { online, outbox, sent, obstacle } = this.session;
-    if (outbox.isEmpty && (online || !sent || obstacle)) return this.shelf.clear();
-    this.shelf.write(held);
-    if (sent && !(online && held)) this.shelf.writeCopy(this.title.value, sent);
+  /** The text can be large, so it is stored only when the connection or the page goes. */
+  private copy(going: boolean) {
+    const { online, outbox, sent: text, obstacle } = this.session;
+    const wanted = outbox.isEmpty ? !online && !obstacle && !this.leaving : !online || going;
+    return wanted && text ? { title: this.title.peek(), text } : undefined;
   }
 
-  private readonly putAway = (): void => this.store(false);
-
-  private readonly warn = (event: Event): void => {
-    if (this.shelf.full) event.preventDefault();
+  private readonly part = (): void => {
+    this.shelf.source = () => this.copy(true);
+    this.shelf.part();
+    void this.close();
   };
 
+  private readonly warn = (event: Event): void => {
+    if (this.storageFailed.peek()) event.preventDefault();
+  };
+
+  private shutOut(obstacle: Obstacle): void {
+    this.conceal();
+    void this.shelf.flush().then(() => Shelf.dropCopies(this.courier.author, this.id));
+    if (obstacle.code === "unauthorized") this.client.hooks.refused?.(messageOf(obstacle));
+  }
+
+  /** Takes the text off the screen and out of memory. Unsaved keys stay, and go out if access returns. */
+  conceal(): void {
+    this.session.conceal();
+    [this.ready.value, this.title.value] = [false, ""];
+  }
+
   private refresh(): void {
-    if (this.closed) return;
-    const { outbox, obstacle, unreachable } = this.session;
-    this.store(true);
-    this.timeOldest();
+    if (this.closing) return;
+    const { session, safety, shelf } = this;
+    const { outbox, obstacle, online, unreachable } = session;
+    const others = this.courier.heads
+      .peek()
+      .filter(({ doc, name, waiting }) => doc === this.id && name !== shelf.name && waiting > 0);
+    const late = others.filter(({ since }) => Date.now() - since >= SAVING_MS);
+    shelf.touch();
+    if (!online) safety.lost(session.version);
+    else if (safety.isInDoubt) session.askSoon();
+    const state = safety.state(session, others);
+    if (state === "saving")
+      this.overdue ??= setTimeout(() => ((this.overdue = undefined), this.refresh()), SAVING_MS / 3);
     batch(() => {
-      this.showState(this.saveState());
+      this.showState(state);
       this.waiting.value = outbox.waiting;
+      this.elsewhere.value = late.reduce((sum, head) => sum + head.unanswered, 0);
       this.obstacle.value = obstacle;
-      this.storageFull.value = this.shelf.full;
+      this.storageFailed.value = shelf.failed && !outbox.isEmpty;
     });
     // Typing that cannot be sent now stays in storage, for the next tab that opens the document to show.
-    if (this.leaving && (outbox.isEmpty || obstacle || unreachable)) this.close(outbox.isEmpty);
+    if (this.leaving && (outbox.isEmpty || obstacle || unreachable)) void this.close();
   }
 
   private showState(state: SaveState): void {
@@ -123,27 +148,6 @@ export class LiveDocument {
     clearTimeout(this.steadying);
     this.steadying = undefined;
     this.state.value = state;
-  }
-
-  private timeOldest(): void {
-    const { requests, drafts } = this.session.outbox;
-    const oldest = requests[0] ?? drafts[0];
-    if (oldest === this.slow?.oldest) return;
-    clearTimeout(this.slow?.timer);
-    const late = () => {
-      this.slow!.late = true;
-      this.refresh();
-    };
-    this.slow = oldest && { oldest, timer: setTimeout(late, SAVING_MS), late: false };
-  }
-
-  private saveState(): SaveState {
-    const { outbox, obstacle, online, unreachable } = this.session;
-    if (obstacle) return "stuck";
-    if (!online) return unreachable ? "offline" : "connecting";
-    if (outbox.isEmpty) return "saved";
-    if (!this.slow?.late) return "saving";
-    return outbox.requests[0]?.answered ? "one-machine" : "unanswered";
   }
 
   /** Gives `use` the way from the text at each version to the screen. False if the screen did not get there in time. */
@@ -160,6 +164,12 @@ export class LiveDocument {
     return false;
   }
 
+  /** Gives up on the peer that has this tab's typing, and sends that again as new edits. */
+  sendAfresh(): void {
+    this.safety.forget();
+    this.session.sendAfresh();
+  }
+
   leave(): void {
     this.leaving = true;
     this.session.point(null);
@@ -167,14 +177,17 @@ export class LiveDocument {
   }
 
   /** `forget` drops whatever is unsaved. */
-  close(forget: boolean): void {
-    if (forget) this.shelf.clear();
-    else this.putAway();
-    this.closed = true;
+  close(forget = false): Promise<void> {
+    if (this.closing) return this.closing;
+    this.safety.lost(this.session.version);
     this.session.close();
-    this.shelf.release();
-    clearTimeout(this.slow?.timer);
-    removeEventListener("pagehide", this.putAway);
-    removeEventListener("beforeunload", this.warn);
+    this.safety.stop();
+    this.unsubscribe?.();
+    clearTimeout(this.overdue);
+    return (this.closing = this.shelf.close(forget).then(() => {
+      removeEventListener("pagehide", this.part);
+      removeEventListener("beforeunload", this.warn);
+      this.courier.closed(this);
+    }));
   }
 }

@@ -11,6 +11,9 @@ const PING_TICKS = 2;
 const DEAD_TICKS = 5;
 /** A peer may have to load or fetch a document before it can answer. */
 const SLOW_TICKS = 20;
+/** A browser shows no progress within a message, so a long welcome on a slow line is judged by the peer's health call. */
+const MOST_HEALTH_CALLS = 60;
+const PING_SOON_MS = 50;
 const MOST_BACKOFF_MS = 2000;
 /** A large request gets time for a slow line, and for the peer's work on it. */
 const CHARS_PER_MS = 100;
@@ -26,6 +29,7 @@ export interface Wire {
   send(message: ClientMessage): void;
   /** The peer has answered all that it was sent again, so silence now means that it is gone. */
   settle(): void;
+  pingSoon(): void;
   /** Hangs up and tries the next replica. */
   drop(): void;
   close(): void;
@@ -38,6 +42,11 @@ export class Link implements Wire {
   private peers: string[];
   private failures = 0;
   private quiet = 0;
+  private ticks = 0;
+  private healthCalls = 0;
+  private soon?: ReturnType<typeof setTimeout>;
+  /** The hello or ping that is unanswered. It is `timed` unless it may have queued behind a request. */
+  private asked?: { since: number; timed: boolean };
   private retry?: ReturnType<typeof setTimeout>;
   private mostQuiet = DEAD_TICKS;
   private readonly patience = new Patience();
@@ -65,9 +74,10 @@ export class Link implements Wire {
   private dial(): void {
     const socket = new WebSocket(`${this.peers[0]!.replace(/^http/, "ws")}/v1${this.route}`);
     this.socket = socket;
-    this.quiet = 0;
+    this.quiet = this.healthCalls = 0;
     this.mostQuiet = DEAD_TICKS;
     socket.onopen = () => {
+      this.asked = { since: performance.now(), timed: true };
       this.mostQuiet = SLOW_TICKS;
       this.events.opened();
     };
@@ -78,6 +88,10 @@ export class Link implements Wire {
   private read(frame: string): void {
     this.quiet = 0;
     const messages = frame.split("\n").flatMap((line) => (line ? [JSON.parse(line) as PeerMessage] : []));
+    if (this.asked && messages.some(({ welcome, pong }) => welcome ?? pong)) {
+      if (this.asked.timed) this.patience.measured(performance.now() - this.asked.since);
+      this.asked = undefined;
+    }
     if (this.awaiting) this.patience.heard(performance.now(), performance.now() - this.awaiting.since);
     if (messages.some(({ change, opened, error }) => (change ?? opened ?? error)?.n === this.owed?.n))
       this.owed = undefined;
@@ -110,7 +124,26 @@ export class Link implements Wire {
   private tick(): void {
     if (!this.socket) return;
     if (++this.quiet > this.mostQuiet) this.drop();
-    else if (this.quiet === PING_TICKS) this.send({ ping: {} });
+    else if (this.mostQuiet === SLOW_TICKS && this.quiet === DEAD_TICKS) this.callHealth(this.socket);
+    if (++this.ticks % PING_TICKS === 0) this.ping();
+  }
+
+  /** Each answer starts the count of silence again. */
+  private callHealth(socket: WebSocket): void {
+    const alive = () => socket === this.socket && (this.quiet = 0);
+    if (++this.healthCalls <= MOST_HEALTH_CALLS)
+      fetch(`${this.peers[0]}/v1/health`, { signal: AbortSignal.timeout(SLOW_TICKS * TICK_MS) }).then(alive, String);
+  }
+
+  /** Its answer shows that the peer lives, what it has not saved, and how long a round trip takes. */
+  private ping(): void {
+    if (this.asked || this.mostQuiet !== DEAD_TICKS || this.socket?.readyState !== WebSocket.OPEN) return;
+    this.asked = { since: performance.now(), timed: !this.owed };
+    this.send({ ping: {} });
+  }
+
+  pingSoon(): void {
+    this.soon ??= setTimeout(() => ((this.soon = undefined), this.ping()), PING_SOON_MS);
   }
 
   send(message: ClientMessage): void {
@@ -155,7 +188,7 @@ export class Link implements Wire {
     if (!this.socket) return;
     this.socket.onopen = this.socket.onclose = this.socket.onmessage = null;
     this.socket.close();
-    this.socket = this.owed = undefined;
+    this.socket = this.owed = this.asked = undefined;
     this.unsaved = 0;
     this.awaitFrame();
   }

@@ -19,16 +19,22 @@ export interface UndoStep {
   sent: boolean;
 }
 
-export type Draft =
-  | { changes: ChangeSet; count: number; step?: UndoStep }
-  | { undo: UndoStep; redo: boolean; done: number; count: number };
+interface Keys {
+  /** How many keystrokes it stands for, and when the first was made. */
+  count: number;
+  time: number;
+}
 
-export interface Request {
+/** `stored` says that the disk may hold it, in a form that would go out as a new edit. */
+export type Draft = Keys &
+  ({ changes: ChangeSet; step?: UndoStep; stored?: boolean } | { undo: UndoStep; redo: boolean; done: number });
+
+export interface Request extends Keys {
   run: string;
   base: string;
   body: { splices: Splice[] } | (Span & { redo: boolean });
-  /** How many keystrokes it stands for. */
-  count: number;
+  /** It must not leave until the disk has it, since the disk has the same typing in another form. */
+  withheld?: boolean;
   /** A peer has applied it. */
   answered: boolean;
   /** The peer that it last went to, unless that one refused it. */
@@ -49,8 +55,8 @@ interface Stored {
   base?: string;
   run?: string;
   epoch: number;
-  requests: (Omit<Request, "inverse" | "later"> & { inverse?: unknown; later?: unknown })[];
-  drafts: { changes: unknown; count: number }[];
+  requests: (Omit<Request, "inverse" | "later" | "time"> & { inverse?: unknown; later?: unknown; time?: number })[];
+  drafts: { changes: unknown; count: number; time?: number }[];
 }
 
 export class Outbox {
@@ -77,16 +83,38 @@ export class Outbox {
     return [...this.requests, ...this.drafts].reduce((sum, entry) => sum + entry.count, 0);
   }
 
+  /** Those of them that no peer has answered. */
+  get unanswered(): number {
+    return this.drafts.reduce((sum, draft) => sum + draft.count, this.flight?.count ?? 0);
+  }
+
+  /** When the oldest of them was made. */
+  get since(): number | undefined {
+    return (this.requests[0] ?? this.drafts[0])?.time;
+  }
+
+  /** The words in it, for when there is no text to show them in. */
+  get words(): string {
+    const sent = this.requests.flatMap(({ body }) => ("splices" in body ? body.splices : []));
+    let end = -1;
+    const pieces = [...sent, ...this.typing.flatMap(({ changes }) => toSplices(changes))].map(({ at, insert = "" }) => {
+      const piece = insert && at !== end ? `\n\n${insert}` : insert;
+      end = at + insert.length;
+      return piece;
+    });
+    return pieces.join("").slice(2);
+  }
+
   private get typing() {
     return this.drafts.filter((draft) => "changes" in draft);
   }
 
-  add(changes: ChangeSet, step: UndoStep): void {
+  add(changes: ChangeSet, step: UndoStep, stored = false): void {
     const last = this.drafts.at(-1);
     if (last && "changes" in last && last.step === step) {
       last.changes = last.changes.compose(changes);
       last.count++;
-    } else this.drafts.push({ changes, count: 1, step });
+    } else this.drafts.push({ changes, count: 1, time: Date.now(), step, stored });
   }
 
   /** All the drafts as one change to a text of this length. */
@@ -98,7 +126,7 @@ export class Outbox {
   /** Turns the first draft into a request, unless it adds up to nothing. `text` is what it applies to, if known. */
   freeze(run: string, text?: Text): { request: Request; changes?: ChangeSet } | undefined {
     const draft = this.drafts[0]!;
-    const common = { run, base: this.base!, count: draft.count, answered: false, holders: [] };
+    const common = { run, base: this.base!, count: draft.count, time: draft.time, answered: false, holders: [] };
     if ("undo" in draft) {
       const { undo, redo } = draft;
       const span = undo.spans.at(redo ? draft.done : -1 - draft.done);
@@ -106,12 +134,12 @@ export class Outbox {
       return span && { request: this.push({ ...common, body: { first: span.first, last: span.last, redo } }) };
     }
     this.drafts.shift();
-    const { changes, step } = draft;
+    const { changes, step, stored: withheld } = draft;
     if (changes.empty) return undefined;
     if (step) step.sent = true;
     this.epoch++;
     const body = { splices: toSplices(changes) };
-    return { request: this.push({ ...common, body, step, inverse: text && changes.invert(text) }), changes };
+    return { request: this.push({ ...common, body, step, withheld, inverse: text && changes.invert(text) }), changes };
   }
 
   private push(request: Request): Request {
@@ -149,36 +177,64 @@ export class Outbox {
     return changes;
   }
 
-  /** Makes the requests from `index` on into a draft again. Returns the change that lifts them out of `text`. */
+  /**
+   * Makes the requests from `index` on into drafts again. Returns the change that lifts them out of `text`. Each stays
+   * a draft of its own, so that the peer can still tell a cut and a paste from the typing around them.
+   */
   thaw(index: number, text: Text): ChangeSet {
-    let lift: ChangeSet | undefined;
-    let count = 0;
-    for (const request of this.requests.splice(index)) {
-      if (request.inverse) lift = lift ? request.inverse.compose(lift) : request.inverse;
-      if (request.later) lift = lift?.map(request.later);
-      count += request.count;
+    const lifts: (Keys & { lift: ChangeSet })[] = [];
+    for (const { inverse, later, count, time } of this.requests.splice(index)) {
+      if (inverse) lifts.unshift({ lift: inverse, count, time });
+      let others = later;
+      for (const entry of others ? lifts : [])
+        [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
     }
     this.run = this.base = undefined;
     this.epoch++;
-    if (lift) this.drafts.unshift({ changes: lift.invert(text), count });
-    return lift ?? ChangeSet.empty(text.length);
+    const { length } = text;
+    for (const { lift, count, time } of lifts) {
+      this.drafts.unshift({ changes: lift.invert(text), count, time, stored: true });
+      text = lift.apply(text);
+    }
+    return composeAll(
+      lifts.map(({ lift }) => lift),
+      length,
+    );
   }
 
-  toJSON(): Stored {
+  /** As plain data. From now on the drafts count as stored. */
+  toStore(): Stored {
     const { base, run, epoch } = this;
-    const requests = this.requests.map((request) => ({ ...request, n: undefined, step: undefined }));
-    return { base, run, epoch, requests, drafts: this.typing.map(({ changes, count }) => ({ changes, count })) };
+    const requests = this.requests.map(({ inverse, later, ...request }) => ({
+      ...request,
+      ...{ n: undefined, step: undefined, withheld: undefined },
+      inverse: inverse?.toJSON() as unknown,
+      later: later?.toJSON(),
+    }));
+    for (const draft of this.typing) draft.stored = true;
+    const drafts = this.typing.map(({ changes, count, time }) => ({
+      changes: changes.toJSON() as unknown,
+      count,
+      time,
+    }));
+    return { base, run, epoch, requests, drafts };
   }
 
   static fromJSON(json: unknown): Outbox {
     const stored = json as Stored;
     return Object.assign(new Outbox(), stored, {
-      requests: stored.requests.map(({ inverse, later, ...request }) => ({
+      requests: stored.requests.map(({ inverse, later, time = 0, ...request }) => ({
         ...request,
+        time,
         inverse: inverse ? ChangeSet.fromJSON(inverse) : undefined,
         later: later ? ChangeDesc.fromJSON(later) : undefined,
       })),
-      drafts: stored.drafts.map(({ changes, count }) => ({ changes: ChangeSet.fromJSON(changes), count })),
+      drafts: stored.drafts.map(({ changes, count, time = 0 }) => ({
+        changes: ChangeSet.fromJSON(changes),
+        count,
+        time,
+        stored: true,
+      })),
     });
   }
 }

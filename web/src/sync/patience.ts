@@ -12,9 +12,16 @@ const HALF_LIFE_MS = 10_000;
 export class Patience {
   private last = LEAST_MS;
   private setAt = 0;
+  /** The limit when nothing has gone wrong. */
+  private least = LEAST_MS;
+
+  /** No answer can come sooner than a round trip, so the limit starts from that. */
+  measured(roundTripMs: number): void {
+    this.least = Math.min(MOST_MS, Math.max(LEAST_MS, MARGIN * roundTripMs));
+  }
 
   limit(now: number): number {
-    return Math.max(LEAST_MS, this.last * 0.5 ** ((now - this.setAt) / HALF_LIFE_MS));
+    return Math.max(this.least, this.last * 0.5 ** ((now - this.setAt) / HALF_LIFE_MS));
   }
 
   /** While so many requests are answered but unsaved. A move sends them all again, so a client that has many waits longer. */
@@ -30,7 +37,7 @@ export class Patience {
   gaveUp(now: number): number {
     const limit = this.limit(now);
     this.raise(now, 2 * limit);
-    return ((limit - LEAST_MS) / 4) * (0.5 + Math.random());
+    return ((limit - this.least) / 4) * (0.5 + Math.random());
   }
 
   private raise(now: number, limit: number): void {

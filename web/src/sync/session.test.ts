@@ -14,6 +14,8 @@ class Script {
   screen = Text.empty;
   readonly sent: ClientMessage[] = [];
   readonly session: Session;
+  /** If set, the writes that the disk has yet to finish. */
+  slowDisk?: (() => void)[];
 
   constructor(readonly outbox = Object.assign(new Outbox(), { run: "r" }) as Outbox) {
     const nothing = () => undefined;
@@ -21,6 +23,7 @@ class Script {
       send: (message: ClientMessage) => this.sent.push(message),
       drop: () => this.session.lost(),
       settle: nothing,
+      pingSoon: nothing,
       close: nothing,
       exhausted: false,
     };
@@ -29,6 +32,8 @@ class Script {
       changed: (changes) => (this.screen = changes.apply(this.screen)),
       heard: nothing,
       moved: nothing,
+      store: (stored) => (this.slowDisk ? this.slowDisk.push(stored) : stored()),
+      shutOut: nothing,
     });
   }
 
@@ -71,10 +76,10 @@ class Script {
     return this;
   }
 
-  async type(from: number, insert: string): Promise<void> {
+  async type(from: number, insert: string, alone = false): Promise<void> {
     const changes = changeSet({ from, insert }, this.screen.length);
     this.screen = changes.apply(this.screen);
-    this.session.type(changes);
+    this.session.type(changes, alone);
     await Promise.resolve();
   }
 }
@@ -151,10 +156,43 @@ test("a stored outbox is replayed without the document's text", async () => {
   const before = new Script().welcome("x", "v0");
   await before.type(1, "a");
   await before.type(2, "b");
-  const after = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(before.outbox)))).welcome("xa", "v1");
+  const after = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(before.outbox.toStore())))).welcome("xa", "v1");
   expect(after.edit).toEqual(before.edit);
   expect(after.answer("c1", "v1").edit).toMatchObject({ base: "c1", splices: [{ at: 2, insert: "b" }] });
   expect(after.answer("c2", "v2", { at: 2, insert: "b" }).screen.toString()).toBe("xab");
+});
+
+test("a key goes out at once, but a draft that the disk has waits until the disk has its request", async () => {
+  const script = new Script().welcome("", "v0");
+  script.slowDisk = [];
+  await script.type(0, "a");
+  await script.type(1, "b");
+  script.outbox.toStore();
+  script.answer("c1", "v1", { at: 0, insert: "a" }).hear({ saved: { n: 1 } });
+  script.session.lost();
+  script.welcome("a", "v1");
+  expect(script.sent.filter((message) => "edit" in message)).toHaveLength(1);
+  script.slowDisk.pop()!();
+  expect(script.edit).toMatchObject({ base: "v1", splices: [{ at: 1, insert: "b" }] });
+});
+
+test("a paste stays a request of its own, also offline and when it is sent afresh", async () => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, "a");
+  await script.type(2, "PASTE", true);
+  await script.type(7, "b");
+  const replay = () =>
+    ["a", "PASTE", "b"].forEach((insert, index) => {
+      expect(script.edit.splices).toMatchObject([{ insert }]);
+      script.answer(`c${index}`, `v${index + 1}`, ...script.edit.splices);
+    });
+  replay();
+  script.session.lost();
+  script.welcome("[]", "w0", "second").hear({ error: { n: 4, code: "missing_changes", message: "" } });
+  script.session.sendAfresh();
+  script.welcome("[]", "w0", "second").openRun("r2");
+  replay();
+  expect(script.screen.toString()).toBe("[aPASTEb]");
 });
 
 test("typing that no peer has seen is rebased when its base turns out to be lost", async () => {

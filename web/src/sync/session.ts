@@ -33,6 +33,10 @@ export interface SessionEvents {
   heard(message: PeerMessage): void;
   /** The outbox or the connection changed. */
   moved(): void;
+  /** Calls back once the disk holds nothing older than the outbox as it is now. */
+  store(stored: () => void): void;
+  /** This author may no longer read the document. */
+  shutOut(obstacle: Obstacle): void;
 }
 
 /** Why typing cannot go on by itself. `lacking`: the replicas in reach lack changes that it builds on. */
@@ -40,15 +44,17 @@ export interface Obstacle extends Failure {
   lacking: boolean;
 }
 
-function canWait({ change, presence, run }: PeerMessage): boolean {
-  return change ? change.n === undefined : (presence ?? run) !== undefined;
+function canWait({ change, presence, run, pong }: PeerMessage): boolean {
+  return change ? change.n === undefined : (presence ?? run ?? pong) !== undefined;
 }
 
 export class Session implements LinkEvents {
   online = false;
   obstacle?: Obstacle;
+  /** The present connection settles for a peer that cannot catch up. */
+  acceptsStale = false;
   private readonly wire: Wire;
-  private readonly history: UndoStack;
+  private history: UndoStack;
   private mirror?: Mirror;
   /** The screen shows the mirror. Not so while an outbox from storage is replayed without its text. */
   private showing = false;
@@ -96,6 +102,11 @@ export class Session implements LinkEvents {
     return this.mirror?.digest;
   }
 
+  /** That version. It is known at the end of each frame, and before any message that is not a change. */
+  get version(): string | undefined {
+    return this.mirror?.version;
+  }
+
   /** A key was pressed a moment ago. Whatever is drawn now may hold up the next. */
   get isTyping(): boolean {
     return this.typing !== undefined;
@@ -108,6 +119,13 @@ export class Session implements LinkEvents {
   private show(): void {
     this.showing = true;
     this.events.ready(this.text!);
+  }
+
+  /** Forgets the text. The outbox can be replayed without it. */
+  conceal(): void {
+    [this.mirror, this.showing, this.history] = [undefined, false, new UndoStack(this.outbox)];
+    [this.holding, this.stop] = [false, undefined];
+    this.wire.drop();
   }
 
   type(changes: ChangeSet, alone = false): void {
@@ -147,6 +165,11 @@ export class Session implements LinkEvents {
     this.advance();
   }
 
+  /** Asks the peer what it has not saved, ahead of the regular ping. */
+  askSoon(): void {
+    this.wire.pingSoon();
+  }
+
   point(cursor: Cursor | null): void {
     if (this.online) this.wire.send({ cursor });
   }
@@ -181,7 +204,7 @@ export class Session implements LinkEvents {
   }
 
   opened(): void {
-    const stale = this.wire.exhausted;
+    const stale = (this.acceptsStale = this.wire.exhausted);
     this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true } });
   }
 
@@ -215,9 +238,14 @@ export class Session implements LinkEvents {
     else this.mirror = new Mirror(textOf(text), version);
     this.online = true;
     this.recovering = true;
-    for (const request of this.outbox.requests) {
+    for (const request of this.outbox.requests.filter(({ withheld }) => !withheld)) {
       if (request.sentTo) request.holders = [...new Set([...request.holders, request.sentTo])];
       this.send(request);
+    }
+    if (!this.showing && this.outbox.base === undefined && this.outbox.drafts.length) {
+      const message = "your unsaved edits cannot be placed, since the text that they were made in is gone";
+      this.obstacle = { code: "conflict", message, lacking: false };
+      this.wire.drop();
     }
   }
 
@@ -245,7 +273,7 @@ export class Session implements LinkEvents {
     this.opening = undefined;
     this.outbox.run = run;
     const request = this.outbox.flight;
-    if (request) this.sendFirst(Object.assign(request, { run, holders: [] }));
+    if (request) this.sendFirst(Object.assign(request, { run, holders: [], withheld: true }));
   }
 
   private saved(n: number): void {
@@ -271,6 +299,7 @@ export class Session implements LinkEvents {
       if (missing && !request.holders.length && this.showing) return this.sendAfresh();
     }
     this.obstacle = { code, message, lacking: request !== undefined && (missing || ended) };
+    if (code === "unauthorized" || (code === "forbidden" && n === null)) this.events.shutOut(this.obstacle);
     this.wire.drop();
   }
 
@@ -280,11 +309,14 @@ export class Session implements LinkEvents {
     this.wire.send({ open: { n: this.n, automatic: true } });
   }
 
-  /** Stores it first: after a crash, a draft that a peer already had would go as a new edit. */
+  /** After a crash, typing that the disk has in an older form would go as a new edit. So such typing is stored first. */
   private sendFirst(request: Request): void {
     request.sentTo = this.peer.name;
-    this.events.moved();
-    this.send(request);
+    if (!request.withheld) return this.send(request);
+    this.events.store(() => {
+      request.withheld = false;
+      if (this.online && this.outbox.flight === request) this.send(request);
+    });
   }
 
   private send(request: Request): void {

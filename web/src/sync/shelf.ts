@@ -1,126 +1,217 @@
 // Keeps an outbox in the browser's storage, so that it outlives a reload, a closed tab or a crash.
 //
-// localStorage, because its writes are synchronous: a request is stored before it is sent, and nothing is pending when
-// the page goes. Each tab has its own entry and holds a lock on it. An entry that nobody holds is taken over.
+// Each open document has a shelf and holds a lock on it. Every tab sees all the shelves, and may take one that nobody
+// holds. A page that is going away cannot wait for IndexedDB, so it leaves its last state in localStorage too. Writes
+// are numbered, and the higher number wins. Editors that knew only localStorage left their outboxes in the same form.
 
+import type { Text } from "@codemirror/state";
 import { randomId } from "../api/client";
+import { startingWith, transact } from "./database";
+import { lock } from "./lock";
 import { Outbox } from "./outbox";
 
 const OUTBOX = "retract.outbox.v1:";
 const COPY = "retract.copy.v1:";
+/** Typing that is saved this soon never touches the browser's disk. */
+const WRITE_AFTER_MS = 40;
+/** A crash can bring back a removed localStorage entry, so the number that outranks it is kept this long. */
+const OUTRANK_MS = 86_400_000;
+const FRESH_LOCK_MS = 5000;
 
-export interface Copy {
-  epoch: number;
-  title: string;
-  text: string;
+/** What other tabs need to know of a shelf. */
+export interface Head {
+  name: string;
+  doc: string;
+  serial: number;
+  written: number;
+  /** Keystrokes that are not saved, those of them that no peer has answered, and when the oldest was typed. */
+  waiting: number;
+  unanswered: number;
+  since: number;
+  /** Only its number is left. */
+  spent: boolean;
 }
 
-function keys(prefix: string): string[] {
-  return Object.keys(localStorage).filter((key) => key.startsWith(prefix));
+/** The text that an outbox's drafts apply to. It is only for showing offline: typing is replayed without it. */
+export interface Copy<Content = string> {
+  epoch: number;
+  title: string;
+  text: Content;
+}
+
+interface Parting {
+  serial?: number;
+  written?: number;
+  outbox: unknown;
 }
 
 function prefixOf(...parts: string[]): string {
   return parts.map((part) => `${encodeURIComponent(part)}:`).join("");
 }
 
-function read(key: string): { held: boolean; outbox: Outbox } | undefined {
-  const entry = JSON.parse(localStorage.getItem(key) ?? "null") as { held: boolean; outbox: unknown } | null;
-  return entry ? { held: entry.held, outbox: Outbox.fromJSON(entry.outbox) } : undefined;
+function localKeys(prefix: string): string[] {
+  return Object.keys(localStorage).filter((key) => key.startsWith(prefix));
 }
 
-function put(key: string, value: object): boolean {
-  try {
-    localStorage.setItem(key, JSON.stringify(value));
-    return true;
-  } catch {
-    return false;
-  }
+function readLocal<Value>(key: string): Value | undefined {
+  return (JSON.parse(localStorage.getItem(key) ?? "null") as Value | null) ?? undefined;
 }
 
-/** Resolves to a function that lets go, or to nothing if another tab holds the name. */
-function lock(name: string): Promise<(() => void) | undefined> {
-  // Pages served over plain HTTP have no locks. There an entry counts as held until its tab says otherwise.
-  if (!navigator.locks) return Promise.resolve(read(OUTBOX + name)?.held ? undefined : () => {});
-  return new Promise((resolve) => {
-    void navigator.locks.request(name, { ifAvailable: true }, (held) =>
-      held ? new Promise<void>((release) => resolve(release)) : resolve(undefined),
-    );
-  });
+function headOf(name: string, outbox: Outbox, serial: number, written: number, spent = false): Head {
+  const { waiting, unanswered, since = written } = outbox;
+  return { name, doc: decodeURIComponent(name.split(":")[1]!), serial, written, waiting, unanswered, since, spent };
 }
 
 export class Shelf {
   /** The browser refused the last write. */
-  full = false;
-  private stored = true;
+  failed = false;
+  /** Gives the text to store with the outbox, if one is wanted now. */
+  source: () => Omit<Copy<Text>, "epoch"> | undefined = () => undefined;
+  onFailure = (): void => {};
   private copyEpoch?: number;
+  private timer?: ReturnType<typeof setTimeout>;
+  private writing: Promise<void> = Promise.resolve();
+  private queued?: Promise<void>;
+  private closed = false;
 
   private constructor(
-    private readonly name: string,
-    readonly outbox: Outbox,
-    readonly release: () => void,
+    readonly name: string,
+    public outbox: Outbox,
+    private readonly unlock: () => void,
+    private serial = 0,
+    /** Storage may hold something for it. */
+    private stored = false,
+    /** It has had an entry in localStorage. */
+    private readonly parted = false,
+    readonly copy?: Copy,
   ) {}
 
   static async fresh(author: string, doc: string): Promise<Shelf> {
     const name = prefixOf(author, doc) + randomId();
-    return new Shelf(name, new Outbox(), (await lock(name))!);
+    const unlock = await lock(name, FRESH_LOCK_MS).catch(() => undefined);
+    return new Shelf(name, new Outbox(), unlock ?? (() => {}));
   }
 
-  /** Takes over the entries that closed tabs left for this document. */
-  static async abandoned(author: string, doc: string): Promise<Shelf[]> {
-    const shelves: Shelf[] = [];
-    for (const key of keys(OUTBOX + prefixOf(author, doc))) {
-      const name = key.slice(OUTBOX.length);
-      const release = await lock(name);
-      const entry = release && read(key);
-      if (entry) {
-        shelves.push(new Shelf(name, entry.outbox, release));
-        shelves.at(-1)!.write(true);
-      } else release?.();
+  /** An author's shelves, held or not, the latest written first. */
+  static async list(author: string): Promise<Head[]> {
+    const prefix = prefixOf(author);
+    const reading = transact<[Head[]]>("readonly", ({ heads }) => [heads.getAll(startingWith(prefix))]);
+    const [stored] = await reading.catch(() => [[]]);
+    const heads = new Map(stored.map((head) => [head.name, head]));
+    for (const key of localKeys(OUTBOX + prefix)) {
+      const [name, { serial = 1, written = 0, outbox }] = [key.slice(OUTBOX.length), readLocal<Parting>(key)!];
+      if (serial > (heads.get(name)?.serial ?? 0))
+        heads.set(name, headOf(name, Outbox.fromJSON(outbox), serial, written));
+      else heads.get(name)!.spent = false;
     }
-    return shelves;
+    const old = [...heads.values()].filter((head) => head.spent && Date.now() - head.written > OUTRANK_MS);
+    if (old.length) await transact("readwrite", ({ heads }) => old.map(({ name }) => heads.delete(name))).catch(String);
+    return [...heads.values()].filter((head) => !head.spent).sort((a, b) => b.written - a.written);
   }
 
-  /** The documents that have unsaved typing in this browser. */
-  static unsavedDocs(author: string): string[] {
-    const entries = keys(OUTBOX + prefixOf(author)).filter((key) => read(key)?.outbox.isEmpty === false);
-    return [...new Set(entries.map((key) => decodeURIComponent(key.split(":")[2]!)))];
+  /** Nothing if another tab holds it, or it cannot be read now. */
+  static async take(name: string): Promise<Shelf | undefined> {
+    const unlock = await lock(name);
+    return unlock && Shelf.read(name, unlock).catch(() => void unlock());
   }
 
-  /** Copies are only for showing a document offline. Typing is replayed without them. */
-  static dropCopies(): void {
-    for (const key of keys(COPY)) localStorage.removeItem(key);
+  private static async read(name: string, unlock: () => void): Promise<Shelf> {
+    const [head, stored, storedCopy] = await transact<[Head?, unknown?, Copy?]>("readonly", (tables) =>
+      [tables.heads, tables.outboxes, tables.copies].map((table) => table.get(name)),
+    );
+    const parting = readLocal<Parting>(OUTBOX + name);
+    const serial = Math.max(head?.serial ?? 0, parting ? (parting.serial ?? 1) : 0);
+    const json = serial === head?.serial ? stored : parting?.outbox;
+    const outbox = json ? Outbox.fromJSON(json) : new Outbox();
+    const copy = json
+      ? [storedCopy, readLocal<Copy>(COPY + name)].find((copy) => copy?.epoch === outbox.epoch)
+      : undefined;
+    const shelf = new Shelf(name, outbox, unlock, serial, true, parting !== undefined, copy);
+    if (copy === storedCopy) shelf.copyEpoch = copy?.epoch;
+    return shelf;
   }
 
-  readCopy(): Copy | undefined {
-    const copy = JSON.parse(localStorage.getItem(COPY + this.name) ?? "null") as Copy | null;
-    this.copyEpoch = copy?.epoch;
-    return copy?.epoch === this.outbox.epoch ? copy : undefined;
+  /** Forgets the texts of one author's document, or all texts. Unsaved keys stay. */
+  static async dropCopies(...whose: [author: string, doc: string] | [author: string] | []): Promise<void> {
+    const prefix = prefixOf(...whose);
+    for (const key of localKeys(COPY + prefix)) localStorage.removeItem(key);
+    await transact("readwrite", ({ copies }) => [copies.delete(startingWith(prefix))]).catch(String);
   }
 
-  /** Stores the text that the drafts apply to. It can be large, so this is for when the connection or the page goes. */
-  writeCopy(title: string, text: { toString(): string }): void {
-    const { epoch } = this.outbox;
-    if (this.copyEpoch === epoch) return;
-    this.copyEpoch = epoch;
-    put(COPY + this.name, { epoch, title, text: text.toString() } satisfies Copy);
+  /** The outbox has changed. */
+  touch(): void {
+    if (this.stored || !this.outbox.isEmpty || this.source())
+      this.timer ??= setTimeout(() => void this.flush(), WRITE_AFTER_MS);
   }
 
-  write(held: boolean): void {
-    const write = () => put(OUTBOX + this.name, { held, outbox: this.outbox });
+  /** Resolves once the disk holds nothing older than the outbox as it is now. */
+  flush(): Promise<void> {
+    clearTimeout(this.timer);
+    this.timer = undefined;
+    return (this.queued ??= this.writing.then(() => {
+      this.queued = undefined;
+      return (this.writing = this.closed ? Promise.resolve() : this.store());
+    }));
+  }
+
+  private async store(): Promise<void> {
+    const succeeds = (work: Promise<void>) => work.then(() => true).catch(() => false);
+    const failed = !(await succeeds(this.write(this.outbox, this.source()))) && !(await succeeds(this.makeRoom()));
+    // An older record may hold as a draft what is about to be sent, and replaying that would double it.
+    if (failed) await succeeds(this.write(new Outbox()));
+    if (failed === this.failed) return;
+    this.failed = failed;
+    this.onFailure();
+  }
+
+  private async makeRoom(): Promise<void> {
+    await Shelf.dropCopies();
+    await this.write(this.outbox);
+  }
+
+  private async write(outbox: Outbox, source?: Omit<Copy<Text>, "epoch">): Promise<void> {
+    const { name, parted } = this;
+    const spent = outbox.isEmpty && !source;
+    if (spent && !this.stored) return;
+    const [head, json] = [headOf(name, outbox, ++this.serial, Date.now(), spent), outbox.toStore()];
+    const { epoch } = outbox;
+    const copy = source && this.copyEpoch !== epoch && { epoch, title: source.title, text: source.text.toString() };
     this.stored = true;
-    this.full = !write();
-    if (!this.full) return;
-    Shelf.dropCopies();
-    this.full = !write();
-    // An older entry may hold as a draft what has been sent since, and replaying that would double it.
-    if (this.full) localStorage.removeItem(OUTBOX + this.name);
+    await transact("readwrite", ({ heads, outboxes, copies }) => [
+      spent && !parted ? heads.delete(name) : heads.put(head, name),
+      spent ? outboxes.delete(name) : outboxes.put(json, name),
+      ...(copy ? [copies.put(copy, name)] : source ? [] : [copies.delete(name)]),
+    ]);
+    [this.stored, this.copyEpoch] = [!spent, source && epoch];
+    if (parted && !this.closed) for (const prefix of [OUTBOX, COPY]) localStorage.removeItem(prefix + name);
   }
 
-  clear(): void {
-    if (!this.stored) return;
-    localStorage.removeItem(OUTBOX + this.name);
-    localStorage.removeItem(COPY + this.name);
-    this.copyEpoch = undefined;
-    this.full = this.stored = false;
+  /** For a page that is going away. Nothing may be sent from this outbox afterwards. */
+  part(): void {
+    const { name, outbox, serial } = this;
+    const source = this.source();
+    this.closed = true;
+    try {
+      if (this.stored || !outbox.isEmpty || source) {
+        const parting: Parting = { serial: serial + 1, written: Date.now(), outbox: outbox.toStore() };
+        localStorage.setItem(OUTBOX + name, JSON.stringify(parting));
+      }
+      if (source && this.copyEpoch !== outbox.epoch)
+        localStorage.setItem(
+          COPY + name,
+          JSON.stringify({ ...source, epoch: outbox.epoch, text: String(source.text) }),
+        );
+    } catch {
+      // It is too large for localStorage, so IndexedDB's last write has to do.
+    }
+    this.unlock();
+  }
+
+  /** Stores the outbox, or with `forget` drops it, and lets another tab have the shelf. */
+  async close(forget: boolean): Promise<void> {
+    if (forget) [this.outbox, this.source] = [new Outbox(), () => undefined];
+    await this.flush();
+    this.closed = true;
+    this.unlock();
   }
 }

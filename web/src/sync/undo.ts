@@ -62,12 +62,12 @@ export class UndoStack {
     if (!entry.changes && !online) return "offline";
     this.done.push(this.undone.pop()!.step);
     if (!entry.changes) return this.ask(entry.step, true);
-    this.outbox.add(entry.changes, entry.step);
+    this.outbox.add(entry.changes, entry.step, true);
     return entry.changes;
   }
 
   private ask(step: UndoStep, redo: boolean): Outcome {
-    this.outbox.drafts.push({ undo: step, redo, done: 0, count: 1 });
+    this.outbox.drafts.push({ undo: step, redo, done: 0, count: 1, time: Date.now() });
     return "asked";
   }
 }

@@ -1,0 +1,97 @@
+// Watches all of one author's shelves in this browser, and sends what closed tabs left on them.
+
+import { signal } from "@preact/signals";
+import type { Client } from "../api/client";
+import { LiveDocument } from "./document";
+import { type Head, Shelf } from "./shelf";
+
+const LOOK_MS = 1000;
+/** A shelf that was written this lately is in use, or its page is being reloaded and will want it back. */
+const SETTLED_MS = 2000;
+/** Peers that refused typing will mostly do so again. */
+const REFUSED_MS = 30_000;
+
+export class Courier {
+  readonly heads = signal<Head[]>([]);
+  private readonly documents = new Set<LiveDocument>();
+  private readonly refused = new Map<string, number>();
+  private readonly watch = setInterval(() => void this.round(), LOOK_MS);
+  /** Shelves are taken by one task at a time, so that a page gets the one that was being sent in the background. */
+  private turn: Promise<unknown> = Promise.resolve();
+  private sending = false;
+  private stopped = false;
+
+  constructor(
+    readonly client: Client,
+    readonly author: string,
+  ) {}
+
+  /** Carries on from the latest typing that is not saved and that no other tab is showing. */
+  open(id: string): Promise<LiveDocument> {
+    return this.inTurn(async () => {
+      await Promise.all([...this.documents].filter((doc) => doc.id === id).map((doc) => doc.close()));
+      const heads = (await this.look()).filter((head) => head.doc === id);
+      for (const { name } of heads.toSorted((a, b) => Math.sign(b.waiting) - Math.sign(a.waiting))) {
+        const shelf = await Shelf.take(name);
+        if (shelf) return this.start(id, shelf);
+      }
+      return this.start(id, await Shelf.fresh(this.author, id));
+    });
+  }
+
+  /** Closes every document, and forgets their texts. Unsaved keys stay for the author's next sign-in. */
+  async stop(): Promise<void> {
+    this.stopped = true;
+    clearInterval(this.watch);
+    await Promise.all([...this.documents].map((doc) => (doc.conceal(), doc.close())));
+    await Shelf.dropCopies(this.author);
+  }
+
+  closed(doc: LiveDocument): void {
+    this.documents.delete(doc);
+    if (doc.obstacle.peek()) this.refused.set(doc.shelfName, Date.now() + REFUSED_MS);
+  }
+
+  private start(id: string, shelf: Shelf): LiveDocument {
+    const doc = new LiveDocument(this, id, shelf);
+    this.documents.add(doc);
+    if (this.stopped) void this.stop();
+    return doc;
+  }
+
+  private inTurn<Result>(work: () => Promise<Result>): Promise<Result> {
+    const result = this.turn.then(work);
+    this.turn = result.catch(String);
+    return result;
+  }
+
+  private async look(): Promise<Head[]> {
+    const heads = await Shelf.list(this.author);
+    if (JSON.stringify(heads) !== JSON.stringify(this.heads.peek())) this.heads.value = heads;
+    return heads;
+  }
+
+  private async round(): Promise<void> {
+    const own = new Set([...this.documents].map((doc) => doc.shelfName));
+    const isDue = ({ name, written }: Head) =>
+      !own.has(name) && Math.abs(Date.now() - written) > SETTLED_MS && Date.now() > (this.refused.get(name) ?? 0);
+    const due = (await this.look()).filter(isDue);
+    if (!due.length || this.sending) return;
+    this.sending = true;
+    try {
+      // While no peer answers, a shelf stays free for a page that opens its document to show.
+      await this.client.get("/me");
+      for (const head of due) await this.inTurn(() => this.send(head));
+    } catch {
+      // The next round tries again.
+    } finally {
+      this.sending = false;
+    }
+  }
+
+  private async send({ name, doc }: Head): Promise<void> {
+    const shelf = await Shelf.take(name);
+    if (shelf?.outbox.isEmpty) await shelf.close(true);
+    else if (shelf) this.start(doc, shelf).leave();
+  }
+}

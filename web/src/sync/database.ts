@@ -1,0 +1,52 @@
+// The browser's durable storage. IndexedDB, because localStorage reaches the disk up to a minute late.
+
+/** Small records that every tab reads often, the outboxes that they describe, and texts to show offline. */
+const TABLES = ["heads", "outboxes", "copies"] as const;
+export type Tables = Record<(typeof TABLES)[number], IDBObjectStore>;
+
+const NAME = "retract";
+const VERSION = 1;
+/** Storage that hangs must not hold up saving for good. */
+const PATIENCE_MS = 5000;
+
+let opened: Promise<IDBDatabase> | undefined;
+
+function open(): Promise<IDBDatabase> {
+  return (opened ??= new Promise((resolve, reject) => {
+    const request = indexedDB.open(NAME, VERSION);
+    request.onupgradeneeded = () => TABLES.forEach((table) => request.result.createObjectStore(table));
+    request.onerror = () => ((opened = undefined), reject(request.error!));
+    request.onsuccess = () => {
+      const database = request.result;
+      database.onclose = database.onversionchange = () => ((opened = undefined), database.close());
+      resolve(database);
+    };
+  }));
+}
+
+/** One transaction. Resolves once it is on the disk, with the results of the requests that `work` returns. */
+export function transact<Results extends unknown[] = []>(
+  mode: IDBTransactionMode,
+  work: (tables: Tables) => IDBRequest[] | void,
+): Promise<Results> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => reject(new Error("the browser's storage does not answer")), PATIENCE_MS);
+    const run = (database: IDBDatabase) => {
+      const transaction = database.transaction(TABLES, mode, { durability: "strict" });
+      const tables = Object.fromEntries(TABLES.map((table) => [table, transaction.objectStore(table)])) as Tables;
+      const requests = work(tables) ?? [];
+      transaction.onabort = () => reject(transaction.error ?? new Error("the browser's storage refused"));
+      transaction.oncomplete = () => {
+        clearTimeout(timer);
+        resolve(requests.map((request) => request.result as unknown) as Results);
+      };
+      transaction.commit();
+    };
+    open().then(run).catch(reject);
+  });
+}
+
+/** The keys that start so. */
+export function startingWith(prefix: string): IDBKeyRange {
+  return IDBKeyRange.bound(prefix, `${prefix}\uffff`);
+}

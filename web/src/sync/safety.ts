@@ -1,0 +1,108 @@
+// Works out where a document's latest work is, from this tab's outbox, the other tabs' shelves and the peers' word.
+
+import { signal } from "@preact/signals";
+import { type Client, path } from "../api/client";
+import type { PeerMessage } from "../api/live";
+import { Refresher } from "../ui/refresher";
+import type { Session } from "./session";
+import type { Head } from "./shelf";
+import { noteStray, type Stray, straysOf } from "./strays";
+
+/** Saving takes milliseconds. A wait longer than this gets a label that says where the work is. */
+export const SAVING_MS = 1500;
+const ASK_AGAIN_MS = 1000;
+
+export type SaveState = "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck";
+
+export class Safety {
+  /** The machine that this tab is connected to. */
+  readonly machine = signal("");
+  /** The one that has work which is saved nowhere else. */
+  readonly holder = signal("");
+  /** Work on other peers that the text on screen lacks. */
+  readonly missing = signal<Stray[]>([]);
+  private peer = "";
+  /** The peer has had unsaved work for long. */
+  private alone = false;
+  /** The peer may not have saved what it had at this time. */
+  private doubt?: number;
+  private readonly asking = new Refresher(ASK_AGAIN_MS, () => this.askAfterStrays());
+
+  constructor(
+    private readonly client: Client,
+    private readonly doc: string,
+    private readonly author: string,
+    private readonly changed: () => void,
+  ) {}
+
+  hear({ welcome, change, pong }: PeerMessage, version?: string): void {
+    if (welcome) {
+      this.peer = welcome.peer;
+      this.machine.value = welcome.replicas.find(({ peer }) => peer === welcome.peer)?.machine ?? welcome.peer;
+      this.doubt = performance.now();
+      this.told(welcome.unsaved_ms ?? 0, version);
+      this.missing.value = straysOf(this.doc).filter(({ peer }) => peer !== this.peer);
+      this.asking.poke(true);
+    } else if (pong?.unsaved_ms !== undefined) this.told(pong.unsaved_ms, version);
+    else if (change?.n !== undefined) this.holder.value = this.machine.peek();
+    // A revert, a new title or another tab's typing, none of which this tab's outbox knows of.
+    else if (change?.author === this.author) this.doubt = performance.now();
+  }
+
+  /** The peer should be asked soon whether it has saved everything. */
+  get isInDoubt(): boolean {
+    return this.doubt !== undefined && !this.alone;
+  }
+
+  private told(unsavedMs: number, version?: string): void {
+    // A busy document always has something unsaved, so it is enough that all of that is clearly newer.
+    const doubted = performance.now() - (this.doubt ?? 0);
+    if (!unsavedMs || unsavedMs < doubted - SAVING_MS / 3) this.doubt = undefined;
+    this.alone = unsavedMs >= SAVING_MS;
+    if (this.alone) this.note(version);
+    else if (this.doubt === undefined) noteStray(this.doc, this.peer);
+  }
+
+  /** The connection is gone, with the peer at this version. */
+  lost(version?: string): void {
+    if (this.alone) this.note(version);
+    [this.alone, this.doubt] = [false, undefined];
+  }
+
+  private note(version?: string): void {
+    const machine = (this.holder.value = this.machine.peek());
+    if (version) noteStray(this.doc, this.peer, { peer: this.peer, machine, version });
+  }
+
+  private async askAfterStrays(): Promise<void> {
+    for (const { peer, version } of this.missing.peek()) {
+      const query = { brief: true, after: version, wait_ms: ASK_AGAIN_MS };
+      if (straysOf(this.doc).some((stray) => stray.peer === peer))
+        await this.client.get(path`/docs/${this.doc}`, query);
+      this.forget(peer);
+    }
+  }
+
+  /** One peer's work has arrived, or without a peer, all that is missing is given up. */
+  forget(only?: string): void {
+    const gone = this.missing.peek().filter(({ peer }) => peer === (only ?? peer));
+    for (const { peer } of gone) noteStray(this.doc, peer);
+    this.missing.value = this.missing.peek().filter((stray) => !gone.includes(stray));
+    this.changed();
+  }
+
+  stop(): void {
+    this.asking.stop();
+  }
+
+  /** `others` are this document's other shelves that have typing on them. */
+  state({ outbox, obstacle, online, unreachable }: Session, others: Head[]): SaveState {
+    if (obstacle) return "stuck";
+    if (!online) return unreachable ? "offline" : "connecting";
+    const own = { since: outbox.since, unanswered: !outbox.requests[0]?.answered };
+    const late = [own, ...others].filter(({ since }) => since !== undefined && Date.now() - since >= SAVING_MS);
+    if (late.some(({ unanswered }) => unanswered)) return "unanswered";
+    if (late.length || this.alone || this.missing.peek().length) return "one-machine";
+    return outbox.isEmpty && !others.length && this.doubt === undefined ? "saved" : "saving";
+  }
+}

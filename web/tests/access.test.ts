@@ -1,0 +1,120 @@
+// Whoever is signed out or shut out keeps none of the text, and sharing does only what the dialog showed.
+
+import { expect, test } from "vitest";
+import type { Doc, Me } from "../src/api/types";
+import { type Tab, World } from "./browser";
+
+const world = World.forEachTest();
+const TEXT = "The secret price.";
+const create = () => world.cluster.author("Ines").create("Secret deal", TEXT);
+const restrict = (doc: string, authors: string[] | null) =>
+  world.cluster.author("Ines").client.write(`/docs/${doc}/share`, { authors });
+const authorsOf = async (doc: string) => (await world.cluster.author("Ines").client.get<Doc>(`/docs/${doc}`)).authors;
+
+async function keepsNothing(tab: Tab): Promise<void> {
+  await expect.poll(async () => (await tab.page.content()) + (await tab.storage())).not.toMatch(/secret/i);
+}
+
+test("signing out signs out every tab, for good", async () => {
+  const doc = await create();
+  const first = await world.open("Ana", 0, { doc });
+  const [second, away] = [await first.sibling(), await first.sibling()];
+  await Promise.all([second.saved(), away.saved()]);
+  await away.page.goto("about:blank");
+  await first.signOut();
+  await second.shows("Sign in to Retract");
+  await keepsNothing(second);
+  await away.page.goBack();
+  await second.page.reload();
+  for (const tab of [second, away, await first.sibling()]) await tab.shows("Sign in to Retract");
+});
+
+test("signing out keeps only the unsaved keys, which go out at the next sign-in", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.cached();
+  await ana.network.setDown(true);
+  await ana.place(TEXT);
+  await ana.type(" Mine.");
+  await expect.poll(() => ana.storage()).toContain(TEXT);
+  await ana.signOut();
+  await ana.page.reload();
+  await keepsNothing(ana);
+  await ana.network.setDown(false);
+  await ana.page.getByLabel("Token or sign-in link").fill(world.cluster.token("Ana"));
+  await ana.press("Enter");
+  await world.agreeOn(`${TEXT} Mine.`, doc, [ana]);
+});
+
+test("signing out while a peer is alone leaves no text behind", async () => {
+  const ana = await world.open("Ana", 0, { doc: await create() });
+  for (const peer of [1, 2]) world.cluster.signal(peer, "SIGKILL");
+  await ana.place(TEXT);
+  await ana.type(" Mine.");
+  await ana.shows("Only on one machine", ".save-state");
+  await ana.signOut();
+  await ana.page.reload();
+  await keepsNothing(ana);
+});
+
+test("a restriction clears the text, and typing from before it goes out if access returns", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.network.setDown(true);
+  await ana.place(TEXT);
+  await ana.type(" Mine.");
+  await restrict(doc, []);
+  await ana.network.setDown(false);
+  await ana.shows(/restricted[^]*Download what I typed/, ".banner");
+  await keepsNothing(ana);
+  await ana.page.reload();
+  await ana.shows("keeping 6 edits");
+  await keepsNothing(ana);
+  await restrict(doc, null);
+  await world.agreeOn(`${TEXT} Mine.`, doc, [ana]);
+});
+
+test.for(["revoked", "expired", "expired offline"])("a token that is %s clears the text in every tab", async (how) => {
+  const doc = await create();
+  const token = world.cluster.token("Ana", "person", "--expires", how === "revoked" ? "1h" : "15s");
+  const ana = await world.open("Ana", 0, { doc, token }, true);
+  const home = await ana.sibling(world.cluster.peers[0]!.url);
+  await home.shows("Secret deal");
+  if (how === "revoked") await world.cluster.author("Olga", "admin").client.post("/tokens/revoke", { token });
+  if (how === "expired offline") await ana.network.setDown(true);
+  for (const tab of [ana, home]) {
+    await tab.shows("Sign in to Retract");
+    await keepsNothing(tab);
+  }
+});
+
+test("a Share dialog that was left open does not undo a newer restriction", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.button("Share").click();
+  await ana.page.getByLabel("Everyone in the firm").waitFor();
+  await restrict(doc, ["Ana"]);
+  await ana.button("Save").click();
+  await ana.shows(/Ines restricted it to[^]*Nothing was saved/, "dialog");
+  expect(await ana.page.getByLabel("People and agents").inputValue()).toBe("Ana\nInes");
+  expect(await authorsOf(doc)).toEqual(["Ana", "Ines"]);
+});
+
+test("Share refuses a garbled name, and warns of an unknown one", async () => {
+  const doc = await create();
+  await world.cluster.author("Ben").client.get<Me>("/me");
+  const ines = await world.open("Ines", 0, { doc });
+  await ines.button("Share").click();
+  await ines.page.getByLabel("Only you and named authors").check();
+  const save = async (names: string) => {
+    await ines.page.getByLabel("People and agents").fill(names);
+    await ines.button("Save").click();
+  };
+  for (const names of ["ben", "Ben, Ines"]) {
+    await save(names);
+    await ines.shows(new RegExp(`\\W${names}\\W`), "dialog .problem");
+    expect(await authorsOf(doc)).toBeNull();
+  }
+  await save("Ben\nZed");
+  await ines.shows("nobody is known by the name “Zed”", "dialog .problem");
+});
