@@ -12,6 +12,7 @@ const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 /** Stands between a tab and the peers, to slow its sockets or cut it off. */
 export class Network {
   delayMs = 0;
+  connections = 0;
   private down = false;
   private readonly sockets = new Set<WebSocketRoute>();
 
@@ -21,6 +22,7 @@ export class Network {
     this.down = down;
     await this.page.context().routeWebSocket(/\/live$/, (socket) => {
       if (this.down) return socket.close();
+      this.connections++;
       const server = socket.connectToServer();
       const relay = (from: WebSocketRoute, to: WebSocketRoute) => {
         this.sockets.add(from);

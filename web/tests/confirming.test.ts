@@ -66,6 +66,43 @@ test("history says what each entry did, whatever else is on its page", async () 
   expect(await entries.first().innerText()).toContain("Ben changed nothing: a run by drafter was already taken back");
 });
 
+async function previewSweep() {
+  const ana = await world.open("Ana", 1, { page: "sweep" });
+  await ana.page.getByLabel("Author").fill("drafter");
+  await ana.button("Preview").click();
+  return ana;
+}
+
+test("a sweep takes back no more than its preview listed", async () => {
+  const [{ doc }] = [await rewritten(), await rewritten()];
+  const ana = await previewSweep();
+  const confirm = ana.button("Take back 2 runs in 2 documents");
+  await confirm.waitFor();
+  await world.cluster.author("drafter", "agent").rewrite(doc, "Later", [["Pay", "Settle"]]);
+  const later = await rewritten();
+  await confirm.click();
+  await ana.shows("Taken back in 2 of 2 documents");
+  await world.agreeOn("Settle within 30 days", doc, []);
+  await world.agreeOn("Pay within 60 days", later.doc, []);
+});
+
+test("undoing a sweep restores a document that was toggled, and says why another stays taken back", async () => {
+  const [toggled, anew] = [await rewritten(), await rewritten()];
+  const ana = await previewSweep();
+  await ana.button("Take back 2 runs in 2 documents").click();
+  await ana.shows("Taken back in 2 of 2 documents");
+  const undoLatest = async ({ client, doc, history }: typeof anew) =>
+    client.write(`/docs/${doc}/reverts/${(await history())[0]!.revert}/undo`, {});
+  for (const each of [toggled, anew]) await world.agreeOn(PAY, each.doc, []);
+  for (const each of [toggled, toggled, anew]) await undoLatest(each);
+  await anew.client.write(`/docs/${anew.doc}/reverts`, { run: anew.run });
+  await ana.button("Undo in all documents").click();
+  await ana.shows(/Restored in 1 of 2 documents[^]*Failed[^]*Ben/);
+  await world.agreeOn("Pay within 60 days", toggled.doc, []);
+  await ana.page.waitForTimeout(1000);
+  await ana.shows("Failed");
+});
+
 test("the preview of a run that is still being written never shows its words as staying", async () => {
   const text = "One two three four five six seven eight nine ten. ".repeat(8);
   const doc = await world.cluster.author("Ines").create("Hire", text);

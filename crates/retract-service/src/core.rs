@@ -75,9 +75,14 @@ impl Core {
 
     /// Makes the request now, not when the result is first polled. See [`Node::request`] for `wait_ms`.
     pub fn request(&self, need: Need, wait_ms: u64) -> Pending {
+        self.request_on(need, wait_ms, false)
+    }
+
+    /// See [`Node::request_on`].
+    pub fn request_on(&self, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
         let (answer, pending) = oneshot::channel();
         let mut state = self.state();
-        let ticket = state.node.request(self.now(), need, wait_ms);
+        let ticket = state.node.request_on(self.now(), need, wait_ms, own_copy);
         state.waiting.insert(ticket, answer);
         self.0.host.touch();
         Pending(pending)

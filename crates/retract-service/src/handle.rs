@@ -25,7 +25,7 @@ pub struct Handle {
     pub caller: Caller,
     /// What offsets in the reply count, by the query.
     pub unit: Unit,
-    stale: bool,
+    pub(crate) stale: bool,
 }
 
 impl Handle {

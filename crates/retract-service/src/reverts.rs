@@ -35,7 +35,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
     let need = Need::Revert { doc: handle.doc, target, writer: handle.caller.writer(), reason: request.reason, key };
-    let (outcome, unreachable) = (handle.api.core.request(need, wait).await, unreachable());
+    let (outcome, unreachable) = (handle.api.core.request_on(need, wait, handle.stale).await, unreachable());
     let Reply(status, reply) = match outcome {
         Err(retract_sync::Error::NothingSelected) => Reply::ok(nothing_selected(&handle).await?),
         outcome => receipt(&handle, written(outcome?), previewed, unit, wait).await,
@@ -103,7 +103,7 @@ async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<
 
 /// What a revert would name, once this peer holds all that it needs. `None` if the author has no such run.
 pub async fn select(handle: &Handle, target: Target, wait: u64) -> Result<Option<Selection>> {
-    match handle.api.core.request(Need::Select { doc: handle.doc, target }, wait).await {
+    match handle.api.core.request_on(Need::Select { doc: handle.doc, target }, wait, handle.stale).await {
         Err(retract_sync::Error::NothingSelected) => Ok(None),
         outcome => match outcome? {
             Outcome::Selected(selection) => Ok(Some(selection)),

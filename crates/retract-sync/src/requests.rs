@@ -70,6 +70,11 @@ impl Node {
     /// Ends in an `Action::Done`. `wait_ms` bounds the wait for other peers' changes and confirmations; loading
     /// the document and the first catch-up have their own bounds. The document then stays open for two seconds.
     pub fn request(&mut self, now: Time, need: Need, wait_ms: u64) -> Ticket {
+        self.request_on(now, need, wait_ms, false)
+    }
+
+    /// As [`Node::request`]. With `own_copy`, this peer's copy of the document will do although it has not caught up.
+    pub fn request_on(&mut self, now: Time, need: Need, wait_ms: u64, own_copy: bool) -> Ticket {
         self.enter(now);
         self.requests.issued += 1;
         let (ticket, deadline) = (Ticket(self.requests.issued), now.steady_ms.saturating_add(wait_ms));
@@ -83,7 +88,8 @@ impl Node {
             Need::Survey(query) => self.start_survey(ticket, query, deadline),
             need => {
                 let (started_ms, asked) = (now.steady_ms, self.mark());
-                self.advance(ticket, Request { need, started_ms, deadline, asked, opened: false, denied: false });
+                let opened = own_copy && need.doc().is_some_and(|doc| self.summary(doc).is_some());
+                self.advance(ticket, Request { need, started_ms, deadline, asked, opened, denied: false });
             }
         }
         ticket

@@ -1,7 +1,7 @@
 // Windows line ends. The editor splits lines at "\n" alone, so that its offsets equal the peer's and no byte of an
 // imported file changes. A "\r" before a break is thus a character of its line: hidden, and moved with the break.
 
-import { EditorSelection, EditorState, type Extension, type Text, type Transaction } from "@codemirror/state";
+import { EditorSelection, EditorState, type Extension, type Text, Transaction } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 
 /** The first line decides which break new lines get. */
@@ -30,7 +30,7 @@ function wholeBreaks(tr: Transaction) {
   if (!rewritten) return tr;
   const changes = tr.startState.changes(edits);
   const selection = { anchor: changes.mapPos(edits.at(-1)!.to, 1) };
-  return { changes, selection, scrollIntoView: true, userEvent: "input" };
+  return { changes, selection, scrollIntoView: true, userEvent: tr.annotation(Transaction.userEvent) };
 }
 
 /** A caret that lands between "\r" and "\n", as End puts it, belongs before both. */

@@ -5,9 +5,9 @@ import { search, searchKeymap } from "@codemirror/search";
 import {
   Annotation,
   type ChangeSet,
-  EditorSelection,
   EditorState,
   type Extension,
+  StateEffect,
   StateField,
   type Text,
   Transaction,
@@ -15,15 +15,26 @@ import {
 import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import type { LiveDocument } from "../sync/document";
 import { notify } from "../ui/notices";
+import { bookmarked, keepBookmark } from "./bookmark";
+import { toggleBold, toggleItalic } from "./emphasis";
 import { FindPanel } from "./find";
 import { lineEnds } from "./lineEnds";
 import { markdown } from "./markdown";
+import { richPaste } from "./paste";
 import { dispatchSteadily } from "./steady";
 
 const fromPeer = Annotation.define<boolean>();
 const lastTyped = StateField.define<number>({
   create: () => 0,
   update: (time, tr) => (tr.docChanged && !tr.annotation(fromPeer) ? tr.annotation(Transaction.time)! : time),
+});
+const undoAsked = StateEffect.define();
+/** The user has neither typed nor moved the caret since Ctrl-Z, so its answer may move the caret. */
+const awaitingUndo = StateField.define<boolean>({
+  create: () => false,
+  update: (awaiting, tr) =>
+    tr.effects.some((effect) => effect.is(undoAsked)) ||
+    (awaiting && (tr.annotation(fromPeer) ?? !(tr.docChanged || tr.selection))),
 });
 /** For this long after a key, the user is taken to be looking at the caret. */
 const STEADY_MS = 3000;
@@ -43,30 +54,6 @@ function page(label: string): Extension {
   ];
 }
 
-/** Puts a marker on both sides of the selection, or takes it off. */
-function wrap(marker: string): Command {
-  return (view) => {
-    const { state } = view;
-    if (state.readOnly) return true;
-    const { from, to } = state.selection.main;
-    const size = marker.length;
-    const wrapped =
-      from >= size && state.sliceDoc(from - size, from) + state.sliceDoc(to, to + size) === marker + marker;
-    const changes = wrapped
-      ? [
-          { from: from - size, to: from },
-          { from: to, to: to + size },
-        ]
-      : [
-          { from, insert: marker },
-          { from: to, insert: marker },
-        ];
-    const shift = wrapped ? -size : size;
-    view.dispatch({ changes, selection: EditorSelection.range(from + shift, to + shift), userEvent: "format" });
-    return true;
-  };
-}
-
 /** Plain breaks only: the stock command also trims spaces and indents, which would be edits that nobody made. */
 const newLine: Command = (view) => {
   if (!view.state.readOnly)
@@ -76,8 +63,14 @@ const newLine: Command = (view) => {
 
 function ownUndo(doc: LiveDocument): Extension {
   const undo = (redo: boolean) => (view: EditorView) => {
-    if (!view.state.readOnly && doc.session.undo(redo) === "offline") {
+    if (view.state.readOnly) return true;
+    view.dispatch({ effects: undoAsked.of(null) });
+    const outcome = doc.session.undo(redo);
+    if (outcome === "offline") {
       notify(`That typing is already with the peers, so ${redo ? "redoing" : "undoing"} it needs a connection.`);
+    } else if (typeof outcome === "number") {
+      // At once, so that the next keys land in the same place however long the answer takes.
+      view.dispatch({ selection: { anchor: outcome }, scrollIntoView: true, effects: undoAsked.of(null) });
     }
     return true;
   };
@@ -117,22 +110,34 @@ function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
 /** Others' changes leave still the line that is being typed, or else the top one. Ctrl-Z goes to its place. */
 function showChanges(view: EditorView, changes: ChangeSet, own: boolean): void {
   const spec = { changes, annotations: fromPeer.of(true), filter: false };
-  if (!own) return dispatchSteadily(view, spec, Date.now() - view.state.field(lastTyped) < STEADY_MS);
-  let selection: { anchor: number } | undefined;
-  changes.iterChangedRanges((_from, _to, _start, anchor) => (selection = { anchor }));
-  view.dispatch({ ...spec, selection, scrollIntoView: true });
+  const { state } = view;
+  if (!own || !state.field(awaitingUndo))
+    return dispatchSteadily(view, spec, Date.now() - state.field(lastTyped) < STEADY_MS);
+  // Others' changes may have come with the answer, so the nearest is taken.
+  const { head } = state.selection.main;
+  let nearest = { anchor: changes.mapPos(head), distance: Infinity };
+  changes.iterChangedRanges((from, to, _start, anchor) => {
+    const distance = Math.max(0, from - head, head - to);
+    if (distance <= nearest.distance) nearest = { anchor, distance };
+  });
+  view.dispatch({ ...spec, selection: { anchor: nearest.anchor }, scrollIntoView: true });
 }
 
 export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
+  const text = doc.session.text!;
   const view = new EditorView({
-    doc: doc.session.text,
+    doc: text,
+    ...bookmarked(doc.id, text),
     extensions: [
       keymap.of([
         { key: "Enter", run: newLine, shift: newLine },
-        { key: "Mod-b", run: wrap("**") },
-        { key: "Mod-i", run: wrap("_") },
+        { key: "Mod-b", run: toggleBold },
+        { key: "Mod-i", run: toggleItalic },
       ]),
       lastTyped,
+      awaitingUndo,
+      keepBookmark(doc.id),
+      richPaste,
       ownUndo(doc),
       shieldComposition(doc),
       page("Document text"),

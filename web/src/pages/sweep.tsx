@@ -20,6 +20,8 @@ interface Scope {
   until?: number;
 }
 
+type Action = "resume" | "undo";
+
 const STATES = {
   pending: ["", "Not yet"],
   reverted: ["good", "Taken back"],
@@ -89,6 +91,7 @@ function Confirm({ docs, start }: { docs: SweptDoc[]; start: (reason: string) =>
   const reason = useSignal("");
   if (!docs.length) return <p class="empty">That author has nothing to take back in that time.</p>;
   const total = (figure: (doc: SweptDoc) => number) => docs.reduce((sum, doc) => sum + figure(doc), 0);
+  const lifts = total((doc) => doc.lifts.length);
   const kept = total((doc) => spotsOf(doc.kept).length);
   return (
     <div class="row">
@@ -103,13 +106,16 @@ function Confirm({ docs, start }: { docs: SweptDoc[]; start: (reason: string) =>
           "run",
         )}{" "}
         in {count(docs.length, "document")}
+        {lifts > 0 && `, undo ${count(lifts, "revert")} of theirs`}
         {kept > 0 && `, keep ${count(kept, "place")}`}
       </button>
     </div>
   );
 }
 
-function Progress({ sweep: { docs, complete }, act }: { sweep: Sweep; act: (action: "resume" | "undo") => void }) {
+function Progress(props: { sweep: Sweep; undoing: boolean; act: (action: Action) => void }) {
+  const { sweep, undoing, act } = props;
+  const { docs, complete } = sweep;
   const having = (state: SweptDoc["state"]) => docs.filter((doc) => doc.state === state).length;
   const [reverted, restored] = [having("reverted"), having("restored")];
   const all = count(docs.length, "document");
@@ -117,12 +123,14 @@ function Progress({ sweep: { docs, complete }, act }: { sweep: Sweep; act: (acti
     <div class="card row">
       <div class="grow stack">
         <strong role="status">
-          {restored && !reverted ? `Restored in ${restored} of ${all}` : `Taken back in ${reverted} of ${all}`}
+          {undoing || (restored && !reverted)
+            ? `Restored in ${restored} of ${all}`
+            : `Taken back in ${reverted} of ${all}`}
         </strong>
-        {!complete && <progress aria-label="Progress" value={reverted + restored} max={docs.length} />}
+        {!complete && !undoing && <progress aria-label="Progress" value={reverted + restored} max={docs.length} />}
       </div>
-      {!complete && <button onClick={() => act("resume")}>Resume</button>}
-      {reverted > 0 && <button onClick={() => act("undo")}>Undo in all documents</button>}
+      {!complete && !undoing && <button onClick={() => act("resume")}>Resume</button>}
+      {(reverted > 0 || (undoing && !complete)) && <button onClick={() => act("undo")}>Undo in all documents</button>}
       <a href={href({ page: "sweep" })}>Start another</a>
     </div>
   );
@@ -134,12 +142,15 @@ export function SweepPage({ account }: { account: Account }) {
   const [problem, busy] = [useSignal(""), useSignal(false)];
   const sweep = useSignal<Sweep | undefined>(undefined);
   const scope = useSignal<Scope | undefined>(undefined);
+  const last = useSignal<Action>("resume");
+  useEffect(() => void (last.value = "resume"), [id]);
   const ask = (call: () => Promise<Sweep>) => {
     if (busy.value) return;
     [busy.value, problem.value] = [true, ""];
     call()
       .then((reply) => {
-        sweep.value = reply;
+        // A preview of a form that has changed since must not be confirmed.
+        if (reply.sweep ?? scope.value) sweep.value = reply;
         if (reply.sweep && route.value.page === "sweep") replace({ page: "sweep", sweep: reply.sweep });
       })
       .catch((error: unknown) => (problem.value = messageOf(error)))
@@ -147,14 +158,19 @@ export function SweepPage({ account }: { account: Account }) {
   };
   const shown = (sweep.value?.sweep ?? undefined) === id ? sweep.value : undefined;
   useEffect(() => {
-    if (!id || shown?.complete) return undefined;
+    // Asking again would lose the reasons why an undo failed.
+    if (!id || shown?.complete || (shown && last.value === "undo")) return undefined;
     const timer = setTimeout(() => ask(() => client.get(path`/sweeps/${id}`)), shown ? PROGRESS_MS : 0);
     return () => clearTimeout(timer);
   }, [id, shown]);
   const preview = (chosen: Scope) => ask(() => client.post("/sweeps", { ...(scope.value = chosen), dry_run: true }));
+  const changed = () => (scope.value = sweep.value = undefined);
   const start = (reason: string) =>
-    ask(() => client.write("/sweeps", { ...scope.value, reason, wait_ms: PROGRESS_MS }));
-  const act = (action: string) => ask(() => client.post(path`/sweeps/${id!}/${action}`, {}));
+    ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
+  const act = (action: Action) => {
+    if (!busy.value) last.value = action;
+    ask(() => client.post(path`/sweeps/${id!}/${action}`, {}));
+  };
   return (
     <Frame account={account} title="Take back an author">
       <h1 class="heading">Take back an author</h1>
@@ -162,9 +178,14 @@ export function SweepPage({ account }: { account: Account }) {
         Takes back every run that a person or an agent began in a stretch of time, in all the documents that you can
         open. Everyone else's text stays. You see a preview first, and can undo it afterwards.
       </p>
-      {!id && <ScopeForm preview={preview} changed={() => (sweep.value = undefined)} />}
+      {!id && <ScopeForm preview={preview} changed={changed} />}
       <Problem text={problem.value} />
-      {shown && (id ? <Progress sweep={shown} act={act} /> : <Confirm docs={shown.docs} start={start} />)}
+      {shown &&
+        (id ? (
+          <Progress sweep={shown} undoing={last.value === "undo"} act={act} />
+        ) : (
+          <Confirm docs={shown.docs} start={start} />
+        ))}
       {!!shown?.unreachable.length && (
         <p class="caution">
           {count(shown.unreachable.length, "peer")} did not answer. A document held only there is not covered.

@@ -17,6 +17,8 @@ export interface UndoStep {
   spans: (Span & { run: string })[];
   /** Some of it has left the tab. */
   sent: boolean;
+  /** Where on the screen its last change ended. */
+  at: number;
 }
 
 interface Keys {

@@ -145,10 +145,16 @@ export class Session implements LinkEvents {
     this.typing = left ? setTimeout(lull, LULL_MS) : undefined;
   }
 
-  undo(redo: boolean): "done" | "nothing" | "offline" {
+  /** A number is where the peer has been asked to do it. */
+  undo(redo: boolean): "done" | number | "nothing" | "offline" {
     const outcome = redo ? this.history.redo(this.online) : this.history.undo(this.mirror!.sent, this.online);
     if (outcome === "nothing" || outcome === "offline") return outcome;
-    if (outcome !== "asked") this.events.changed(outcome, true);
+    if (typeof outcome === "number") {
+      // Later, since catching up would move that place.
+      queueMicrotask(() => this.advance());
+      return outcome;
+    }
+    this.events.changed(outcome, true);
     this.advance();
     return "done";
   }

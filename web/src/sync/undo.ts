@@ -7,26 +7,27 @@ import type { Outbox, UndoStep } from "./outbox";
 const PAUSE_MS = 1000;
 const MOST_STEPS = 1000;
 
-/** What to do to the screen at once; or that the peer will do it; or why nothing happens. */
-export type Outcome = ChangeSet | "asked" | "nothing" | "offline";
+/** What to do to the screen at once; or where the peer will do it; or why nothing happens. */
+export type Outcome = ChangeSet | number | "nothing" | "offline";
 
 export class UndoStack {
   private done: UndoStep[] = [];
   /** A step that was never sent keeps its changes, which fit the screen until someone else changes it. */
   private undone: { step: UndoStep; changes?: ChangeSet }[] = [];
-  private open?: { step: UndoStep; caret: number; time: number };
+  private open?: { step: UndoStep; time: number };
 
   constructor(private readonly outbox: Outbox) {}
 
   /** The step that this typing belongs to. `alone` is for a paste and the like. */
   stepFor(changes: ChangeSet, time: number, alone: boolean): UndoStep {
     const { open } = this;
-    const continues = open && !alone && time - open.time < PAUSE_MS && changes.touchesRange(open.caret);
-    const step = continues ? open.step : { spans: [], sent: false };
+    const continues = open && !alone && time - open.time < PAUSE_MS && changes.touchesRange(open.step.at);
+    this.follow(changes);
+    const step = continues ? open.step : { spans: [], sent: false, at: 0 };
     if (!continues && this.done.push(step) > MOST_STEPS) this.done.shift();
     this.undone = [];
-    this.seal();
-    if (!alone) changes.iterChangedRanges((_from, _to, _start, caret) => (this.open = { step, caret, time }));
+    this.open = alone ? undefined : { step, time };
+    changes.iterChangedRanges((_from, _to, _start, end) => (step.at = end));
     return step;
   }
 
@@ -36,8 +37,14 @@ export class UndoStack {
 
   /** The peer changed the screen. */
   map(changes: ChangeSet): void {
-    if (this.open) this.open.caret = changes.mapPos(this.open.caret);
+    this.follow(changes);
     if (this.undone.some((entry) => entry.changes)) this.undone = [];
+  }
+
+  private follow(changes: ChangeSet): ChangeSet {
+    for (const step of this.done) step.at = changes.mapPos(step.at);
+    for (const { step } of this.undone) step.at = changes.mapPos(step.at);
+    return changes;
   }
 
   /** `sent` is the text that the drafts apply to. */
@@ -49,7 +56,7 @@ export class UndoStack {
     if (!step.sent && last && "changes" in last && last.step === step) {
       this.outbox.drafts.pop();
       this.undone.push({ step: this.done.pop()!, changes: last.changes });
-      return last.changes.invert(this.outbox.unsent(sent.length).apply(sent));
+      return this.follow(last.changes.invert(this.outbox.unsent(sent.length).apply(sent)));
     }
     if (!online) return "offline";
     this.undone.push({ step: this.done.pop()! });
@@ -63,11 +70,11 @@ export class UndoStack {
     this.done.push(this.undone.pop()!.step);
     if (!entry.changes) return this.ask(entry.step, true);
     this.outbox.add(entry.changes, entry.step, true);
-    return entry.changes;
+    return this.follow(entry.changes);
   }
 
   private ask(step: UndoStep, redo: boolean): Outcome {
     this.outbox.drafts.push({ undo: step, redo, done: 0, count: 1, time: Date.now() });
-    return "asked";
+    return step.at;
   }
 }

@@ -1,0 +1,83 @@
+// What a lawyer expects of any word processor.
+
+import { expect, test } from "vitest";
+import { type Content, type Tab, World } from "./browser";
+
+const world = World.forEachTest();
+
+async function opened(text: string, network = false) {
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  return { doc, ana: await world.open("Ana", 0, { doc }, network) };
+}
+
+test.for(["stays", "was moved"])("typing right after Ctrl-Z stays whole when the caret %s", async (caret) => {
+  const { doc, ana } = await opened("Start. Pay within. End.", true);
+  ana.network.delayMs = 80;
+  await ana.place("Pay within");
+  await ana.type(" thirty");
+  await ana.saved();
+  await world.agreeOn("Start. Pay within thirty. End.", doc, [ana]);
+  if (caret === "was moved") await ana.place("Start.");
+  await ana.press("Control+z");
+  await ana.type(" sixty days", 40);
+  await world.agreeOn("Start. Pay within sixty days. End.", doc, [ana]);
+});
+
+test("Ctrl-B ends bold, and leaves a selected space outside it", async () => {
+  const { doc, ana } = await opened("Buyer pays.\n");
+  await ana.place("Buyer ", "select");
+  await ana.press("Control+b");
+  await ana.press("Control+End");
+  for (const words of ["bold", " plain"]) {
+    await ana.press("Control+b");
+    await ana.type(words);
+  }
+  await world.agreeOn("**Buyer** pays.\n**bold** plain", doc, [ana]);
+});
+
+test("a reload keeps the caret and the scroll position, although a colleague wrote above meanwhile", async () => {
+  const text = `# Title\n${Array.from({ length: 200 }, (_, n) => `\n${n + 1}. Clause number ${n + 1} ends here\n`).join("")}`;
+  const { doc, ana } = await opened(text);
+  await ana.place("100 ends here");
+  await ana.type(", and");
+  await ana.saved();
+  const { y } = await ana.point();
+  await ana.page.goto("about:blank");
+  await world.cluster.author("Ben").rewrite(doc, "Add", [["Title", "Title\n\nA new paragraph."]]);
+  await ana.page.goBack();
+  await ana.saved();
+  await expect.poll(async () => Math.abs((await ana.point()).y - y)).toBeLessThanOrEqual(1);
+  await ana.type(" more");
+  await world.agreeOn(text.replace("100 ends here", "$&, and more").replace("Title", "$&\n\nA new paragraph."), doc, [
+    ana,
+  ]);
+});
+
+/** Copies a web page with the keyboard, and pastes it over the whole document. */
+async function pasteFrom(html: string, tab: Tab): Promise<string> {
+  const source = await tab.page.context().newPage();
+  await source.setContent(html);
+  for (const keys of ["Control+a", "Control+c"]) await source.keyboard.press(keys);
+  await source.close();
+  const before = await tab.text();
+  await tab.content.evaluate(({ cmTile }: Content) => cmTile.view.focus());
+  for (const keys of ["Control+a", "Control+v"]) await tab.press(keys);
+  await expect.poll(() => tab.text()).not.toBe(before);
+  return (await tab.text()).trimEnd();
+}
+
+test("a paste from a web page keeps its numbers, nesting, headings and emphasis", async () => {
+  const { ana } = await opened("");
+  const pages = {
+    "<ol><li>Pay promptly.</li><li>Keep records.</li></ol>": "1. Pay promptly.\n2. Keep records.",
+    '<h2>Fees</h2><p>The <b>Buyer </b>pays <i>net</i>.</p><ol start="9"><li><p>Nine</p><ol type="a"><li>a<li>b</ol><li value="14">Next<ul><li>dot</ul></ol><p>End</p>':
+      "## Fees\n\nThe **Buyer** pays _net_.\n\n9. Nine\n   a. a\n   b. b\n14. Next\n    - dot\n\nEnd",
+    '<ol style="list-style-type: upper-roman" start="4"><li>Four<li>Five</ol>': "IV. Four\nV. Five",
+    '<b style="font-weight:normal"><p>Plain <span style="font-weight:700">Term</span></p><p>Next</p></b>':
+      "Plain **Term**\n\nNext",
+    "<table><tr><th>Fee<th>Sum<tr><td><p>Hire</p><td>£5</table>": "Fee\tSum\nHire\t£5",
+    "<p><b>Tag</b> &lt;img src=x style=y&gt;</p>": "**Tag** <img src=x style=y>",
+    "<pre>a  b\n  <b>**c**</b></pre>": "a  b\n  **c**",
+  };
+  for (const [html, markdown] of Object.entries(pages)) expect.soft(await pasteFrom(html, ana)).toBe(markdown);
+});
