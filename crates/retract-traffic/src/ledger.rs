@@ -180,7 +180,8 @@ impl Ledger {
     /// What decides the text: the acts in effect, and those of which only passages are taken back. Such an act's
     /// punctuation may lie in another passage.
     pub(crate) fn state(&self, view: View) -> [Set; 2] {
-        let standing = (0..self.targets.len()).filter(|&target| self.stands(target, view)).map(|target| &self.targets[target]);
+        let standing =
+            (0..self.targets.len()).filter(|&target| self.stands(target, view)).map(|target| &self.targets[target]);
         let wholly = standing.filter(|target| target.acts.is_none() || !target.by_reviewer);
         [view.acts & !self.out(view), wholly.fold(self.out(view), |out, target| out & !self.held_by(target))]
     }

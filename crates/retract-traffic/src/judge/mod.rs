@@ -1,6 +1,8 @@
 //! Judges one peer's text against the ledger, word by word.
 
 mod holds;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -73,7 +75,9 @@ impl Due {
     pub(crate) fn is_in(&self, kept: &[Kept]) -> bool {
         kept.iter().any(|entry| match self {
             Self::Shown(range) => entry.range.start <= range.end && range.start <= entry.range.end,
-            Self::Hidden { spelling, partly } => *partly || entry.text.contains(spelling.trim_matches(|c: char| !c.is_alphanumeric())),
+            Self::Hidden { spelling, partly } => {
+                *partly || entry.text.contains(spelling.trim_matches(|c: char| !c.is_alphanumeric()))
+            }
         })
     }
 }
@@ -251,7 +255,8 @@ impl Judge<'_> {
         misplaced.into_iter().for_each(|word| self.fault(FaultKind::Misplaced, word));
     }
 
-    /// Rules 3 and 4 as duties, in the plainest case: one replacement within a sentence, and one overwrite of it.
+    /// Rules 3 and 4 as duties, in the plainest case: one replacement within a sentence, and one edit that overwrites it or
+    /// types the original back.
     fn check_held(&mut self, index: usize) {
         let (ledger, act) = (self.scene.ledger, self.scene.act(index));
         if has(self.scene.live, index) || act.gone.is_empty() || act.crosses || !act.edges.contains(&Gap::Space) {
@@ -262,19 +267,24 @@ impl Judge<'_> {
         };
         let [other] = members(self.scene.known).filter(near).collect::<Vec<_>>()[..] else { return };
         let over = self.scene.act(other);
-        let all = || act.gone.iter().chain(&act.new).chain(&over.new).copied();
-        let plain = has(self.scene.live, other)
+        let spelt = |words: &[WordId]| words.iter().map(|&word| &ledger.words[word].spelling).collect::<Vec<_>>();
+        let holds = has(self.scene.live, other)
             && over.run != act.run
             && has(over.saw & !over.saw_out, index)
-            && !over.gone.is_empty()
+            && over.new.iter().all(|&word| ledger.words[word].removers == 0)
+            && self.races().next().is_none();
+        let shows =
+            |word: WordId| self.page.iter().filter(|shown| shown.spelling == ledger.words[word].spelling).count();
+        let is_unique = |word: &WordId| ledger.spellings[&ledger.words[*word].spelling].len() == 1;
+        let typed_back = over.gone == act.new && over.flanks == act.flanks && spelt(&over.new) == spelt(&act.gone);
+        let overwritten = !over.gone.is_empty()
             && !over.new.is_empty()
             && over.gone.iter().all(|word| act.new.contains(word))
             && (act.new.len() <= 3 || over.gone == act.new)
-            && over.new.iter().all(|&word| ledger.words[word].removers == 0)
-            && all().all(|word| ledger.spellings[&ledger.words[word].spelling].len() == 1);
-        let returned = act.gone.iter().find(|&&word| self.positions[word].is_some());
-        let went = act.new.iter().find(|&&word| !over.gone.contains(&word) && self.positions[word].is_none());
-        if let Some(&word) = returned.or(went).filter(|_| plain && self.races().next().is_none()) {
+            && act.gone.iter().chain(&act.new).all(is_unique);
+        let returned = act.gone.iter().find(|&&word| shows(word) > usize::from(typed_back));
+        let went = act.new.iter().find(|&&word| !over.gone.contains(&word) && shows(word) == 0);
+        if let Some(&word) = returned.or(went).filter(|_| holds && (typed_back || overwritten)) {
             self.fault(FaultKind::NotHeld, word);
         }
     }
