@@ -43,7 +43,7 @@ test("a large file is imported on a slow line", async () => {
 
 test("an import goes on past a file that fails, and names it", async () => {
   const ana = await world.open("Ana", 0);
-  await ana.upload(["first.md", "One."], ["huge.md", "word ".repeat(1_100_000)], ["third.md", "Three."]);
+  await ana.upload(["first.md", "One."], ["huge.md", "word ".repeat(2_100_000)], ["third.md", "Three."]);
   await ana.shows(/“huge.md” was not imported[^]*third[^]*first[^]*Imported 2 of 3 files/);
   expect(await titles()).toEqual(["first", "third"]);
 });

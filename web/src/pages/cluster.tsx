@@ -3,8 +3,8 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { type Account, learnPeers } from "../account";
-import { messageOf } from "../api/client";
-import type { ClusterStatus, PeerStatus } from "../api/types";
+import { type Client, messageOf, path } from "../api/client";
+import type { ClusterStatus, Doc, DocAtRisk, PeerStatus } from "../api/types";
 import { href } from "../route";
 import { count, list } from "../ui/format";
 import { Icon, Problem, Table } from "../ui/parts";
@@ -70,7 +70,7 @@ function Peers({ peers }: { peers: PeerStatus[] }) {
   );
 }
 
-function Status({ status }: { status: ClusterStatus }) {
+function Status({ status, client }: { status: ClusterStatus; client: Client }) {
   const machines = (peers: PeerStatus[]) => new Set(peers.map((peer) => peer.machine)).size;
   const figures = {
     "Machines up": `${machines(status.peers.filter((peer) => peer.up))} of ${machines(status.peers)}`,
@@ -93,12 +93,24 @@ function Status({ status }: { status: ClusterStatus }) {
       </dl>
       <h2 class="label">Machines</h2>
       <Peers peers={status.peers} />
-      {status.at_risk.length > 0 && <AtRisk docs={status.at_risk} />}
+      {(status.at_risk.length > 0 || status.short_of_copies > 0) && <AtRisk status={status} client={client} />}
     </>
   );
 }
 
-function AtRisk({ docs }: { docs: ClusterStatus["at_risk"] }) {
+/** The status has no title for a document that the answering peer does not hold, so a replica is asked. */
+function Title({ doc: { id, title }, client }: { doc: DocAtRisk; client: Client }) {
+  const found = useSignal(`Document ${id.slice(0, 8)}`);
+  useEffect(() => {
+    const show = (doc: Doc) => (found.value = doc.title || "Untitled");
+    if (!title) client.get<Doc>(path`/docs/${id}`, { brief: true }).then(show, String);
+  }, [id]);
+  return <a href={href({ doc: id })}>{title || found.value}</a>;
+}
+
+function AtRisk({ status, client }: { status: ClusterStatus; client: Client }) {
+  const docs = status.at_risk;
+  const more = status.short_of_copies - docs.filter(({ copies, wanted }) => copies < wanted).length;
   return (
     <>
       <h2 class="label">Documents at risk</h2>
@@ -106,7 +118,7 @@ function AtRisk({ docs }: { docs: ClusterStatus["at_risk"] }) {
         {docs.map((doc) => (
           <tr key={doc.id}>
             <th scope="row">
-              <a href={href({ doc: doc.id })}>{doc.title || "Untitled"}</a>
+              <Title doc={doc} client={client} />
             </th>
             <td>
               {doc.copies} of {doc.wanted}
@@ -115,6 +127,7 @@ function AtRisk({ docs }: { docs: ClusterStatus["at_risk"] }) {
           </tr>
         ))}
       </Table>
+      {more > 0 && <p>And {count(more, "more document")} short of copies.</p>}
       <p class="muted">
         A dead machine's documents are copied elsewhere after a grace period. To add a machine, run{" "}
         <code>retract peer --join</code> on it.
@@ -144,7 +157,11 @@ export function ClusterPage({ account }: { account: Account }) {
     <Frame account={account} title="Cluster">
       <h1 class="heading">Cluster</h1>
       <Problem text={problem.value} />
-      {status.value ? <Status status={status.value} /> : !problem.value && <p class="empty">Asking every peer…</p>}
+      {status.value ? (
+        <Status status={status.value} client={account.client} />
+      ) : (
+        !problem.value && <p class="empty">Asking every peer…</p>
+      )}
     </Frame>
   );
 }

@@ -1,0 +1,24 @@
+import { expect, test } from "vitest";
+import { World } from "./browser";
+
+// More machines than copies, so that the peer that answers holds only some of the documents.
+const world = World.forEachTest({ machines: 6 });
+
+test("the list of documents at risk names each that it shows, and counts the rest", async () => {
+  const ines = world.cluster.author("Ines");
+  for (let made = 0; made < 240; made++) await ines.create(`Lease ${made}`, "Text.");
+  const olga = await world.open("Olga", 0, { page: "cluster", token: world.cluster.token("Olga", "admin") });
+  await olga.shows("Everything is safe");
+  world.cluster.signal(5, "SIGKILL");
+  await olga.shows(/And \d+ more documents short of copies/);
+  const unaccounted = async () => {
+    const page = await olga.page.locator("main").innerText();
+    const [short, more] = [/(\d+) documents are short/, /And (\d+) more/].map((words) => Number(words.exec(page)?.[1]));
+    return short! - more! - (page.match(/Lease \d+/g)?.length ?? 0);
+  };
+  await expect.poll(unaccounted).toBe(0);
+  const hidden = await olga.page
+    .getByRole("region", { name: "Machines" })
+    .evaluate((box) => box.scrollHeight - box.clientHeight);
+  expect(hidden).toBe(0);
+});
