@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use retract_api::{ClusterStatus, Code, DocAtRisk, Drain, Draining, Health, Me, PeerStatus, Pins, Read};
+use retract_api::{ClusterStatus, Code, DocAtRisk, Drain, Draining, Health, Me, PeerStatus, Pins, Read, Write};
 use retract_sync::{DocId, MIN_REPLICAS, Member, MemberState, Need, Node, Outcome, PeerId, Query, Status, Survey};
 
 use super::extract::{Body, Caller, Name, Reply, parse_doc, wait_ms};
@@ -140,11 +140,11 @@ pub(super) async fn pins(api: Api, caller: Caller) -> Result<Reply<Pins>> {
     }))
 }
 
-pub(super) async fn pin(api: Api, caller: Caller, name: Name) -> Result<Reply<Pins>> {
+pub(super) async fn pin(api: Api, caller: Caller, name: Name, _: Body<Write>) -> Result<Reply<Pins>> {
     set_pin(api, caller, &name, true).await
 }
 
-pub(super) async fn unpin(api: Api, caller: Caller, name: Name) -> Result<Reply<Pins>> {
+pub(super) async fn unpin(api: Api, caller: Caller, name: Name, _: Body<Write>) -> Result<Reply<Pins>> {
     set_pin(api, caller, &name, false).await
 }
 

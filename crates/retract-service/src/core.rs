@@ -93,6 +93,7 @@ impl Core {
     pub fn flush(&self) {
         let (State { node, waiting }, now) = (&mut *self.state(), self.now());
         let (rooms, host, mut requests) = (self.rooms(), self.host(), Vec::new());
+        rooms.expire(self.gate(), now);
         while let Some(action) = node.poll_action() {
             match action {
                 Action::Disk(request) => requests.push(request),

@@ -2,8 +2,8 @@
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Query, Summary, Survey, Time,
-    attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Query, SURVEY_PAGE, Survey,
+    Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -13,9 +13,6 @@ use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
 use super::{Api, sharing, views};
-
-/// Enough for every document of a large firm, where a search cannot be cut short on the peers that answer it.
-pub const ALL_DOCUMENTS: u32 = 1_000_000;
 
 pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateDoc>) -> Result<Reply<DocCreated>> {
     caller.require_writer()?;
@@ -89,26 +86,25 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         title,
         id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
         before: query.cursor.as_deref().map(parse_cursor).transpose()?,
-        // The other peers do not know a token's own list of documents, so they cannot tell where its page ends.
-        limit: if caller.0.docs.is_some() { ALL_DOCUMENTS } else { limit as u32 + 1 },
+        limit: limit as u32 + 1,
         ..Filter::default()
     };
     let Found { docs: mut found, unreachable, .. } = find(&api, &caller, filter).await?;
     let more = found.len() > limit;
     found.truncate(limit);
-    let next = found.last().filter(|_| more).map(|(doc, summary)| format!("{}-{doc}", summary.changed_ms));
-    let view = |(doc, summary): (DocId, Summary)| DocSummary {
+    let next = found.last().filter(|_| more).map(|(doc, listing)| format!("{}-{doc}", listing.changed_ms));
+    let view = |(doc, listing): (DocId, Listing)| DocSummary {
         id: doc.to_string(),
-        restricted: !summary.access.is_empty(),
-        title: summary.title,
-        updated_ms: summary.changed_ms,
+        restricted: listing.restricted,
+        title: listing.title,
+        updated_ms: listing.changed_ms,
     };
     Reply::ok(DocList { docs: found.into_iter().map(view).collect(), next, unreachable })
 }
 
 /// The cluster's documents that pass a filter and that the caller may read.
 pub struct Found {
-    pub docs: Vec<(DocId, Summary)>,
+    pub docs: Vec<(DocId, Listing)>,
     /// The peers that did not answer.
     pub unreachable: Vec<String>,
     /// As in [`Survey`].
@@ -116,12 +112,28 @@ pub struct Found {
     pub slowest_clock_ms: u64,
 }
 
-pub(super) async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
+async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
-    let Survey { documents: mut docs, silent, clock_ms, slowest_clock_ms, .. } =
-        survey(api, caller, Query::Documents(Filter { reader, ..filter })).await?;
-    docs.retain(|(doc, summary)| caller.may_read(*doc, summary));
+    let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
+    let Survey { documents: docs, silent, clock_ms, slowest_clock_ms, .. } =
+        survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
     Ok(Found { docs, unreachable: peer_names(api, &silent), clock_ms, slowest_clock_ms })
+}
+
+/// Every document that passes the filter, fetched a page at a time. The clocks are read with the first.
+pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
+    let page = |before| find(api, caller, Filter { before, by_id: true, limit: SURVEY_PAGE as u32, ..filter.clone() });
+    let mut all = page(None).await?;
+    let mut is_full = all.docs.len() == SURVEY_PAGE;
+    while is_full {
+        let Found { docs, unreachable, .. } = page(all.docs.last().map(|(doc, _)| (0, *doc))).await?;
+        is_full = docs.len() == SURVEY_PAGE;
+        all.docs.extend(docs);
+        all.unreachable.extend(unreachable);
+    }
+    all.unreachable.sort();
+    all.unreachable.dedup();
+    Ok(all)
 }
 
 fn parse_cursor(cursor: &str) -> Result<(u64, DocId)> {

@@ -9,7 +9,7 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
-use super::extract::{Caller, RawBody};
+use super::extract::{Caller, RawBody, check_query};
 use super::failure::{Failure, Result};
 use super::message::{Payload, Request, Response, payload};
 use super::pace::Held;
@@ -39,6 +39,7 @@ pub(super) async fn guard(api: &Api, request: Request, route: &Route) -> Result<
 
 async fn serve(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
     let caller = Caller(api.core.admit(bearer(&parts.headers)?)?);
+    check_query(&parts)?;
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
     account.admit().await?;

@@ -1,10 +1,14 @@
 //! One caller's way to one document. Nothing else in the API touches a document, so access is checked here alone.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use http::request::Parts;
 use retract_api::{Code, Read};
 use retract_sync::{DocId, Need, Node, Outcome, Time};
 use retract_text::{ChangeId, Document, RunId, Unit, Version};
 
+use super::access::Denied;
 use super::extract::{Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
@@ -26,12 +30,15 @@ pub struct Handle {
     /// What offsets in the reply count, by the query.
     pub unit: Unit,
     pub(crate) stale: bool,
+    /// The request has had its effect.
+    has_written: Arc<AtomicBool>,
 }
 
 impl Handle {
     /// Loads the document, and refuses a caller who may not read it.
     pub(super) async fn open(api: Api, caller: Caller, doc: DocId, read: &Read) -> Result<Self> {
-        let handle = Self { api, doc, caller, unit: views::unit(read.unit), stale: read.stale };
+        let handle =
+            Self { api, doc, caller, unit: views::unit(read.unit), stale: read.stale, has_written: Arc::default() };
         if !handle.caller.covers(doc) {
             return Err(Failure::new(Code::Forbidden, "this token is limited to other documents"));
         }
@@ -44,8 +51,16 @@ impl Handle {
 
     /// Runs `work` with the document in memory. Access is checked each time, since it can change during a wait.
     pub async fn with<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
+        let result = self.with_open(work).await;
+        if self.has_written.load(Ordering::Relaxed) { result.map_err(after_write) } else { result }
+    }
+
+    async fn with_open<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
         let mut work = Some(work);
-        let mut checked = |node: &mut Node, now| {
+        let mut checked = |node: &mut Node, now: Time| {
+            if now.unix_ms >= self.caller.0.expires_ms {
+                return Err(Denied::Expired.into());
+            }
             check_access(node, self.doc, &self.caller)?;
             work.take().expect("it runs once")(node, now)
         };
@@ -63,27 +78,6 @@ impl Handle {
 
     pub async fn read<T>(&self, look: impl FnOnce(&mut Document) -> Result<T>) -> Result<T> {
         self.with(|node, now| node.read(now, self.doc, look)?).await
-    }
-
-    /// Makes one change. If it names a run or a version that has not arrived, waits for that and tries again.
-    pub async fn write<T>(
-        &self,
-        needs: (Option<RunId>, Option<&Version>),
-        wait_ms: u64,
-        mut make: impl FnMut(&mut Node, Time) -> Result<T>,
-    ) -> Result<T> {
-        self.caller.require_writer()?;
-        match self.with(&mut make).await {
-            Err(failure) if matches!(failure.code(), Code::MissingChanges | Code::NotFound) => {}
-            result => return result,
-        }
-        if let Some(version) = needs.1 {
-            self.await_version(version, wait_ms).await?;
-        }
-        if let Some(run) = needs.0 {
-            self.await_run(run, wait_ms).await?;
-        }
-        self.with(make).await
     }
 
     pub async fn request(&self, need: Need, wait_ms: u64) -> Result<Outcome> {
@@ -105,7 +99,14 @@ impl Handle {
         Ok(())
     }
 
+    /// From now on, no failure of this request is a refusal.
+    pub fn note_written(&self) {
+        self.has_written.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits for the change that this request has made.
     pub async fn saved(&self, change: ChangeId, wait_ms: u64) -> Result<bool> {
+        self.note_written();
         saved(&self.api, self.doc, change, wait_ms).await
     }
 
@@ -184,7 +185,12 @@ pub(super) fn saved(
     wait_ms: u64,
 ) -> impl Future<Output = Result<bool>> + use<> {
     let outcome = api.core.request(Need::Saved { doc, change }, wait_ms);
-    async { Ok(outcome.await? == Outcome::Saved(true)) }
+    async move { Ok(outcome.await.map_err(|error| after_write(error.into()))? == Outcome::Saved(true)) }
+}
+
+/// A refusal would promise that nothing was written.
+fn after_write(failure: Failure) -> Failure {
+    Failure::new(Code::Unavailable, format!("the write was made, but then: {}", failure.0.message))
 }
 
 /// The change that a request to write ended in.

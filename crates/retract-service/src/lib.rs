@@ -32,12 +32,14 @@ mod runs;
 mod sharing;
 mod spec;
 mod sweeps;
+mod taken_back;
 #[cfg(test)]
 mod test_clock;
 mod texts;
 mod tokens;
 mod views;
 mod wording;
+mod write;
 
 use std::sync::Arc;
 

@@ -8,12 +8,12 @@ use retract_sync::{EditRequest, Node, Time};
 use retract_text::{ChangeId, Document, Kept, KeptKind, Key, Passage, RevertInfo, RunId, Splice, Unit, Version};
 
 use super::docs::{check_size, write_attributes};
-use super::edits;
 use super::extract::{Body, Name, Reply, check_name, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::Outlined;
 use super::views::{self, SETTLED};
+use super::write;
 
 /// Each standing revert's report is worked out afresh. Past this many reverts, that is done on a copy.
 const FEW_REVERTS: usize = 4;
@@ -153,7 +153,7 @@ impl Rewrite {
                     })
                     .collect();
                 let request = EditRequest { run: None, base: None, steps: &splices, unit: Unit::Scalar, key: None };
-                edits::apply(node, now, doc, &writer, &request, None).map(Some)
+                write::commit(node, now, doc, &writer, &request, None).map(Some)
             }
             Self::PutBack(of, passage) => {
                 let chars = node.read(now, doc, |document| document.size().chars as usize)?;

@@ -19,23 +19,29 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     if !request.dry_run {
         handle.caller.require_writer()?;
     }
-    let target = target(&handle, &request).await?;
     // Any other selection names its edits, and is refused if they are out of reach.
-    let by_author = matches!(target, Target::Author(_));
+    let by_author = request.author.is_some();
     let unreachable = || {
         let replicas = if by_author { handle.api.core.peek(|node| views::replicas(node, handle.doc)) } else { vec![] };
         replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
     };
     if request.dry_run {
-        let reply = preview(&handle, target, unit, wait).await?;
+        let reply = preview(&handle, target(&handle, &request).await?, unit, wait).await?;
         return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
     let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
-    let need = Need::Revert { doc: handle.doc, target, writer: handle.caller.writer(), reason: request.reason, key };
-    let (outcome, unreachable) = (handle.api.core.request_on(need, wait, handle.stale).await, unreachable());
+    let outcome = match handle.first_copy(key).await? {
+        Some(first) => Ok(Outcome::Written(first)),
+        None => {
+            let (target, writer) = (target(&handle, &request).await?, handle.caller.writer());
+            let need = Need::Revert { doc: handle.doc, target, writer, reason: request.reason, key };
+            handle.api.core.request_on(need, wait, handle.stale).await
+        }
+    };
+    let unreachable = unreachable();
     let Reply(status, reply) = match outcome {
         Err(retract_sync::Error::NothingSelected) => Reply::ok(nothing_selected(&handle).await?),
         outcome => receipt(&handle, written(outcome?), previewed, unit, wait).await,

@@ -25,7 +25,7 @@ pub fn begin(
             node.open_run(now, doc, writer, label, key)?
         }
         None => {
-            let signature = retract_text::Signature { automatic: true, ..node.sign(now, writer, "") };
+            let signature = node.sign_automatic(now, writer);
             node.write(now, doc, |document| document.open_run(&signature, key))?
         }
     })

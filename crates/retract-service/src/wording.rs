@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use retract_api::{Code, Edit, Excerpt, limits};
-use retract_sync::{Need, Node};
+use retract_sync::Need;
 use retract_text::{Key, RunId, Splice, Unit, Version};
 
-use super::edits::{Outcome, explain, only_quotes, write};
+use super::edits::{Outcome, only_quotes, write};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::{Outlined, find_clause};
 use super::resolve::{Resolved, resolve};
+use super::taken_back;
 
 /// A request with quotes or whole texts in it.
 pub struct Wording<'a> {
@@ -24,24 +25,18 @@ pub struct Wording<'a> {
 
 impl Wording<'_> {
     pub async fn write(&self, base: Option<Version>) -> Result<Outcome> {
-        if let Some(base) = &base {
-            self.handle.await_version(base, self.wait).await?;
-        }
-        if let Some(run) = self.run {
-            self.handle.await_run(run, self.wait).await?;
-        }
+        self.handle.await_named((self.run, base.as_ref()), self.wait).await?;
         if let Some(earlier) = self.earlier_copy().await? {
             return Ok(earlier);
         }
         self.check_run().await?;
-        let placed = match base {
+        let placed = match base.clone() {
             Some(base) => self.place_at_base(base).await,
             None => self.place(None).await,
         };
-        // The first copy may have arrived meanwhile, and made the quote fail.
         let (base, resolved) = match placed {
             Ok(placed) => placed,
-            Err(failure) => return self.earlier_copy().await?.ok_or(failure),
+            Err(failure) => return self.refuse(failure, base.as_ref()).await,
         };
         let borrow = |each| {
             let &retract_prose::Splice { at, delete, ref insert } = each;
@@ -54,20 +49,27 @@ impl Wording<'_> {
     }
 
     async fn earlier_copy(&self) -> Result<Option<Outcome>> {
-        let Some(key) = self.key else { return Ok(None) };
-        let change = self.handle.read(|document| Ok(document.written_with(key)?)).await?;
-        let changed = !self.edits.iter().all(|edit| matches!(edit, Edit::Quote(quote) if quote.find == quote.replace));
-        Ok(change.map(|change| Outcome { change, changed, repeated: true }))
+        Ok(self.handle.first_copy(self.key).await?.map(Outcome::repeat))
+    }
+
+    /// The words may be missing because the first copy has arrived meanwhile, or because they were taken back.
+    async fn refuse(&self, failure: Failure, base: Option<&Version>) -> Result<Outcome> {
+        if let Some(earlier) = self.earlier_copy().await? {
+            return Ok(earlier);
+        }
+        if self.run.is_none() && matches!(failure.code(), Code::NoMatch | Code::NotFound) {
+            let (doc, writer) = (self.handle.doc, self.handle.caller.writer());
+            self.handle.with(|node, now| taken_back::check(node, now, doc, &writer, base, None)).await?;
+        }
+        Err(failure)
     }
 
     /// A revert removes the words that the writer is likely to quote next. It must hear of the revert, not of those.
     async fn check_run(&self) -> Result<()> {
-        let (Some(run), doc) = (self.run, self.handle.doc) else { return Ok(()) };
-        let check = |node: &mut Node, now| {
-            node.read(now, doc, |document| document.check_open(run))?
-                .map_err(|error| explain(node, now, doc, error.into()))
-        };
-        self.handle.with(check).await
+        let Some(run) = self.run else { return Ok(()) };
+        self.handle
+            .read(|document| document.check_open(run).map_err(|error| taken_back::explain(document, error)))
+            .await
     }
 
     /// Resolves the edits in the text at `base`, or in the present one.

@@ -87,7 +87,7 @@ impl World {
         (0..self.peers.len()).filter(|&peer| self.peers[peer].machine == machine).collect()
     }
 
-    fn block(&mut self, directions: &[(usize, usize)], change: i32) {
+    pub fn block(&mut self, directions: &[(usize, usize)], change: i32) {
         for direction in directions {
             let partitions = self.network.blocked.entry(*direction).or_default();
             *partitions = partitions.saturating_add_signed(change);

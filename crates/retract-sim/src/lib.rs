@@ -14,6 +14,8 @@ mod network;
 mod peer;
 mod scale;
 mod scenario;
+#[cfg(test)]
+mod stories;
 mod tasks;
 mod tokens;
 mod world;

@@ -200,7 +200,7 @@ impl Editor {
     }
 
     /// Takes one frame. False at the deadline, and once the connection has ended.
-    async fn hear(&mut self, deadline: u64) -> bool {
+    pub async fn hear(&mut self, deadline: u64) -> bool {
         let sim = self.client.sim.clone();
         let Some(socket) = &mut self.socket else { return false };
         let end = loop {

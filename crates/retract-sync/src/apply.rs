@@ -178,8 +178,20 @@ impl Node {
     fn finish_intake(&mut self, doc: DocId, mut intake: Intake) {
         self.take_freed(doc, &mut intake);
         if intake.grew {
+            self.withdraw_second_copies(doc);
             self.answer_confirms(doc);
             self.wake_waiters(doc);
+        }
+    }
+
+    /// A keyed edit that two peers took shows once from the moment that one replica holds both copies. A laptop may
+    /// write only in its owner's name, so it leaves that to the servers.
+    fn withdraw_second_copies(&mut self, doc: DocId) {
+        while self.check_writable().is_ok()
+            && !self.own_entry().is_laptop()
+            && let Some(written) = self.live.get_mut(&doc).and_then(|live| live.document.withdraw_second_copy())
+        {
+            self.publish(doc, written);
         }
     }
 

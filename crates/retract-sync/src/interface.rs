@@ -1,9 +1,11 @@
 //! What a caller asks of a node, and what the node asks of its caller.
 
+use std::collections::BTreeSet;
+
 use retract_text::{AuthorKind, ChangeId, Key, Patches, RunId, Selection, Step, Unit, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuthorWork, DocId, Job, Names, PeerId, Summary};
+use crate::{AuthorWork, DocId, Job, Names, PeerId};
 
 /// Something for the caller to do.
 pub enum Action {
@@ -190,7 +192,22 @@ pub struct Filter {
     pub author: Option<(String, u64)>,
     /// Results come by `(changed_ms, id)`, greatest first. Only those below this one, for the next page.
     pub before: Option<(u64, DocId)>,
+    /// Takes every `changed_ms` for 0 in that order, so that no document that changes meanwhile slips between pages.
+    pub by_id: bool,
+    /// Only these.
+    pub only: Option<BTreeSet<DocId>>,
+    /// No more than [`crate::SURVEY_PAGE`] are given.
     pub limit: u32,
+}
+
+/// What a survey says of a document. Unlike a summary, it does not grow with the document's authors and readers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub title: String,
+    pub changed_ms: u64,
+    pub restricted: bool,
+    /// When the filter's `author` last began a run or a revert.
+    pub author_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -198,7 +215,7 @@ pub struct Survey {
     /// For `Query::Status`, in peer order.
     pub statuses: Vec<Status>,
     /// For `Query::Documents`: each once, last changed first.
-    pub documents: Vec<(DocId, Summary)>,
+    pub documents: Vec<(DocId, Listing)>,
     /// For `Query::Authors`.
     pub authors: Names,
     /// The median of the answering peers' clocks, which a minority of wrong ones cannot move.

@@ -66,3 +66,4 @@ pub use names::{Names, fold_name};
 pub use node::Node;
 pub use placement::Ring;
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};
+pub use survey::SURVEY_PAGE;

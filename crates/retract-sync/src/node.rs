@@ -173,8 +173,13 @@ impl Node {
 
     /// Callers on several threads can read the clock in one order and arrive in another.
     pub(crate) fn enter(&mut self, now: Time) {
-        self.now = Time { steady_ms: now.steady_ms.max(self.now.steady_ms), ..now };
-        self.links.now_ms = self.now.steady_ms;
+        let now = Time { steady_ms: now.steady_ms.max(self.now.steady_ms), ..now };
+        let before = std::mem::replace(&mut self.now, now);
+        self.links.now_ms = now.steady_ms;
+        // The steady clock stands still while a machine sleeps.
+        if now.unix_ms.saturating_sub(before.unix_ms) >= now.steady_ms - before.steady_ms + self.tuning.run_pause_ms {
+            self.end_runs_after_sleep();
+        }
     }
 
     /// Only the disk's actions, for a caller who wants their results before it sends anything.

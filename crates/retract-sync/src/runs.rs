@@ -1,6 +1,6 @@
 //! Runs as a peer sees them: who may write to one, where it is being written, and when an automatic one ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retract_text::{AuthorKind, ChangeId, Document, Edit, Key, RunId, Signature};
 
@@ -26,6 +26,8 @@ pub(crate) struct Activity {
     runs: BTreeMap<RunId, Recent>,
     /// Each author's run for edits that name none.
     automatic: BTreeMap<String, RunId>,
+    /// The reverts of automatic runs whose author has sent an edit here since.
+    told: BTreeSet<RunId>,
     adopted: bool,
     reviewed_ms: u64,
 }
@@ -92,45 +94,80 @@ impl Node {
         self.write(now, doc, |document| document.close_run(run, now.unix_ms))
     }
 
-    /// The writer's automatic run on this peer, begun now if there is none that takes edits.
-    pub fn automatic_run(&mut self, now: Time, doc: DocId, writer: &Writer) -> Result<RunId, Error> {
+    /// Only its author writes in a run.
+    pub fn check_author(&mut self, now: Time, doc: DocId, writer: &Writer, run: RunId) -> Result<(), Error> {
         self.enter(now);
-        self.document(doc)?;
-        if let Some(run) = self.current_run(doc, writer) {
-            return Ok(run);
-        }
-        let signature = Signature { automatic: true, ..self.sign(now, writer, "") };
-        let run = self.write(now, doc, |document| document.open_run(&signature, None))?.run;
-        self.live.entry(doc).and_modify(|live| _ = live.activity.automatic.insert(signature.author, run));
+        check_author(self.document(doc)?, run, writer)
+    }
+
+    /// The writer's automatic run on this peer, if there is one that takes edits.
+    pub fn automatic_run(&mut self, now: Time, doc: DocId, writer: &Writer) -> Option<RunId> {
+        self.enter(now);
+        let live = self.live.get(&doc)?;
+        live.activity.automatic.get(&writer.author).copied().filter(|&run| {
+            let due = live.activity.runs.get(&run).is_none_or(|recent| self.is_due(recent));
+            !due && live.document.check_open(run).is_ok() && !live.document.has_other_rules(run)
+        })
+    }
+
+    pub fn sign_automatic(&mut self, now: Time, writer: &Writer) -> Signature {
+        Signature { automatic: true, ..self.sign(now, writer, "") }
+    }
+
+    /// Opens the run that takes its author's edits which name none from now on.
+    pub fn begin_automatic_run(&mut self, now: Time, doc: DocId, signature: &Signature) -> Result<RunId, Error> {
+        let run = self.write(now, doc, |document| document.open_run(signature, None))?.run;
+        self.live.entry(doc).and_modify(|live| _ = live.activity.automatic.insert(signature.author.clone(), run));
         Ok(run)
     }
 
-    fn current_run(&self, doc: DocId, writer: &Writer) -> Option<RunId> {
-        let live = &self.live[&doc];
-        live.activity.automatic.get(&writer.author).copied().filter(|run| {
-            let due = live.activity.runs.get(run).is_none_or(|recent| self.is_due(recent));
-            !due && live.document.check_open(*run).is_ok()
-        })
+    /// The writer's automatic run. If there is none, one is begun, unless `check` refuses the change that it is for.
+    pub fn automatic_run_for(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        writer: &Writer,
+        check: impl FnOnce(&mut Document) -> Result<(), retract_text::Error>,
+    ) -> Result<RunId, Error> {
+        if let Some(run) = self.automatic_run(now, doc, writer) {
+            return Ok(run);
+        }
+        check(self.document(doc)?)?;
+        let signature = self.sign_automatic(now, writer);
+        self.begin_automatic_run(now, doc, &signature)
+    }
+
+    /// Notes that an author has sent an edit after a revert of their automatic run, and says whether it is the first.
+    /// What they write from then on goes into a new run.
+    pub fn note_told(&mut self, doc: DocId, author: &str, run: RunId, revert: RunId) -> bool {
+        let Some(Activity { automatic, told, .. }) = self.live.get_mut(&doc).map(|live| &mut live.activity) else {
+            return false;
+        };
+        if automatic.get(author) == Some(&run) {
+            automatic.remove(author);
+        }
+        told.insert(revert)
     }
 
     /// On `Text(Missing)` or `Text(UnknownRun)`, wait for `Need::Version` or `Need::Run` and try again.
     pub fn edit(&mut self, now: Time, doc: DocId, writer: &Writer, edit: &EditRequest) -> Result<ChangeId, Error> {
         self.enter(now);
-        let document = self.document(doc)?;
+        let (document, EditRequest { base, steps, unit, key, .. }) = (self.document(doc)?, *edit);
         let run = match edit.run {
             Some(run) => check_author(document, run, writer).map(|()| run)?,
-            None => match edit.key.map(|key| document.written_with(key)).transpose()?.flatten() {
+            None => match key.map(|key| document.written_with(key)).transpose()?.flatten() {
                 Some(first) => return Ok(first),
-                None => {
-                    if self.current_run(doc, writer).is_none() {
-                        self.document(doc)?.check_edit(edit.base, edit.steps, edit.unit)?;
-                    }
-                    self.automatic_run(now, doc, writer)?
-                }
+                None => self.automatic_run_for(now, doc, writer, |document| document.check_edit(base, steps, unit))?,
             },
         };
-        let EditRequest { base, steps, unit, key, .. } = *edit;
         self.write(now, doc, |document| document.edit(&Edit { run, base, steps, unit, key }))
+    }
+
+    /// The machine has slept for longer than the pause that ends a run, or its clock was set forward.
+    pub(crate) fn end_runs_after_sleep(&mut self) {
+        for doc in self.live.keys().copied().collect::<BTreeSet<_>>() {
+            self.end_all_runs(doc);
+        }
     }
 
     fn is_due(&self, recent: &Recent) -> bool {

@@ -10,9 +10,10 @@ use retract_prose::title_key;
 use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
 use crate::wire::{Footing, Mark, Message, Question, Report};
-use crate::{DocId, Filter, Names, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
+use crate::{DocId, Filter, Listing, Names, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
 
-const MAX_LIMIT: usize = 100_000;
+/// The most documents that one survey gives.
+pub const SURVEY_PAGE: usize = 2_000;
 const MAX_RELAYS: usize = 10_000;
 const RELAY_MS: u64 = 5_000;
 /// In case a message was lost, or a peer on the way died.
@@ -47,7 +48,7 @@ pub(crate) struct Found {
 struct Relay {
     back: PeerId,
     since_ms: u64,
-    limit: usize,
+    page: Page,
     best: BTreeSet<(u64, DocId)>,
 }
 
@@ -62,7 +63,7 @@ struct Inquiry {
     /// Those of `unheard` that nobody has reported as unreachable.
     awaited: BTreeSet<PeerId>,
     statuses: BTreeMap<PeerId, Status>,
-    documents: BTreeMap<DocId, Summary>,
+    documents: BTreeMap<DocId, Listing>,
     frozen: BTreeSet<PeerId>,
     authors: Names,
     /// How far each peer's clock is ahead of this one's.
@@ -89,29 +90,60 @@ impl Surveys {
     }
 }
 
-fn limit_of(question: &Question) -> usize {
-    match question {
-        Question::Client(Query::Documents(filter)) => (filter.limit as usize).min(MAX_LIMIT),
-        _ => 0,
+/// Which of the matching documents a question asks for.
+#[derive(Clone, Copy, Default)]
+struct Page {
+    limit: usize,
+    by_id: bool,
+}
+
+impl Page {
+    fn of(question: &Question) -> Self {
+        match question {
+            Question::Client(Query::Documents(filter)) => filter.page(),
+            _ => Self::default(),
+        }
+    }
+
+    /// The greatest come first.
+    fn rank(self, doc: DocId, changed_ms: u64) -> (u64, DocId) {
+        (if self.by_id { 0 } else { changed_ms }, doc)
+    }
+
+    fn cut<T>(self, documents: &mut Vec<(DocId, T)>, changed_ms: impl Fn(&T) -> u64) {
+        let order = |(doc, it): &(DocId, T)| std::cmp::Reverse(self.rank(*doc, changed_ms(it)));
+        if self.limit < documents.len() {
+            documents.select_nth_unstable_by_key(self.limit, order);
+            documents.truncate(self.limit);
+        }
+        documents.sort_unstable_by_key(order);
     }
 }
 
-fn newest_first<S: std::borrow::Borrow<Summary>>(documents: &mut Vec<(DocId, S)>, limit: usize) {
-    documents.sort_unstable_by_key(|(doc, summary)| std::cmp::Reverse((summary.borrow().changed_ms, *doc)));
-    documents.truncate(limit);
-}
-
 impl Filter {
+    fn page(&self) -> Page {
+        Page { limit: (self.limit as usize).min(SURVEY_PAGE), by_id: self.by_id }
+    }
+
+    fn author_ms(&self, summary: &Summary) -> Option<u64> {
+        let (author, _) = self.author.as_ref()?;
+        summary.authors.binary_search_by(|(name, _)| name.cmp(author)).ok().map(|at| summary.authors[at].1)
+    }
+
+    fn listing(&self, summary: &Summary) -> Listing {
+        let (title, changed_ms, restricted) = (summary.title.clone(), summary.changed_ms, !summary.access.is_empty());
+        Listing { title, changed_ms, restricted, author_ms: self.author_ms(summary).unwrap_or(0) }
+    }
+
     fn matches(&self, words: &[&str], doc: DocId, summary: &Summary) -> bool {
-        let wrote = |(author, since_ms): &(String, u64)| {
-            summary.authors.iter().any(|(name, last_ms)| name == author && last_ms >= since_ms)
-        };
+        let wrote = |(_, since_ms): &(String, u64)| self.author_ms(summary) >= Some(*since_ms);
         let has_words = |title: String| words.iter().all(|word| title.contains(word));
-        self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
-            && !summary.is_record()
-            && self.before.is_none_or(|before| (summary.changed_ms, doc) < before)
+        self.before.is_none_or(|before| self.page().rank(doc, summary.changed_ms) < before)
+            && self.only.as_ref().is_none_or(|only| only.contains(&doc))
             && self.author.as_ref().is_none_or(wrote)
             && prints_with(doc, &self.id_prefix)
+            && self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
+            && !summary.is_record()
             && (words.is_empty() || has_words(title_key(&summary.title)))
     }
 }
@@ -182,15 +214,16 @@ impl Node {
             let offered = |entry: &Entry| entry.role != Role::Guest || filter.author.is_some();
             let current = |entry: &Entry| entry.is_created() && !entry.partial && offered(entry);
             let whole = self.docs.iter().filter(|(_, entry)| current(entry));
-            documents.extend(whole.map(|(doc, entry)| (*doc, &entry.summary)));
-            documents.retain(|(doc, summary)| filter.matches(&words, *doc, summary));
-            newest_first(&mut documents, limit_of(question));
+            let mut found: Vec<_> = whole.map(|(doc, entry)| (*doc, &entry.summary)).collect();
+            found.retain(|(doc, summary)| filter.matches(&words, *doc, summary));
+            filter.page().cut(&mut found, |summary| summary.changed_ms);
+            documents.extend(found.into_iter().map(|(doc, summary)| (doc, filter.listing(summary))));
         }
         Report {
             from: self.me,
             unreachable: self.neighbours().into_iter().filter(|peer| self.reach(*peer) == Reach::Unreachable).collect(),
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status()),
-            documents: documents.into_iter().map(|(doc, summary)| (doc, summary.clone())).collect(),
+            documents,
             frozen,
             authors: match question {
                 Question::Client(Query::Authors(names)) => self.spellings(names),
@@ -216,7 +249,7 @@ impl Node {
             filter.reader = Some(owner.to_owned());
         }
         let relay =
-            Relay { back: from, since_ms: self.now.steady_ms, limit: limit_of(&question), best: BTreeSet::new() };
+            Relay { back: from, since_ms: self.now.steady_ms, page: Page::of(&question), best: BTreeSet::new() };
         self.surveys.relays.insert(id, relay);
         let report = self.report(&question);
         self.pass_back(id, report);
@@ -236,9 +269,9 @@ impl Node {
 
     fn pass_back(&mut self, id: u64, mut report: Report) {
         let Some(relay) = self.surveys.relays.get_mut(&id) else { return };
-        report.documents.retain(|(doc, summary)| {
-            let key = (summary.changed_ms, *doc);
-            relay.best.insert(key) && (relay.best.len() <= relay.limit || relay.best.pop_first() != Some(key))
+        report.documents.retain(|(doc, listing)| {
+            let key = relay.page.rank(*doc, listing.changed_ms);
+            relay.best.insert(key) && (relay.best.len() <= relay.page.limit || relay.best.pop_first() != Some(key))
         });
         if let Some(status) = report.status.as_mut().filter(|_| !self.links.is_server(relay.back)) {
             status.short_examples.clear();
@@ -263,9 +296,9 @@ impl Node {
             let latest = inquiry.authors.entry(name).or_default();
             *latest = issued_ms.max(*latest);
         }
-        for (doc, summary) in report.documents {
-            if inquiry.documents.get(&doc).is_none_or(|known| known.changed_ms < summary.changed_ms) {
-                inquiry.documents.insert(doc, summary);
+        for (doc, listing) in report.documents {
+            if inquiry.documents.get(&doc).is_none_or(|known| known.changed_ms < listing.changed_ms) {
+                inquiry.documents.insert(doc, listing);
             }
         }
         if inquiry.unheard.is_empty() {
@@ -277,7 +310,8 @@ impl Node {
         let Some(inquiry) = self.surveys.inquiries.remove(&asker) else { return };
         // Echoes of the question are still to come, and must not start it again.
         for id in inquiry.ids {
-            let relay = Relay { back: self.me, since_ms: self.now.steady_ms, limit: 0, best: BTreeSet::new() };
+            let relay =
+                Relay { back: self.me, since_ms: self.now.steady_ms, page: Page::default(), best: BTreeSet::new() };
             self.surveys.relays.insert(id, relay);
         }
         let ticket = match asker {
@@ -289,8 +323,8 @@ impl Node {
                 return self.wake_waiters(doc);
             }
         };
-        let mut documents: Vec<(DocId, Summary)> = inquiry.documents.into_iter().collect();
-        newest_first(&mut documents, limit_of(&inquiry.question));
+        let mut documents: Vec<(DocId, Listing)> = inquiry.documents.into_iter().collect();
+        Page::of(&inquiry.question).cut(&mut documents, |listing| listing.changed_ms);
         let mut leads_ms: Vec<i64> = inquiry.leads_ms.into_values().collect();
         leads_ms.sort_unstable();
         let survey = Survey {

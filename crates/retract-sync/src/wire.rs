@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::evidence::{Evidence, Seal};
-use crate::{DocId, Member, Names, PeerId, Query, Status, Summary};
+use crate::{DocId, Listing, Member, Names, PeerId, Query, Status};
 
 const FORMAT: u8 = 4;
 
@@ -173,7 +173,7 @@ pub(crate) struct Report {
     pub from: PeerId,
     pub unreachable: Vec<PeerId>,
     pub status: Option<Status>,
-    pub documents: Vec<(DocId, Summary)>,
+    pub documents: Vec<(DocId, Listing)>,
     /// Its disk has failed, so it has taken no change since and lists no documents.
     pub frozen: bool,
     pub authors: Names,

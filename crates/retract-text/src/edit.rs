@@ -138,6 +138,28 @@ impl Document {
         Written { id: change.id(), change: Some(change), patches }
     }
 
+    /// Whether steps at `base` carry on from where an agent's run stood when a revert took that back.
+    pub fn goes_on_from_reverted(
+        &mut self,
+        run: crate::RunId,
+        base: Option<&Version>,
+        steps: &[Step],
+        unit: crate::Unit,
+    ) -> Result<bool, Error> {
+        let Some(slot) = self.stopped_at(self.find_edit_run(run)?) else { return Ok(false) };
+        let edit = Edit { run, base, steps, unit, key: None };
+        let goes_on = |view: View| view.check_steps(steps, unit).map(|()| goes_on_from(view, slot, &edit));
+        match base {
+            Some(base) => self.at(base, goes_on)?,
+            None => goes_on(self.view()),
+        }
+    }
+
+    /// Whether a run was begun by a release with other rules, so that nothing new can be planned in it.
+    pub fn has_other_rules(&self, run: crate::RunId) -> bool {
+        self.find_edit_run(run).is_ok_and(|run| self.history.run(run).opening.rules != RULES)
+    }
+
     /// Whether steps are in range at `base`, for a caller that would otherwise open a run for nothing.
     pub fn check_edit(&mut self, base: Option<&Version>, steps: &[Step], unit: crate::Unit) -> Result<(), Error> {
         match base {

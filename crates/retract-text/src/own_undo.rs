@@ -1,10 +1,20 @@
 //! Ctrl-Z and redo. Unlike a revert, each is part of its author's run, and goes when that run is taken back.
 
 use crate::checkout::{Standing, View};
-use crate::local::{Effect, Link, Op, Operation, Target};
-use crate::{Document, Error, OwnUndo, Written};
+use crate::local::{Effect, Link, Op, Operation, Ops, Target};
+use crate::{ChangeId, Document, Error, OwnUndo, Version, Written};
+
+const NOT_IN_BASE: Error = Error::BadSelection("the edits to undo must be in the base version");
 
 impl Document {
+    /// Whether edits can be undone at `base`, for a caller that would otherwise open a run for nothing.
+    pub fn check_undo(&self, base: Option<&Version>, first: &ChangeId, last: &ChangeId) -> Result<(), Error> {
+        let target = self.span_target(first, last)?;
+        let cuts = base.map(|base| self.cuts_at(base)).transpose()?.unwrap_or_default();
+        let is_cut = |ops: &Ops| cuts.iter().any(|cut| cut.chain == ops.chain && ops.end > cut.seq);
+        if target.edits.iter().any(is_cut) { Err(NOT_IN_BASE) } else { Ok(()) }
+    }
+
     /// It appears in no list of reverts.
     pub fn undo_own(&mut self, undo: &OwnUndo) -> Result<Written, Error> {
         self.once(undo.key, |document| {
@@ -19,7 +29,7 @@ impl Document {
             let footing = document.footing(run, undo.base)?;
             if target.edits.iter().any(|ops| ops.end > document.base(&footing).cut(ops.chain)) {
                 document.look_at_present();
-                return Err(Error::BadSelection("the edits to undo must be in the base version"));
+                return Err(NOT_IN_BASE);
             }
             let retyped = document.withdrawn_by(&target);
             let target = document.history.intern(target);

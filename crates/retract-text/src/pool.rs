@@ -28,6 +28,8 @@ pub(crate) struct Pool {
     needed_at: u32,
     /// What the writers that lag had seen at their last edits.
     pub outlooks: FxHashMap<RunIx, Box<Outlook>>,
+    /// For authors of much of a long history, the totals at which to count their share again.
+    pub quotas: FxHashMap<String, crate::quota::Usage>,
     /// The document that this one [succeeded](crate::succession), with the same count for it.
     pub predecessor: Option<(Box<Document>, u32)>,
 }

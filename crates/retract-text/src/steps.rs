@@ -3,6 +3,9 @@
 use crate::checkout::View;
 use crate::{Error, Size, Splice, Step, Unit};
 
+/// The most characters and operations in a history.
+pub(crate) const MOST: usize = 1 << 28;
+
 /// Bounds the search among earlier steps, which only a request in no order with characters of two units needs.
 const MOST_PASSED: usize = 1 << 26;
 
@@ -35,7 +38,6 @@ impl View<'_> {
     /// Keeps every counter well inside its type, also after merging with replicas that are as full.
     #[inline]
     pub fn check_room(&self, bytes: usize, operations: usize) -> Result<(), Error> {
-        const MOST: usize = 1 << 28;
         let (history, marks) = (self.history, self.marks().all().len());
         if history.chars + bytes > MOST || history.graph.len as usize + operations > MOST || marks > MOST / 4 {
             return Err(Error::TooLarge("a document's history holds at most 268 million edits and characters"));

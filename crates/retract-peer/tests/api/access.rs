@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::support::{CONTRACT, Client, Cluster, Live, Reply, column, eventually, string};
 
 /// The method, the path and a well-formed body of every call that takes its token in a header.
-fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
+pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
     let (agent, id) = (cluster.agent(0), doc.rsplit('/').next().unwrap());
     let run = agent.open_run(doc);
     let change = agent.replace(doc, Some(&run), "30", "60").ok()["change"].take();
@@ -33,7 +33,7 @@ fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
     calls
 }
 
-fn call(client: &Client, (method, path, body): &(String, String, Value)) -> Reply {
+pub fn call(client: &Client, (method, path, body): &(String, String, Value)) -> Reply {
     let body = if method == "GET" { String::new() } else { body.to_string() };
     client.send(method, path, &[], body.as_bytes())
 }

@@ -13,3 +13,4 @@ mod spec;
 mod support;
 mod sweeps;
 mod wording;
+mod writes;

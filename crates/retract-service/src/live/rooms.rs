@@ -43,6 +43,8 @@ struct State {
     /// Whose request each question to the node is about. A question may outlast its client, but not keep its socket.
     saving: FxHashMap<Ticket, (DocId, Weak<Outbox>)>,
     scratch: Scratch,
+    /// No client's token expires before this.
+    first_expiry_ms: u64,
 }
 
 /// The pieces of the change that is being announced, kept to save allocating them.
@@ -158,10 +160,20 @@ impl Rooms {
 
     /// Ends the connections whose tokens the gate no longer accepts.
     pub(crate) fn revoked(&self, gate: &Gate, now: Time) {
-        for client in self.state().rooms.values().flat_map(|room| &room.clients) {
-            if let Err(denied) = gate.recheck(&client.caller.0, now.unix_ms) {
-                client.outbox.fail(denied.into());
+        let State { rooms, first_expiry_ms, .. } = &mut *self.state();
+        *first_expiry_ms = u64::MAX;
+        for Client { caller, outbox, .. } in rooms.values().flat_map(|room| &room.clients) {
+            match gate.recheck(&caller.0, now.unix_ms) {
+                Ok(()) => *first_expiry_ms = caller.0.expires_ms.min(*first_expiry_ms),
+                Err(denied) => outbox.fail(denied.into()),
             }
+        }
+    }
+
+    /// The same once a token may have expired. A timer would not do, since it stands still while the machine sleeps.
+    pub(crate) fn expire(&self, gate: &Gate, now: Time) {
+        if now.unix_ms >= self.state().first_expiry_ms {
+            self.revoked(gate, now);
         }
     }
 
@@ -172,7 +184,8 @@ impl Rooms {
 
     /// The node must have been drained, and `version` be its present one.
     pub(super) fn join(&self, doc: DocId, version: &Version, client: Client) {
-        let State { rooms, scratch, .. } = &mut *self.state();
+        let State { rooms, scratch, first_expiry_ms, .. } = &mut *self.state();
+        *first_expiry_ms = client.caller.0.expires_ms.min(*first_expiry_ms);
         let new = || Room { clients: Vec::new(), version: lines::version_field(&mut scratch.text, version) };
         let Room { clients, .. } = rooms.entry(doc).or_insert_with(new);
         clients.iter().filter_map(|other| other.presence.as_ref()).for_each(|line| client.tell(Urgency::Cursor, line));

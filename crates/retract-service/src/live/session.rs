@@ -10,17 +10,17 @@ use retract_api::live::{
 };
 use retract_api::{Code, limits};
 use retract_sync::{EditRequest, Need, Node, Time, Writer};
-use retract_text::{Change, ChangeId, Edit, OwnUndo, RunId, Version, Written};
+use retract_text::{ChangeId, Edit, OwnUndo, RunId, Version};
 
 use super::chain::Chain;
 use super::client::{Answer, Client, Unsaved};
 use super::outbox::Outbox;
 use super::socket::{self, Frames};
 use super::{lines, with_pulse};
-use crate::access::Denied;
 use crate::extract::{parse_change, parse_run, parse_version, wait_ms};
 use crate::failure::{Failure, Result};
-use crate::handle::{Handle, check_access, is_far};
+use crate::handle::{Handle, check_access, is_far, saved};
+use crate::write::{self, Draft};
 use crate::{edits, runs, views};
 
 /// Confirmations that one connection may be waiting for. Past this its socket is not read.
@@ -144,8 +144,7 @@ impl Session {
                 frame = next;
             }
         };
-        let life = Duration::from_millis(handle.caller.0.expires_ms.saturating_sub(core.now().unix_ms));
-        core.within(life, pin!(read)).await.unwrap_or(Err(Denied::Expired.into()))
+        read.await
     }
 
     async fn take_turn(&mut self, messages: &mut std::iter::Peekable<std::str::Lines<'_>>) -> Result<()> {
@@ -207,7 +206,7 @@ impl Session {
         let (handle, label) = (&self.handle, (!open.automatic).then_some(open.label.as_str()));
         handle.caller.require_writer()?;
         let opening = handle.with(|node, now| runs::begin(node, now, handle.doc, &self.writer, label, None)).await?;
-        let is_saved = handle.saved(opening, OPEN_WAIT_MS).await?;
+        let is_saved = saved(&handle.api, handle.doc, opening, OPEN_WAIT_MS).await?;
         self.run = Some(opening.run);
         self.say(&PeerMessage::Opened(Opened { n: open.n, run: opening.run.to_string() }));
         if is_saved && self.written.is_empty() {
@@ -235,31 +234,32 @@ impl Session {
             self.chain = Chain::default();
             None
         };
-        let (drafted, repeats) = match drafted {
-            Some(Written { id, change, .. }) => {
+        let draft = match drafted {
+            Some(written) => {
                 // Should the branch be lost, the next edit has to be looked at.
                 self.previous_was_far = true;
-                (change, Some(id))
+                Some(Draft::new(None, written))
             }
-            None => (self.draft_if_far(&request, is_chained || builds_on.is_some()).await?, None),
+            None => self.draft_if_far(&request, is_chained || builds_on.is_some()).await?,
         };
-        let make = |node: &mut Node, now, writer: &Writer| match repeats.filter(|_| drafted.is_none()) {
-            Some(id) => Ok(id),
-            None => edits::apply(node, now, doc, writer, &request, drafted.as_ref()),
-        };
+        let make =
+            |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request, draft.as_ref());
         self.write(edit.n, run, &base, builds_on, make).await
     }
 
     /// Makes the change off the event loop if its base is far in the past.
-    async fn draft_if_far(&mut self, request: &EditRequest<'_>, carries_on: bool) -> Result<Option<Change>> {
+    async fn draft_if_far(&mut self, request: &EditRequest<'_>, carries_on: bool) -> Result<Option<Draft>> {
         let base = request.base.expect("a live edit has a base");
         self.previous_was_far =
             (self.previous_was_far || !carries_on) && self.handle.is_far_to_edit(request.run, base).await?;
-        if self.previous_was_far {
-            Box::pin(edits::draft(&self.handle, request, wait_ms(None))).await
-        } else {
-            Ok(None)
+        if !self.previous_was_far {
+            return Ok(None);
         }
+        Box::pin(async {
+            self.handle.await_named((request.run, None), wait_ms(None)).await?;
+            write::draft(&self.handle, request).await
+        })
+        .await
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {

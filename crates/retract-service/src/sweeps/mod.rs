@@ -16,12 +16,12 @@ use http_body_util::BodyExt;
 use retract_api::{
     Code, ErrorReply, Read, Sweep, SweepAction, SweepRequest, SweepStep, SweptDoc, SweptState, Wait, limits,
 };
-use retract_sync::{DocId, Filter, Summary};
+use retract_sync::{DocId, Filter, Listing};
 
 pub use self::document::step;
 use self::document::{failed, pending};
 use self::plan::{Bound, Plan, Scope};
-use crate::docs::{ALL_DOCUMENTS, Found, find};
+use crate::docs::{Found, find_all};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::{Handle, saved};
@@ -63,7 +63,7 @@ pub(super) async fn start(
         let Reply(status, sweep) = sweeper.run(found, previewed.unwrap_or(Scope::until(u64::MAX)), None).await?;
         return Ok(Reply(status, Sweep { sweep: None, preview: Some(Scope::preview(&author, &sweep.docs)), ..sweep }));
     }
-    let (scope, wait) = (previewed.unwrap_or_else(|| Scope::so_far(&plan.author, &found)), wait_ms(request.wait_ms));
+    let (scope, wait) = (previewed.unwrap_or_else(|| Scope::so_far(&found)), wait_ms(request.wait_ms));
     let (scope, record) = plan.settle(api, caller, scope, key, wait).await?;
     let record_saved = record.map(|change| saved(api, plan.record(), change, wait));
     let reply = sweeper.run(found, scope, request.wait_ms).await?;
@@ -124,7 +124,7 @@ impl Sweeper {
 
     async fn find(&self) -> Result<Found> {
         let author = Some((self.plan.author.clone(), self.plan.since_ms));
-        find(&self.api, &self.caller, Filter { author, limit: ALL_DOCUMENTS, ..Filter::default() }).await
+        find_all(&self.api, &self.caller, Filter { author, ..Filter::default() }).await
     }
 
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
@@ -141,7 +141,7 @@ impl Sweeper {
         let Found { docs: mut found, unreachable, .. } = found;
         found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
         let in_scope =
-            |(doc, summary): (DocId, Summary)| Some(((doc, scope.bound(doc)?), Some(pending(doc, summary.title))));
+            |(doc, listing): (DocId, Listing)| Some(((doc, scope.bound(doc)?), Some(pending(doc, listing.title))));
         let (steps, progress): (Vec<_>, Vec<_>) = found.into_iter().filter_map(in_scope).unzip();
         let progress = Arc::new(Mutex::new(progress));
         let (name, action) = (self.plan.name(), self.action);

@@ -53,13 +53,11 @@ impl Scope {
 
     /// All that the author has done so far, whatever the clocks say. Nothing begun from now on is stamped before the
     /// slowest of them, and work that a faster one has stamped later than that shows in its document's summary.
-    pub fn so_far(author: &str, found: &Found) -> Self {
+    pub fn so_far(found: &Found) -> Self {
         // Where peers are silent, so are their summaries, and leaving work behind would be the worse mistake.
         let floor_ms = if found.unreachable.is_empty() { found.slowest_clock_ms } else { found.clock_ms };
-        let later = found.docs.iter().filter_map(|(doc, summary)| {
-            let (_, last_ms) = summary.authors.iter().find(|(name, _)| name == author)?;
-            (*last_ms > floor_ms).then_some((*doc, Bound::Until(*last_ms)))
-        });
+        let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > floor_ms);
+        let later = later.map(|(doc, listing)| (*doc, Bound::Until(listing.author_ms)));
         Self { docs: later.collect(), elsewhere_ms: Some(floor_ms) }
     }
 

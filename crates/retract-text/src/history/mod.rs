@@ -77,6 +77,8 @@ pub(crate) struct History {
     /// The changes that carry a key, in order.
     pub keys: Vec<(Lv, Key)>,
     key_index: FxHashMap<[u8; 12], u32>,
+    /// How many of the keys [`History::next_copies`] has passed.
+    keys_compared: usize,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, Box<[u8]>>,
@@ -172,6 +174,25 @@ impl History {
     pub fn add_key(&mut self, change: Lv, key: Key) {
         self.key_index.entry(key.name).or_insert(self.keys.len() as u32);
         self.keys.push_snug((change, key));
+    }
+
+    /// The next two edits that carry the same key, with the lesser name first. The key stands for that one from now on.
+    pub fn next_copies(&mut self) -> Option<(ChangeId, ChangeId)> {
+        while let Some(&(change, key)) = self.keys.get(self.keys_compared) {
+            let (index, (first, used)) = (self.keys_compared as u32, self.keys[self.key_index[&key.name] as usize]);
+            self.keys_compared += 1;
+            let Some((first, later)) = (first != change && used == key).then(|| (self.id(first), self.id(change)))
+            else {
+                continue;
+            };
+            if first.seq > 0 && later.seq > 0 {
+                if later < first {
+                    self.key_index.insert(key.name, index);
+                }
+                return Some((first.min(later), first.max(later)));
+            }
+        }
+        None
     }
 
     pub fn written_with(&self, key: Key) -> Result<Option<ChangeId>, Error> {

@@ -1,0 +1,200 @@
+//! Faults of the service that take a partition or a clock to show, each played on its own.
+
+use fastrand::Rng;
+use retract_api::{Code, Doc, DocCreated, DocList, EditReply, Sweep};
+use retract_check::Outcome;
+use retract_service::access::{Claims, Kind};
+use retract_store::Options;
+use retract_sync::{DocId, Tuning};
+use serde_json::{Value, json};
+
+use crate::calls::{Client, Request, name};
+use crate::host::EPOCH_MS;
+use crate::live::Editor;
+use crate::network::Network;
+use crate::peer::Setup;
+use crate::tasks::Sim;
+use crate::world::{MS, SECOND, World};
+
+const TERMS: &str = "Pay in 30 days.";
+const HOUR_MS: i64 = 3_600_000;
+
+/// Plays a story on three machines, with a client called ada.
+fn play(story: impl AsyncFnOnce(&Sim, &Client) + 'static) {
+    let world = World::new(Rng::with_seed(1), Network::new(500..MS), false);
+    let world = Sim::run(world, 600 * SECOND, async |sim| {
+        let setup = Setup { tuning: Tuning::default(), store: Options::default(), disk_latency: 200..MS };
+        for machine in 0..3 {
+            let peer = sim.world().add_peer(&setup, machine, &[0], |_| {});
+            sim.world().start(peer);
+        }
+        pass(&sim, 3).await;
+        story(&sim, &Client::new(&sim, "ada", Kind::Person)).await;
+    });
+    assert_eq!(world.failure, None);
+}
+
+async fn pass(sim: &Sim, seconds: u64) {
+    sim.sleep_until(sim.now() + seconds * SECOND).await;
+}
+
+async fn create(client: &Client, body: Value) -> (DocId, String) {
+    let created: DocCreated = client.require(0, &Request::post("/v1/docs", body)).await.unwrap();
+    (name(&created.id), created.version)
+}
+
+async fn terms(client: &Client) -> (DocId, String) {
+    let created = create(client, json!({"title": "Terms", "text": TERMS})).await;
+    assert_eq!(texts(client, created.0).await, [TERMS; 3]);
+    created
+}
+
+async fn texts(client: &Client, doc: DocId) -> Vec<String> {
+    let mut texts = Vec::new();
+    for peer in 0..3 {
+        texts.push(client.require::<Doc>(peer, &Request::get_in(doc, "")).await.unwrap().text);
+    }
+    texts
+}
+
+fn keyed_edits(base: &str) -> [(Value, &'static str); 4] {
+    let edits = [
+        (json!([{"at": 15, "insert": " No set-off."}]), true, "Pay in 30 days. No set-off."),
+        (json!([{"at": 7, "delete": 2, "insert": "sixty"}]), true, "Pay in sixty days."),
+        (json!([{"find": "30 days", "replace": "30 business days"}]), false, "Pay in 30 business days."),
+        (json!([{"text": "Always pay in 45 days."}]), true, "Always pay in 45 days."),
+    ];
+    edits.map(|(edits, has_base, text)| (json!({"edits": edits, "base": has_base.then_some(base), "key": "k"}), text))
+}
+
+#[test]
+fn a_keyed_edit_without_a_run_shows_once_when_two_peers_take_it_at_once() {
+    play(async |sim, ada| {
+        for form in 0..4 {
+            let (doc, base) = terms(ada).await;
+            let (body, expected) = keyed_edits(&base)[form].clone();
+            let edit = Request::post_in(doc, "/edits", body);
+            let send = async |peer| ada.require::<EditReply>(peer, &edit).await.unwrap().change;
+            let (first, second) = futures_util::future::join(send(0), send(1)).await;
+            pass(sim, 1).await;
+            assert_eq!(texts(ada, doc).await, [expected; 3]);
+            assert_eq!([&second, &send(0).await, &send(1).await, &send(2).await], [&first; 4]);
+        }
+    });
+}
+
+#[test]
+fn a_keyed_edit_without_a_run_shows_once_when_its_first_copy_turns_up_later() {
+    play(async |sim, ada| {
+        for form in 0..4 {
+            let (doc, base) = terms(ada).await;
+            let (body, expected) = keyed_edits(&base)[form].clone();
+            let (edit, cut) = (Request::post_in(doc, "/edits", body), [(0, 1), (1, 0), (0, 2), (2, 0)]);
+            sim.world().block(&cut, 1);
+            assert!(!ada.require::<EditReply>(0, &edit).await.unwrap().saved);
+            assert!(ada.require::<EditReply>(1, &edit).await.unwrap().saved);
+            // Both runs have ended by then.
+            pass(sim, 70).await;
+            sim.world().block(&cut, -1);
+            pass(sim, 5).await;
+            assert_eq!(texts(ada, doc).await, [expected; 3]);
+        }
+    });
+}
+
+/// Sleep stops the steady clock, so on waking only the wall clock has moved.
+fn sleep_through_the_night(sim: &Sim) {
+    sim.world().peers[0].set_skew(10 * HOUR_MS);
+}
+
+#[test]
+fn a_token_that_expires_while_its_peer_sleeps_loses_its_socket() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let claims =
+            Claims { expires_ms: EPOCH_MS + HOUR_MS as u64, ..Claims::issue("ben", Kind::Person, EPOCH_MS, 1) };
+        let ben = Client::with_claims(sim, claims);
+        let (mut writer, mut reader) =
+            (Editor::connect(&ben, doc, 0).await.unwrap(), Editor::connect(&ben, doc, 0).await.unwrap());
+        writer.open_run(false).await.unwrap();
+        sleep_through_the_night(sim);
+        writer.edit(Some(writer.version.clone()), json!([{"at": 0, "insert": "x"}]), format!("x{TERMS}"));
+        let quote = json!({"edits": [{"find": "30", "replace": "60"}]});
+        ada.require::<EditReply>(1, &Request::post_in(doc, "/edits", quote)).await.unwrap();
+        for editor in [&mut writer, &mut reader] {
+            while editor.hear(sim.now() + SECOND).await {}
+            assert_eq!((editor.is_connected(), String::from_iter(&editor.mirror)), (false, TERMS.to_owned()));
+        }
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
+    });
+}
+
+#[test]
+fn an_automatic_run_does_not_span_a_night_that_its_peer_slept_through() {
+    play(async |sim, ada| {
+        let (doc, _) = terms(ada).await;
+        let quote = |find: &str| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": "a"}]}));
+        let evening: EditReply = ada.require(0, &quote("30")).await.unwrap();
+        let mut editor = Editor::connect(ada, doc, 0).await.unwrap();
+        editor.open_run(true).await.unwrap();
+        sleep_through_the_night(sim);
+        editor.edit(Some(editor.version.clone()), json!([{"at": 0, "insert": "x"}]), "xPay in a days.".into());
+        editor.leave().await;
+        assert_eq!(editor.ended[0].2, Outcome::Refused("run_closed".into()));
+        assert_ne!(ada.require::<EditReply>(0, &quote("days")).await.unwrap().run, evening.run);
+    });
+}
+
+#[test]
+fn a_write_that_was_made_is_never_answered_with_a_refusal() {
+    play(async |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "authors": ["ben"]})).await;
+        let (ben, cut) = (Client::new(sim, "ben", Kind::Person), [(0, 1), (1, 0), (0, 2), (2, 0)]);
+        assert_eq!(texts(&ben, doc).await, [TERMS; 3]);
+        sim.world().block(&cut, 1);
+        let (open, share) = (Request::post_in(doc, "/runs", json!({})), json!({"authors": [], "wait_ms": 0}));
+        let shut_out = async {
+            pass(sim, 1).await;
+            ada.require::<Value>(0, &Request::post_in(doc, "/share", share)).await
+        };
+        let (opened, _) = futures_util::future::join(ben.ask::<Value>(0, &open, None), shut_out).await;
+        assert_eq!(opened.refusal(), None);
+        assert_eq!(ben.ask::<Value>(0, &open, None).await.refusal(), Some(Code::Forbidden));
+    });
+}
+
+#[test]
+fn lists_and_sweeps_go_through_more_documents_than_one_survey_carries() {
+    play(async |sim, ada| {
+        let (agent, count) = (Client::new(sim, "drafter", Kind::Agent), retract_sync::SURVEY_PAGE + 50);
+        let mut docs = Vec::new();
+        for _ in 0..count {
+            let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS})).await;
+            let quote = json!({"edits": [{"find": "30", "replace": "60"}]});
+            agent.require::<EditReply>(0, &Request::post_in(doc, "/edits", quote)).await.unwrap();
+            docs.push(doc.to_string());
+        }
+        let claims = Claims { docs: Some(vec![docs[0].clone()]), ..Claims::issue("ben", Kind::Person, EPOCH_MS, 1) };
+        let listed: DocList = Client::with_claims(sim, claims).require(1, &Request::get("/v1/docs")).await.unwrap();
+        assert_eq!(listed.docs.iter().map(|doc| &doc.id).collect::<Vec<_>>(), [&docs[0]]);
+        let sweep = Request::post("/v1/sweeps", json!({"author": "drafter", "wait_ms": 60_000}));
+        let swept: Sweep = ada.require(2, &sweep).await.unwrap();
+        assert_eq!((swept.complete, swept.docs.len()), (true, count));
+    });
+}
+
+#[test]
+fn a_list_carries_no_access_lists_between_peers() {
+    play(async |sim, ada| {
+        let authors: Vec<String> = (0..4_000).map(|number| format!("lawyer{number}@ledgerline.example")).collect();
+        for _ in 0..10 {
+            create(ada, json!({"title": "Terms", "text": TERMS, "authors": authors})).await;
+        }
+        pass(sim, 10).await;
+        let sent =
+            || sim.world().peers.iter().filter_map(|peer| peer.peek(|node| node.counters().bytes_sent)).sum::<u64>();
+        let before = sent();
+        assert_eq!(ada.require::<DocList>(1, &Request::get("/v1/docs")).await.unwrap().docs.len(), 10);
+        assert!(sent() - before < 5_000, "{} bytes", sent() - before);
+    });
+}

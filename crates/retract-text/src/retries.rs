@@ -1,0 +1,48 @@
+//! What a retry needs beyond its first copy's name: the same receipt, and to show once if it became a second change.
+
+use crate::checkout::{Standing, Watch};
+use crate::local::{Effect, Link, Operation, Target};
+use crate::{ChangeId, Document, Edit, Error, Version, Written};
+
+impl Document {
+    /// The change that an edit has made before, for a caller that would refuse a new one.
+    pub fn first_copy_of(&mut self, edit: &Edit) -> Result<Option<ChangeId>, Error> {
+        let not_new = Err(Error::RunClosed(edit.run));
+        match self.once(edit.key, |document| document.edit_here(document.find_edit_run(edit.run)?, edit, not_new)) {
+            Err(Error::KeyReused) => Err(Error::KeyReused),
+            held => Ok(held.ok().map(|written| written.id)),
+        }
+    }
+
+    /// Whether a change left the text other than its writer found it. Costs in proportion to the changes since.
+    pub fn changes_text(&mut self, id: &ChangeId) -> Result<bool, Error> {
+        let (history, (_, change)) = (&self.history, self.history.find_change(id)?);
+        let (after, before) = (history.cuts(&[change]), history.cuts(&history.graph.parents(change)));
+        self.present.look_at(history, after, &mut Watch::Nothing);
+        let hunks = self.present.hunks_undone_by(|present, watch| _ = present.look_at(history, before, watch));
+        self.look_at_present();
+        Ok(!hunks.is_empty())
+    }
+
+    /// Takes back one of two edits that carry the same key, as Ctrl-Z would. Call it until it gives `None`.
+    ///
+    /// Two peers that each took the request made two changes of it, unless it named its run and base. The one with the
+    /// greater name goes, by a change that is a function of the two, so every replica may write it.
+    pub fn withdraw_second_copy(&mut self) -> Option<Written> {
+        loop {
+            let (kept, second) = self.history.next_copies()?;
+            let (op, _) = self.history.find_change(&second).ok()?;
+            let chain = self.history.chain(op.chain);
+            // The first release let both stand, and what it stored must go on reading the same.
+            if chain.format == 1 || self.present.standing(op) == Standing::Withdrawn {
+                continue;
+            }
+            let (run, both) = (chain.run, Version::from_iter([kept.head(), second.head()]));
+            let target = Target { own: true, ..self.span_target(&second, &second).ok()? };
+            let (footing, target) = (self.footing(run, Some(&both)).ok()?, self.history.intern(target));
+            return self
+                .write_one(&footing, &Operation::with([Effect::Target(Link::Withdraw, target)]), None, Ok(()))
+                .ok();
+        }
+    }
+}
