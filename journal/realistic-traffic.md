@@ -1,98 +1,66 @@
-# Reverts under realistic drafting
+# Judging reverts under realistic drafting
 
-The specified cases were written one by one, and the engine passed them all at once. They could not say how often a
-revert goes wrong when people type as they really do. Two counts should be zero: words that nobody wrote and that no
-report entry marks, and original words that stay away though nobody overwrote their place. **The second is not zero.** The
-first is zero on the seeds below, and was one word in 80,000 other stories, which looks like the judge taking one of two equal
-phrases for the other.
+Cases written one by one cannot say how often a revert goes wrong when people type as they really do. So
+`retract-traffic` generates drafting and counts. This is its second judge.
 
-## Figures
+## Why the first judge was replaced
 
-    cargo run --release -p retract-traffic -- count CONTRACTS/*.md --reverts 100000 --seed 1000000
+It followed characters, took their authors from the engine after each merge, knew one agent run and one revert, and passed any
+formed word that a report mentioned. On 100,000 reverts it found no formed word, and a lost original word in 4.9 of 10,000.
+It did find real faults, which are `tests/more-cases.toml`, and one lesson: the fix for the commonest failure made two others
+worse (formed words went from 1.7 to 8.4 in 10,000 reverts), and only counting showed it.
 
-The contracts are the Bonterms Cloud Terms, the Common Paper Mutual NDA (both CC BY 4.0) and the Series Seed investment
-agreement (CC0). The seeds were not among those that failures were taken from. They hold 10 million lawyers' keys, and
-92% of the reverts have something to report, so these stories are far more tangled than a working day. All columns
-use the final judge.
-
-| Per 10,000 reverts | First engine, `22d9831` | With restatement, `37c9ae4` | `4a3f315` | Knowing debris, `a0ee8d3` |
-| --- | --- | --- | --- | --- |
-| Words that nobody wrote, unmarked | 1.7 | 8.4 | 0.2 | 0 |
-| The same after the undo | 0.5 | 0.4 | 0.2 | 0 |
-| Original words left unrestored | 1,024 | 353 | 129 | 126 |
-| Reverts that have such a word | 92.1 | 11.5 | 8.3 | 4.9 |
-| Words of the agent's left behind, unmarked | 0 | 3.7 | 0 | 0 |
-| Replicas that differ, or an undo that does not give the text before | 0 | 0 | 0 | 0 |
-
-The second column is the lesson: the fix for the commonest failure made two others worse, and only counting showed it.
+But it changed as often as the engine did, each time towards leniency, and it could take one of two equal words for the other.
+It would have passed `$250,000,000`, since that was reported.
 
 ## Method
 
-A story takes 200 to 900 characters of a contract. An agent redrafts one to three sentences at a time, as a quote through
-the word diff, or by deleting them and streaming tokens, with pauses. Two lawyers aim four in five of their edits at the
-agent's places. They change digits, endings, words, phrases and sentences by backspace, Delete, selection, pasting or
-typing the new text first. A quarter of their edits have a typo, and a tenth a backspace or two too many. Three rounds
-in ten are concurrent, and 15% of the reverts race a lawyer. Three undos in ten come after more typing.
+**Each new word is drawn once,** from a list of contract words or from real contracts, so its spelling tells who wrote it. The
+ledger holds each edit as the words that left and joined its author's page, and which edits that author had heard of. It takes
+nothing from the engine but texts, and has its own word splitter. It was written from the rules, without reading their code.
 
-A ledger follows every character from what each writer saw and did. After a merge or a revert, and where an agent streams
-original words again, it takes from the engine only the text and who is said to have written it. It checks that what is
-called original really is a subsequence of the original.
+**It judges states, not steps.** A word plainly shows if its writer is in effect and none of its removers is. After each revert,
+undo, Ctrl-Z and heal, every departure from that needs an exception of rule 3, rule 4 or the rule on pastes, and an entry in a
+report. A race needs no case of its own, and an undo is a revert with the two sides of a change swapped.
 
-- A word is *written* if it is the original word at that place, or if a writer finished an edit with it on their screen
-  at the spot. Words that a merge garbled before the revert are not blamed on the revert. A report entry *marks* a word
-  that it overlaps or touches.
-- A place is *overwritten* if a lawyer deleted the original word; or deleted the text on both sides of it; or altered
-  every word that the agent put there, and either wrote there or deleted more than the agent's text.
+**Three checks need no reading of the rules.** The same edits in effect must always give the same text, which covers an exact undo
+and, at each story's end, the starting text. Each story is typed again in the other two ways. A revert is made again on a
+replica that lacks the latest edits.
 
-`--cases N` shrinks failures by dropping steps, typos and words until nothing more can go, and prints them as cases.
+| Where the rules leave it open | The judge accepts |
+| --- | --- |
+| A run's separate edits next to each other | One replacement or several. A stream, or a change to the run's own words, is one. |
+| One person deletes the run's word, and another types there | Overwritten, or only deleted |
+| A value changed in part while another works in or against it | Any of its spellings, or none |
+| An edit that was taken back after someone changed its result | Its holds stay or end |
+| A run's replacement of a whole sentence is deleted | The sentence returns or stays away |
 
-## What it found
+It does not try the reviewer's choices, settling, reverts on two peers at once, changes of style, or the `check` list apart from
+`merged`. `tests/drafting` and `tests/semantics` have cases for those. Nobody edits a sentence while it shows a word that a race
+formed, since the ledger could not say whose letters went. Where a moved text ends up is judged only when no move is in effect,
+or the same edits were in effect before.
 
-Each is now in `tests/more-cases.toml`.
+## Does it bite?
 
-| Failure | Cause | Fix |
+On the first release's engine, with the words of the Bonterms Cloud Terms, the Common Paper Mutual NDA (both CC BY 4.0) and the
+Series Seed investment agreement (CC0). Each column is seeds 0 to 23,999, and took 8 s on six cores of a busy AMD EPYC. A story
+ends at its first fault, so the commonest kind hides others.
+
+| Stories whose first fault is | Typing and whole reverts | Every ingredient |
 | --- | --- | --- |
-| A backspace too many, retyped, lost the word that the agent had cut there. So did a stray key and its backspace. About 85% of the first failures involved keys like these. | Covers and keeps were withdrawn only if a burst added up to nothing at all. | Restate: withdraw the burst, and write what it adds up to. |
-| The same when a whole word was retyped, or the passage was over 256 characters | Restating waited for a space, and had one limit for keys and tokens. | It happens at the word's end, and up to 2,048 characters for keys. |
-| The agent's word stayed, unreported, where a lawyer had changed a letter while the agent deleted or withdrew it | The report skipped text that a run both wrote and removed. | It is `not_removed`. |
-| A lawyer's letters stood alone or joined the original, unreported | The agent's stream restated a burst that the lawyer had typed into. | Not if the agent has seen that. If it has not, the search for made-up words includes withdrawn text. |
-| Correcting a word that the agent had only streamed again lost what it cut after that word | A withdrawn deletion made the word stand for the whole run. | Restored text covers only its own replacement. |
+| A formed word (`Exemptincur`) | 17,185 | 11,935 |
+| A typed word lost (`capcity`, erased in part) | 698 | 998 |
+| An original word missing | 758 | 1,960 |
+| A word that stays, or is doubled | 0 | 1,896 |
+| A replacement not held | 30 | 33 |
+| A word outside its sentence or line | 16 | 251 |
+| The way of typing matters | 37 | 43 |
+| An exception not reported | 4 | 321 |
+
+Its unit tests give it right and wrong texts with no engine at all.
 
 ## Where the judge was wrong
 
-The judge changed as often as the engine, each time towards leniency, so its first figures (195 reverts in 10,000 with an
-unrestored word) are not comparable with the table. It had blamed the engine when a lawyer deleted an original word that
-the agent had streamed again, when a word was retyped and then continued (an overwrite, by the last specified case), and
-when a lawyer typed a copy and erased the first. The shrinker also slid from real failures into these false ones, until
-it was forbidden to turn a stream into one splice.
-
-## Debris
-
-At `046ac77`, 24 of 34 failures with an unrestored word needed a concurrent round. A lawyer types into a sentence while the
-agent replaces it, the stray letters survive the merge, and someone deletes them together with the agent's words. The engine
-took that for deleting the passage around the agent's cut, and the original stayed away.
-
-Our guess had been that this needs a measure of how much of the deleted text was the agent's. It needs only causality: text
-that neither saw the cut nor was seen by it is no part of the passage. Lamport times cannot tell that, so the policy now walks
-the history between the two edits, if they are within 256 ticks. A limit of 4,096 made overwriting one spot quadratic.
-
-| Step, on seeds 0 to 19,999 | Unrestored words per 10,000 | Reverts |
-| --- | --- | --- |
-| Before | 145 | 6.0 |
-| Debris does not bound the place that a run wrote in | 145 | 6.0 |
-| A burst ends where it would delete what others wrote since | 84 | 5.5 |
-| Debris does not count as the text on both sides of a cut | 50 | 2.5 |
-
-On seeds 20,000 to 79,999 the three together took 85 words in 7.0 reverts to 41 in 4.3. The first version asked only about a
-stretch's first character. Replicas split stretches differently, so a retry built another change, at random seed 891.
-
-## What is left
-
-Three of the 49 stories in the table's last column lose 742 of its 1,258 words. In each, shrunk, a lawyer wrote over all that
-the agent had put on a line, so the engine covered the paragraph and reported it as `not_restored`; the judge saw some scrap of
-the agent's as still standing. Reading other shrunk failures gave these kinds, which were not counted.
-
-- A burst retypes the end of what it deleted, or begins with other typing. Only a retyped start is restated.
-- A lawyer shortens the agent's word and then retypes its last letter. The engine calls that overwriting, and the judge does not.
-- Inheriting an edit's covers takes all of them, also those outside the passage that was overwritten (seen once).
-- The judge picks the wrong one of two equal words, and so reports a loss where the text is right.
+- It wanted `$310,100` in a report that listed `310,100`, since the `$` was shared.
+- It took a passage to hold whole edits. A passage can leave out the full stop of a sentence that was typed key by key.
+- It held a run's later edits to be no one else's, also after a revert of a passage had parted them from the earlier ones.

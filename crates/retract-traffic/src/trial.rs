@@ -5,7 +5,7 @@ use std::fmt::Write;
 use crate::pen::Way;
 use crate::player::Player;
 use crate::story::{How, Step, quoted};
-use crate::words::{chars, lines, spell, words};
+use crate::words::{chars, spell, words};
 use crate::{Counts, Fault, FaultKind, Story};
 
 /// A story, typed in the way that shows its fault.
@@ -102,23 +102,22 @@ fn simplifications(story: &Story) -> Vec<Story> {
         Step::Edit { changes, .. } => changes.iter().map(|change| &change.0[2]).collect(),
         _ => Vec::new(),
     });
-    for text in [&story.text].into_iter().chain(written).map(|text| chars(text)) {
-        let sentences = spell(&text)
-            .split_inclusive('.')
-            .filter(|each| each.starts_with(' ') && each.ends_with('.'))
-            .map(String::from)
-            .collect::<Vec<_>>();
-        let later_words = words(&text)
-            .into_iter()
-            .filter(|word| word.start > 0 && text[word.start - 1] == ' ' && !text[word.start].is_uppercase());
-        let pieces = lines(&text)
-            .into_iter()
-            .chain(later_words.map(|word| word.start - 1..word.end))
-            .map(|piece| spell(&text[piece]));
-        simpler
-            .extend(sentences.into_iter().chain(pieces).map(|piece| without(story, &piece)).filter(|cut| cut != story));
-    }
+    let pieces = [&story.text].into_iter().chain(written).flat_map(|text| pieces(text));
+    simpler.extend(pieces.map(|piece| without(story, &piece)).filter(|cut| cut != story));
     simpler
+}
+
+/// The lines, sentences and words that a text can lose and still read as prose.
+fn pieces(text: &str) -> Vec<String> {
+    let whole_lines =
+        text.split_inclusive('\n').filter(|line| line.starts_with(char::is_uppercase) && line.ends_with('\n'));
+    let sentences = text.split_inclusive('.').filter(|each| each.starts_with(' ') && each.ends_with('.'));
+    let text = chars(text);
+    let later = words(&text)
+        .into_iter()
+        .filter(|word| text[..word.start].ends_with(&[' ']) && !text[word.start].is_uppercase());
+    let with_gap = later.map(|word| word.start - 1 - usize::from(text[..word.start].ends_with(&[',', ' ']))..word.end);
+    whole_lines.chain(sentences).map(String::from).chain(with_gap.map(|piece| spell(&text[piece]))).collect()
 }
 
 /// The story with a piece struck from its text and from every step.
