@@ -166,7 +166,7 @@ pub enum Selection {
 }
 
 /// One step from the text before a change to the text after it. Patches apply in order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Patch {
     pub at: Size,
     pub delete: Size,
@@ -174,6 +174,9 @@ pub struct Patch {
     pub insert: CompactString,
     /// The run that first wrote `insert`, if there is any.
     pub writer: Option<RunId>,
+    /// It is part of a move: a deletion, and then one insertion for each writer, which put the same characters in at
+    /// one place. A reader that ignores this still gets the right text.
+    pub moved: bool,
 }
 
 /// What one change did to the text. Most make one patch.

@@ -92,8 +92,8 @@ mod tests {
         let id = ChangeId { run: RunId(0xa7), seq: 3, hash: [9; 32] };
         let (at, none) = (Size { chars: 1, utf16: 2 }, Size::default());
         let patches = [
-            Patch { at, delete: none, insert: "\"a\"\n".into(), writer: Some(RunId(8)) },
-            Patch { at, delete: at, insert: "".into(), writer: None },
+            Patch { at, delete: none, insert: "\"a\"\n".into(), writer: Some(RunId(8)), moved: false },
+            Patch { at, delete: at, ..Patch::default() },
         ];
         let (mut buffer, mut own, mut digest) = (Vec::new(), String::new(), String::new());
         let fields = change_fields(&mut buffer, id.run, "o\"neil", &patches, Unit::Utf16);

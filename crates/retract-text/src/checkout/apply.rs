@@ -1,8 +1,11 @@
 //! Puts the history's operations into a checkout.
 
+use super::arrangement::Arrangement;
 use super::order::Forms;
+use super::rearrange::Flip;
 use super::standings::Standings;
 use super::{Checkout, Form, Fragment, Mark, MarkKind, Marks, Tree, Unsettled, Watch};
+use crate::Size;
 use crate::history::{History, add_cut};
 use crate::local::{Effect, Link, Op, Operation, Slots};
 use crate::snug::Snug;
@@ -18,8 +21,19 @@ impl Checkout {
         (0..history.targets.len() as u32).for_each(|target| checkout.read_level(history, target, &mut unsettled));
         // Every operation that a level can affect in turn is listed already.
         unsettled.truncate(linked.len());
+        if checkout.tree.markers().next().is_some() {
+            checkout.arrangement = Some(Box::new(Arrangement::of(&checkout.tree)));
+            linked.iter().for_each(|&op| checkout.add_move(history, op));
+        }
         checkout.affected(history, unsettled);
+        checkout.rearrange(history, &mut Watch::Nothing);
+        checkout.stirred.clear();
         checkout
+    }
+
+    #[cold]
+    fn add_move(&mut self, history: &History, op: Op) {
+        self.arrangement.iter_mut().for_each(|arrangement| arrangement.add_move(history, &self.tree, op));
     }
 
     /// Takes in the operations that the history has gained, and leaves them outside this version.
@@ -66,7 +80,7 @@ impl Checkout {
             // An operation with conditions is recorded as out of effect, and the rule then decides.
             let mut undecided = operation.effects.iter().any(|effect| effect.binds());
             in_effect &= !undecided;
-            let mut kept = None;
+            let (mut kept, mut moves) = (None, false);
             for &effect in &operation.effects {
                 let (slots, mark, hides) = match effect {
                     Effect::Delete(slots) => {
@@ -80,7 +94,8 @@ impl Checkout {
                     }
                     other => {
                         match other {
-                            Effect::Inherit(_) | Effect::Slot(..) => undecided = true,
+                            Effect::Inherit(_) => undecided = true,
+                            Effect::Slot(..) => (undecided, moves) = (true, true),
                             Effect::Level { target, level } if present => {
                                 self.set_level(history, target, level.max(self.level(target)), unsettled);
                             }
@@ -92,6 +107,9 @@ impl Checkout {
                     }
                 };
                 self.mark(history, slots, mark, hides, watch);
+            }
+            if moves {
+                self.add_move(history, op);
             }
             if present && (undecided || kept.is_some()) {
                 unsettled.push(op.into());
@@ -118,10 +136,9 @@ impl Checkout {
             let fragment = self.tree.get(at);
             let part = Slots { end: slots.end.min(fragment.slots.end), ..slots };
             let marks = self.marks.list_of(Mark { next: fragment.marks(), ..mark });
-            if hides && fragment.visible() && watch.is_on() {
-                let offset = self.tree.remember_position(at, part.start);
-                watch.note(history, part, fragment.measure(part.len()), false, offset);
-            }
+            let flips = hides && fragment.visible();
+            let offset =
+                if flips && watch.is_on() { self.tree.remember_position(at, part.start) } else { Size::default() };
             self.tree.update(at, part, |fragment| {
                 fragment.set_marks(marks);
                 fragment.set(Fragment::VISIBLE, fragment.visible() && !hides);
@@ -129,7 +146,9 @@ impl Checkout {
                     fragment.set_form(Form::Soft);
                 }
             });
-            if hides && fragment.visible() {
+            if flips {
+                let size = fragment.measure(part.len());
+                self.flipped(history, Flip { slots: part, size, shown: false, at: offset }, watch);
                 self.watch_last_gaps(history, part);
             }
             slots.start = part.end;

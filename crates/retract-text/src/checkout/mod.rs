@@ -3,10 +3,13 @@
 //! A checkout holds nothing that does not follow from the history, and several can share one.
 
 mod apply;
+mod arrangement;
 mod fragment;
 mod links;
 mod marks;
 mod order;
+mod pieces;
+mod rearrange;
 mod rewrites;
 mod settle;
 mod spaces;
@@ -18,6 +21,8 @@ mod watch;
 
 use rustc_hash::FxHashSet;
 
+use arrangement::Arrangement;
+pub(crate) use arrangement::{Fate, Move};
 pub(crate) use fragment::{Form, Fragment};
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use settle::Unsettled;
@@ -36,6 +41,8 @@ use crate::{Hunk, Size};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Checkout {
     pub tree: Tree,
+    /// `None` while there is no marker.
+    arrangement: Option<Box<Arrangement>>,
     pub marks: Marks,
     /// By chain.
     standings: Vec<Standings>,
@@ -78,12 +85,19 @@ impl Checkout {
         self.tree.size()
     }
 
+    #[inline(always)]
+    fn pieces(&self) -> Option<&pieces::Pieces> {
+        self.arrangement.as_ref().map(|arrangement| &arrangement.pieces)
+    }
+
     pub fn has_guessed(&self) -> bool {
         self.guessed
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.tree.memory_bytes() + self.marks.memory_bytes() / 2
+        self.tree.memory_bytes()
+            + self.arrangement.as_ref().map_or(0, |one| one.memory_bytes())
+            + self.marks.memory_bytes() / 2
     }
 
     /// Runs `step_back`, and describes the way from the text after it to that before.
@@ -107,12 +121,13 @@ impl Checkout {
             spans.dedup_by(|next, last| last.1 == next.1 && last.0.join(next.0));
             spans
         };
-        slots(self) == slots(other)
+        slots(self) == slots(other) && self.pieces().map(|own| own.shown()) == other.pieces().map(|own| own.shown())
     }
 
     /// Panics unless this is what its history and version add up to. Costs as much as the history.
     pub fn assert_invariants(&self, history: &History) {
         self.tree.assert_invariants();
+        self.pieces().inspect(|pieces| pieces.assert_invariants(&self.tree));
         assert!(self.stirred.is_empty() && !self.guessed);
         if self.applied == history.graph.len {
             let mut fresh = Self::default();

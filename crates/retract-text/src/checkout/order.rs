@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, Watch};
 use crate::history::History;
 use crate::local::{Ops, Origins, Slot, Slots};
@@ -69,12 +70,15 @@ impl Checkout {
             fragment.set(Fragment::VISIBLE, in_effect && form == Form::Text);
             fragment.set(Fragment::WIDE, rest.as_bytes()[0] >= 0xf0);
             fragment.set(Fragment::HAS_RIGHT, end < slots.end);
-            if fragment.visible() && watch.is_on() {
-                let at = after.map_or_else(Default::default, |(at, n)| self.tree.remember_position(at, n + 1));
-                watch.note(history, fragment.slots, fragment.size(), true, at);
-            }
+            let watched = after.filter(|_| fragment.visible() && watch.is_on());
+            let at = watched.map_or_else(Default::default, |(at, n)| self.tree.remember_position(at, n + 1));
             self.tree.insert(after, fragment);
-            if in_effect {
+            if fragment.visible() {
+                self.flipped(history, Flip { slots: fragment.slots, size: fragment.size(), shown: true, at }, watch);
+            } else if form == Form::Marker {
+                self.add_marker();
+            }
+            if in_effect && form != Form::Marker {
                 self.watch_last_gaps(history, fragment.slots);
             }
             if end == slots.end {

@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 
+use super::rearrange::{Flip, Flips};
 use super::spaces::leaves_gaps_at_rest;
 use super::standings::Hold;
 use super::tree::insert_fragment;
@@ -137,14 +138,20 @@ impl Checkout {
     /// Brings the text up to date after the standing of some operations changed. Returns how many leaves it revised.
     pub(super) fn settle(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) -> usize {
         let affected = self.affected(history, unsettled);
+        if self.arrangement.as_ref().is_some_and(|arrangement| arrangement.stale) {
+            self.rearrange(history, watch);
+        }
         watch.expect(history, &affected);
         let (leaves, mut stirred) = (self.tree.choose(&affected, watch.is_on()), std::mem::take(&mut self.stirred));
+        let mut flips = self.begin_flips();
         for &leaf in &leaves {
+            self.enter_leaf(&mut flips, leaf);
             let at = if watch.is_on() { self.tree.before_leaf(leaf) } else { Size::default() };
             let (mut fragments, chosen) = self.tree.take_leaf(leaf);
-            let growth = self.view(history).revise(&mut fragments, chosen, at, &mut stirred, watch);
+            let growth = self.view(history).revise(&mut fragments, chosen, at, (&mut stirred, &mut flips), watch);
             self.tree.put_leaf(leaf, fragments, growth);
         }
+        self.end_flips(history, flips, watch);
         self.stirred = stirred;
         self.respace(history, watch);
         leaves.len()
@@ -161,6 +168,7 @@ impl Checkout {
             history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| match effect {
                 Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => affected.push(slots),
                 Effect::Inherit(_) => heirs.push(Op { chain: ops.chain, seq }),
+                Effect::Slot(..) => self.arrangement.iter_mut().for_each(|arrangement| arrangement.stale = true),
                 _ if effect.binds() => bound.push(Op { chain: ops.chain, seq }),
                 _ => {}
             });
@@ -209,7 +217,7 @@ impl View<'_> {
         fragments: &mut Vec<Fragment>,
         mut chosen: u32,
         mut at: Size,
-        stirred: &mut Vec<Slots>,
+        (stirred, flips): (&mut Vec<Slots>, &mut Flips),
         watch: &mut Watch,
     ) -> Size {
         // `at` is the offset of fragment `measured`, and splits have moved the chosen ones on by `added`.
@@ -232,8 +240,9 @@ impl View<'_> {
                 if watch.is_on() {
                     (at, measured) =
                         (fragments[measured..index].iter().fold(at, |at, passed| at + passed.size()), index);
-                    watch.note(self.history, part.slots, size, part.visible(), at);
                 }
+                let flip = Flip { slots: part.slots, size, shown: part.visible(), at };
+                flips.note(self.history, flip, &fragments[..index], watch);
                 growth = if part.visible() { growth + size } else { growth - size };
             }
             if part != was {

@@ -1,5 +1,6 @@
 //! Soft spaces: the first that is ready in a gap shows, if the characters on its two sides would touch.
 
+use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, View, Watch};
 use crate::history::History;
 use crate::local::Slots;
@@ -101,10 +102,9 @@ impl Checkout {
 
     fn flip(&mut self, history: &History, soft: Slots, shown: bool, watch: &mut Watch) {
         let at = self.tree.find(soft.first());
-        if watch.is_on() {
-            watch.note(history, soft, self.tree.get(at).measure(1), shown, self.tree.position(at));
-        }
+        let flip = Flip { slots: soft, size: self.tree.get(at).measure(1), shown, at: self.tree.position(at) };
         self.tree.update(at, soft, |fragment| fragment.set(Fragment::VISIBLE, shown));
+        self.flipped(history, flip, watch);
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::ops::{Deref, Range};
 
-use super::{Checkout, Cursor, Fragment, Point};
+use super::pieces::Pieces;
+use super::{Checkout, Cursor, Form, Fragment, Point};
 use crate::history::History;
 use crate::local::{Slot, Slots};
 use crate::{Size, Unit};
@@ -36,22 +37,55 @@ impl<'a> View<'a> {
 
     #[inline(always)]
     pub(super) fn next(&self, at: Cursor) -> Option<Cursor> {
-        self.tree.next(at)
+        self.tree.next(at).map(|next| self.entered(next))
+    }
+
+    /// What shows next, for a walk that has come to a fragment from the one before it in slot order.
+    #[inline(always)]
+    fn entered(&self, at: Cursor) -> Cursor {
+        match self.pieces() {
+            Some(pieces) if self.tree.get(at).form() == Form::Marker => self.after_piece(pieces, at),
+            _ => at,
+        }
+    }
+
+    /// The start of the piece that shows after the one that ends at a marker.
+    fn after_piece(&self, pieces: &Pieces, marker: Cursor) -> Cursor {
+        let own = self.tree.piece_of(marker);
+        let next = pieces.shown()[pieces.rank(own - 1) as usize + 1];
+        if next == own { marker } else { self.tree.find(pieces.marker(next)) }
+    }
+
+    /// The marker that ends the piece that shows before the one that starts at a marker.
+    fn before_piece(&self, pieces: &Pieces, marker: Cursor) -> Cursor {
+        let own = self.tree.piece_of(marker);
+        let last = pieces.shown()[pieces.rank(own) as usize - 1];
+        if last + 1 == own { marker } else { self.tree.find(pieces.marker(last + 1)) }
     }
 
     #[inline(always)]
     pub(super) fn prev(&self, at: Cursor) -> Option<Cursor> {
-        self.tree.prev(at)
+        match self.pieces() {
+            Some(pieces) if self.tree.get(at).form() == Form::Marker => self.tree.prev(self.before_piece(pieces, at)),
+            _ => self.tree.prev(at),
+        }
     }
 
     /// Every fragment that shows.
     pub fn visible(self) -> impl Iterator<Item = Fragment> + 'a {
-        self.checkout.tree.fragments().filter(Fragment::visible)
+        let (tree, pieces) = (&self.checkout.tree, self.checkout.pieces());
+        let with_text = pieces.map_or(&[0][..], Pieces::shown).iter().copied();
+        let with_text = with_text.filter(move |&piece| pieces.is_none_or(|pieces| pieces.size(piece).chars > 0));
+        let piece = move |piece: u32| {
+            let marker = pieces.filter(|_| piece > 0).map(|pieces| tree.find(pieces.marker(piece)));
+            tree.fragments_after(marker).take_while(|fragment| fragment.form() != Form::Marker)
+        };
+        with_text.flat_map(piece).filter(Fragment::visible)
     }
 
     /// The place before all slots. `None` if there are none.
     pub fn start(&self) -> Option<Point> {
-        self.tree.first().map(|at| Point { at, n: self.tree.get(at).slots.start })
+        self.tree.first().map(|at| self.entered(at)).map(|at| Point { at, n: self.tree.get(at).slots.start })
     }
 
     /// The place after all slots.
@@ -62,8 +96,18 @@ impl<'a> View<'a> {
     /// The character at `offset`, which must be inside the text, and the place before it.
     #[inline(always)]
     pub fn slot_at(&self, offset: u32) -> (Slot, Point) {
-        let (at, slot) = self.tree.slot_at(offset);
-        (slot, Point { at, n: slot.n })
+        let (at, before) = self.seek(offset, Unit::Scalar);
+        let slots = self.tree.get(at).slots;
+        let n = slots.start + (offset - before.chars);
+        (Slot { chain: slots.chain, n }, Point { at, n })
+    }
+
+    /// The fragment that holds an offset inside the text, and the size of the text before it.
+    #[inline(always)]
+    fn seek(&self, offset: u32, unit: Unit) -> (Cursor, Size) {
+        let starts = self.pieces().map_or_else(Default::default, |pieces| pieces.seek(offset, unit));
+        let (at, before) = self.tree.seek(offset - starts.shown.get(unit) + starts.in_slots.get(unit), unit);
+        (at, before - starts.in_slots + starts.shown)
     }
 
     #[inline]
@@ -79,12 +123,35 @@ impl<'a> View<'a> {
     /// The size of the text before a place.
     #[inline]
     pub fn offset_of(&self, point: Point) -> Size {
-        self.tree.position_in(point.at, point.n)
+        let starts = self.pieces().map_or_else(Default::default, |pieces| pieces.starts(self.tree.piece_of(point.at)));
+        self.tree.position_in(point.at, point.n) - starts.in_slots + starts.shown
     }
 
     /// A key that sorts places, hidden or not.
     pub fn order(&self, point: Point) -> impl Ord + Copy + use<> {
-        (self.tree.order(point.at), point.n)
+        let rank = self.pieces().map_or(0, |pieces| pieces.rank(self.tree.piece_of(point.at)));
+        (self.tree.order(point.at) | u128::from(rank) << 96, point.n)
+    }
+
+    /// The first slot that is not absent after a slot, or at the very start, in slot order. Origins are about that order.
+    #[inline]
+    pub fn successor(&self, left: Option<Slot>) -> Option<Slot> {
+        let mut at = left.map_or_else(|| self.tree.first(), |left| Some(self.tree.find(left)))?;
+        let mut n = left.map_or(0, |left| left.n + 1);
+        loop {
+            let slots = self.tree.get(at).slots;
+            if n.max(slots.start) < slots.end.min(self.standings[slots.chain as usize].cut_char) {
+                return Some(Slot { chain: slots.chain, n: n.max(slots.start) });
+            }
+            (at, n) = (self.tree.next(at)?, 0);
+        }
+    }
+
+    /// Whether a slot has a right child, at this version or beyond it.
+    #[inline]
+    pub fn has_right_child(&self, slot: Slot) -> bool {
+        let fragment = self.tree.get(self.tree.find(slot));
+        slot.n + 1 < fragment.slots.end || fragment.has(Fragment::HAS_RIGHT)
     }
 
     pub fn text(&self) -> String {
@@ -107,7 +174,9 @@ impl<'a> View<'a> {
         let mut last = None;
         while start < end {
             let next = last.and_then(|at| self.next(at)).filter(|&at| self.tree.get(at).visible());
-            let (at, first) = next.map_or_else(|| self.tree.slot_at(start), |at| (at, self.tree.get(at).slots.first()));
+            let next = next.map(|at| Point { at, n: self.tree.get(at).slots.start });
+            let Point { at, n } = next.unwrap_or_else(|| self.slot_at(start).1);
+            let first = Slot { chain: self.tree.get(at).slots.chain, n };
             let len = (self.tree.get(at).slots.end - first.n).min(end - start);
             visit(Slots { chain: first.chain, start: first.n, end: first.n + len });
             (last, start) = (Some(at), start + len);
@@ -126,7 +195,7 @@ impl<'a> View<'a> {
         if offset == size.utf16 {
             return Some(size.chars);
         }
-        let (at, before) = self.tree.seek(offset, Unit::Utf16);
+        let (at, before) = self.seek(offset, Unit::Utf16);
         let (inside, width) = (offset - before.utf16, self.tree.get(at).measure(1).utf16);
         inside.is_multiple_of(width).then_some(before.chars + inside / width)
     }

@@ -1,8 +1,7 @@
 //! Records which slots appear and disappear, as patches for editors or as hunks for people.
 
-use compact_str::CompactString;
-
 use super::fetch;
+use super::rearrange::Flip;
 use super::rewrites::Rewrites;
 use crate::history::History;
 use crate::local::Slots;
@@ -37,26 +36,55 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Notes that slots of size `size` appear or disappear at offset `at`.
+    /// Notes that some slots are taken out at `from`, and put in at `to` in the text that is left.
+    pub(super) fn note_move(&mut self, history: &History, slots: &[Slots], from: Size, mut to: Size) {
+        let mut text = String::new();
+        slots.iter().for_each(|&slots| history.spell(slots, &mut text));
+        match self {
+            Self::Nothing => {}
+            Self::Patches(patches, _) => {
+                let cut = Patch { at: from, delete: Size::of(&text), moved: true, ..Patch::default() };
+                patches.push(cut);
+                let writer = |slots: &Slots| history.chain(slots.chain).name;
+                for same in slots.chunk_by(|a, b| writer(a) == writer(b)) {
+                    text.clear();
+                    same.iter().for_each(|&slots| history.spell(slots, &mut text));
+                    let (insert, writer) = (text.as_str().into(), Some(writer(&same[0])));
+                    patches.push(Patch { at: to, insert, writer, moved: true, ..Patch::default() });
+                    to = to + Size::of(&text);
+                }
+            }
+            Self::Rewrites(rewrites) => {
+                rewrites.delete(from, &text);
+                rewrites.insert(to, text);
+            }
+        }
+    }
+
+    /// The flip's offset is in shown order.
+    #[inline(always)]
+    pub(super) fn note(&mut self, history: &History, flip: Flip) {
+        if self.is_on() {
+            self.record(history, flip);
+        }
+    }
+
     #[inline]
-    pub fn note(&mut self, history: &History, slots: Slots, size: Size, shown: bool, at: Size) {
+    fn record(&mut self, history: &History, Flip { slots, size, shown, at }: Flip) {
         match self {
             Self::Nothing => {}
             Self::Patches(patches, end) => {
-                let (mut patch, chain) = (
-                    Patch { at, delete: size, insert: CompactString::default(), writer: None },
-                    history.chain(slots.chain),
-                );
+                let (mut patch, chain) = (Patch { at, delete: size, ..Patch::default() }, history.chain(slots.chain));
                 if shown {
                     patch = Patch {
                         at,
-                        delete: Size::default(),
                         insert: chain.compact(slots.start..slots.end),
                         writer: Some(chain.name),
+                        ..Patch::default()
                     };
                 }
                 let adjoins = std::mem::replace(end, if shown { at + size } else { at }) == at;
-                match patches.last_mut().filter(|_| adjoins) {
+                match patches.last_mut().filter(|last| adjoins && !last.moved) {
                     Some(last) if !shown => last.delete = last.delete + size,
                     Some(last) if last.writer.is_none() => (last.insert, last.writer) = (patch.insert, patch.writer),
                     Some(last) if last.writer == patch.writer => last.insert.push_str(&patch.insert),

@@ -239,7 +239,8 @@ fn check_chain(history: &History, own: ChainIx) -> Result<Vec<(Op, Effect)>, Err
     });
     sound &= effects.iter().all(|effect| match *effect {
         Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => holds(history, slots),
-        Effect::Right(slot) | Effect::Slot(_, slot) => origin(slot),
+        Effect::Right(slot) => origin(slot),
+        Effect::Slot(_, slot) => slot != NO_SLOT && origin(slot),
         Effect::Inherit(op) | Effect::Excuse(op) | Effect::Op(_, op) => holds_op(history, op),
         Effect::Level { target, .. } | Effect::Target(_, target) => (target as usize) < history.targets.len(),
         Effect::Attribute(index) | Effect::Settles(index) => (index as usize) < history.attributes.len(),

@@ -49,7 +49,11 @@ struct Effects {
     spares: BTreeSet<usize>,
     original: BTreeSet<usize>,
     levels: Vec<(Target, u32)>,
+    markers: Vec<(Link, usize)>,
 }
+
+/// A destination, and the opening and the closing marker of each part.
+type Move = (usize, Vec<(usize, usize)>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
@@ -62,6 +66,8 @@ struct Held {
     id: ChangeId,
     /// The change itself included.
     past: BTreeSet<usize>,
+    /// The Lamport time of its next operation.
+    clock: u32,
     /// The hashes of the changes from its run's opening to it.
     path: Vec<Hash>,
     /// The last character and the last operation of its run, as of its end.
@@ -77,6 +83,8 @@ pub struct Oracle {
     numbered: [Vec<Numbered>; 2],
     characters: Vec<Character>,
     effects: Vec<Effects>,
+    /// By operation.
+    clocks: Vec<u32>,
     /// The left and the right children of each character, and of the root.
     children: BTreeMap<(Option<usize>, bool), Vec<usize>>,
     levels: BTreeMap<Target, u32>,
@@ -100,13 +108,14 @@ impl Oracle {
             Ok(())
         };
         header.read_rest(&mut reader, add_parent).unwrap();
-        let mut held = Held { id: change.id(), past, path: Vec::new(), last: [None; 2] };
+        let mut held = Held { id: change.id(), past, clock: 0, path: Vec::new(), last: [None; 2] };
         if let Place::Follows { prev, is_parent } = &header.place {
             let prev = find(prev);
             assert!(*is_parent || held.past.is_superset(&prev.past), "a change has seen the one before it");
             held.past.extend(&prev.past);
             (held.path, held.last) = (prev.path.clone(), prev.last);
         }
+        held.clock = held.past.iter().filter_map(|&seen| Some(self.changes.get(seen)?.clock)).max().unwrap_or(0);
         held.path.push(change.id().hash);
         self.changes.push(held);
         while !reader.is_empty() {
@@ -178,6 +187,7 @@ impl Oracle {
                         _ => effects.withdraws.extend(ops),
                     }
                 }
+                WireEffect::Slot(link, name) => effects.markers.push((*link, self.resolve(CHARS, *name))),
                 WireEffect::Number(Link::Lean, number) => lean = *number,
                 WireEffect::Number(Link::Soft, edges) => soft_edges = *edges,
                 WireEffect::Number(Link::Marker, _) => marker = true,
@@ -189,6 +199,8 @@ impl Oracle {
         let (mut anchor, mut replaces) = (if right.is_some() { (right, false) } else { (left, true) }, op.replaces);
         let writer = self.number(OPS);
         self.effects.push(effects);
+        let clock = &mut self.changes.last_mut().unwrap().clock;
+        self.clocks.push(std::mem::replace(clock, *clock + 1));
         for (byte, value) in op.text.char_indices() {
             let slot = self.number(CHARS);
             let soft = (byte == 0 && soft_edges & 1 != 0) || (byte + 1 == op.text.len() && soft_edges & 2 != 0);
@@ -274,6 +286,38 @@ impl Oracle {
         !edits.is_empty() && ops().any(|rival| !saw(rival, choice) && !saw(choice, rival) && beats(rival))
     }
 
+    fn move_of(&self, op: usize) -> Option<Move> {
+        let markers = &self.effects[op].markers;
+        let distinct: BTreeSet<usize> = markers.iter().map(|&(_, slot)| slot).collect();
+        let (&(Link::Destination, to), pairs) = markers.split_first()? else { return None };
+        let part = |pair: &[(Link, usize)]| match *pair {
+            [(Link::Opens, opening), (Link::Closes, closing)] => Some((opening, closing)),
+            _ => None,
+        };
+        let is_sound = distinct.len() == markers.len() && distinct.iter().all(|&slot| self.characters[slot].marker);
+        Some((to, pairs.chunks(2).map(part).collect::<Option<_>>().filter(|_| is_sound)?))
+    }
+
+    /// The slots in shown order. A move that would leave any out has put text inside itself.
+    fn arranged(&self, order: &[usize], in_effect: &[usize]) -> Vec<usize> {
+        let mut ops = in_effect.to_vec();
+        ops.sort_by_key(|&op| {
+            let one = &self.numbered[OPS][op];
+            (self.clocks[op], one.run, one.number, &self.changes[one.change].path)
+        });
+        let markers =
+            |(to, parts): &Move| parts.iter().flat_map(|&(a, b)| [a, b]).chain([*to]).collect::<BTreeSet<_>>();
+        let mut applied: Vec<Move> = Vec::new();
+        for next in ops.into_iter().filter_map(|op| self.move_of(op)) {
+            let shares_marker = applied.iter().any(|older| !markers(older).is_disjoint(&markers(&next)));
+            applied.push(next);
+            if shares_marker || unfold(order, &applied, None).len() < order.len() {
+                applied.pop();
+            }
+        }
+        unfold(order, &applied, None)
+    }
+
     pub fn text(&self) -> String {
         let held = |op: usize| self.standing(op) != Standing::InEffect;
         let in_effect: Vec<usize> = (0..self.effects.len()).filter(|&op| !held(op)).collect();
@@ -292,6 +336,7 @@ impl Oracle {
         };
         let mut order = Vec::new();
         self.subtree(None, &mut order);
+        let order = self.arranged(&order, &in_effect);
         let is_kept =
             |slot: usize| in_effect.iter().any(|&op| self.effects[op].keeps.iter().any(|kept| kept.0 == slot));
         let (mut text, mut has_soft) = (String::new(), false);
@@ -310,4 +355,21 @@ impl Oracle {
         }
         text
     }
+}
+
+/// What shows for the part with an opening marker, or for the whole text.
+fn unfold(order: &[usize], moves: &[Move], part: Option<usize>) -> Vec<usize> {
+    let (mut shown, mut open, mut closed) = (Vec::new(), Vec::new(), Vec::new());
+    for &slot in order {
+        let parts = || moves.iter().flat_map(|(_, parts)| parts);
+        open.extend(parts().filter(|(opening, _)| *opening == slot).map(|&(opening, _)| opening));
+        closed.extend(parts().filter(|(_, closing)| *closing == slot).map(|&(opening, _)| opening));
+        if open.iter().copied().rfind(|opening| !closed.contains(opening)) == part {
+            for &(opening, _) in moves.iter().filter(|(to, _)| *to == slot).flat_map(|(_, parts)| parts) {
+                shown.extend(unfold(order, moves, Some(opening)));
+            }
+            shown.push(slot);
+        }
+    }
+    shown
 }

@@ -1,13 +1,15 @@
-//! Every slot ever inserted, in document order: a B-tree that maps offsets to slots and slots to offsets.
+//! Every slot ever inserted, in slot order: a B-tree that maps offsets to slots and slots to offsets.
 
 mod choosing;
 mod homes;
+mod markers;
 mod packed;
 mod skipping;
 
 use std::borrow::Cow;
 
 use homes::Homes;
+pub(super) use markers::count_markers;
 use packed::PackedLeaves;
 
 use super::{Form, Fragment};
@@ -79,6 +81,8 @@ pub(crate) struct Tree {
     last_leaf: u32,
     size: Size,
     homes: Homes,
+    /// By leaf. Empty while there is no marker.
+    markers_before: Vec<u32>,
     /// Where the last change was, which is where the next look-up most often ends.
     hint: Cursor,
     /// A fragment whose position is known, because the text has only changed after its start since it was asked for.
@@ -97,8 +101,9 @@ impl Default for Tree {
             prev: NONE,
             next: NONE,
         };
-        let (packed, size, homes, hint, known) = Default::default();
-        Self { leaves: vec![leaf], packed, inners: vec![root], root: 0, last_leaf: 0, size, homes, hint, known }
+        let (packed, size, homes, hint, known, markers_before) = Default::default();
+        let (leaves, inners) = (vec![leaf], vec![root]);
+        Self { leaves, packed, inners, root: 0, last_leaf: 0, size, homes, markers_before, hint, known }
     }
 }
 
@@ -112,10 +117,14 @@ impl Tree {
         tree.homes = Homes::from_slots(homes, chains)?;
         tree.packed = PackedLeaves::new(parts.clone());
         tree.leaves.reserve_loaded(parts.len());
-        for (index, part) in parts.enumerate() {
+        for (index, part) in parts.clone().enumerate() {
             let leaf = if index == 0 { 0 } else { tree.add_leaf_after(tree.last_leaf, Vec::new()) };
             tree.grow(leaf, sum(part.iter().map(Fragment::size)));
             tree.note_forms(leaf, part);
+        }
+        if tree.is_mixed() && count_markers(fragments) > 0 {
+            let count = |sum: &mut u32, part| Some(std::mem::replace(sum, *sum + count_markers(part)));
+            tree.markers_before = parts.scan(0, count).collect();
         }
         Some(tree)
     }
@@ -182,13 +191,21 @@ impl Tree {
         }
     }
 
+    fn leaves_from(&self, first: u32) -> impl Iterator<Item = u32> {
+        std::iter::successors(Some(first), |&leaf| Some(self.leaves[leaf as usize].next).filter(|&next| next != NONE))
+    }
+
     /// Leaves packed what it finds packed.
     pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
-        let next = |&leaf: &u32| Some(self.leaves[leaf as usize].next).filter(|&next| next != NONE);
-        std::iter::successors(Some(0), next).flat_map(|leaf| {
+        self.fragments_after(None)
+    }
+
+    pub fn fragments_after(&self, at: Option<Cursor>) -> impl Iterator<Item = Fragment> {
+        let (first, mut passed) = at.map_or((0, 0), |at| (at.leaf, at.index as usize + 1));
+        self.leaves_from(first).flat_map(move |leaf| {
             let held = &self.leaves[leaf as usize].fragments;
             let all = if held.is_empty() { Cow::Owned(self.packed.unpack(leaf)) } else { Cow::Borrowed(&held[..]) };
-            (0..all.len()).map(move |index| all[index])
+            (std::mem::take(&mut passed)..all.len()).map(move |index| all[index])
         })
     }
 
@@ -223,14 +240,6 @@ impl Tree {
         };
         let index = self.leaf(leaf).iter().take_while(|fragment| pass(fragment.size())).count();
         (Cursor { leaf, index: index as u32 }, before)
-    }
-
-    /// The slot of the character at `offset`.
-    #[inline(always)]
-    pub fn slot_at(&self, offset: u32) -> (Cursor, Slot) {
-        let (at, before) = self.seek(offset, Unit::Scalar);
-        let slots = self.get(at).slots;
-        (at, Slot { chain: slots.chain, n: slots.start + (offset - before.chars) })
     }
 
     #[inline(always)]
@@ -332,6 +341,9 @@ impl Tree {
         self.known = self.known.filter(|(known, _)| known.index < at.index);
         self.homes.append(fragment.slots, at.leaf);
         self.note_forms(at.leaf, &[fragment]);
+        if fragment.form() == Form::Marker {
+            self.count_marker(at.leaf);
+        }
         self.grow(at.leaf, fragment.size());
         let fragments = self.leaf_mut(at.leaf);
         if let Some((before, _)) = after.filter(|(before, _)| fragments[before.index as usize].join(fragment)) {
@@ -423,6 +435,9 @@ impl Tree {
         let (leaf, size) = (self.leaves.len() as u32, sum(fragments.iter().map(Fragment::size)));
         let Leaf { up, next, .. } = self.leaves[prev as usize];
         let mixed = fragments.iter().any(|fragment| fragment.form() != Form::Text);
+        if let Some(&before) = self.markers_before.get(prev as usize) {
+            self.markers_before.push(before + count_markers(self.leaf(prev)));
+        }
         self.leaves.push_snug(Leaf { fragments, chosen: 0, mixed, up, prev, next });
         self.leaves[prev as usize].next = leaf;
         match self.leaves.get_mut(next as usize) {

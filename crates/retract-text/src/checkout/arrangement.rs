@@ -1,0 +1,231 @@
+//! The replicated rule for moves. Slots keep their order, and this says in which order its pieces show.
+//!
+//! A part of a move holds its opening marker and all slots before its closing one. The moves in effect are taken by age:
+//!
+//! 1. Of the parts that hold a slot, the one that opens last in slot order owns it.
+//! 2. A move is skipped if its destination would then lie inside itself, directly or through other moves.
+//!
+//! What nobody owns shows in order. Before a destination shows what its parts own, part by part, in the same way.
+//!
+//! Only a faulty peer writes the rest. A move is none unless it lists a destination and then pairs of an opening and a
+//! closing, all of them different markers. One is skipped if it shares a marker with an older one that applies.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::pieces::Pieces;
+use super::{Checkout, Form, Standing, Tree, View};
+use crate::RunId;
+use crate::history::History;
+use crate::local::{Effect, Link, Op, Ops, Slot, count_step};
+
+/// The owner of what no move holds. Other owners are named by the piece that their opening marker starts.
+pub(super) const NOBODY: u32 = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// It is not in effect.
+    Resting,
+    Applied,
+    /// It would put text inside itself.
+    Skipped,
+}
+
+/// A move, with each marker as the piece that it starts.
+#[derive(Clone, Debug)]
+struct Placed {
+    op: Op,
+    age: (u32, RunId, u32),
+    to: u32,
+    parts: SmallVec<[Range<u32>; 1]>,
+    fate: Fate,
+}
+
+impl Placed {
+    fn markers(&self) -> impl Iterator<Item = u32> {
+        self.parts.iter().flat_map(|part| [part.start, part.end]).chain([self.to])
+    }
+}
+
+/// A move as the rules and the reports see it.
+#[derive(Clone, Debug)]
+pub(crate) struct Move {
+    pub op: Op,
+    /// What it moved shows directly before this marker.
+    pub to: Slot,
+    /// The opening and the closing marker of each part, in the order in which they show.
+    pub parts: SmallVec<[(Slot, Slot); 1]>,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Arrangement {
+    pub pieces: Pieces,
+    /// In effect or not.
+    moves: Vec<Placed>,
+    /// By piece.
+    owners: Vec<u32>,
+    /// By piece, the move that applies and has its marker, as an index. Only `arrange` brings this up to date.
+    users: Vec<Option<u32>>,
+    /// The standing of a move may have changed.
+    pub stale: bool,
+}
+
+impl Arrangement {
+    pub fn of(tree: &Tree) -> Self {
+        let pieces = Pieces::of(tree);
+        let count = pieces.shown().len();
+        Self { pieces, moves: Vec::new(), owners: vec![NOBODY; count], users: vec![None; count], stale: false }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.pieces.memory_bytes() + size_of_val(&self.moves[..]) + 3 * size_of_val(&self.owners[..])
+    }
+
+    /// Takes in the marker that the tree has just been given. Costs in proportion to the number of markers.
+    pub fn add_marker(&mut self, tree: &Tree) {
+        let (at, piece) = (tree.hint(), tree.piece_of(tree.hint()));
+        self.pieces.cut(piece, tree.get(at).slots.first(), tree.position(at));
+        let shift = |other: &mut u32| *other += u32::from(*other >= piece);
+        self.owners.iter_mut().for_each(shift);
+        self.owners.insert(piece as usize, self.owners[piece as usize - 1]);
+        self.users.insert(piece as usize, None);
+        for Placed { to, parts, .. } in &mut self.moves {
+            shift(to);
+            parts.iter_mut().flat_map(|part| [&mut part.start, &mut part.end]).for_each(shift);
+        }
+    }
+
+    /// Takes in an operation that names slots, as out of effect.
+    pub fn add_move(&mut self, history: &History, tree: &Tree, op: Op) {
+        let mut markers = SmallVec::<[u32; 3]>::new();
+        for effect in history.effects(op) {
+            let &Effect::Slot(link, slot) = effect else { continue };
+            let at = tree.find(slot);
+            let due =
+                if markers.is_empty() { Link::Destination } else { [Link::Closes, Link::Opens][markers.len() % 2] };
+            if link != due || tree.get(at).form() != Form::Marker {
+                return;
+            }
+            markers.push(tree.piece_of(at));
+        }
+        let mut sorted = markers.clone();
+        sorted.sort_unstable();
+        if markers.len() % 2 == 1 && sorted.is_sorted_by(|a, b| a < b) {
+            let parts = markers[1..].chunks(2).map(|pair| pair[0]..pair[1]).collect();
+            let age = (history.clock(op), history.chain(op.chain).name, op.seq);
+            self.moves.push(Placed { op, age, to: markers[0], parts, fate: Fate::Resting });
+        }
+    }
+
+    /// Applies the rule, if a move has come or gone. Gives the pieces in their new order, each with whether it has kept
+    /// its owner, as have all the destinations through which it shows.
+    pub fn arrange(&mut self, history: &History, in_effect: impl Fn(Op) -> bool) -> Option<Vec<(u32, bool)>> {
+        if !std::mem::take(&mut self.stale)
+            || self.moves.iter().all(|one| in_effect(one.op) == (one.fate != Fate::Resting))
+        {
+            return None;
+        }
+        self.moves.sort_by(|a, b| a.age.cmp(&b.age).then_with(|| history.by_age(&a.op, &b.op)));
+        let count = self.owners.len();
+        let old_owners = std::mem::replace(&mut self.owners, vec![NOBODY; count]);
+        self.users.fill(None);
+        let mut taken = Vec::new();
+        for index in 0..self.moves.len() {
+            self.moves[index].fate =
+                if in_effect(self.moves[index].op) { self.apply(index as u32, &mut taken) } else { Fate::Resting };
+        }
+        Some(self.unfold(&old_owners))
+    }
+
+    /// `taken` is room for the owners that it replaces.
+    fn apply(&mut self, index: u32, taken: &mut Vec<(u32, u32)>) -> Fate {
+        let one = &self.moves[index as usize];
+        if one.markers().any(|marker| self.users[marker as usize].is_some()) {
+            return Fate::Skipped;
+        }
+        taken.clear();
+        one.markers().for_each(|marker| self.users[marker as usize] = Some(index));
+        for part in &one.parts {
+            for piece in part.clone() {
+                count_step();
+                if self.owners[piece as usize] < part.start {
+                    taken.push((piece, std::mem::replace(&mut self.owners[piece as usize], part.start)));
+                }
+            }
+        }
+        // There was no cycle before, so one would have to pass through this move.
+        let mover = |piece: u32| self.users[self.owners[piece as usize] as usize];
+        if !std::iter::successors(mover(one.to), |&other| mover(self.moves[other as usize].to))
+            .any(|other| other == index)
+        {
+            return Fate::Applied;
+        }
+        taken.iter().rev().for_each(|&(piece, owner)| self.owners[piece as usize] = owner);
+        one.markers().for_each(|marker| self.users[marker as usize] = None);
+        Fate::Skipped
+    }
+
+    fn unfold(&self, old_owners: &[u32]) -> Vec<(u32, bool)> {
+        const END: u32 = u32::MAX;
+        // Each owner's pieces as a list.
+        let (mut firsts, mut nexts) = (vec![END; self.owners.len()], vec![END; self.owners.len()]);
+        for (piece, &owner) in self.owners.iter().enumerate().rev() {
+            nexts[piece] = std::mem::replace(&mut firsts[owner as usize], piece as u32);
+        }
+        // Where to go on, whether the owner there stays, and whether what arrives before that piece is out already.
+        let (mut shown, mut stack) = (Vec::with_capacity(nexts.len()), vec![(0, true, false)]);
+        while let Some((mut piece, owner_stays, mut has_arrived)) = stack.pop() {
+            while piece != END {
+                let stays = owner_stays && self.owners[piece as usize] == old_owners[piece as usize];
+                if let Some(arriving) = self.arriving(piece).filter(|_| !has_arrived) {
+                    stack.push((piece, owner_stays, true));
+                    stack.extend(arriving.parts.iter().rev().map(|part| (firsts[part.start as usize], stays, false)));
+                    break;
+                }
+                shown.push((piece, stays));
+                (piece, has_arrived) = (nexts[piece as usize], false);
+            }
+        }
+        shown
+    }
+
+    fn arriving(&self, piece: u32) -> Option<&Placed> {
+        self.users[piece as usize].map(|index| &self.moves[index as usize]).filter(|one| one.to == piece)
+    }
+
+    fn describe(&self, one: &Placed) -> Move {
+        let marker = |piece| self.pieces.marker(piece);
+        let parts = one.parts.iter().map(|part| (marker(part.start), marker(part.end))).collect();
+        Move { op: one.op, to: marker(one.to), parts, fate: one.fate }
+    }
+}
+
+impl Checkout {
+    /// Whether there is any marker, at this version or beyond it.
+    #[inline(always)]
+    pub fn has_markers(&self) -> bool {
+        self.arrangement.is_some()
+    }
+}
+
+impl<'a> View<'a> {
+    fn moves_where(self, wanted: impl Fn(&Placed) -> bool) -> Vec<Move> {
+        let Some(arrangement) = &self.arrangement else { return Vec::new() };
+        let present = arrangement.moves.iter().filter(|one| wanted(one) && self.standing(one.op) != Standing::Absent);
+        let mut moves: Vec<Move> = present.map(|one| arrangement.describe(one)).collect();
+        moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
+        moves
+    }
+
+    /// The moves among some operations, oldest first.
+    pub fn moves_of(self, ops: Ops) -> Vec<Move> {
+        self.moves_where(|one| ops.overlap(one.op.into()) > 0)
+    }
+
+    /// The moves in effect that would put text inside itself, oldest first.
+    pub fn skipped_moves(self) -> Vec<Move> {
+        self.moves_where(|one| one.fate == Fate::Skipped)
+    }
+}
