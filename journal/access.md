@@ -49,5 +49,8 @@ a keyed hash on what they send to laptops, and a laptop stores it before taking 
 for each batch, and traffic between servers one byte a slice. Storing the tokens themselves would have made a stolen folder a set of
 live tokens, so the laptop keeps a hash that a server can check by signing the same claims again.
 
+Messages that wait for their seals first shared the room for orphans. One simulated seed in 23,000 showed a laptop whose orphans
+filled that room, so that it kept dropping the snapshot with their parents. They now have their own.
+
 Proofs of expired and revoked tokens are accepted. Without signed times, a server cannot tell work done before from work done after, and
 refusing would strand the owner's later work too.

@@ -16,6 +16,8 @@ const FORMAT: u8 = 1;
 const NEWEST_SEALS: usize = 8;
 /// Seals of changes that never arrive are covered by nothing, so the oldest of a document go past this many.
 const MAX_SEALS: usize = 16_384;
+/// Apart from the room for orphans, which would otherwise crowd out the very answers that bring their parents.
+const MAX_WAITING_BYTES: usize = 32 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
@@ -32,6 +34,7 @@ pub(crate) struct Keeping {
     /// While a write is under way: how many of the waiting messages it covers.
     storing: Option<usize>,
     waiting: VecDeque<(PeerId, DocId, Vec<u8>)>,
+    waiting_bytes: usize,
 }
 
 impl Keeping {
@@ -80,7 +83,7 @@ impl Node {
 
     /// `message` waits until its seals are stored. If there is no room, the sender's repeat makes up for it.
     pub(crate) fn on_sealed(&mut self, from: PeerId, doc: DocId, seals: Vec<Seal>, message: &[u8]) {
-        if !self.links.is_server(from) || self.queued_bytes > self.tuning.orphan_bytes {
+        if !self.links.is_server(from) || self.keeping.waiting_bytes > MAX_WAITING_BYTES {
             return;
         }
         let kept = self.keeping.stored.seals.entry(doc).or_default();
@@ -91,7 +94,7 @@ impl Node {
         if !self.keeping.unstored && self.keeping.storing.is_none() {
             return self.dispatch_all(from, message);
         }
-        self.queued_bytes += message.len();
+        self.keeping.waiting_bytes += message.len();
         self.keeping.waiting.push_back((from, doc, message.to_vec()));
         self.store_evidence();
     }
@@ -115,7 +118,7 @@ impl Node {
             seals.zip(live).filter(|_| is_durable).into_iter().for_each(|(seals, live)| prune(seals, &live.document));
         }
         for (from, _, message) in messages {
-            self.queued_bytes -= message.len();
+            self.keeping.waiting_bytes -= message.len();
             self.dispatch_all(from, &message);
         }
         self.keeping.storing = None;

@@ -109,3 +109,16 @@ fn the_owners_work_is_taken_when_it_builds_on_changes_that_every_server_lost() {
         assert_servers_have(&mut cluster, doc, &format!("Pay.{} Train.", "+".repeat(lost)));
     }
 }
+
+#[test]
+fn changes_that_wait_for_their_seals_do_not_compete_with_orphans_for_room() {
+    let mut cluster = Cluster::tuned(&SERVERS, Tuning { orphan_bytes: 0, ..Tuning::default() });
+    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+    cluster.pass(1_000);
+    let docs = [(); 2].map(|()| cluster.create("ada", "Pay."));
+    docs.iter().for_each(|&doc| _ = cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap());
+    cluster.pass(1_000);
+    docs.iter().for_each(|&doc| _ = cluster.append("ada", doc, "kim", None, " Now."));
+    cluster.pass(10);
+    assert_eq!(docs.map(|doc| cluster.own_text("laptop", doc)), ["Pay. Now."; 2]);
+}
