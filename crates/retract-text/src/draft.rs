@@ -5,7 +5,7 @@ use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Op, Operation, RunIx, Slots, Target};
-use crate::{Change, Hash, Key};
+use crate::{Change, Hash, Key, Patches};
 
 /// Nothing can be taken out again, so a request is checked before its draft begins.
 pub(crate) struct Draft<'a> {
@@ -51,12 +51,20 @@ impl<'a> Draft<'a> {
         self.history.intern(target)
     }
 
-    /// Whether withdrawing some operations would leave the text as it is.
+    /// Writes operations while every soft space stays as it is, so that they can pin those that would come or go.
+    pub fn holding_spaces(&mut self, write: impl FnOnce(&mut Self)) {
+        self.checkout.hold_spaces(self.history, true, &mut self.watch);
+        write(self);
+        self.checkout.hold_spaces(self.history, false, &mut self.watch);
+    }
+
+    /// Whether withdrawing some operations would leave the text as it is, soft spaces aside.
     pub fn can_do_without(&mut self, target: &Target) -> bool {
         let (history, targets) = (&*self.history, std::slice::from_ref(target));
-        let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
+        let mut patches = Patches::new();
+        self.checkout.suppose(history, targets, &[], &mut Watch::patches(&mut patches));
         self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
-        hunks.is_empty()
+        patches.is_empty()
     }
 
     /// Returns the operation's name and its slots.

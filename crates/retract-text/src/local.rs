@@ -164,6 +164,8 @@ pub(crate) enum Link {
     Aside,
     /// The change did not leave the text that its request spelt out.
     Adjusted,
+    /// This operation is the next line of the same splice.
+    NextLine,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -177,7 +179,7 @@ pub(crate) enum Payload {
 impl Link {
     #[inline]
     pub fn from_tag(tag: u32) -> Option<(Self, Payload)> {
-        const ALL: [(Link, Payload); 17] = [
+        const ALL: [(Link, Payload); 18] = [
             (Link::Release, Payload::Op),
             (Link::Needs, Payload::Op),
             (Link::Judges, Payload::Op),
@@ -195,13 +197,14 @@ impl Link {
             (Link::Marker, Payload::Number),
             (Link::Aside, Payload::Number),
             (Link::Adjusted, Payload::Number),
+            (Link::NextLine, Payload::Number),
         ];
         ALL.get(tag.checked_sub(Self::Release as u32)? as usize).copied()
     }
 
     /// Whether it can change what shows.
     pub fn shows(self) -> bool {
-        !matches!(self, Self::Judges | Self::SpanEnd | Self::Aside | Self::Adjusted)
+        !matches!(self, Self::Judges | Self::SpanEnd | Self::Aside | Self::Adjusted | Self::NextLine)
     }
 }
 
@@ -272,6 +275,16 @@ pub(crate) struct Operation<'a> {
 impl Operation<'_> {
     pub fn with(effects: impl IntoIterator<Item = Effect>) -> Self {
         Self { effects: effects.into_iter().collect(), ..Self::default() }
+    }
+
+    /// Adds a deletion, to the one before it where that goes on.
+    pub fn delete(&mut self, slots: Slots) {
+        if let Some(Effect::Delete(last)) = self.effects.last_mut()
+            && last.join(slots)
+        {
+            return;
+        }
+        self.effects.push(Effect::Delete(slots));
     }
 
     pub fn soft_space(origins: Origins) -> Self {

@@ -6,7 +6,7 @@ use crate::history::chain::Chain;
 use crate::history::graph::Lvs;
 use crate::history::strokes::{Body, Stroke};
 use crate::history::{Namer, Path};
-use crate::local::{Effect, Op, Operation, RunIx};
+use crate::local::{Effect, Link, Op, Operation, RunIx};
 use crate::receive::Resolved;
 use crate::{Change, ChangeId, Document, Error, Key, Patches, RunId, RunInfo, Signature, Written};
 
@@ -167,7 +167,9 @@ impl Document {
                     asides += 1;
                 } else if is_edit(held, stroke) {
                     inserted += held.chars_before(ops.end) - held.chars_before(ops.start);
-                    edits += ops.end - ops.start;
+                    let is_next_line =
+                        held.stored_effects(ops.start).last() == Some(&Effect::Number(Link::NextLine, 0));
+                    *(if is_next_line { &mut asides } else { &mut edits }) += ops.end - ops.start;
                     span = Some([span.map_or(ops.start, |[first, _]| first), ops.end - 1]);
                 }
             });

@@ -57,6 +57,8 @@ pub(crate) struct Checkout {
     acting: FxHashSet<Op>,
     /// Slots beside which a soft space may have to come or go. Empty between calls.
     stirred: Vec<Slots>,
+    /// An edit is being drafted, and until its pins are written every soft space stays as it is.
+    holds_spaces: bool,
     /// Slots were put in order by the hash of a change that was still being drafted, so the order may be wrong.
     guessed: bool,
 }

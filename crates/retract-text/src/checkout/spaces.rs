@@ -64,8 +64,17 @@ impl Checkout {
         }
     }
 
+    /// Stops soft spaces from coming and going, or lets them again.
+    pub fn hold_spaces(&mut self, history: &History, holds: bool, watch: &mut Watch) {
+        self.holds_spaces = holds;
+        self.respace(history, watch);
+    }
+
     /// Applies the rule to the gaps at both ends of all slots that were stirred.
     pub(super) fn respace(&mut self, history: &History, watch: &mut Watch) {
+        if self.holds_spaces {
+            return;
+        }
         let mut stirred = std::mem::take(&mut self.stirred);
         for slots in stirred.drain(..) {
             let start = self.view(history).offset_of(self.view(history).point_before(slots.first())).chars;

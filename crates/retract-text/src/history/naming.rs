@@ -383,7 +383,9 @@ impl<'a> Resolver<'a> {
                 Effect::Number(Link::Soft, edges)
             }
             WireEffect::Number(Link::Marker, 0) if of.text.len() == 1 => Effect::Number(Link::Marker, 0),
-            WireEffect::Number(link @ (Link::Aside | Link::Adjusted), number) => Effect::Number(link, number),
+            WireEffect::Number(link @ (Link::Aside | Link::Adjusted | Link::NextLine), number) => {
+                Effect::Number(link, number)
+            }
             _ => return Err(MISPLACED),
         })
     }

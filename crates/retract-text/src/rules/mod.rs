@@ -4,11 +4,20 @@
 //! must depend only on that text and its history, never on how this replica happens to store them: a retry on another
 //! replica has to build the same bytes. Raise [`crate::change::RULES`] with any change to the result.
 
-mod gaps;
+mod claim;
+pub(crate) mod gaps;
+mod keystroke;
 mod moves;
+mod place;
+mod replacement;
+mod sight;
+mod site;
+mod spaces;
 mod splice;
+mod value;
+mod window;
 
-pub(crate) use splice::plain_keystroke;
+pub(crate) use keystroke::plain_keystroke;
 
 use crate::Step;
 use crate::draft::Draft;

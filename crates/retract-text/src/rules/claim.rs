@@ -1,0 +1,136 @@
+//! A claim: an operation beside an edit that says what must stay, and stay away, whichever other runs are taken back.
+
+use smallvec::SmallVec;
+
+use super::sight::Sight;
+use crate::checkout::{MarkList, Standing};
+use crate::draft::Draft;
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
+
+pub(super) type OpList = SmallVec<[Op; 2]>;
+
+/// What one value, replacement or gap needs now, and this run's claims that have spoken for it so far.
+pub(super) struct Claim {
+    kind: Aside,
+    /// In document order, which every replica agrees on.
+    effects: Vec<Effect>,
+    pub inherits: OpList,
+    pub needs: OpList,
+    pub judges: Option<Op>,
+    pub replaces: OpList,
+}
+
+impl Claim {
+    pub fn new(kind: Aside) -> Self {
+        Self {
+            kind,
+            effects: Vec::new(),
+            inherits: OpList::new(),
+            needs: OpList::new(),
+            judges: None,
+            replaces: OpList::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.effects.is_empty() && self.inherits.is_empty()
+    }
+
+    /// Whether it marks no slot, so that nobody could find it again.
+    pub fn lacks_subject(&self) -> bool {
+        self.effects.is_empty() && !self.inherits.is_empty()
+    }
+
+    /// The first and the last slot that it keeps.
+    pub fn kept_ends(&self) -> impl Iterator<Item = Slot> {
+        let mut kept =
+            self.effects.iter().filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None });
+        let first = kept.next();
+        first.map(Slots::first).into_iter().chain(kept.next_back().or(first).map(Slots::last))
+    }
+
+    pub fn cover(&mut self, slots: Slots) {
+        if let Some(Effect::Cover(last)) = self.effects.last_mut()
+            && last.join(slots)
+        {
+            return;
+        }
+        self.effects.push(Effect::Cover(slots));
+    }
+
+    /// Keeps a slot against its writer's revert, and against every other run's deletion that is not hiding it now.
+    pub fn keep(&mut self, sight: Sight, slot: Slot, marks: MarkList, shows: bool) {
+        let view = sight.view;
+        let is_idle = |&(kind, op): &(_, Op)| {
+            !sight.is_own(op.chain) && view.standing(op) != Standing::Absent && (shows || !view.acts(kind, op))
+        };
+        let mut excused: OpList = view.marks().hiders(marks, slot.n).filter(is_idle).map(|(_, op)| op).collect();
+        in_agreed_order(sight, &mut excused);
+        if let (Some(Effect::Keep(last)), []) = (self.effects.last_mut(), &excused[..])
+            && last.join(slot.into())
+        {
+            return;
+        }
+        self.effects.push(Effect::Keep(slot.into()));
+        self.effects.extend(excused.into_iter().map(Effect::Excuse));
+    }
+
+    /// Shares the covers of an earlier claim, if it has any.
+    pub fn inherit(&mut self, sight: Sight, op: Op) {
+        if sight.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Cover(_) | Effect::Inherit(_))) {
+            self.inherits.push(op);
+        }
+    }
+
+    fn operation(mut self, sight: Sight) -> Option<Operation<'static>> {
+        if self.is_empty() {
+            return None;
+        }
+        in_agreed_order(sight, &mut self.inherits);
+        in_agreed_order(sight, &mut self.needs);
+        let has_heir_here = |op: &Op| sight.view.marks().heirs(*op).iter().any(|heir| self.inherits.contains(heir));
+        let mut operation = Operation::with([self.kind.effect()]);
+        operation.effects.extend(self.judges.map(|opening| Effect::Op(Link::Judges, opening)));
+        operation.effects.extend(self.effects);
+        operation.effects.extend(self.inherits.iter().filter(|op| !has_heir_here(op)).map(|&op| Effect::Inherit(op)));
+        operation.effects.extend(self.needs.into_iter().map(|op| Effect::Op(Link::Needs, op)));
+        Some(operation)
+    }
+}
+
+pub(super) fn in_agreed_order(sight: Sight, ops: &mut OpList) {
+    if ops.len() > 1 {
+        ops.sort_unstable();
+        ops.dedup();
+        ops.sort_unstable_by(|a, b| sight.view.history.by_age(a, b));
+    }
+}
+
+impl Draft<'_> {
+    pub(super) fn sight(&self) -> Sight<'_> {
+        Sight { view: self.view(), run: self.run() }
+    }
+
+    /// Writes the claims that differ from those they replace, and releases those, unless the page relies on them.
+    /// Returns whether it wrote anything.
+    pub(super) fn claim(&mut self, claims: impl IntoIterator<Item = Claim>) -> bool {
+        let (before, mut ended, mut upheld) = (self.last(), OpList::new(), OpList::new());
+        for mut claim in claims {
+            let replaced = std::mem::take(&mut claim.replaces);
+            if let Some(operation) = claim.operation(self.sight()) {
+                let same = replaced.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
+                upheld.push(same.copied().unwrap_or_else(|| self.write(&operation).0));
+            }
+            ended.extend(replaced);
+        }
+        ended.retain(|op| !upheld.contains(op));
+        in_agreed_order(self.sight(), &mut ended);
+        for op in ended {
+            let target = Target { run: self.run(), edits: [Ops::from(op)].into(), own: true };
+            if self.sight().is_claim(op, Aside::Pin) || self.can_do_without(&target) {
+                self.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Release, op)]));
+            }
+        }
+        self.last() != before
+    }
+}

@@ -1,0 +1,188 @@
+//! Where new text goes among the hidden slots between two characters.
+//!
+//! A replacement follows what it replaces, and nothing is typed between the two. Otherwise `30`, an agent's `60` and a
+//! lawyer's ` business` would become ` business30` when the agent is taken back.
+
+use std::ops::Range;
+
+use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, joins};
+
+use super::gaps::origins_after;
+use super::sight::{Sight, State};
+use super::window::{Cell, Window};
+use crate::checkout::{Form, MarkKind};
+use crate::local::{Aside, Operation, Origins, RunIx};
+
+/// So many characters can change sides, when a further key shows that they belong with the other one.
+const LONGEST_HOP: usize = 40;
+
+/// A gap in a window, and the text that shows on its two sides.
+struct Gap<'a> {
+    sight: Sight<'a>,
+    cells: &'a [Cell],
+    range: Range<usize>,
+    before: Vec<char>,
+    after: Vec<char>,
+}
+
+/// The origins for `text` in the window's gap.
+pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
+    let gap = Gap::new(sight, window, window.gap.clone());
+    gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) })
+}
+
+/// Writes the characters that this run has just typed again, if hidden text parts them from what they belong with.
+///
+/// The `a` of `at most` first makes a value with the word after it, and only the space shows that it is a new word.
+pub(super) fn hop(sight: Sight, window: &Window) -> Option<Operation<'static>> {
+    let cells = &window.cells;
+    let is_typed = |cell: &Cell| cell.state == State::Own && cell.marks == 0 && cell.form == Form::Text;
+    let passed = cells[..window.gap.start]
+        .iter()
+        .rev()
+        .take_while(|cell| is_typed(cell) || matches!(cell.state, State::Taken | State::Dead));
+    let first = (window.gap.start - passed.count()..window.gap.start).find(|&index| is_typed(&cells[index]))?;
+    let start = window.shown_before(first).map(|left| left + 1).or(window.starts_text.then_some(0))?;
+    let gap = Gap::new(sight, window, start..window.gap.end);
+    let typed = || cells[first..window.gap.start].iter().filter(|cell| is_typed(cell));
+    let time = sight.written_at(cells[first].slot);
+    if cells.get(window.gap.end).is_some_and(is_typed)
+        || typed().count() > LONGEST_HOP
+        || gap.last_hidden_at().is_none_or(|hidden| hidden > time)
+    {
+        return None;
+    }
+    let text: String = typed().map(|cell| cell.char).collect();
+    let place = gap.place(&text);
+    let crossed = if place <= first { place..first } else { window.gap.start..place.max(window.gap.start) };
+    if !crossed.into_iter().any(|index| gap.is_returnable(index)) {
+        return None;
+    }
+    let mut operation =
+        Operation { text: text.into(), origins: gap.origins(place), ..Operation::with([Aside::Upkeep.effect()]) };
+    typed().for_each(|cell| operation.delete(cell.slot.into()));
+    Some(operation)
+}
+
+impl<'a> Gap<'a> {
+    fn new(sight: Sight<'a>, window: &'a Window, range: Range<usize>) -> Self {
+        let shown = |cells: &[Cell]| cells.iter().filter(|cell| cell.shows()).map(|cell| cell.char).collect();
+        let cells = &window.cells[..];
+        Self { sight, cells, before: shown(&cells[..range.start]), after: shown(&cells[range.end..]), range }
+    }
+
+    fn origins(&self, place: usize) -> Origins {
+        let left = place.checked_sub(1).map(|left| &self.cells[left]);
+        origins_after(self.sight.view, left.map(|cell| cell.slot), left.is_some_and(|cell| cell.state == State::Taken))
+    }
+
+    fn is_returnable(&self, index: usize) -> bool {
+        self.cells[index].state == State::Returnable
+    }
+
+    fn returnable(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
+        range.filter(|&index| self.is_returnable(index))
+    }
+
+    /// When another run last wrote or deleted some of the text that could return.
+    fn last_hidden_at(&self) -> Option<u32> {
+        let cells = self.returnable(self.range.clone()).map(|index| &self.cells[index]);
+        cells.flat_map(|cell| self.sight.touches(cell.slot, cell.marks)).map(|touch| self.sight.clock(touch.op)).max()
+    }
+
+    /// The run that hides a cell.
+    fn hider(&self, index: usize) -> Option<RunIx> {
+        let touches = self.sight.touches(self.cells[index].slot, self.cells[index].marks);
+        touches.iter().find(|touch| !touch.shows_it).map(|touch| touch.run)
+    }
+
+    /// Whether a cell shows because of a run.
+    fn stands_for(&self, index: usize, run: Option<RunIx>) -> bool {
+        let touches = self.cells.get(index).map(|cell| self.sight.touches(cell.slot, cell.marks));
+        touches.into_iter().flatten().any(|touch| touch.shows_it && Some(touch.run) == run)
+    }
+
+    /// The cell that `text` goes before.
+    fn place(&self, text: &str) -> usize {
+        let Range { start, end } = self.range;
+        let head: Vec<char> = text.chars().chain(self.after.iter().copied()).take(VALUE_CONTEXT).collect();
+        let mut tail: Vec<char> =
+            text.chars().rev().chain(self.before.iter().rev().copied()).take(VALUE_CONTEXT).collect();
+        tail.reverse();
+        let (joins_left, joins_right) = (joins(&self.before, &head), joins(&tail, &self.after));
+        let taken = |range: Range<usize>| range.rev().find(|&index| self.cells[index].state == State::Taken);
+        let side = match self.last_hidden_at() {
+            None => start,
+            Some(_) if joins_left != joins_right => {
+                if joins_left {
+                    start
+                } else {
+                    end
+                }
+            }
+            Some(hidden_at) => {
+                let deleted_since = |&index: &usize| {
+                    let mut deleters =
+                        self.sight.markers(self.cells[index].marks, self.cells[index].slot.n, MarkKind::Delete);
+                    deleters.any(|op| self.sight.is_own(op.chain) && self.sight.clock(op) > hidden_at)
+                };
+                let left = start.checked_sub(1).map(|left| &self.cells[left]);
+                let goes_on =
+                    left.is_some_and(|left| left.state == State::Own && self.sight.written_at(left.slot) > hidden_at);
+                match taken(start..end).filter(deleted_since) {
+                    Some(replaced) => replaced,
+                    None if goes_on => start,
+                    None if self.before.last().is_none_or(|c| c.is_whitespace()) => self.before_a_word(&head),
+                    None => self.after_a_word(&head),
+                }
+            }
+        };
+        // Any place between the same two pieces of returnable text is as good, but for edits that are made meanwhile.
+        let from = self.returnable(start..side).next_back().map_or(start, |index| index + 1);
+        let to = self.returnable(side..end).next().unwrap_or(end);
+        taken(from..to).map_or(if joins_right && !joins_left { to } else { from }, |replaced| replaced + 1)
+    }
+
+    /// New text before a word goes with that word: after whole hidden words and lines, but before what it replaced.
+    fn before_a_word(&self, head: &[char]) -> usize {
+        let (start, mut place) = (self.range.start, self.range.end);
+        let char_at = |index: usize| self.cells[index].char;
+        while let Some(last) = self.returnable(start..place).next_back().filter(|&last| !char_at(last).is_whitespace())
+        {
+            let (run, is_replaced) =
+                (self.hider(last), place < self.range.end || self.stands_for(self.range.end, self.hider(last)));
+            let with_it = |&index: &usize| self.hider(index) == run && (is_replaced || !is_line_end(char_at(index)));
+            place = self.returnable(start..last).rev().take_while(with_it).last().unwrap_or(last);
+        }
+        // At the start of a sentence or a line, hidden words that began it must not end up before the new ones.
+        let grain = grain_at(&self.before, head);
+        if grain == Grain::Word {
+            return place;
+        }
+        let hidden: Vec<usize> = self.returnable(start..place).collect();
+        let text: Vec<char> = self.before.iter().copied().chain(hidden.iter().map(|&index| char_at(index))).collect();
+        let ends_unit = |&count: &usize| {
+            let (before, rest) = text.split_at(self.before.len() + count);
+            before[before.len() - 1].is_whitespace()
+                && grain_at(before, if rest.is_empty() { head } else { rest }) >= grain
+        };
+        (1..=hidden.len()).rfind(ends_unit).map_or(start, |count| hidden[count - 1] + 1)
+    }
+
+    /// New text after a word goes with that word, and after what replaced it or went on from it.
+    fn after_a_word(&self, head: &[char]) -> usize {
+        let (mut place, end) = (self.range.start, self.range.end);
+        if head.first().is_some_and(|&c| is_line_end(c)) {
+            return self.returnable(place..end).find(|&index| is_line_end(self.cells[index].char)).unwrap_or(end);
+        }
+        let belongs = |&first: &usize| {
+            is_letter(self.cells[first].char) || self.stands_for(self.range.start - 1, self.hider(first))
+        };
+        while let Some(first) = self.returnable(place..end).next().filter(belongs) {
+            let run = self.hider(first);
+            place =
+                1 + self.returnable(first..end).take_while(|&index| self.hider(index) == run).last().unwrap_or(first);
+        }
+        place
+    }
+}

@@ -1,0 +1,378 @@
+//! When another run's replacement stays, and when its original stays away.
+//!
+//! Otherwise `30`, an agent's `60` and a lawyer's `45` would become `3045`. In doubt nothing is claimed, so the original
+//! comes back.
+
+use std::collections::BTreeMap;
+
+use retract_prose::{holds_sentence, is_letter, is_line_end, values};
+
+use super::claim::{Claim, OpList, in_agreed_order};
+use super::sight::{NOBODY, Sight, State, Touch, in_order};
+use super::site::{Part, Reach, Site};
+use crate::change::Role;
+use crate::checkout::{Form, MarkKind, Standing, Stretch};
+use crate::local::{Aside, Effect, Link, Op, RunIx, Slot};
+
+/// How far the search for sites goes on each side of an edit, in breaks and in the editing run's own characters.
+const NEAR_BREAKS: u32 = 64;
+const NEAR_OWN: u32 = 600;
+/// How far a site is followed. One whose words this run has changed is worth more.
+const SITE_BREAKS: [u32; 2] = [128, 8_192];
+/// How far the rest of a sentence is read.
+const LONGEST_SENTENCE: usize = 1_000;
+
+/// The stretches that an edit at `offset` can have a bearing on, nearest first: up to the first word on that side which
+/// this run has neither written nor claimed.
+pub(super) fn beside<'a>(
+    sight: Sight<'a>,
+    offset: u32,
+    forward: bool,
+    most_own: u32,
+) -> impl Iterator<Item = (Stretch, State)> + 'a {
+    let (mut own, mut blanks) = (0, 0);
+    let walk = sight.gap_start(offset).into_iter().flat_map(move |point| sight.walk(point, forward));
+    walk.map_while(move |(stretch, breaks)| {
+        let (state, within) = (sight.state(&stretch), breaks <= NEAR_BREAKS && own <= most_own);
+        match state {
+            State::Own => own += stretch.slots.len(),
+            State::Shown if sight.own_claims(stretch.marks).next().is_none() => {
+                blanks += stretch.slots.len();
+                if blanks > 2 || !sight.chars(stretch.slots).all(|c| c == ' ') {
+                    return None;
+                }
+            }
+            _ => {}
+        }
+        within.then_some((stretch, state))
+    })
+}
+
+/// The claims for every site that an edit bears on. It wrote `range`, and has deleted the slots `deleted`.
+pub(super) fn claims(sight: Sight, range: std::ops::Range<u32>, deleted: Option<(Slot, Slot)>) -> Vec<Claim> {
+    let mut near: Vec<(Stretch, State)> = beside(sight, range.start, false, NEAR_OWN).collect();
+    near.reverse();
+    near.extend(beside(sight, range.start, true, NEAR_OWN));
+    let mut spent = 0;
+    if let Some((first, last)) = deleted {
+        let mut ended = false;
+        for (stretch, breaks) in sight.walk(sight.view.point_before(first), true) {
+            if ended && (stretch.visible || breaks > spent + NEAR_BREAKS) {
+                break;
+            }
+            (spent, ended) = (if ended { spent } else { breaks }, ended || stretch.slots.overlap(last.into()) > 0);
+            near.push((stretch, sight.state(&stretch)));
+        }
+    }
+    if range.len() as u32 > NEAR_OWN {
+        near.extend(beside(sight, range.end, true, NEAR_OWN));
+    }
+    let (mut claims, mut done) = (Vec::new(), BTreeMap::<(RunIx, Slot), u32>::new());
+    // The run's own words first, since a site is followed further from those.
+    for is_changed in [true, false] {
+        for (stretch, state) in &near {
+            for touch in seeds(sight, stretch, *state, is_changed) {
+                let seed = stretch.slots.first();
+                let known = done.range(..=(touch.run, seed)).next_back();
+                if known
+                    .is_some_and(|(&(run, first), &end)| (run, first.chain) == (touch.run, seed.chain) && seed.n < end)
+                {
+                    continue;
+                }
+                let site = Site::new(sight, seed, touch, SITE_BREAKS[usize::from(is_changed)].saturating_add(spent));
+                done.extend(site.touched().map(|slots| ((touch.run, slots.first()), slots.end)));
+                claims.extend(site.claim());
+            }
+        }
+    }
+    claims
+}
+
+/// The edits whose sites a stretch leads to: those whose words this run has changed, or else those that hide it.
+fn seeds(sight: Sight, stretch: &Stretch, state: State, is_changed: bool) -> impl Iterator<Item = Touch> {
+    let leads = stretch.form == Form::Text
+        && match state {
+            State::Taken => is_changed,
+            State::Shown => is_changed && sight.own_claims(stretch.marks).next().is_some(),
+            State::Returnable => !is_changed,
+            State::Own | State::Dead => false,
+        };
+    let mut touches = if leads { sight.touches(stretch.slots.first(), stretch.marks) } else { Default::default() };
+    touches.retain(|touch| {
+        // Text that a third run has covered is that run's business, and is inherited from it.
+        let is_third = |op: Op| ![touch.run, sight.run].contains(&sight.run_of(op.chain));
+        touch.shows_it == is_changed
+            && !(touch.shows_it && touch.wrote && sight.view.history.run(touch.run).opening.role == Role::Import)
+            && (is_changed || !sight.markers(stretch.marks, 0, MarkKind::Cover).any(is_third))
+    });
+    touches.into_iter()
+}
+
+impl Site<'_> {
+    fn claim(&self) -> Option<Claim> {
+        let (sight, mut claim) = (self.sight, Claim::new(Aside::Replacement));
+        let opening = sight.view.history.opening(self.run);
+        let judges = |op: &Op| sight.view.history.effects(*op).get(1) == Some(&Effect::Op(Link::Judges, opening));
+        let touched = self.parts.iter().filter(|part| part.touch.is_some());
+        claim.replaces.extend(touched.flat_map(|part| sight.own_claims(part.stretch.marks)).filter(judges));
+        claim.judges = Some(opening);
+        match self.reach {
+            Reach::TooFar => return None,
+            Reach::Whole if self.parts.iter().any(Part::is_old) => self.judge(&mut claim),
+            _ => {}
+        }
+        (!claim.is_empty() || !claim.replaces.is_empty()).then_some(claim)
+    }
+
+    fn new_parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| part.is_new())
+    }
+
+    fn old_parts(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| part.is_old())
+    }
+
+    fn spell<'b>(&self, parts: impl Iterator<Item = &'b Part>, most: usize) -> Vec<char> {
+        parts.flat_map(|part| self.sight.chars(part.stretch.slots)).take(most).collect()
+    }
+
+    fn judge(&self, claim: &mut Claim) {
+        let sight = self.sight;
+        let standing = self.parts.iter().any(|part| self.stands(part));
+        let is_changed = |part: &Part| {
+            part.state.shows() && self.has_letters(part) && self.holders(part).any(|op| sight.is_own(op.chain))
+        };
+        let overwritten = self.overwritten();
+        if (overwritten.is_some() || self.new_parts().any(is_changed)) && (!standing || self.is_short()) {
+            return self.hold(claim, overwritten);
+        }
+        if standing {
+            return;
+        }
+        let mut helpers = Vec::new();
+        if self.is_typed_back() || self.has_lost_its_sides(&mut helpers) {
+            self.old_parts().for_each(|part| claim.cover(part.stretch.slots));
+            if !helpers.is_empty() {
+                self.inherit(claim);
+                helpers.extend(self.helpers());
+                claim.needs = self.one_a_run(helpers);
+            }
+        }
+    }
+
+    /// The replacement stays as it is now, and its original stays away.
+    fn hold(&self, claim: &mut Claim, overwritten: Option<(u32, &Part)>) {
+        let (sight, short, original) = (self.sight, self.is_short(), self.original());
+        let chars = self.spell(original.iter().copied(), LONGEST_SENTENCE);
+        let wrote_sentence =
+            || overwritten.is_some_and(|(offset, _)| holds_sentence(&self.own_text_at(offset, LONGEST_SENTENCE)));
+        let is_too_much = short && (chars.len() == LONGEST_SENTENCE || holds_sentence(&chars)) && !wrote_sentence();
+        if is_too_much || !chars.iter().copied().any(is_letter) {
+            return;
+        }
+        original.iter().for_each(|part| claim.cover(part.stretch.slots));
+        for part in self.new_parts().filter(|part| part.state != State::Taken && (short || part.state.shows())) {
+            let is_loose = |slot: &Slot| {
+                !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
+            };
+            let hidden_by_writer = !part.state.shows() && part.stretch.writer != Standing::InEffect;
+            for slot in part.stretch.slots.each().filter(|slot| !hidden_by_writer && !is_loose(slot)) {
+                claim.keep(sight, slot, part.stretch.marks, part.state.shows());
+            }
+        }
+        self.inherit(claim);
+        // The run's own claims held words in place for it, and now they are held for this one.
+        for op in claim.inherits.clone().into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)) {
+            let kept = sight
+                .view
+                .history
+                .effects(op)
+                .iter()
+                .filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None });
+            for stretch in
+                kept.flat_map(|slots| sight.view.stretches_in(slots, NOBODY)).filter(|stretch| stretch.visible)
+            {
+                stretch.slots.each().for_each(|slot| claim.keep(sight, slot, stretch.marks, true));
+            }
+        }
+        let earlier_deletion = overwritten.into_iter().flat_map(|(_, part)| self.deleters(part));
+        claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
+    }
+
+    /// What the replacement stands for. Where it was written in splices, a separate cut beside it is no part of that.
+    fn original(&self) -> Vec<&Part> {
+        let (history, mut original) = (self.sight.view.history, Vec::new());
+        let ends_spot = |a: &Part, b: &Part| {
+            a.bridges || (a.touch.is_some_and(|touch| touch.wrote) && b.touch.is_some_and(|touch| !touch.wrote))
+        };
+        let relevant: Vec<&Part> = self.parts.iter().filter(|part| part.touch.is_some() || part.bridges).collect();
+        for spot in relevant.chunk_by(|a, b| !ends_spot(a, b)) {
+            let in_splice = |part: &&Part| part.touch.is_some_and(|touch| !history.written(touch.op.into()).is_empty());
+            let old: Vec<&Part> = spot.iter().copied().filter(|part| part.is_old()).collect();
+            let (mut first, mut last) = (
+                old.iter().position(in_splice).unwrap_or(0),
+                old.iter().rposition(in_splice).map_or(old.len(), |last| last + 1),
+            );
+            // An original is whole words, also if some of their letters were erased one by one.
+            let joins = |index: usize| {
+                is_letter(history.char(old[index - 1].stretch.slots.last()))
+                    && is_letter(history.char(old[index].stretch.slots.first()))
+            };
+            let one_edit =
+                |index: usize| old[index - 1].touch.map(|touch| touch.op) == old[index].touch.map(|touch| touch.op);
+            while first > 0 && (joins(first) || one_edit(first)) {
+                first -= 1;
+            }
+            while last < old.len() && (joins(last) || one_edit(last)) {
+                last += 1;
+            }
+            original.extend(&old[first..last]);
+        }
+        original
+    }
+
+    /// Shares the covers that the site's run has here.
+    fn inherit(&self, claim: &mut Claim) {
+        let (sight, mut ops) = (self.sight, OpList::new());
+        for Part { stretch, .. } in &self.parts {
+            let marks =
+                [MarkKind::Cover, MarkKind::Keep].into_iter().flat_map(|kind| sight.markers(stretch.marks, 0, kind));
+            ops.extend(marks.filter(|&op| sight.run_of(op.chain) == self.run && !sight.is_claim(op, Aside::Pin)));
+        }
+        in_agreed_order(sight, &mut ops);
+        ops.into_iter().for_each(|op| claim.inherit(sight, op));
+    }
+
+    fn deleters(&self, part: &Part) -> impl Iterator<Item = Op> {
+        let ends = [part.stretch.slots.start, part.stretch.slots.end - 1];
+        ends.into_iter().flat_map(move |n| self.sight.markers(part.stretch.marks, n, MarkKind::Delete))
+    }
+
+    /// The operations without which some of the run's words would still stand.
+    fn helpers(&self) -> impl Iterator<Item = Op> {
+        let words = self.new_parts().filter(|part| part.state != State::Taken && self.has_letters(part));
+        words.flat_map(|part| self.deleters(part).chain(self.holders(part).filter(|_| part.state.shows())))
+    }
+
+    /// The latest of each third run among some operations.
+    fn one_a_run(&self, ops: Vec<Op>) -> OpList {
+        let run = |op: &Op| self.sight.run_of(op.chain);
+        let mut ops: OpList = ops.into_iter().filter(|op| ![self.run, self.sight.run].contains(&run(op))).collect();
+        ops.sort_unstable_by(|a, b| run(a).cmp(&run(b)).then_with(|| self.sight.view.history.by_age(b, a)));
+        ops.dedup_by_key(|op| run(op));
+        ops
+    }
+
+    /// Where this run's words stand in the place of one of the run's that the same author has deleted, and that word.
+    fn overwritten(&self) -> Option<(u32, &Part)> {
+        let (sight, mut tried) = (self.sight, None);
+        let author = |run| &sight.view.history.run(run).opening.signature.author;
+        let is_deleted = |part: &&Part| {
+            part.state == State::Taken
+                || (!part.state.shows()
+                    && self.deleters(part).any(|op| author(sight.run_of(op.chain)) == author(sight.run)))
+        };
+        let mut deleted = self.new_parts().filter(is_deleted).filter(|part| self.has_letters(part));
+        deleted.find_map(|part| {
+            let offset = sight.view.offset_of(part.stretch.start()).chars;
+            let has_word = |forward| {
+                let own = sight
+                    .shown_from(offset, forward)
+                    .take(LONGEST_SENTENCE)
+                    .take_while(|&(_, slot, _)| self.is_fresh(slot));
+                own.map(|(c, ..)| c).any(is_letter)
+            };
+            (tried.replace(offset) != Some(offset) && (has_word(true) || has_word(false))).then_some((offset, part))
+        })
+    }
+
+    /// Whether the editing run has written a slot since the site was made.
+    fn is_fresh(&self, slot: Slot) -> bool {
+        self.sight.is_own(slot.chain) && self.sight.written_at(slot) > self.since
+    }
+
+    /// This run's new text on both sides of an offset, with the spaces between its words.
+    fn own_text_at(&self, offset: u32, most: usize) -> Vec<char> {
+        let side = |forward| {
+            self.sight
+                .shown_from(offset, forward)
+                .take(most)
+                .take_while(|&(c, slot, _)| c == ' ' || self.is_fresh(slot))
+                .map(|(c, ..)| c)
+        };
+        let mut text: Vec<char> = side(false).collect();
+        text.reverse();
+        text.extend(side(true));
+        text
+    }
+
+    fn is_typed_back(&self) -> bool {
+        const SLACK: usize = 200;
+        let len: usize = self.old_parts().map(|part| part.stretch.slots.len() as usize).sum();
+        let Some(first) = self.old_parts().next() else { return false };
+        let typed = self.own_text_at(self.sight.view.offset_of(first.stretch.start()).chars, len + SLACK);
+        let old = self.spell(self.old_parts(), 2 * typed.len() + SLACK);
+        let [old_words, typed_words] =
+            [&old, &typed].map(|text| values(text).map(|value| &text[value]).collect::<Vec<_>>());
+        if old_words.is_empty() {
+            let marks = |text: &[char]| text.iter().copied().filter(|&c| c != ' ').collect::<Vec<_>>();
+            return old.len() == len && !marks(&old).is_empty() && marks(&old) == marks(&typed);
+        }
+        old.len() == len && typed_words.windows(old_words.len()).any(|words| words == old_words)
+    }
+
+    /// Whether the words on both sides are deleted, or at a sentence's edge the rest of it. Lists those who did that.
+    fn has_lost_its_sides(&self, deleters: &mut Vec<Op>) -> bool {
+        let mut sides = [false, true].map(|forward| self.side(forward).peekable());
+        // Each side up to its first letter, and whether a sentence ends on the way.
+        let at_edge = sides.each_mut().map(|side| {
+            let between = std::iter::from_fn(|| side.next_if(|(c, ..)| !is_letter(*c)));
+            between.fold(false, |ends, (c, ..)| ends || is_stop(c)) || side.peek().is_none()
+        });
+        let is_sentence = at_edge.contains(&true) && holds_sentence(&self.spell(self.old_parts(), LONGEST_SENTENCE));
+        for (index, side) in sides.into_iter().enumerate().filter(|&(index, _)| is_sentence || !at_edge[index]) {
+            let whole_sentence = at_edge[1 - index] && !is_sentence;
+            for (_, slot, stretch) in side
+                .take_while(|&(c, ..)| if whole_sentence { !is_stop(c) } else { is_letter(c) })
+                .filter(|(c, ..)| is_letter(*c))
+            {
+                if stretch.visible {
+                    return false;
+                }
+                deleters.extend(self.sight.markers(stretch.marks, slot.n, MarkKind::Delete));
+            }
+        }
+        deleters.iter().any(|op| self.sight.is_own(op.chain))
+    }
+
+    /// The characters that stood on one side of the site once the run had left it, nearest first.
+    fn side(&self, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> {
+        let (sight, mut touched) = (self.sight, self.touched());
+        let edge = if forward { touched.next_back() } else { touched.next() };
+        let from = edge.map(|slots| {
+            if forward { sight.view.point_after(slots.last()) } else { sight.view.point_before(slots.first()) }
+        });
+        let stretches = from
+            .into_iter()
+            .flat_map(move |from| sight.walk(from, forward))
+            .take_while(|&(_, breaks)| breaks <= SITE_BREAKS[0]);
+        let text = stretches
+            .map(|(stretch, _)| stretch)
+            .filter(move |stretch| stretch.form == Form::Text && sight.state(stretch) != State::Dead);
+        let slots = text.flat_map(move |stretch| {
+            let touch =
+                sight.touches(stretch.slots.first(), stretch.marks).into_iter().find(|touch| touch.run == self.run);
+            let stood = move |slot: &Slot| {
+                touch.map_or_else(|| self.was_there(*slot, &stretch, self.since), |touch| touch.shows_it)
+            };
+            in_order(stretch.slots, forward)
+                .filter(stood)
+                .map(move |slot| (sight.view.history.char(slot), slot, stretch))
+        });
+        slots.take(LONGEST_SENTENCE)
+    }
+}
+
+fn is_stop(c: char) -> bool {
+    matches!(c, '.' | '!' | '?' | '。') || is_line_end(c)
+}

@@ -1,0 +1,191 @@
+//! What slots mean to the run that is editing.
+
+use smallvec::SmallVec;
+
+use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
+use crate::local::{Aside, ChainIx, Op, RunIx, Slot, Slots};
+
+pub(super) static NOBODY: &OpSet = &{ OpSet::EMPTY };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// It shows, and this run wrote it.
+    Own,
+    Shown,
+    /// This run has deleted it, and another wrote it.
+    Taken,
+    /// Hidden text that a revert or an undo could show.
+    Returnable,
+    /// Hidden text that its own author took out again, and hidden slots that are not text.
+    Dead,
+}
+
+impl State {
+    #[inline]
+    pub fn shows(self) -> bool {
+        matches!(self, Self::Own | Self::Shown)
+    }
+}
+
+/// An edit of another run that wrote or deleted a slot.
+#[derive(Clone, Copy)]
+pub(super) struct Touch {
+    pub op: Op,
+    pub run: RunIx,
+    pub wrote: bool,
+    /// Taking the edit back, or bringing it back, would hide the slot. Otherwise it would show it.
+    pub shows_it: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Sight<'a> {
+    pub view: View<'a>,
+    pub run: RunIx,
+}
+
+impl<'a> Sight<'a> {
+    #[inline(always)]
+    pub fn run_of(&self, chain: ChainIx) -> RunIx {
+        self.view.history.chain(chain).run
+    }
+
+    #[inline(always)]
+    pub fn is_own(&self, chain: ChainIx) -> bool {
+        self.run_of(chain) == self.run
+    }
+
+    #[inline]
+    pub fn clock(&self, op: Op) -> u32 {
+        self.view.history.clock(op)
+    }
+
+    #[inline]
+    pub fn written_at(&self, slot: Slot) -> u32 {
+        self.clock(self.view.history.writer(slot))
+    }
+
+    #[inline]
+    pub fn state(&self, stretch: &Stretch) -> State {
+        let writer = self.run_of(stretch.slots.chain);
+        if stretch.visible {
+            return if writer == self.run { State::Own } else { State::Shown };
+        }
+        if stretch.form != Form::Text || stretch.writer == Standing::Withdrawn {
+            return State::Dead;
+        }
+        let mut state = State::Returnable;
+        for op in self.view.marks().of_kind(stretch.marks, stretch.slots.start, MarkKind::Delete) {
+            match self.run_of(op.chain) {
+                run if run == writer && self.view.standing(op) == stretch.writer => return State::Dead,
+                run if run == self.run && self.view.standing(op) == Standing::InEffect => state = State::Taken,
+                _ => {}
+            }
+        }
+        state
+    }
+
+    /// The operations in effect that mark a slot in one way.
+    #[inline]
+    pub fn markers(self, marks: MarkList, n: u32, kind: MarkKind) -> impl Iterator<Item = Op> + Clone + 'a {
+        self.view.marks().of_kind(marks, n, kind).filter(move |&op| self.view.acts(kind, op))
+    }
+
+    /// This run's claims in effect that keep or cover a slot.
+    pub fn own_claims(self, marks: MarkList) -> impl Iterator<Item = Op> + 'a {
+        let claims = self.view.marks().iter(marks).filter(|mark| matches!(mark.kind, MarkKind::Keep | MarkKind::Cover));
+        claims
+            .map(|mark| mark.op(0))
+            .filter(move |&op| self.is_own(op.chain) && self.view.standing(op) == Standing::InEffect)
+    }
+
+    pub fn is_claim(&self, op: Op, kind: Aside) -> bool {
+        self.view.history.is_claim(op, kind)
+    }
+
+    /// Each other run's last word on a slot: that it deleted it, or else that it wrote it.
+    pub fn touches(&self, slot: Slot, marks: MarkList) -> SmallVec<[Touch; 2]> {
+        let mut touches = SmallVec::<[Touch; 2]>::new();
+        let deleters = self.view.marks().of_kind(marks, slot.n, MarkKind::Delete).map(|op| (op, false));
+        for (op, wrote) in deleters.chain([(self.view.history.writer(slot), true)]) {
+            let (run, standing) = (self.run_of(op.chain), self.view.standing(op));
+            if run == self.run || !matches!(standing, Standing::InEffect | Standing::Reverted) {
+                continue;
+            }
+            let touch = Touch { op, run, wrote, shows_it: wrote == (standing == Standing::InEffect) };
+            match touches.iter_mut().find(|known| known.run == run) {
+                // Of two deletions by one run, one that hides the slot counts, and then the later.
+                Some(known) if !wrote => {
+                    let order =
+                        known.shows_it.cmp(&touch.shows_it).then_with(|| self.view.history.by_age(&op, &known.op));
+                    *known = if order.is_gt() { touch } else { *known };
+                }
+                Some(_) => {}
+                None => touches.push(touch),
+            }
+        }
+        touches.sort_unstable_by_key(|touch| self.view.history.run(touch.run).id);
+        touches
+    }
+
+    /// The place after the character before `offset`, so before any hidden text there.
+    #[inline]
+    pub fn gap_start(&self, offset: u32) -> Option<Point> {
+        match offset.checked_sub(1) {
+            Some(left) => Some(self.view.slot_at(left).1).map(|point| Point { n: point.n + 1, ..point }),
+            None => self.view.start(),
+        }
+    }
+
+    /// The place before the character at `offset`, so after any hidden text there.
+    #[inline]
+    pub fn gap_end(&self, offset: u32) -> Option<Point> {
+        if offset < self.view.size().chars { Some(self.view.slot_at(offset).1) } else { self.view.end() }
+    }
+
+    /// The stretches from a place on, each with how many times the numbering of slots has broken off on the way. Unlike
+    /// a count of stretches, that is the same on every replica, so it can bound a walk.
+    pub fn walk(self, from: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32)> + 'a {
+        let (history, mut last, mut breaks) = (self.view.history, None::<Slots>, 0);
+        self.view.stretches(from, forward, NOBODY).map(move |stretch| {
+            let (slots, follows) = (stretch.slots, |a, b| history.follows(a, b));
+            let goes_on = last
+                .replace(slots)
+                .is_none_or(|last| if forward { follows(last, slots) } else { follows(slots, last) });
+            breaks += u32::from(!goes_on);
+            (stretch, breaks)
+        })
+    }
+
+    /// The characters that show from an offset on, nearest first, each with its slot and the stretch that holds it.
+    pub fn shown_from(self, mut offset: u32, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> + 'a {
+        let (view, mut point) = (self.view, None::<Point>);
+        let stretches = std::iter::from_fn(move || {
+            if offset == if forward { view.size().chars } else { 0 } {
+                return None;
+            }
+            let next =
+                |point| if forward { view.stretch_after(point, NOBODY) } else { view.stretch_before(point, NOBODY) };
+            let jump = || next(if forward { self.gap_end(offset) } else { self.gap_start(offset) }?);
+            let stretch = point.and_then(next).filter(|stretch| stretch.visible).or_else(jump)?;
+            offset = if forward { offset + stretch.slots.len() } else { offset - stretch.slots.len() };
+            point = Some(if forward { stretch.end() } else { stretch.start() });
+            Some(stretch)
+        });
+        stretches.flat_map(move |stretch| {
+            in_order(stretch.slots, forward).map(move |slot| (view.history.char(slot), slot, stretch))
+        })
+    }
+
+    pub fn chars(self, slots: Slots) -> impl DoubleEndedIterator<Item = char> + 'a {
+        let chain = self.view.history.chain(slots.chain);
+        (slots.start..slots.end).map(|n| chain.char(n))
+    }
+}
+
+#[inline]
+pub(super) fn in_order(slots: Slots, forward: bool) -> impl Iterator<Item = Slot> {
+    (0..slots.len()).map(move |step| Slot {
+        chain: slots.chain,
+        n: if forward { slots.start + step } else { slots.end - 1 - step },
+    })
+}

@@ -1,0 +1,179 @@
+//! Finds what another run did at one place: the words that it wrote in a row, and the text that they replaced.
+
+use retract_prose::{is_letter, is_line_end};
+
+use super::sight::{Sight, State, Touch, in_order};
+use crate::checkout::{Form, MarkKind, Point, Standing, Stretch};
+use crate::local::{Aside, RunIx, Slot, Slots};
+
+/// A replacement of up to this many words is held whole when one of its values changes.
+const SHORT: usize = 3;
+/// So many spaces and punctuation marks of the older text do not break a row, as in `two (2) months`.
+const LONGEST_BRIDGE: u32 = 3;
+/// Past this many pieces of earlier overwritten text, which are inherited and not listed, the site has ended.
+const MOST_BURIED: u32 = 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct Part {
+    pub stretch: Stretch,
+    pub state: State,
+    /// What the site's run did to its first slot, if anything.
+    pub touch: Option<Touch>,
+    /// It is older text between two stretches of the row.
+    pub bridges: bool,
+}
+
+impl Part {
+    /// It shows because of the run, unless someone has deleted it since.
+    pub fn is_new(&self) -> bool {
+        self.touch.is_some_and(|touch| touch.shows_it)
+    }
+
+    /// The run hides it.
+    pub fn is_old(&self) -> bool {
+        self.touch.is_some_and(|touch| !touch.shows_it) && self.state == State::Returnable
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    Whole,
+    /// It is a long replacement with a word still standing, so the rest makes no difference.
+    Enough,
+    TooFar,
+}
+
+pub(super) struct Site<'a> {
+    pub sight: Sight<'a>,
+    pub run: RunIx,
+    /// In document order, with whatever others have put in between.
+    pub parts: Vec<Part>,
+    pub reach: Reach,
+    /// The Lamport time of the run's first edit here.
+    pub since: u32,
+}
+
+impl<'a> Site<'a> {
+    /// The site of the edit that touched `seed`. Each side is followed past at most `most_breaks`.
+    pub fn new(sight: Sight<'a>, seed: Slot, touch: Touch, most_breaks: u32) -> Self {
+        let mut site =
+            Self { sight, run: touch.run, parts: Vec::new(), reach: Reach::Whole, since: sight.clock(touch.op) };
+        let (point, since) = (sight.view.point_before(seed), site.since);
+        site.extend(point, true, (since, touch.wrote), most_breaks);
+        if site.reach == Reach::Whole {
+            site.parts.reverse();
+            site.extend(point, false, (since, touch.wrote), most_breaks);
+            site.parts.reverse();
+        }
+        site
+    }
+
+    pub fn has_letters(&self, part: &Part) -> bool {
+        self.sight.chars(part.stretch.slots).any(is_letter)
+    }
+
+    /// Whether it is one of the run's words that nobody has deleted or holds.
+    pub fn stands(&self, part: &Part) -> bool {
+        part.is_new() && part.state.shows() && self.holders(part).next().is_none() && self.has_letters(part)
+    }
+
+    /// The claims of other runs that hold a part as a changed value, or as supplied by a paste.
+    pub fn holders(&self, part: &Part) -> impl Iterator<Item = crate::local::Op> {
+        let holds = |op| self.sight.is_claim(op, Aside::Value) || self.sight.is_claim(op, Aside::Supplied);
+        self.sight
+            .markers(part.stretch.marks, 0, MarkKind::Keep)
+            .filter(move |&op| self.sight.run_of(op.chain) != self.run && holds(op))
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.words(true) <= SHORT
+    }
+
+    /// How many words the run wrote in the parts so far, counted only a little past `SHORT`.
+    fn words(&self, in_order: bool) -> usize {
+        const MOST_CHARS: usize = 160;
+        let row = self.parts.iter().filter(|part| part.is_new() || part.bridges).map(|part| part.stretch.slots);
+        let slots = row.flat_map(|slots| super::sight::in_order(slots, in_order));
+        let mut chars: Vec<char> = slots.take(MOST_CHARS).map(|slot| self.sight.view.history.char(slot)).collect();
+        if !in_order {
+            chars.reverse();
+        }
+        if chars.len() == MOST_CHARS { SHORT + 1 } else { retract_prose::values(&chars).take(SHORT + 1).count() }
+    }
+
+    /// Adds the parts on one side. A row goes on while each spot in it has words that the run wrote.
+    fn extend(&mut self, from: Point, forward: bool, (mut since, mut wrote): (u32, bool), most_breaks: u32) {
+        let (sight, mut bridge, mut buried) = (self.sight, 0, None);
+        // The parts up to `sure` belong to the site. Those after it do if more of the run's words follow.
+        let (mut sure, mut is_unsure, mut stands) =
+            (self.parts.len(), false, self.parts.iter().any(|part| self.stands(part)));
+        let mut has_row = self.parts.iter().any(|part| part.touch.is_some_and(|touch| touch.wrote));
+        let mut is_long = false;
+        'walk: for (stretch, breaks) in sight.walk(from, forward) {
+            if breaks > most_breaks {
+                self.reach = Reach::TooFar;
+                return;
+            }
+            let (state, slots) = (sight.state(&stretch), stretch.slots);
+            let touch_of = |slot| sight.touches(slot, stretch.marks).into_iter().find(|touch| touch.run == self.run);
+            let touch = (state != State::Dead && stretch.form == Form::Text).then(|| touch_of(slots.first())).flatten();
+            let mut part = Part { stretch, state, touch, bridges: false };
+            if let Some(touch) = touch {
+                // Deleted text lies before what replaced it, so the other order starts another spot.
+                let starts_spot = bridge > 0 || (wrote != touch.wrote && wrote == forward);
+                if starts_spot && (!has_row || (!forward && !touch.wrote)) {
+                    break;
+                }
+                is_unsure = (is_unsure || starts_spot) && !touch.wrote;
+                since = touch_of(slots.last())
+                    .into_iter()
+                    .chain([touch])
+                    .map(|one| sight.clock(one.op))
+                    .fold(since, u32::min);
+                (wrote, has_row, bridge, buried) = (touch.wrote, has_row || touch.wrote, 0, None);
+            } else if state != State::Dead && stretch.form == Form::Text {
+                let is_flank = |slot: Slot| self.was_there(slot, &stretch, since);
+                if is_flank(slots.first()) || is_flank(slots.last()) {
+                    let breaks_row = |c| is_letter(c) || is_line_end(c) || matches!(c, '.' | '!' | '?' | '|' | '\t');
+                    for slot in in_order(slots, forward).filter(|&slot| is_flank(slot)) {
+                        bridge += 1;
+                        if bridge > LONGEST_BRIDGE || breaks_row(sight.view.history.char(slot)) {
+                            break 'walk;
+                        }
+                    }
+                    (part.bridges, is_unsure) = (true, true);
+                } else if sight.markers(stretch.marks, 0, MarkKind::Cover).next().is_some() {
+                    buried.get_or_insert(breaks);
+                }
+            }
+            if buried.is_some_and(|from| breaks > from + MOST_BURIED) {
+                break;
+            }
+            self.parts.push(part);
+            if !is_unsure {
+                (sure, self.since, stands) = (self.parts.len(), self.since.min(since), stands || self.stands(&part));
+                is_long = is_long || (stands && part.is_new() && self.words(forward) > SHORT);
+                if is_long {
+                    self.reach = Reach::Enough;
+                    return;
+                }
+            }
+        }
+        self.parts.truncate(sure);
+    }
+
+    /// Whether a slot that the run left alone showed at Lamport time `time`.
+    pub fn was_there(&self, slot: Slot, stretch: &Stretch, time: u32) -> bool {
+        let (sight, view) = (self.sight, self.sight.view);
+        let hid = |&(kind, op): &(_, _)| view.acts(kind, op) && sight.clock(op) < time;
+        sight.written_at(slot) < time
+            && (stretch.visible
+                || (stretch.writer == Standing::InEffect
+                    && !view.marks().hiders(stretch.marks, slot.n).any(|one| hid(&one))))
+    }
+
+    /// The parts that the run wrote or deleted.
+    pub fn touched(&self) -> impl DoubleEndedIterator<Item = Slots> {
+        self.parts.iter().filter(|part| part.touch.is_some()).map(|part| part.stretch.slots)
+    }
+}

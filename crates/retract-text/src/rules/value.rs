@@ -1,0 +1,263 @@
+//! A value that someone has changed stays whole: its letters are kept, and those of its other spellings stay away.
+//!
+//! Otherwise `30`, an agent's `60` and a lawyer's `9` over the `6` would become `309`. A value is judged against how it
+//! read when another run last touched it, so a slip that is erased again leaves no claim.
+
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+
+use super::claim::{Claim, OpList, in_agreed_order};
+use super::sight::{Sight, State};
+use super::window::{Cell, Reading, Window};
+use crate::checkout::{Form, MarkKind, Standing};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
+
+type Extent = RangeInclusive<usize>;
+
+fn extent(value: &[usize]) -> Extent {
+    value[0]..=value[value.len() - 1]
+}
+
+fn meets(a: &Extent, b: &Extent) -> bool {
+    a.start() <= b.end() && b.start() <= a.end()
+}
+
+fn widen<'a>(extent_so_far: &mut Extent, values: impl IntoIterator<Item = &'a &'a [usize]>) {
+    for other in values.into_iter().map(|value| extent(value)) {
+        if meets(extent_so_far, &other) {
+            *extent_so_far = *extent_so_far.start().min(other.start())..=*extent_so_far.end().max(other.end());
+        }
+    }
+}
+
+/// One value at an edit, with all that it was and is.
+pub(super) struct Spot<'a> {
+    sight: Sight<'a>,
+    window: &'a Window,
+    extent: Extent,
+    /// When another run last touched it. This run's later operations are its *recent* ones.
+    since: u32,
+    was: Vec<Vec<usize>>,
+    now: Vec<Vec<usize>>,
+}
+
+/// The values at the cells `edited` that another run has a part in. `edit` has just been written.
+pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, edit: Op) -> Vec<Spot<'a>> {
+    let written = sight.view.history.written(edit.into());
+    let deleted =
+        |cell: &Cell| sight.view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| op == edit);
+    let now = window.read(Cell::shows);
+    let before = window.read(|cell| if cell.shows() { written.overlap(cell.slot.into()) == 0 } else { deleted(cell) });
+    let (now, before, mut spots) = (now.values(), before.values(), Vec::<Spot>::new());
+    let mut seeds: SmallVec<[Extent; 8]> =
+        now.iter().chain(&before).map(|value| extent(value)).filter(|seed| meets(seed, &edited)).collect();
+    seeds.sort_unstable_by_key(|seed| *seed.start());
+    for mut seed in seeds {
+        if spots.last().is_some_and(|last| meets(&last.extent, &seed)) {
+            continue;
+        }
+        (0..2).for_each(|_| widen(&mut seed, now.iter().chain(&before)));
+        let Some(since) = window.cells[seed.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max() else {
+            continue;
+        };
+        let mut spot = Spot { sight, window, extent: seed, since, was: Vec::new(), now: Vec::new() };
+        let was = window.read(|cell| spot.showed(cell));
+        let was = was.values();
+        (0..2).for_each(|_| widen(&mut spot.extent, was.iter().chain(&now)));
+        let here = |values: &[&[usize]]| {
+            values.iter().filter(|value| meets(&extent(value), &spot.extent)).map(|value| value.to_vec()).collect()
+        };
+        (spot.was, spot.now) = (here(&was), here(&now));
+        spots.push(spot);
+    }
+    spots
+}
+
+/// When another run last wrote, deleted or held a cell.
+fn last_touch(sight: Sight, cell: &Cell) -> Option<u32> {
+    if cell.state == State::Dead || (cell.marks == 0 && cell.state == State::Own) {
+        return None;
+    }
+    let holders = sight
+        .markers(cell.marks, 0, MarkKind::Keep)
+        .filter(|&op| !sight.is_own(op.chain) && sight.is_claim(op, Aside::Value));
+    sight.touches(cell.slot, cell.marks).iter().map(|touch| touch.op).chain(holders).map(|op| sight.clock(op)).max()
+}
+
+impl Spot<'_> {
+    fn is_recent(&self, op: Op) -> bool {
+        self.sight.is_own(op.chain) && self.sight.clock(op) > self.since
+    }
+
+    fn is_new(&self, cell: &Cell) -> bool {
+        self.sight.is_own(cell.slot.chain) && self.sight.written_at(cell.slot) > self.since
+    }
+
+    fn recent_deleters(&self, cell: &Cell) -> impl Iterator<Item = Op> {
+        self.sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|&op| self.is_recent(op))
+    }
+
+    /// Whether a cell showed before this run's recent edits.
+    fn showed(&self, cell: &Cell) -> bool {
+        (cell.shows() || self.recent_deleters(cell).next().is_some()) && !self.is_new(cell)
+    }
+
+    fn cells<'b>(&'b self, value: &'b [usize]) -> impl Iterator<Item = &'b Cell> + Clone {
+        value.iter().map(|&index| &self.window.cells[index])
+    }
+
+    /// If part of the value was erased and typed again as it was: the edits that did so, and what else they deleted.
+    pub fn mending(&self) -> Option<(Target, Operation<'static>)> {
+        let spelt_alike = |old: &&Vec<usize>, new: &Vec<usize>| {
+            *old != new
+                && old.iter().any(|cell| new.contains(cell))
+                && self.cells(old).map(|cell| cell.char).eq(self.cells(new).map(|cell| cell.char))
+        };
+        let (old, new) =
+            self.now.iter().find_map(|new| Some((self.was.iter().find(|old| spelt_alike(old, new))?, new)))?;
+        let (view, history) = (self.sight.view, self.sight.view.history);
+        let (lost, typed) =
+            (self.cells(old).filter(|cell| !cell.shows()), self.cells(new).filter(|cell| self.is_new(cell)));
+        let mut edits: OpList = lost.clone().flat_map(|cell| self.recent_deleters(cell)).collect();
+        edits.extend(typed.clone().map(|cell| history.writer(cell.slot)));
+        in_agreed_order(self.sight, &mut edits);
+        let is_typed = |slot| typed.clone().any(|cell| cell.slot == slot);
+        let is_erased = |slot: Slot| {
+            view.stretches_in(slot.into(), super::sight::NOBODY).all(|one| self.sight.state(&one) == State::Dead)
+        };
+        let confined = |op: &Op| history.written((*op).into()).each().all(|slot| is_typed(slot) || is_erased(slot));
+        let returns = |cell: &Cell| {
+            cell.form == Form::Text
+                && view.shows_if(cell.slot, cell.marks, |kind, op| !edits.contains(&op) && view.acts(kind, op))
+        };
+        if lost.clone().count() != typed.clone().count() || !edits.iter().all(confined) || !lost.clone().all(returns) {
+            return None;
+        }
+        let (mut operation, mended) = (
+            Operation::with([Aside::Upkeep.effect()]),
+            crate::checkout::OpSet::of_slots(lost.map(|cell| cell.slot.into())),
+        );
+        for op in &edits {
+            history.chain(op.chain).each_effect(op.seq..op.seq + 1, |_, effect| {
+                if let Effect::Delete(slots) = effect {
+                    operation.effects.extend(mended.others(slots).map(Effect::Delete));
+                }
+            });
+        }
+        let plain = |op: &Op| {
+            !history.effects(*op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _) | Effect::Target(..)))
+        };
+        let target =
+            Target { run: self.sight.run, edits: Ops::normalize(edits.iter().map(|&op| op.into())), own: true };
+        edits.iter().all(plain).then_some((target, operation))
+    }
+
+    pub fn claim(&self) -> Claim {
+        let (sight, cells, mut claim) = (self.sight, &self.window.cells, Claim::new(Aside::Value));
+        let is_changed =
+            |value: &&Vec<usize>| !self.was.contains(value) && !self.cells(value).all(|cell| self.is_new(cell));
+        let changed: SmallVec<[&Vec<usize>; 2]> = self.now.iter().filter(is_changed).collect();
+        let gone = self.was.iter().filter(|value| !self.now.contains(value));
+        let mut pieces: Vec<usize> = changed.iter().copied().chain(gone).flatten().copied().collect();
+        pieces.retain(|&index| cells[index].form == Form::Text && !self.is_new(&cells[index]));
+        pieces.sort_unstable();
+        pieces.dedup();
+        for cell in self.cells(&pieces) {
+            let earlier = |op: &Op| !self.is_recent(*op) && !sight.is_claim(*op, Aside::Replacement);
+            sight.markers(cell.marks, 0, MarkKind::Keep).filter(earlier).for_each(|op| claim.inherit(sight, op));
+        }
+        for value in &changed {
+            self.cover_inside(value, &mut claim);
+        }
+        self.scraps(&pieces).into_iter().for_each(|index| claim.cover(cells[index].slot.into()));
+        // The letters that this run deleted are kept too. That shows nothing, but the next backspace needs no new claim.
+        if !changed.is_empty() || !claim.is_empty() {
+            let needs_keeping =
+                |cell: &&Cell| cell.marks != 0 || !sight.is_own(cell.slot.chain) || claim.lacks_subject();
+            let kept: Vec<&Cell> = self.cells(&pieces).filter(needs_keeping).collect();
+            kept.into_iter().for_each(|cell| claim.keep(sight, cell.slot, cell.marks, cell.shows()));
+        }
+        let is_about_this = |op: &Op| {
+            let here = |slot| cells[self.extent.clone()].iter().any(|cell| cell.slot == slot);
+            let mut keeps = sight
+                .view
+                .history
+                .effects(*op)
+                .iter()
+                .filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None });
+            self.is_recent(*op) && sight.is_claim(*op, Aside::Value) && keeps.all(|slots: Slots| slots.each().all(here))
+        };
+        let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
+        in_agreed_order(sight, &mut own);
+        claim.replaces.extend(own.into_iter().filter(is_about_this));
+        claim
+    }
+
+    /// Nothing may come back between the letters of a changed value.
+    fn cover_inside(&self, value: &[usize], claim: &mut Claim) {
+        let (sight, (first, last)) = (self.sight, extent(value).into_inner());
+        if last - first + 1 == value.len() {
+            return;
+        }
+        for stretch in self.window.between(sight, first, last).filter(|stretch| !stretch.visible) {
+            let deleted =
+                sight.markers(stretch.marks, stretch.slots.start, MarkKind::Delete).any(|op| sight.is_own(op.chain));
+            let withdrawn = sight.is_own(stretch.slots.chain) && stretch.writer == Standing::Withdrawn;
+            if stretch.form != Form::Marker && !deleted && !withdrawn {
+                claim.cover(stretch.slots);
+            }
+        }
+    }
+
+    /// The hidden letters at the edges that one run's revert or undo would show, and that made a value with `pieces`.
+    fn scraps(&self, pieces: &[usize]) -> Vec<usize> {
+        let (sight, cells, mut scraps) = (self.sight, &self.window.cells, Vec::new());
+        let mut hiders = SmallVec::<[(RunIx, u32); 4]>::new();
+        for cell in cells.iter().filter(|cell| cell.state == State::Returnable && !pieces.is_empty()) {
+            let Some((run, time)) = self.sole_hider(cell) else { continue };
+            match hiders.iter_mut().find(|known| known.0 == run) {
+                Some(known) => known.1 = known.1.max(time),
+                None => hiders.push((run, time)),
+            }
+        }
+        for (run, time) in hiders {
+            // The text as that run found it or left it, as far as it still stands.
+            let flipped: Reading = self.window.read(|cell| match cell.state {
+                State::Returnable => self.sole_hider(cell).is_some_and(|(hider, _)| hider == run),
+                _ if cell.is_soft() && sight.run_of(cell.slot.chain) == run => {
+                    sight.view.standing(sight.view.history.writer(cell.slot)) == Standing::Reverted
+                }
+                _ if cell.form == Form::Ready => sight.written_at(cell.slot) < time,
+                _ => {
+                    let goes =
+                        || sight.touches(cell.slot, cell.marks).iter().any(|touch| touch.run == run && touch.shows_it);
+                    self.showed(cell) && sight.written_at(cell.slot) < time && !goes()
+                }
+            });
+            for value in flipped.values().into_iter().filter(|value| value.iter().any(|cell| pieces.contains(cell))) {
+                scraps.extend(value.iter().filter(|&&index| cells[index].state == State::Returnable));
+            }
+        }
+        let is_inside = |index: &usize| {
+            self.now.iter().any(|value| {
+                !self.was.contains(value)
+                    && extent(value).contains(index)
+                    && !self.cells(value).all(|cell| self.is_new(cell))
+            })
+        };
+        scraps.retain(|index| !is_inside(index));
+        scraps.sort_unstable();
+        scraps.dedup();
+        scraps
+    }
+
+    /// The one run that hides a cell, and when it did so.
+    fn sole_hider(&self, cell: &Cell) -> Option<(RunIx, u32)> {
+        let (sight, touches) = (self.sight, self.sight.touches(cell.slot, cell.marks));
+        let mut hiding = touches.iter().filter(|touch| !touch.shows_it);
+        let hider = hiding.next().filter(|_| hiding.next().is_none())?;
+        let is_other = |op: Op| ![hider.run, sight.run].contains(&sight.run_of(op.chain));
+        (!sight.markers(cell.marks, 0, MarkKind::Cover).any(is_other)).then(|| (hider.run, sight.clock(hider.op)))
+    }
+}
