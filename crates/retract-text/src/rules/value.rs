@@ -64,7 +64,10 @@ pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, ed
         let mut spot = Spot { sight, window, extent: seed, since, was: Vec::new(), now: Vec::new() };
         let was = window.read(|cell| spot.showed(cell));
         let was = was.values();
-        (0..2).for_each(|_| widen(&mut spot.extent, was.iter().chain(&now)));
+        for _ in 0..2 {
+ widen(&mut spot.extent, was.iter());
+ widen(&mut spot.extent, now.iter());
+ }
         let here = |values: &[&[usize]]| {
             values.iter().filter(|value| meets(&extent(value), &spot.extent)).map(|value| value.to_vec()).collect()
         };

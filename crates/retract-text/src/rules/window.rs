@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::checkout::{Form, MarkList, Point, Stretch};
 use crate::local::Slot;
@@ -55,7 +53,7 @@ pub(super) struct Reading {
 
 impl Reading {
     /// The cells of each value.
-    pub fn values(&self) -> SmallVec<[&[usize]; 8]> {
+    pub fn values(&self) -> Vec<&[usize]> {
         retract_prose::values(&self.chars).map(|value| &self.cells[value]).collect()
     }
 }
