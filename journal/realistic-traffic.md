@@ -32,13 +32,14 @@ replica that lacks the latest edits.
 | A run's separate edits next to each other | One replacement or several. A stream, or a change to the run's own words, is one. |
 | One person deletes the run's word, and another types there | Overwritten, or only deleted |
 | A value changed in part while another works in or against it | Any of its spellings, or none |
+| A word and a sentence put at one sentence's edge at the same time | Either order |
 | An edit that was taken back after someone changed its result | Its holds stay or end |
 | A run's replacement of a whole sentence is deleted | The sentence returns or stays away |
 
 It does not try the reviewer's choices, settling, reverts on two peers at once, changes of style, or the `check` list apart from
 `merged`. `tests/drafting` and `tests/semantics` have cases for those. Nobody edits a sentence while it shows a word that a race
-formed, since the ledger could not say whose letters went. Where a moved text ends up is judged only when no move is in effect,
-or the same edits were in effect before.
+formed, since the ledger could not say whose letters went. Where moved text ends up is judged only when the same moves were in
+effect before: any two words must then be in the same order.
 
 ## Does it bite?
 
@@ -63,4 +64,5 @@ Its unit tests give it right and wrong texts with no engine at all.
 
 - It wanted `$310,100` in a report that listed `310,100`, since the `$` was shared.
 - It took a passage to hold whole edits. A passage can leave out the full stop of a sentence that was typed key by key.
+- It took an edit to be outside a passage if its words were on neither side. It now wants to find them in another passage.
 - It held a run's later edits to be no one else's, also after a revert of a passage had parted them from the earlier ones.

@@ -1,12 +1,11 @@
 //! Plays a story on three peers, keeps the ledger, and has every text judged that no edit alone explains.
 
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use retract_prose::Splice;
 
 use crate::engine::{ChangeId, Error, PEERS, Peers, REVIEWER, Request, Review, RunId};
-use crate::judge::judge;
+use crate::judge::{Memory, judge};
 use crate::ledger::{Ledger, Set, Target, View, has, members};
 use crate::pen::{Move, Way, apply, splice};
 use crate::story::{How, Pattern, Step, Subject, quoted};
@@ -58,8 +57,7 @@ pub(crate) struct Player {
     pub(crate) apart: bool,
     /// How many changes there were after the last review or heal.
     settled: usize,
-    /// The text that each set of acts in effect has given.
-    texts: BTreeMap<[Set; 2], String>,
+    memory: Memory,
     /// The text that each step left where it was made. `None` if it was not played.
     pub(crate) trace: Vec<Option<String>>,
     /// How many steps came before the first merge of concurrent edits, whose ties may fall either way.
@@ -73,15 +71,17 @@ impl Player {
     pub(crate) fn new(text: &str) -> Self {
         let mut peers = Peers::default();
         let fault = peers.create(text).err().map(Fault::from);
+        let (ledger, mut memory) = (Ledger::new(text), Memory::default());
+        memory.note(&ledger, View::default(), text);
         Self {
             peers,
-            ledger: Ledger::new(text),
+            ledger,
             views: Default::default(),
             runs: Vec::new(),
             reviewed: Vec::new(),
             apart: false,
             settled: 0,
-            texts: [([0, 0], text.to_owned())].into(),
+            memory,
             trace: Vec::new(),
             calm_steps: None,
             counts: Counts::default(),
@@ -290,10 +290,7 @@ impl Player {
         }
         let text = self.peers.text(peer);
         require(text == spell(wanted), FaultKind::EditDiffers, || format!("wanted {}", quoted(&spell(wanted))))?;
-        // A step that changed no word may yet have changed a space, and with it what any set of acts gives.
-        if self.texts.insert(self.ledger.state(self.views[peer]), text.clone()).is_some_and(|earlier| earlier != text) {
-            self.texts.clear();
-        }
+        self.memory.note(&self.ledger, self.views[peer], &text);
         self.spread().map(|()| true)
     }
 
@@ -320,13 +317,14 @@ impl Player {
             // The ledger cannot tell which passage holds an edit that its author has withdrawn.
             let withdrew =
                 self.ledger.targets.iter().any(|target| target.run == run && !target.by_reviewer && target.flips != 0);
-            let mut all = self.peers.passages(id)?.into_iter();
-            let found = all.find(|each| each.original.contains(word) || each.written.contains(word));
-            acts = found.as_ref().and_then(|found| self.ledger.passage(run, [&found.original, &found.written], view));
+            let all = self.peers.passages(id)?;
+            let redline: Vec<[&str; 2]> = all.iter().map(|each| [&*each.original, &each.written]).collect();
+            let found = redline.iter().position(|sides| sides.iter().any(|side| side.contains(word)));
+            acts = found.and_then(|found| self.ledger.passage(run, &redline, found, view));
             if withdrew || acts.is_none() {
                 return Ok(false);
             }
-            passage = found.map(|found| found.id);
+            passage = found.map(|found| all[found].id.clone());
         }
         let review = passage.clone().map_or(Review::Run(id), |passage| Review::Passage(id, passage));
         let same = |each: &Reviewed| each.subject.run == subject.run && each.passage == passage;
@@ -380,6 +378,7 @@ impl Player {
         };
         let is_revert = ledger.stands(target, view);
         self.counts.tangled += usize::from(is_revert && others.into_iter().any(contests));
+        self.counts.partial += usize::from(is_revert && ledger.targets[target].acts.is_some());
         *if is_revert { &mut self.counts.reverts } else { &mut self.counts.undos } += 1;
     }
 
@@ -387,8 +386,7 @@ impl Player {
         let (text, view) = (self.peers.text(peer), self.views[peer]);
         let verdict = judge(&self.ledger, view, &chars(&text));
         verdict.faults.into_iter().next().map_or(Ok(()), Err)?;
-        let earlier = self.texts.entry(self.ledger.state(view)).or_insert_with(|| text.clone());
-        require(*earlier == text, FaultKind::NotExact, || format!("it was {}", quoted(earlier)))?;
+        self.memory.check(&self.ledger, view, &text)?;
 
         if !verdict.merged.is_empty() {
             let marks = self.peers.merged(peer);

@@ -1,6 +1,7 @@
 //! Judges one peer's text against the ledger, word by word.
 
 mod holds;
+mod memory;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use std::ops::Range;
 use clap::ValueEnum;
 
 use self::holds::Scene;
+pub(crate) use self::memory::Memory;
 use crate::engine::Kept;
 use crate::ledger::{Act, Ledger, Set, Shown, View, WordId, has, meet, members};
 use crate::words::Gap;
@@ -130,9 +132,9 @@ impl Judge<'_> {
         self.verdict.faults.push(Fault::new(kind, &self.scene.ledger.words[word].spelling));
     }
 
-    /// Pairs of acts that count, and whose authors did not hear of each other's.
-    fn races(&self) -> impl Iterator<Item = (usize, usize)> {
-        let acts = members(self.scene.counting);
+    /// The pairs among some acts whose authors did not hear of each other's.
+    fn races(&self, acts: Set) -> impl Iterator<Item = (usize, usize)> {
+        let acts = members(acts);
         let pairs = acts.clone().flat_map(move |a| acts.clone().map(move |b| (a, b)));
         pairs.filter(|&(a, b)| self.scene.ledger.concurrent(a, b))
     }
@@ -157,7 +159,7 @@ impl Judge<'_> {
                 let later = members(self.scene.known).map(|act| &ledger.acts[act]).filter(|act| act.touches(&here));
                 meet(&here, &there) && later.flat_map(|act| act.new.iter().chain(&act.gone)).chain(&here).any(is_part)
             };
-            if self.races().any(explains) {
+            if self.races(self.scene.counting).any(explains) {
                 self.verdict.merged.push(range.clone());
             } else {
                 self.verdict.faults.push(Fault::new(FaultKind::WordFormed, spelling));
@@ -170,7 +172,7 @@ impl Judge<'_> {
     /// not say which of them shows.
     fn blurred_words(&self) -> Vec<WordId> {
         let (ledger, mut blurred) = (self.scene.ledger, Vec::new());
-        for (act, other) in self.races().filter(|&(act, _)| ledger.acts[act].partial) {
+        for (act, other) in self.races(self.scene.counting).filter(|&(act, _)| ledger.acts[act].partial) {
             let kin = |a: &Act, b: &Act| a.partial && b.partial && (meet(&a.new, &b.gone) || meet(&a.gone, &b.gone));
             let family = members(ledger.linked(act, self.scene.known, kin)).map(|each| &ledger.acts[each]);
             let spellings: Vec<WordId> = family.flat_map(|each| each.gone.iter().chain(&each.new)).copied().collect();
@@ -231,24 +233,39 @@ impl Judge<'_> {
             && has(self.reviewed, act)
         {
             let entry = &ledger.words[word];
+            let twin_went =
+                ledger.spellings[&entry.spelling].iter().any(|&each| each != word && ledger.words[each].removers != 0);
             let partly = members(entry.removers).chain(entry.writer).any(|act| ledger.acts[act].partial);
+            if twin_went {
+                // The ledger cannot tell which of the two writings is away.
+                return;
+            }
             self.verdict.due.push((entry.spelling.clone(), Due::Hidden { spelling: entry.spelling.clone(), partly }));
         }
     }
 
-    /// Rule 2: the words of a sentence stay together and in order. With no move in effect, so does the first text.
+    /// Rule 2: the words of a sentence stay together, on one line, and those written at once stay in order.
     fn check_places(&mut self, blurred: &[WordId]) {
         let ledger = self.scene.ledger;
-        let unmoved = !members(self.scene.live).any(|act| ledger.acts[act].is_move());
-        let (mut line, mut last_home, mut last_original) = (0, None, None);
+        // A word put at a sentence's edge, and a sentence put there at the same time, may fall either way.
+        let mut tied = Vec::new();
+        for (act, other) in self.races(self.scene.known).map(|(a, b)| (&ledger.acts[a], &ledger.acts[b])) {
+            if !other.new.is_empty()
+                && !other.edges.contains(&Gap::Space)
+                && meet(&act.surroundings(), &other.surroundings())
+            {
+                tied.extend(act.new.iter().filter_map(|&word| ledger.words[word].home));
+            }
+        }
+        let (mut line, mut last_home) = (0, None);
         let (mut lines, mut latest, mut misplaced) = (BTreeMap::new(), BTreeMap::new(), None);
         for shown in &self.page {
             line += usize::from(shown.gap == Gap::Line);
             let Some(word) = shown.word.filter(|word| !blurred.contains(word)) else { continue };
             let (writer, Some(home)) = (ledger.words[word].writer, ledger.words[word].home) else { continue };
-            let parted = lines.insert(home, line).is_some_and(|earlier| earlier != line || last_home != Some(home));
-            let swapped = latest.insert((home, writer), word).is_some_and(|earlier| earlier > word)
-                || (unmoved && writer.is_none() && last_original.replace(word).is_some_and(|earlier| earlier > word));
+            let parted = lines.insert(home, line).is_some_and(|earlier| earlier != line || last_home != Some(home))
+                && !tied.contains(&home);
+            let swapped = latest.insert((home, writer), word).is_some_and(|earlier| earlier > word);
             misplaced = misplaced.or((parted || swapped).then_some(word));
             last_home = Some(home);
         }
@@ -272,11 +289,14 @@ impl Judge<'_> {
             && over.run != act.run
             && has(over.saw & !over.saw_out, index)
             && over.new.iter().all(|&word| ledger.words[word].removers == 0)
-            && self.races().next().is_none();
+            && self.races(self.scene.counting).next().is_none();
         let shows =
             |word: WordId| self.page.iter().filter(|shown| shown.spelling == ledger.words[word].spelling).count();
         let is_unique = |word: &WordId| ledger.spellings[&ledger.words[*word].spelling].len() == 1;
-        let typed_back = over.gone == act.new && over.flanks == act.flanks && spelt(&over.new) == spelt(&act.gone);
+        let row = &act.page[act.at.start.saturating_sub(1)..act.at.end];
+        let unpunctuated = row.windows(2).all(|pair| pair[0].range.end + 1 == pair[1].range.start);
+        let typed_back =
+            unpunctuated && over.gone == act.new && over.flanks == act.flanks && spelt(&over.new) == spelt(&act.gone);
         let overwritten = !over.gone.is_empty()
             && !over.new.is_empty()
             && over.gone.iter().all(|word| act.new.contains(word))
