@@ -23,8 +23,8 @@ one chain: a version, the frozen requests, then the drafts, each relative to the
 
 - A failover replays it on the next replica. Drafts typed offline go at their own old base, and the engine merges them by
   position in the history. No diff places anyone's words.
-- Storage holds only the chain, a few hundred bytes, so it is written synchronously before each send. With the takeover
-  of stored chains switched off, the random test lost typing at a reload.
+- [Storage](editor-storage.md) needs only the chain, a few hundred bytes. With the takeover of stored chains switched
+  off, the random test lost typing at a reload.
 - What a closed tab left can be sent by any later tab, without opening the document.
 
 ## When the answer comes

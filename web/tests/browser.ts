@@ -4,6 +4,8 @@ import { join } from "node:path";
 import type { EditorView } from "@codemirror/view";
 import { type Browser, type BrowserContext, chromium, type Page, type WebSocketRoute } from "playwright-core";
 import { afterEach, beforeEach, expect } from "vitest";
+import type { ClientMessage } from "../src/api/live";
+import type { Splice } from "../src/api/types";
 import { launchOptions } from "./chromium";
 import { Cluster } from "./cluster";
 
@@ -13,6 +15,8 @@ const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 export class Network {
   delayMs = 0;
   connections = 0;
+  /** What the tab has sent. */
+  readonly edits: { splices: Splice[] }[] = [];
   private down = false;
   private readonly sockets = new Set<WebSocketRoute>();
 
@@ -26,7 +30,11 @@ export class Network {
       const server = socket.connectToServer();
       const relay = (from: WebSocketRoute, to: WebSocketRoute) => {
         this.sockets.add(from);
-        from.onMessage((message) => void setTimeout(() => this.sockets.has(to) && to.send(message), this.delayMs));
+        from.onMessage((message) => {
+          const sent = from === socket && (JSON.parse(String(message)) as ClientMessage);
+          if (sent && "edit" in sent) this.edits.push(sent.edit);
+          setTimeout(() => this.sockets.has(to) && to.send(message), this.delayMs);
+        });
       };
       relay(socket, server);
       relay(server, socket);
@@ -149,7 +157,7 @@ export class Tab {
 export class World {
   cluster!: Cluster;
   private browser!: Browser;
-  private onDisk?: BrowserContext;
+  private onDisk?: { context: BrowserContext; pid: number };
   private errors: string[] = [];
 
   static forEachTest({ machines = 3, grace = "1h" } = {}): World {
@@ -168,7 +176,7 @@ export class World {
   }
 
   private async stop(): Promise<void> {
-    await Promise.all([this.browser.close(), this.onDisk?.close()]);
+    await Promise.all([this.browser.close(), this.onDisk?.context.close()]);
     await this.cluster.stop();
     expect(this.errors).toEqual([]);
   }
@@ -181,18 +189,16 @@ export class World {
   /** As `open`, with its sockets refused if `down`, in a browser whose profile is on disk and outlives `crash`. */
   async openOnDisk(author: string, doc: string, down = false): Promise<Tab> {
     const options = { ...(await launchOptions()), ...WINDOW };
-    this.onDisk = await chromium.launchPersistentContext(join(this.cluster.dir, "profile"), options);
-    return this.visit(this.onDisk, author, 0, { doc }, true, down);
+    const context = await chromium.launchPersistentContext(join(this.cluster.dir, "profile"), options);
+    const { processInfo } = await (await context.browser()!.newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
+    this.onDisk = { context, pid: processInfo.find(({ type }) => type === "browser")!.id };
+    return this.visit(context, author, 0, { doc }, true, down);
   }
 
-  /** Kills every process of that browser. */
+  /** Kills every process of that browser. Playwright starts it as the leader of a process group of its own. */
   async crash(): Promise<void> {
-    const tools = await this.onDisk!.browser()!.newBrowserCDPSession();
-    const { processInfo } = await tools.send("SystemInfo.getProcessInfo");
-    const closed = this.onDisk!.waitForEvent("close");
-    const { id } = processInfo.find(({ type }) => type === "browser")!;
-    // Playwright starts it as the leader of a process group of its own.
-    process.kill(-id, "SIGKILL");
+    const closed = this.onDisk!.context.waitForEvent("close");
+    process.kill(-this.onDisk!.pid, "SIGKILL");
     await closed;
   }
 

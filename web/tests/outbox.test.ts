@@ -31,8 +31,9 @@ test("typing that was stored as a draft, and then sent, shows once after a crash
   await before.page.keyboard.insertText(" Two.");
   // Long enough for the browser's first lazy write of any storage.
   await before.page.waitForTimeout(7000);
+  const { client } = world.cluster.author("Ben");
   await before.network.setDown(false);
-  await world.agreeOn("One. Two.", doc, []);
+  await expect.poll(() => client.get(`/docs/${doc}`), { interval: 1 }).toMatchObject({ text: "One. Two." });
   await world.crash();
   const ana = await world.openOnDisk("Ana", doc);
   await ana.type("!");
@@ -76,6 +77,26 @@ test("what two closed tabs typed offline is shown or counted, and all of it goes
   await first.saved();
   expect(await first.text()).toBe("One. AA Two. B");
   await world.agreeOn("One. AA Two. B", doc, [first]);
+});
+
+test("with IndexedDB switched off the editor says so, and typing still outlives a reload", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.cached();
+  await ana.page.context().addInitScript(() => Object.defineProperty(window, "indexedDB", { value: undefined }));
+  await ana.page.reload();
+  await ana.place("One.");
+  await ana.network.setDown(true);
+  await ana.type(" Two.");
+  await ana.shows("cannot store your unsaved edits", ".banner");
+  ana.page.on("dialog", (dialog) => void dialog.accept());
+  await ana.page.reload();
+  await ana.network.setDown(false);
+  await world.agreeOn("One. Two.", doc, [ana]);
+  await ana.saved();
+  await ana.page.reload();
+  await ana.saved();
+  await world.agreeOn("One. Two.", doc, [ana]);
 });
 
 test("an outbox that the first release left in localStorage is sent", async () => {

@@ -53,6 +53,22 @@ test("a reload keeps the caret and the scroll position, although a colleague wro
   ]);
 });
 
+test("a cut and a paste each go out as one splice of their own, also offline in a Windows file", async () => {
+  const { doc, ana } = await opened("First.\r\nSecond.\r\nEnd", true);
+  await ana.network.setDown(true);
+  await ana.place("First.\r\n", "select");
+  await ana.press("Control+x");
+  await ana.type("a");
+  await ana.place("End");
+  await ana.type("b");
+  await ana.press("Control+v");
+  await ana.type("c");
+  await ana.network.setDown(false);
+  await world.agreeOn("aSecond.\r\nEndbFirst.\r\nc", doc, [ana]);
+  const inserts = ana.network.edits.map(({ splices }) => splices.map(({ insert }) => insert));
+  expect(inserts).toEqual([[""], ["a"], ["b"], ["First.\r\n"], ["c"]]);
+});
+
 /** Copies a web page with the keyboard, and pastes it over the whole document. */
 async function pasteFrom(html: string, tab: Tab): Promise<string> {
   const source = await tab.page.context().newPage();

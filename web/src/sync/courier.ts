@@ -31,7 +31,7 @@ export class Courier {
     return this.inTurn(async () => {
       await Promise.all([...this.documents].filter((doc) => doc.id === id).map((doc) => doc.close()));
       const heads = (await this.look()).filter((head) => head.doc === id);
-      for (const { name } of heads.toSorted((a, b) => Math.sign(b.waiting) - Math.sign(a.waiting))) {
+      for (const { name } of heads.toSorted((a, b) => Number(!a.unsaved) - Number(!b.unsaved))) {
         const shelf = await Shelf.take(name);
         if (shelf) return this.start(id, shelf);
       }

@@ -6,7 +6,7 @@ import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
 import type { Courier } from "./courier";
 import { Link } from "./link";
-import { Safety, type SaveState, SAVING_MS } from "./safety";
+import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
 import { type Obstacle, Session } from "./session";
 import { Shelf } from "./shelf";
 
@@ -121,8 +121,8 @@ export class LiveDocument {
     const { outbox, obstacle, online, unreachable } = session;
     const others = this.courier.heads
       .peek()
-      .filter(({ doc, name, waiting }) => doc === this.id && name !== shelf.name && waiting > 0);
-    const late = others.filter(({ since }) => Date.now() - since >= SAVING_MS);
+      .filter(({ doc, name, unsaved }) => doc === this.id && name !== shelf.name && unsaved);
+    const late = others.map(({ unanswered }) => unanswered).filter(isLate);
     shelf.touch();
     if (!online) safety.lost(session.version);
     else if (safety.isInDoubt) session.askSoon();
@@ -131,8 +131,8 @@ export class LiveDocument {
       this.overdue ??= setTimeout(() => ((this.overdue = undefined), this.refresh()), SAVING_MS / 3);
     batch(() => {
       this.showState(state);
-      this.waiting.value = outbox.waiting;
-      this.elsewhere.value = late.reduce((sum, head) => sum + head.unanswered, 0);
+      this.waiting.value = outbox.unsaved?.count ?? 0;
+      this.elsewhere.value = late.reduce((sum, { count }) => sum + count, 0);
       this.obstacle.value = obstacle;
       this.storageFailed.value = shelf.failed && !outbox.isEmpty;
     });

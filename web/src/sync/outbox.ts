@@ -21,7 +21,7 @@ export interface UndoStep {
   at: number;
 }
 
-interface Keys {
+export interface Keys {
   /** How many keystrokes it stands for, and when the first was made. */
   count: number;
   time: number;
@@ -61,6 +61,10 @@ interface Stored {
   drafts: { changes: unknown; count: number; time?: number }[];
 }
 
+function total(entries: Keys[]): Keys | undefined {
+  return entries[0] && { count: entries.reduce((sum, { count }) => sum + count, 0), time: entries[0].time };
+}
+
 export class Outbox {
   /** Sent and not saved, oldest first. Only the last can be unanswered. */
   requests: Request[] = [];
@@ -81,18 +85,13 @@ export class Outbox {
   }
 
   /** Keystrokes that are not known to be saved. */
-  get waiting(): number {
-    return [...this.requests, ...this.drafts].reduce((sum, entry) => sum + entry.count, 0);
+  get unsaved(): Keys | undefined {
+    return total([...this.requests, ...this.drafts]);
   }
 
   /** Those of them that no peer has answered. */
-  get unanswered(): number {
-    return this.drafts.reduce((sum, draft) => sum + draft.count, this.flight?.count ?? 0);
-  }
-
-  /** When the oldest of them was made. */
-  get since(): number | undefined {
-    return (this.requests[0] ?? this.drafts[0])?.time;
+  get unanswered(): Keys | undefined {
+    return total(this.flight ? [this.flight, ...this.drafts] : this.drafts);
   }
 
   /** The words in it, for when there is no text to show them in. */

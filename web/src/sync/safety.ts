@@ -4,6 +4,7 @@ import { signal } from "@preact/signals";
 import { type Client, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
 import { Refresher } from "../ui/refresher";
+import type { Keys } from "./outbox";
 import type { Session } from "./session";
 import type { Head } from "./shelf";
 import { noteStray, type Stray, straysOf } from "./strays";
@@ -13,6 +14,10 @@ export const SAVING_MS = 1500;
 const ASK_AGAIN_MS = 1000;
 
 export type SaveState = "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck";
+
+export function isLate(keys?: Keys): keys is Keys {
+  return keys !== undefined && Date.now() - keys.time >= SAVING_MS;
+}
 
 export class Safety {
   /** The machine that this tab is connected to. */
@@ -99,10 +104,10 @@ export class Safety {
   state({ outbox, obstacle, online, unreachable }: Session, others: Head[]): SaveState {
     if (obstacle) return "stuck";
     if (!online) return unreachable ? "offline" : "connecting";
-    const own = { since: outbox.since, unanswered: !outbox.requests[0]?.answered };
-    const late = [own, ...others].filter(({ since }) => since !== undefined && Date.now() - since >= SAVING_MS);
-    if (late.some(({ unanswered }) => unanswered)) return "unanswered";
-    if (late.length || this.alone || this.missing.peek().length) return "one-machine";
+    if (outbox.requests[0]?.answered !== true && isLate(outbox.unsaved)) return "unanswered";
+    if (others.some(({ unanswered }) => isLate(unanswered))) return "unanswered";
+    const late = [outbox, ...others].some(({ unsaved }) => isLate(unsaved));
+    if (late || this.alone || this.missing.peek().length) return "one-machine";
     return outbox.isEmpty && !others.length && this.doubt === undefined ? "saved" : "saving";
   }
 }

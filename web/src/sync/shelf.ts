@@ -8,7 +8,7 @@ import type { Text } from "@codemirror/state";
 import { randomId } from "../api/client";
 import { startingWith, transact } from "./database";
 import { lock } from "./lock";
-import { Outbox } from "./outbox";
+import { type Keys, Outbox } from "./outbox";
 
 const OUTBOX = "retract.outbox.v1:";
 const COPY = "retract.copy.v1:";
@@ -24,10 +24,8 @@ export interface Head {
   doc: string;
   serial: number;
   written: number;
-  /** Keystrokes that are not saved, those of them that no peer has answered, and when the oldest was typed. */
-  waiting: number;
-  unanswered: number;
-  since: number;
+  unsaved?: Keys;
+  unanswered?: Keys;
   /** Only its number is left. */
   spent: boolean;
 }
@@ -57,9 +55,13 @@ function readLocal<Value>(key: string): Value | undefined {
   return (JSON.parse(localStorage.getItem(key) ?? "null") as Value | null) ?? undefined;
 }
 
+function removeParting(name: string): void {
+  for (const prefix of [OUTBOX, COPY]) localStorage.removeItem(prefix + name);
+}
+
 function headOf(name: string, outbox: Outbox, serial: number, written: number, spent = false): Head {
-  const { waiting, unanswered, since = written } = outbox;
-  return { name, doc: decodeURIComponent(name.split(":")[1]!), serial, written, waiting, unanswered, since, spent };
+  const { unsaved, unanswered } = outbox;
+  return { name, doc: decodeURIComponent(name.split(":")[1]!), serial, written, unsaved, unanswered, spent };
 }
 
 export class Shelf {
@@ -116,16 +118,19 @@ export class Shelf {
   }
 
   private static async read(name: string, unlock: () => void): Promise<Shelf> {
+    const [parting, partingCopy] = [readLocal<Parting>(OUTBOX + name), readLocal<Copy>(COPY + name)];
     const [head, stored, storedCopy] = await transact<[Head?, unknown?, Copy?]>("readonly", (tables) =>
       [tables.heads, tables.outboxes, tables.copies].map((table) => table.get(name)),
-    );
-    const parting = readLocal<Parting>(OUTBOX + name);
+    ).catch((error: unknown) => {
+      if (!parting) throw error;
+      // Where IndexedDB is switched off, typing still outlives a reload. Nothing could outrank this entry later.
+      removeParting(name);
+      return [];
+    });
     const serial = Math.max(head?.serial ?? 0, parting ? (parting.serial ?? 1) : 0);
     const json = serial === head?.serial ? stored : parting?.outbox;
     const outbox = json ? Outbox.fromJSON(json) : new Outbox();
-    const copy = json
-      ? [storedCopy, readLocal<Copy>(COPY + name)].find((copy) => copy?.epoch === outbox.epoch)
-      : undefined;
+    const copy = json ? [storedCopy, partingCopy].find((copy) => copy?.epoch === outbox.epoch) : undefined;
     const shelf = new Shelf(name, outbox, unlock, serial, true, parting !== undefined, copy);
     if (copy === storedCopy) shelf.copyEpoch = copy?.epoch;
     return shelf;
@@ -183,7 +188,7 @@ export class Shelf {
       ...(copy ? [copies.put(copy, name)] : source ? [] : [copies.delete(name)]),
     ]);
     [this.stored, this.copyEpoch] = [!spent, source && epoch];
-    if (parted && !this.closed) for (const prefix of [OUTBOX, COPY]) localStorage.removeItem(prefix + name);
+    if (parted && !this.closed) removeParting(name);
   }
 
   /** For a page that is going away. Nothing may be sent from this outbox afterwards. */
