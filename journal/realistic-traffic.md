@@ -65,4 +65,6 @@ Its unit tests give it right and wrong texts with no engine at all.
 - It wanted `$310,100` in a report that listed `310,100`, since the `$` was shared.
 - It took a passage to hold whole edits. A passage can leave out the full stop of a sentence that was typed key by key.
 - It took an edit to be outside a passage if its words were on neither side. It now wants to find them in another passage.
+- It let nobody hold a word of a short replacement that a third person had changed, and whose change was then taken back.
+- With two stacked runs both taken back, it did not see that overwriting the original also takes the upper run's place.
 - It held a run's later edits to be no one else's, also after a revert of a passage had parted them from the earlier ones.

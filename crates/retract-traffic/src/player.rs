@@ -107,10 +107,11 @@ impl Player {
         self.runs.iter().position(|run| run.name == name)
     }
 
-    /// Whether its author has seen it taken back, and so would begin another.
+    /// Whether its author has seen it taken back, and so would begin another. An agent stops at a part, too.
     pub(crate) fn is_over(&self, run: &str) -> bool {
-        let whole = self.reviewed.iter().find(|each| each.subject.run == run && each.passage.is_none());
-        whole.is_some_and(|each| self.ledger.stands(each.target, self.views[peer_of(run)]))
+        let mut ends =
+            self.reviewed.iter().filter(|each| each.subject.run == run && (each.passage.is_none() || is_agent(run)));
+        ends.any(|each| self.ledger.stands(each.target, self.views[peer_of(run)]))
     }
 
     pub(crate) fn step(&mut self, step: &Step) -> bool {
