@@ -146,6 +146,10 @@ impl World {
         self.count("drops held against the disks", 1);
     }
 
+    pub fn has_lost_data(&self, peer: usize) -> bool {
+        self.audit.destroyed.iter().any(|(victim, _)| *victim == peer)
+    }
+
     /// A crash alone must never look like damage.
     pub fn audit_start(&mut self, peer: usize, damage: &[String]) {
         if !damage.is_empty() && !self.audit.tampered.contains(&peer) {

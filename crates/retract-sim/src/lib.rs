@@ -10,6 +10,7 @@ mod errands;
 mod faults;
 mod host;
 mod live;
+mod matter;
 mod network;
 mod peer;
 mod scale;

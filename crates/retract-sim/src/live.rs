@@ -82,6 +82,10 @@ impl Editor {
         Some(editor)
     }
 
+    pub fn peer(&self) -> Option<usize> {
+        self.socket.as_ref().map(|socket| socket.peer)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.socket.is_some()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use retract_api::{DocList, RunClosed, RunList};
+use retract_api::{Doc, DocList, RunClosed, RunList};
 use retract_check::Event;
 use retract_service::access::Kind;
 use retract_store::{Options, Store};
@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::calls::{Client, Request};
 use crate::clients::{Desk, LAPTOP_OWNER};
 use crate::faults::{FAULTS, Fault, Nemesis};
+use crate::matter::Firm;
 use crate::peer::{Peer, Setup};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND, World, trace};
@@ -23,6 +24,9 @@ const CONVERGENCE: u64 = 5 * SECOND;
 /// After the grace period, how long repair and handoffs may take.
 const REPAIR: u64 = 60 * SECOND;
 
+/// How far a clock is off unless it has jumped.
+pub(crate) const MOST_SKEW_MS: i64 = 2_000;
+
 /// Each seed turns only some faults on, since a rare bug hides when everything breaks at once.
 #[derive(Debug)]
 pub(crate) struct Scenario {
@@ -31,7 +35,9 @@ pub(crate) struct Scenario {
     peers_per_machine: usize,
     offices: usize,
     laptop: bool,
+    /// Documents of marks, and of words.
     documents: usize,
+    pub matters: usize,
     pub writers: usize,
     /// A writer's mean time between edits.
     pub pace: u64,
@@ -71,6 +77,7 @@ impl Scenario {
         let tuning = Tuning { copy_bytes, ..tuning };
         let store = Options { segment_bytes: one_of(rng, &[500, 3_000]), log_segments: rng.u64(1..5) };
         let share = one_of(rng, &[0.15, 0.4, 1.0]);
+        let matters = one_of(rng, &[0, 0, 1, 2]);
         let faults_until = rng.u64(5 * SECOND..20 * SECOND);
         Scenario {
             setup: Setup { tuning, store, disk_latency: 100..one_of(rng, &[300, 3 * MS, 20 * MS]) },
@@ -78,7 +85,8 @@ impl Scenario {
             peers_per_machine: one_of(rng, &[1, 1, 2, 3]),
             offices: one_of(rng, &[0, 0, 0, 2, 3]),
             laptop: rng.u8(..4) == 0,
-            documents: rng.usize(1..4),
+            documents: rng.usize(1..4 - matters),
+            matters,
             writers: rng.usize(1..4),
             pace: one_of(rng, &[150 * MS, 300 * MS, 800 * MS]),
             faults: FAULTS.iter().map(|&(fault, _)| fault).filter(|_| rng.f64() < share).collect(),
@@ -95,7 +103,7 @@ impl Scenario {
 
     pub fn start_machine(&self, world: &mut World, machine: usize, join: &[usize]) {
         let office = machine.checked_rem(self.offices).map_or(String::new(), |office| format!("office{office}"));
-        let (skew_ms, clock_rate) = (world.rng.i64(-2_000..2_000), world.rng.u64(980..1020));
+        let (skew_ms, clock_rate) = (world.rng.i64(-MOST_SKEW_MS..MOST_SKEW_MS), world.rng.u64(980..1020));
         for _ in 0..world.rng.usize(1..=self.peers_per_machine) {
             let peer = world.add_peer(&self.setup, machine, join, |profile| profile.office = office.clone());
             (world.peers[peer].skew_ms, world.peers[peer].clock_rate) = (skew_ms, clock_rate);
@@ -108,6 +116,7 @@ impl Scenario {
         self.form_cluster(&sim).await;
         let desks: Vec<Rc<Desk>> = (0..self.documents).map(|_| Desk::new(&sim, &self)).collect();
         desks.iter().for_each(|desk| sim.spawn(desk.clone().open()));
+        let firm = Firm::start(&sim, &self);
         let nemesis = Nemesis::new(&sim, &self);
         sim.spawn(nemesis.clone().run());
 
@@ -117,20 +126,22 @@ impl Scenario {
         check_convergence(&sim).await;
         sim.wait_for(u64::MAX, 50 * MS, |world| !world.is_serving()).await;
 
-        let docs: Vec<DocId> = desks.iter().map(|desk| desk.doc()).collect();
+        let docs: Vec<DocId> =
+            desks.iter().map(|desk| desk.doc()).chain(firm.matters.iter().map(|it| it.doc())).collect();
         self.await_repair(&sim, &docs, "the heal").await;
         close_automatic_runs(&sim, &docs).await;
         self.await_repair(&sim, &docs, "the last close").await;
         let at_us = sim.now() + 1;
         sim.sleep_until(at_us).await;
         sim.world().record.push(Event::Settled { at_us });
-        read_every_replica(&sim, &desks).await;
+        read_every_replica(&sim, &desks, &firm, &docs).await;
+        firm.check_revocation().await;
 
         // These reads count as final too, so the checker wants the same versions, runs and reports from them.
         if sim.chance(0.1) {
             self.restore_to_new_cluster(&mut sim.world());
             self.await_repair(&sim, &docs, "a restore").await;
-            read_every_replica(&sim, &desks).await;
+            read_every_replica(&sim, &desks, &firm, &docs).await;
         }
     }
 
@@ -243,7 +254,7 @@ fn find_worry(world: &World, peer: &Peer, node: &Node) -> Option<String> {
     let status = node.status();
     let left = node.member(node.id()).is_none_or(|me| me.state == MemberState::Left);
     let worries = status.unsaved_changes + status.behind + status.handing_off + status.damaged;
-    if worries > 0 || (left && status.documents > 0) {
+    if worries > 0 || !status.ready || (left && status.documents > 0) {
         return Some(format!("{} has {status:?}", peer.name()));
     }
     let is_running = |id| world.peers[world.network.by_id[&id]].process.is_some();
@@ -254,23 +265,30 @@ fn find_worry(world: &World, peer: &Peer, node: &Node) -> Option<String> {
     Some(format!("{} still has {member:?}", peer.name()))
 }
 
-async fn read_every_replica(sim: &Sim, desks: &[Rc<Desk>]) {
+async fn read_every_replica(sim: &Sim, desks: &[Rc<Desk>], firm: &Firm, docs: &[DocId]) {
     let is_server =
         |peer: &Peer| !peer.is_laptop() && peer.peek(|it| it.members().any(|m| m.id() == it.id())) == Some(true);
     let asked = sim.world().peers.iter().rposition(is_server).expect("some server runs");
     let admin = Client::new(sim, "operator", Kind::Admin);
     let Some(DocList { docs: listed, .. }) = admin.require(asked, &Request::get("/v1/docs")).await else { return };
     let listed: BTreeSet<String> = listed.into_iter().map(|doc| doc.id).collect();
-    let docs: BTreeSet<String> = desks.iter().map(|desk| desk.doc().to_string()).collect();
-    if listed != docs {
+    if listed != docs.iter().map(DocId::to_string).collect() {
         sim.world().fail(format!("p{asked} lists {listed:?}, and not {docs:?}"));
     }
     for desk in desks {
         let replicas = sim.world().replicas(desk.doc());
         for peer in replicas {
             desk.read_final_state(&admin, peer).await;
-            if let Some(Err(why)) = sim.world().look(peer, desk.doc(), |document| document.verify()) {
-                panic!("the history of {} on p{peer} does not rehash: {why}", desk.doc());
+        }
+    }
+    firm.check_final_state(&admin).await;
+    for &doc in docs {
+        let replicas = sim.world().replicas(doc);
+        for peer in replicas {
+            admin.require::<Doc>(peer, &Request::get_in(doc, "?brief=true")).await;
+            let verified = sim.world().look(peer, doc, |document| document.verify());
+            if verified != Some(Ok(())) {
+                sim.world().fail(format!("the history of {doc} on p{peer} does not rehash: {verified:?}"));
             }
         }
     }

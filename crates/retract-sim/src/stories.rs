@@ -184,6 +184,19 @@ fn lists_and_sweeps_go_through_more_documents_than_one_survey_carries() {
 }
 
 #[test]
+fn a_peer_that_has_not_found_its_cluster_calls_no_list_or_sweep_complete() {
+    play(async |sim, ada| {
+        terms(ada).await;
+        sim.world().stop(1, true);
+        sim.world().peers[1].disk = Default::default();
+        sim.world().start(1);
+        for request in [Request::get("/v1/docs"), Request::post("/v1/sweeps", json!({"author": "ada"}))] {
+            assert_eq!(ada.ask::<Value>(1, &request, None).await.refusal(), Some(Code::CatchingUp));
+        }
+    });
+}
+
+#[test]
 fn a_list_carries_no_access_lists_between_peers() {
     play(async |sim, ada| {
         let authors: Vec<String> = (0..4_000).map(|number| format!("lawyer{number}@ledgerline.example")).collect();

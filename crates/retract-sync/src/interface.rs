@@ -222,7 +222,7 @@ pub struct Survey {
     pub clock_ms: u64,
     /// The lowest reading among them. Each was taken after the survey began.
     pub slowest_clock_ms: u64,
-    /// The servers that did not answer, or whose failed disk leaves them no answer worth having.
+    /// The servers that did not answer, or cannot vouch for their answer after a failed disk or a crash.
     pub silent: Vec<PeerId>,
 }
 

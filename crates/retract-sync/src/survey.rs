@@ -10,7 +10,7 @@ use retract_prose::title_key;
 use crate::catalog::{Entry, Role};
 use crate::contacts::Reach;
 use crate::wire::{Footing, Mark, Message, Question, Report};
-use crate::{DocId, Filter, Listing, Names, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
+use crate::{DocId, Error, Filter, Listing, Names, Node, Outcome, PeerId, Query, Status, Summary, Survey, Ticket};
 
 /// The most documents that one survey gives.
 pub const SURVEY_PAGE: usize = 2_000;
@@ -49,7 +49,8 @@ struct Relay {
     back: PeerId,
     since_ms: u64,
     page: Page,
-    best: BTreeSet<(u64, DocId)>,
+    /// By rank, the documents passed on so far, each with the latest of its two times.
+    best: BTreeMap<(u64, DocId), [u64; 2]>,
 }
 
 /// A survey that this peer began.
@@ -156,6 +157,10 @@ fn prints_with(doc: DocId, prefix: &str) -> bool {
 
 impl Node {
     pub(crate) fn start_survey(&mut self, ticket: Ticket, query: Query, deadline: u64) {
+        // With no roster yet, it would hear from everyone that it knows of, and so take an empty list for the whole.
+        if matches!(query, Query::Documents(_)) && !self.is_ready() {
+            return self.finish(ticket, Err(Error::CatchingUp));
+        }
         self.inquire(Asker::Client(ticket), Question::Client(query), deadline);
     }
 
@@ -205,7 +210,10 @@ impl Node {
         self.refresh_summaries();
         let mut documents = Vec::new();
         // Any of its documents may have been restricted since its disk failed.
-        let frozen = self.disk.failure.is_some() && matches!(question, Question::Client(Query::Documents(_)));
+        let is_for_documents = matches!(question, Question::Client(Query::Documents(_)));
+        let frozen = is_for_documents && self.disk.failure.is_some();
+        // After a crash, some summaries lack the latest authors until their documents have been read.
+        let is_unsure = is_for_documents && self.docs.values().any(|entry| entry.summary_is_old && !entry.partial);
         if !frozen && let Question::Client(Query::Documents(filter)) = question {
             let title = title_key(&filter.title);
             let words: Vec<&str> = title.split_whitespace().collect();
@@ -224,7 +232,7 @@ impl Node {
             unreachable: self.neighbours().into_iter().filter(|peer| self.reach(*peer) == Reach::Unreachable).collect(),
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status()),
             documents,
-            frozen,
+            frozen: frozen || is_unsure,
             authors: match question {
                 Question::Client(Query::Authors(names)) => self.spellings(names),
                 _ => Names::new(),
@@ -249,7 +257,7 @@ impl Node {
             filter.reader = Some(owner.to_owned());
         }
         let relay =
-            Relay { back: from, since_ms: self.now.steady_ms, page: Page::of(&question), best: BTreeSet::new() };
+            Relay { back: from, since_ms: self.now.steady_ms, page: Page::of(&question), best: BTreeMap::new() };
         self.surveys.relays.insert(id, relay);
         let report = self.report(&question);
         self.pass_back(id, report);
@@ -271,7 +279,12 @@ impl Node {
         let Some(relay) = self.surveys.relays.get_mut(&id) else { return };
         report.documents.retain(|(doc, listing)| {
             let key = relay.page.rank(*doc, listing.changed_ms);
-            relay.best.insert(key) && (relay.best.len() <= relay.page.limit || relay.best.pop_first() != Some(key))
+            let (times, passed) = ([listing.changed_ms, listing.author_ms], relay.best.get(&key).copied());
+            let latest = passed.map_or(times, |passed| [0, 1].map(|which| times[which].max(passed[which])));
+            relay.best.insert(key, latest);
+            let makes_page =
+                relay.best.len() <= relay.page.limit || relay.best.pop_first().is_some_and(|(last, _)| last != key);
+            makes_page && passed != Some(latest)
         });
         if let Some(status) = report.status.as_mut().filter(|_| !self.links.is_server(relay.back)) {
             status.short_examples.clear();
@@ -297,9 +310,13 @@ impl Node {
             *latest = issued_ms.max(*latest);
         }
         for (doc, listing) in report.documents {
-            if inquiry.documents.get(&doc).is_none_or(|known| known.changed_ms < listing.changed_ms) {
-                inquiry.documents.insert(doc, listing);
+            // Where clocks disagree, the replica with the latest change need not be the one with the author's latest.
+            let known = inquiry.documents.entry(doc).or_insert_with(|| listing.clone());
+            let author_ms = known.author_ms.max(listing.author_ms);
+            if known.changed_ms < listing.changed_ms {
+                *known = listing;
             }
+            known.author_ms = author_ms;
         }
         if inquiry.unheard.is_empty() {
             self.end_survey(asker);
@@ -311,7 +328,7 @@ impl Node {
         // Echoes of the question are still to come, and must not start it again.
         for id in inquiry.ids {
             let relay =
-                Relay { back: self.me, since_ms: self.now.steady_ms, page: Page::default(), best: BTreeSet::new() };
+                Relay { back: self.me, since_ms: self.now.steady_ms, page: Page::default(), best: BTreeMap::new() };
             self.surveys.relays.insert(id, relay);
         }
         let ticket = match asker {

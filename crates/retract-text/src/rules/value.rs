@@ -65,9 +65,9 @@ pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, ed
         let was = window.read(|cell| spot.showed(cell));
         let was = was.values();
         for _ in 0..2 {
- widen(&mut spot.extent, was.iter());
- widen(&mut spot.extent, now.iter());
- }
+            widen(&mut spot.extent, was.iter());
+            widen(&mut spot.extent, now.iter());
+        }
         let here = |values: &[&[usize]]| {
             values.iter().filter(|value| meets(&extent(value), &spot.extent)).map(|value| value.to_vec()).collect()
         };
