@@ -8,6 +8,7 @@ mod claim;
 pub(crate) mod gaps;
 mod keystroke;
 mod moves;
+mod paste;
 mod place;
 mod replacement;
 mod sight;
@@ -28,7 +29,8 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
     match step {
         Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32),
         Step::Typed(splice) | Step::Compared(splice) => {
-            if !moves::complete(draft, &splice, is_last) {
+            let is_typed = matches!(step, Step::Typed(_));
+            if !moves::complete(draft, &splice, is_last) && !(is_typed && paste::write(draft, &splice)) {
                 splice::write(draft, &splice);
             }
         }

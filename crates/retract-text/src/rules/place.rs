@@ -111,8 +111,12 @@ impl<'a> Gap<'a> {
         tail.reverse();
         let (joins_left, joins_right) = (joins(&self.before, &head), joins(&tail, &self.after));
         let taken = |range: Range<usize>| range.rev().find(|&index| self.cells[index].state == State::Taken);
+        // One backspace too many took the space before a hidden word, and now it is typed again.
+        let first = (start..end).find(|&index| self.cells[index].state != State::Dead).map(|index| &self.cells[index]);
+        let is_space_again = text == " " && first.is_some_and(|first| first.state == State::Taken && first.char == ' ');
         let side = match self.last_hidden_at() {
             None => start,
+            Some(_) if is_space_again => start,
             Some(_) if joins_left != joins_right => {
                 if joins_left {
                     start

@@ -199,3 +199,9 @@ pub(super) fn set_apart(draft: &mut Draft, window: Option<Window>, offset: u32, 
     }
     pinned || !missing.is_empty()
 }
+
+/// Writes only the pins that are missing around an offset.
+pub(super) fn pin(draft: &mut Draft, offset: u32, behind: u32) {
+    let pins = spaces::pins(draft.sight(), &Window::new(draft.sight(), offset, behind));
+    draft.claim(pins);
+}

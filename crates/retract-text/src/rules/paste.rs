@@ -1,0 +1,111 @@
+//! A paste over several sentences is compared with them, and what is the same keeps its author.
+
+use std::ops::Range;
+
+use retract_prose::{Difference, Span, Styles, compare_in, is_letter, is_line_end, sentences, values};
+
+use super::claim::Claim;
+use super::sight::{Sight, State};
+use super::{moves, replacement, splice};
+use crate::Splice;
+use crate::change::Role;
+use crate::checkout::{Form, Standing};
+use crate::draft::Draft;
+use crate::local::{Aside, Effect, Link, RunIx, Slot};
+
+/// How much text on each side shows the comparison which lines and values are whole, and how long a sentence can be.
+const CONTEXT: usize = 1_000;
+
+/// Writes a splice as its differences from what it replaces, unless it is within one sentence and so is typing.
+pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
+    let Splice { at, delete, insert } = *splice;
+    if delete < 2 || values(&insert.chars().take(CONTEXT).collect::<Vec<_>>()).nth(1).is_none() {
+        return false;
+    }
+    let (view, start) = (draft.view(), at.saturating_sub(CONTEXT));
+    let old = view.slice(at..at + delete);
+    if !old.trim().contains(is_line_end) && sentences(&old.chars().collect::<Vec<_>>()).nth(1).is_none() {
+        return false;
+    }
+    let before = view.slice(start..at);
+    let span = Span { bytes: before.len()..before.len() + old.len(), chars: at - start..at - start + delete };
+    let text = before + &old + &view.slice(at + delete..at + delete + CONTEXT);
+    let mut altered = Vec::new();
+    for difference in compare_in(&text, &span, insert, Styles::Take) {
+        match difference {
+            Difference::Move { at, len, to } => moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32),
+            Difference::Restyle(one) => restyle(draft, &Splice { at: start + one.at, delete: one.delete, insert: &one.insert }),
+            Difference::Splice(one) => {
+                let splice = Splice { at: start + one.at, delete: one.delete, insert: &one.insert };
+                // Later differences are further on, so this offset holds.
+                altered.extend(altered_runs(draft.sight(), &splice).into_iter().map(|run| (splice.at as u32, run)));
+                splice::write(draft, &splice);
+            }
+        }
+    }
+    let mut supplied: Vec<(Range<u32>, RunIx)> = Vec::new();
+    for (offset, run) in altered {
+        let is_known = supplied.iter().rev().take_while(|(known, _)| known.contains(&offset)).any(|known| known.1 == run);
+        supplied.extend((!is_known).then(|| Some((sentence_at(draft.sight(), offset)?, run))).flatten());
+    }
+    supplied.into_iter().for_each(|(sentence, run)| supply(draft, sentence, run));
+    true
+}
+
+/// Another quotation mark, space or line end stands for the old one, and goes when that one's writer is taken back.
+fn restyle(draft: &mut Draft, splice: &Splice) {
+    let ((mut operation, deleted), view) = (splice::operation(draft, splice), draft.view());
+    let beside = || Some(view.slot_at((splice.at as u32).checked_sub(1)?).0);
+    let writer = deleted.map(|(first, _)| first).or_else(beside).map(|slot| view.history.writer(slot));
+    let rests_on = writer.filter(|&op| view.standing(op) == Standing::InEffect && !draft.sight().is_own(op.chain));
+    operation.effects.extend(rests_on.map(|op| Effect::Op(Link::Needs, op)));
+    draft.holding_spaces(|draft| {
+        let len = draft.write(&operation).1.len();
+        splice::pin(draft, splice.at as u32 + len, len);
+    });
+}
+
+/// The other runs whose own words a splice alters, unless it takes out whole sentences.
+fn altered_runs(sight: Sight, splice: &Splice) -> Vec<RunIx> {
+    let (history, at) = (sight.view.history, splice.at as u32);
+    let is_word = |&(c, ..): &(char, Slot, _)| is_letter(c);
+    let words = |offset, forward, most| sight.shown_from(offset, forward).take(most).filter(is_word).map(|(_, slot, _)| sight.run_of(slot.chain));
+    let mut runs: Vec<RunIx> = words(at, true, splice.delete).collect();
+    let [left, right] = [(at, false), (at + splice.delete as u32, true)].map(|(offset, forward)| words(offset, forward, 3).next());
+    runs.extend(left.filter(|_| left == right && splice.delete == 0));
+    let changed: Vec<char> = if splice.delete == 0 { splice.insert.chars().collect() } else { sight.view.slice(splice.at..splice.at + splice.delete).chars().collect() };
+    let is_whole = (splice.delete == 0 || splice.insert.is_empty()) && retract_prose::holds_sentence(&changed);
+    runs.dedup();
+    runs.retain(|&run| !is_whole && run != sight.run && history.run(run).opening.role != Role::Import);
+    runs.sort_unstable_by_key(|&run| history.run(run).id);
+    runs.dedup();
+    runs
+}
+
+fn sentence_at(sight: Sight, offset: u32) -> Option<Range<u32>> {
+    let start = (offset as usize).saturating_sub(CONTEXT);
+    let text: Vec<char> = sight.view.slice(start..offset as usize + CONTEXT).chars().collect();
+    let sentence = sentences(&text).find(|sentence| start + sentence.end >= offset as usize)?;
+    Some((start + sentence.start) as u32..(start + sentence.end) as u32)
+}
+
+/// The paster has supplied all of a run's words in a sentence, so they stay, and what they replaced stays away.
+fn supply(draft: &mut Draft, sentence: Range<u32>, run: RunIx) {
+    let (sight, mut claim, mut edges, mut kept_last) = (draft.sight(), Claim::new(Aside::Supplied), Vec::new(), false);
+    for (offset, (_, slot, stretch)) in sentence.clone().zip(sight.shown_from(sentence.start, true)) {
+        let keeps = sight.run_of(slot.chain) == run && stretch.form == Form::Text && sight.state(&stretch) == State::Shown;
+        if keeps {
+            claim.keep(sight, slot, stretch.marks, true);
+        }
+        edges.extend((std::mem::replace(&mut kept_last, keeps) != keeps).then_some(offset));
+    }
+    edges.extend(kept_last.then_some(sentence.end));
+    draft.holding_spaces(|draft| {
+        draft.claim([claim]);
+        for offset in edges {
+            let claims = replacement::claims(draft.sight(), offset..offset, None);
+            draft.claim(claims);
+            splice::set_apart(draft, None, offset, 0);
+        }
+    });
+}
