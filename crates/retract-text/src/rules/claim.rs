@@ -36,6 +36,10 @@ impl Claim {
         self.effects.is_empty() && self.inherits.is_empty()
     }
 
+    pub fn has_needs(&self) -> bool {
+        !self.needs.is_empty()
+    }
+
     /// Whether it marks no slot, so that nobody could find it again.
     pub fn lacks_subject(&self) -> bool {
         self.effects.is_empty() && !self.inherits.is_empty()

@@ -35,7 +35,7 @@ pub(crate) fn plain_keystroke<'a>(view: View, path: &Path, splice: &Splice<'a>) 
     let mut before = sight.shown_from(at, false);
     let (left_char, left, stretch) = before.next()?;
     let is_own = |slot: Slot, stretch: &crate::checkout::Stretch| {
-        stretch.marks == 0 && stretch.form == Form::Text && sight.is_own(slot.chain)
+        sight.is_own(slot.chain) && stretch.form == Form::Text && sight.is_unmarked(stretch.marks, slot.n)
     };
     if !is_own(left, &stretch) || !is_plain(left_char) {
         return None;

@@ -33,8 +33,12 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
     let mut altered = Vec::new();
     for difference in compare_in(&text, &span, insert, Styles::Take) {
         match difference {
-            Difference::Move { at, len, to } => moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32),
-            Difference::Restyle(one) => restyle(draft, &Splice { at: start + one.at, delete: one.delete, insert: &one.insert }),
+            Difference::Move { at, len, to } => {
+                moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32)
+            }
+            Difference::Restyle(one) => {
+                restyle(draft, &Splice { at: start + one.at, delete: one.delete, insert: &one.insert })
+            }
             Difference::Splice(one) => {
                 let splice = Splice { at: start + one.at, delete: one.delete, insert: &one.insert };
                 // Later differences are further on, so this offset holds.
@@ -45,7 +49,8 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
     }
     let mut supplied: Vec<(Range<u32>, RunIx)> = Vec::new();
     for (offset, run) in altered {
-        let is_known = supplied.iter().rev().take_while(|(known, _)| known.contains(&offset)).any(|known| known.1 == run);
+        let is_known =
+            supplied.iter().rev().take_while(|(known, _)| known.contains(&offset)).any(|known| known.1 == run);
         supplied.extend((!is_known).then(|| Some((sentence_at(draft.sight(), offset)?, run))).flatten());
     }
     supplied.into_iter().for_each(|(sentence, run)| supply(draft, sentence, run));
@@ -69,11 +74,18 @@ fn restyle(draft: &mut Draft, splice: &Splice) {
 fn altered_runs(sight: Sight, splice: &Splice) -> Vec<RunIx> {
     let (history, at) = (sight.view.history, splice.at as u32);
     let is_word = |&(c, ..): &(char, Slot, _)| is_letter(c);
-    let words = |offset, forward, most| sight.shown_from(offset, forward).take(most).filter(is_word).map(|(_, slot, _)| sight.run_of(slot.chain));
+    let words = |offset, forward, most| {
+        sight.shown_from(offset, forward).take(most).filter(is_word).map(|(_, slot, _)| sight.run_of(slot.chain))
+    };
     let mut runs: Vec<RunIx> = words(at, true, splice.delete).collect();
-    let [left, right] = [(at, false), (at + splice.delete as u32, true)].map(|(offset, forward)| words(offset, forward, 3).next());
+    let [left, right] =
+        [(at, false), (at + splice.delete as u32, true)].map(|(offset, forward)| words(offset, forward, 3).next());
     runs.extend(left.filter(|_| left == right && splice.delete == 0));
-    let changed: Vec<char> = if splice.delete == 0 { splice.insert.chars().collect() } else { sight.view.slice(splice.at..splice.at + splice.delete).chars().collect() };
+    let changed: Vec<char> = if splice.delete == 0 {
+        splice.insert.chars().collect()
+    } else {
+        sight.view.slice(splice.at..splice.at + splice.delete).chars().collect()
+    };
     let is_whole = (splice.delete == 0 || splice.insert.is_empty()) && retract_prose::holds_sentence(&changed);
     runs.dedup();
     runs.retain(|&run| !is_whole && run != sight.run && history.run(run).opening.role != Role::Import);
@@ -93,7 +105,8 @@ fn sentence_at(sight: Sight, offset: u32) -> Option<Range<u32>> {
 fn supply(draft: &mut Draft, sentence: Range<u32>, run: RunIx) {
     let (sight, mut claim, mut edges, mut kept_last) = (draft.sight(), Claim::new(Aside::Supplied), Vec::new(), false);
     for (offset, (_, slot, stretch)) in sentence.clone().zip(sight.shown_from(sentence.start, true)) {
-        let keeps = sight.run_of(slot.chain) == run && stretch.form == Form::Text && sight.state(&stretch) == State::Shown;
+        let keeps =
+            sight.run_of(slot.chain) == run && stretch.form == Form::Text && sight.state(&stretch) == State::Shown;
         if keeps {
             claim.keep(sight, slot, stretch.marks, true);
         }
@@ -103,7 +116,7 @@ fn supply(draft: &mut Draft, sentence: Range<u32>, run: RunIx) {
     draft.holding_spaces(|draft| {
         draft.claim([claim]);
         for offset in edges {
-            let claims = replacement::claims(draft.sight(), offset..offset, None);
+            let claims = replacement::claims(draft.sight(), offset..offset, None, &[]);
             draft.claim(claims);
             splice::set_apart(draft, None, offset, 0);
         }

@@ -23,6 +23,8 @@ struct Gap<'a> {
     range: Range<usize>,
     before: Vec<char>,
     after: Vec<char>,
+    /// When this run wrote the character after the gap, if it did.
+    right_written_at: Option<u32>,
 }
 
 /// The origins for `text` in the window's gap.
@@ -36,7 +38,8 @@ pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
 /// The `a` of `at most` first makes a value with the word after it, and only the space shows that it is a new word.
 pub(super) fn hop(sight: Sight, window: &Window) -> Option<Operation<'static>> {
     let cells = &window.cells;
-    let is_typed = |cell: &Cell| cell.state == State::Own && cell.marks == 0 && cell.form == Form::Text;
+    let is_typed =
+        |cell: &Cell| cell.state == State::Own && cell.form == Form::Text && sight.is_unmarked(cell.marks, cell.slot.n);
     let passed = cells[..window.gap.start]
         .iter()
         .rev()
@@ -46,7 +49,7 @@ pub(super) fn hop(sight: Sight, window: &Window) -> Option<Operation<'static>> {
     let gap = Gap::new(sight, window, start..window.gap.end);
     let typed = || cells[first..window.gap.start].iter().filter(|cell| is_typed(cell));
     let time = sight.written_at(cells[first].slot);
-    if cells.get(window.gap.end).is_some_and(is_typed)
+    if cells.get(window.gap.end).is_some_and(|right| is_typed(right) && sight.written_at(right.slot) > time)
         || typed().count() > LONGEST_HOP
         || gap.last_hidden_at().is_none_or(|hidden| hidden > time)
     {
@@ -68,7 +71,16 @@ impl<'a> Gap<'a> {
     fn new(sight: Sight<'a>, window: &'a Window, range: Range<usize>) -> Self {
         let shown = |cells: &[Cell]| cells.iter().filter(|cell| cell.shows()).map(|cell| cell.char).collect();
         let cells = &window.cells[..];
-        Self { sight, cells, before: shown(&cells[..range.start]), after: shown(&cells[range.end..]), range }
+        let right = cells.get(range.end).filter(|right| right.state == State::Own);
+        let right_written_at = right.map(|right| sight.written_at(right.slot));
+        Self {
+            sight,
+            cells,
+            right_written_at,
+            before: shown(&cells[..range.start]),
+            after: shown(&cells[range.end..]),
+            range,
+        }
     }
 
     fn origins(&self, place: usize) -> Origins {
@@ -76,8 +88,15 @@ impl<'a> Gap<'a> {
         origins_after(self.sight.view, left.map(|cell| cell.slot), left.is_some_and(|cell| cell.state == State::Taken))
     }
 
+    /// What this run itself replaced by the words after the gap counts too.
     fn is_returnable(&self, index: usize) -> bool {
-        self.cells[index].state == State::Returnable
+        let (sight, Cell { state, marks, slot, .. }) = (self.sight, self.cells[index]);
+        let is_replaced = |written_at| {
+            sight
+                .markers(marks, slot.n, MarkKind::Delete)
+                .any(|op| sight.is_own(op.chain) && sight.clock(op) <= written_at)
+        };
+        state == State::Returnable || (state == State::Taken && self.right_written_at.is_some_and(is_replaced))
     }
 
     fn returnable(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
@@ -92,6 +111,9 @@ impl<'a> Gap<'a> {
 
     /// The run that hides a cell.
     fn hider(&self, index: usize) -> Option<RunIx> {
+        if self.cells[index].state == State::Taken {
+            return Some(self.sight.run);
+        }
         let touches = self.sight.touches(self.cells[index].slot, self.cells[index].marks);
         touches.iter().find(|touch| !touch.shows_it).map(|touch| touch.run)
     }
@@ -99,7 +121,8 @@ impl<'a> Gap<'a> {
     /// Whether a cell shows because of a run.
     fn stands_for(&self, index: usize, run: Option<RunIx>) -> bool {
         let touches = self.cells.get(index).map(|cell| self.sight.touches(cell.slot, cell.marks));
-        touches.into_iter().flatten().any(|touch| touch.shows_it && Some(touch.run) == run)
+        run == Some(self.sight.run)
+            || touches.into_iter().flatten().any(|touch| touch.shows_it && Some(touch.run) == run)
     }
 
     /// The cell that `text` goes before.
@@ -110,7 +133,9 @@ impl<'a> Gap<'a> {
             text.chars().rev().chain(self.before.iter().rev().copied()).take(VALUE_CONTEXT).collect();
         tail.reverse();
         let (joins_left, joins_right) = (joins(&self.before, &head), joins(&tail, &self.after));
-        let taken = |range: Range<usize>| range.rev().find(|&index| self.cells[index].state == State::Taken);
+        let taken = |range: Range<usize>| {
+            range.rev().find(|&index| self.cells[index].state == State::Taken && !self.is_returnable(index))
+        };
         // One backspace too many took the space before a hidden word, and now it is typed again.
         let first = (start..end).find(|&index| self.cells[index].state != State::Dead).map(|index| &self.cells[index]);
         let is_space_again = text == " " && first.is_some_and(|first| first.state == State::Taken && first.char == ' ');
@@ -131,8 +156,10 @@ impl<'a> Gap<'a> {
                     deleters.any(|op| self.sight.is_own(op.chain) && self.sight.clock(op) > hidden_at)
                 };
                 let left = start.checked_sub(1).map(|left| &self.cells[left]);
-                let goes_on =
-                    left.is_some_and(|left| left.state == State::Own && self.sight.written_at(left.slot) > hidden_at);
+                let goes_on = left.is_some_and(|left| {
+                    left.state == State::Own
+                        && Some(self.sight.written_at(left.slot)) > self.right_written_at.max(Some(hidden_at))
+                });
                 match taken(start..end).filter(deleted_since) {
                     Some(replaced) => replaced,
                     None if goes_on => start,

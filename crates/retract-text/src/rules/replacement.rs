@@ -12,7 +12,7 @@ use super::sight::{NOBODY, Sight, State, Touch, in_order};
 use super::site::{Part, Reach, Site};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, Stretch};
-use crate::local::{Aside, Effect, Link, Op, RunIx, Slot};
+use crate::local::{Aside, Effect, Link, Op, RunIx, Slot, Slots};
 
 /// How far the search for sites goes on each side of an edit, in breaks and in the editing run's own characters.
 const NEAR_BREAKS: u32 = 64;
@@ -49,7 +49,13 @@ pub(super) fn beside<'a>(
 }
 
 /// The claims for every site that an edit bears on. It wrote `range`, and has deleted the slots `deleted`.
-pub(super) fn claims(sight: Sight, range: std::ops::Range<u32>, deleted: Option<(Slot, Slot)>) -> Vec<Claim> {
+/// `claimed` are slots near it that this run keeps.
+pub(super) fn claims(
+    sight: Sight,
+    range: std::ops::Range<u32>,
+    deleted: Option<(Slot, Slot)>,
+    claimed: &[Slot],
+) -> Vec<Claim> {
     let mut near: Vec<(Stretch, State)> = beside(sight, range.start, false, NEAR_OWN).collect();
     near.reverse();
     near.extend(beside(sight, range.start, true, NEAR_OWN));
@@ -67,6 +73,8 @@ pub(super) fn claims(sight: Sight, range: std::ops::Range<u32>, deleted: Option<
     if range.len() as u32 > NEAR_OWN {
         near.extend(beside(sight, range.end, true, NEAR_OWN));
     }
+    let claimed = claimed.iter().flat_map(|&slot| sight.view.stretches_in(slot.into(), NOBODY));
+    near.extend(claimed.map(|stretch| (stretch, sight.state(&stretch))));
     let (mut claims, mut done) = (Vec::new(), BTreeMap::<(RunIx, Slot), u32>::new());
     // The run's own words first, since a site is followed further from those.
     for is_changed in [true, false] {
@@ -161,16 +169,25 @@ impl Site<'_> {
     }
 
     /// The replacement stays as it is now, and its original stays away.
-    fn hold(&self, claim: &mut Claim, overwritten: Option<(u32, &Part)>) {
+    fn hold(&self, claim: &mut Claim, overwritten: Option<(u32, Slot, &Part)>) {
         let (sight, short, original) = (self.sight, self.is_short(), self.original());
-        let chars = self.spell(original.iter().copied(), LONGEST_SENTENCE);
-        let wrote_sentence =
-            || overwritten.is_some_and(|(offset, _)| holds_sentence(&self.own_text_at(offset, LONGEST_SENTENCE)));
-        let is_too_much = short && (chars.len() == LONGEST_SENTENCE || holds_sentence(&chars)) && !wrote_sentence();
-        if is_too_much || !chars.iter().copied().any(is_letter) {
+        let mut chars: Vec<char> =
+            original.iter().flat_map(|&slots| sight.chars(slots)).take(LONGEST_SENTENCE).collect();
+        if !chars.iter().copied().any(is_letter) {
             return;
         }
-        original.iter().for_each(|part| claim.cover(part.stretch.slots));
+        // A few words do not stand for a whole sentence, unless they are one.
+        let wrote_sentence =
+            || overwritten.is_some_and(|(offset, ..)| holds_sentence(&self.own_text_at(offset, LONGEST_SENTENCE)));
+        let mut is_sentence = || {
+            let before = self.side(false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
+            chars.extend(
+                self.side(true).map(|(c, ..)| c).next().filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)),
+            );
+            chars.len() >= LONGEST_SENTENCE || holds_sentence(&chars)
+        };
+        let stays_away = !short || !is_sentence() || wrote_sentence();
+        original.into_iter().filter(|_| stays_away).for_each(|slots| claim.cover(slots));
         for part in self.new_parts().filter(|part| part.state != State::Taken && (short || part.state.shows())) {
             let is_loose = |slot: &Slot| {
                 !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
@@ -195,12 +212,14 @@ impl Site<'_> {
                 stretch.slots.each().for_each(|slot| claim.keep(sight, slot, stretch.marks, true));
             }
         }
-        let earlier_deletion = overwritten.into_iter().flat_map(|(_, part)| self.deleters(part));
+        let earlier_deletion = overwritten
+            .into_iter()
+            .flat_map(|(_, slot, part)| sight.markers(part.stretch.marks, slot.n, MarkKind::Delete));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
     }
 
     /// What the replacement stands for. Where it was written in splices, a separate cut beside it is no part of that.
-    fn original(&self) -> Vec<&Part> {
+    fn original(&self) -> Vec<Slots> {
         let (history, mut original) = (self.sight.view.history, Vec::new());
         let ends_spot = |a: &Part, b: &Part| {
             a.bridges || (a.touch.is_some_and(|touch| touch.wrote) && b.touch.is_some_and(|touch| !touch.wrote))
@@ -209,24 +228,22 @@ impl Site<'_> {
         for spot in relevant.chunk_by(|a, b| !ends_spot(a, b)) {
             let in_splice = |part: &&Part| part.touch.is_some_and(|touch| !history.written(touch.op.into()).is_empty());
             let old: Vec<&Part> = spot.iter().copied().filter(|part| part.is_old()).collect();
-            let (mut first, mut last) = (
-                old.iter().position(in_splice).unwrap_or(0),
-                old.iter().rposition(in_splice).map_or(old.len(), |last| last + 1),
-            );
+            let first = old.iter().position(in_splice).unwrap_or(0);
+            let end = old.iter().rposition(in_splice).map_or(old.len(), |last| last + 1);
             // An original is whole words, also if some of their letters were erased one by one.
-            let joins = |index: usize| {
-                is_letter(history.char(old[index - 1].stretch.slots.last()))
-                    && is_letter(history.char(old[index].stretch.slots.first()))
+            let is_word = |slot: &Slot| !history.char(*slot).is_whitespace();
+            let rest_of_word = |parts: &mut dyn Iterator<Item = &&Part>, forward| -> Vec<Slot> {
+                let mut slots = parts.flat_map(|part| in_order(part.stretch.slots, forward));
+                slots.by_ref().take_while(is_word).collect()
             };
-            let one_edit =
-                |index: usize| old[index - 1].touch.map(|touch| touch.op) == old[index].touch.map(|touch| touch.op);
-            while first > 0 && (joins(first) || one_edit(first)) {
-                first -= 1;
-            }
-            while last < old.len() && (joins(last) || one_edit(last)) {
-                last += 1;
-            }
-            original.extend(&old[first..last]);
+            let starts_inside = old.get(first).is_some_and(|part| is_word(&part.stretch.slots.first()));
+            let ends_inside = end > 0 && is_word(&old[end - 1].stretch.slots.last());
+            let before = rest_of_word(&mut old[..first].iter().rev().filter(|_| starts_inside), false);
+            original.extend(before.into_iter().rev().map(Slots::from));
+            original.extend(old[first..end].iter().map(|part| part.stretch.slots));
+            original.extend(
+                rest_of_word(&mut old[end..].iter().filter(|_| ends_inside), true).into_iter().map(Slots::from),
+            );
         }
         original
     }
@@ -250,7 +267,9 @@ impl Site<'_> {
 
     /// The operations without which some of the run's words would still stand.
     fn helpers(&self) -> impl Iterator<Item = Op> {
-        let words = self.new_parts().filter(|part| part.state != State::Taken && self.has_letters(part));
+        let words = self
+            .new_parts()
+            .filter(|part| part.state != State::Taken && !self.sight.covers_for_sure(part.stretch.marks));
         words.flat_map(|part| self.deleters(part).chain(self.holders(part).filter(|_| part.state.shows())))
     }
 
@@ -264,7 +283,7 @@ impl Site<'_> {
     }
 
     /// Where this run's words stand in the place of one of the run's that the same author has deleted, and that word.
-    fn overwritten(&self) -> Option<(u32, &Part)> {
+    fn overwritten(&self) -> Option<(u32, Slot, &Part)> {
         let (sight, mut tried) = (self.sight, None);
         let author = |run| &sight.view.history.run(run).opening.signature.author;
         let is_deleted = |part: &&Part| {
@@ -272,8 +291,9 @@ impl Site<'_> {
                 || (!part.state.shows()
                     && self.deleters(part).any(|op| author(sight.run_of(op.chain)) == author(sight.run)))
         };
-        let mut deleted = self.new_parts().filter(is_deleted).filter(|part| self.has_letters(part));
+        let mut deleted = self.new_parts().filter(is_deleted);
         deleted.find_map(|part| {
+            let letter = part.stretch.slots.each().find(|&slot| is_letter(sight.view.history.char(slot)))?;
             let offset = sight.view.offset_of(part.stretch.start()).chars;
             let has_word = |forward| {
                 let own = sight
@@ -282,7 +302,8 @@ impl Site<'_> {
                     .take_while(|&(_, slot, _)| self.is_fresh(slot));
                 own.map(|(c, ..)| c).any(is_letter)
             };
-            (tried.replace(offset) != Some(offset) && (has_word(true) || has_word(false))).then_some((offset, part))
+            (tried.replace(offset) != Some(offset) && (has_word(true) || has_word(false)))
+                .then_some((offset, letter, part))
         })
     }
 
@@ -324,12 +345,22 @@ impl Site<'_> {
     /// Whether the words on both sides are deleted, or at a sentence's edge the rest of it. Lists those who did that.
     fn has_lost_its_sides(&self, deleters: &mut Vec<Op>) -> bool {
         let mut sides = [false, true].map(|forward| self.side(forward).peekable());
-        // Each side up to its first letter, and whether a sentence ends on the way.
-        let at_edge = sides.each_mut().map(|side| {
-            let between = std::iter::from_fn(|| side.next_if(|(c, ..)| !is_letter(*c)));
-            between.fold(false, |ends, (c, ..)| ends || is_stop(c)) || side.peek().is_none()
+        // Each side from the original's last letter to the next one, and whether a sentence ends on the way.
+        let at_edge = [false, true].map(|forward| {
+            let parts: Vec<&Part> = self.old_parts().collect();
+            let parts = (0..parts.len()).map(|index| parts[if forward { parts.len() - 1 - index } else { index }]);
+            let inside = parts
+                .flat_map(|part| in_order(part.stretch.slots, !forward))
+                .map(|slot| self.sight.view.history.char(slot));
+            let side = &mut sides[usize::from(forward)];
+            let outside = std::iter::from_fn(|| side.next_if(|(c, ..)| !is_letter(*c))).map(|(c, ..)| c);
+            let between = inside.take(LONGEST_SENTENCE).take_while(|&c| !is_letter(c)).chain(outside);
+            between.filter(|&c| is_stop(c)).count() > 0 || side.peek().is_none()
         });
-        let is_sentence = at_edge.contains(&true) && holds_sentence(&self.spell(self.old_parts(), LONGEST_SENTENCE));
+        let is_sentence = at_edge == [true; 2];
+        if is_sentence && sides.iter_mut().any(|side| side.peek().is_none()) {
+            return false;
+        }
         for (index, side) in sides.into_iter().enumerate().filter(|&(index, _)| is_sentence || !at_edge[index]) {
             let whole_sentence = at_edge[1 - index] && !is_sentence;
             for (_, slot, stretch) in side

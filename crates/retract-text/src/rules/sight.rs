@@ -2,8 +2,8 @@
 
 use smallvec::SmallVec;
 
-use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
-use crate::local::{Aside, ChainIx, Op, RunIx, Slot, Slots};
+use crate::checkout::{Form, Mark, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
+use crate::local::{Aside, ChainIx, Effect, Link, Op, RunIx, Slot, Slots};
 
 pub(super) static NOBODY: &OpSet = &{ OpSet::EMPTY };
 
@@ -12,7 +12,7 @@ pub(super) enum State {
     /// It shows, and this run wrote it.
     Own,
     Shown,
-    /// This run has deleted it, and another wrote it.
+    /// This run has deleted it, and another wrote or keeps it.
     Taken,
     /// Hidden text that a revert or an undo could show.
     Returnable,
@@ -73,15 +73,35 @@ impl<'a> Sight<'a> {
         if stretch.form != Form::Text || stretch.writer == Standing::Withdrawn {
             return State::Dead;
         }
+        // What its own author deleted comes back when that author is taken back, if someone else keeps it.
+        let is_held = || self.markers(stretch.marks, 0, MarkKind::Keep).any(|op| self.run_of(op.chain) != writer);
         let mut state = State::Returnable;
         for op in self.view.marks().of_kind(stretch.marks, stretch.slots.start, MarkKind::Delete) {
             match self.run_of(op.chain) {
-                run if run == writer && self.view.standing(op) == stretch.writer => return State::Dead,
+                run if run == writer && self.view.standing(op) == stretch.writer && !is_held() => return State::Dead,
                 run if run == self.run && self.view.standing(op) == Standing::InEffect => state = State::Taken,
                 _ => {}
             }
         }
         state
+    }
+
+    /// Whether nobody has deleted, covered or kept a slot in this version.
+    #[inline]
+    pub fn is_unmarked(&self, marks: MarkList, n: u32) -> bool {
+        let is_absent =
+            |mark: Mark| mark.kind == MarkKind::Excuse || self.view.standing(mark.op(n)) == Standing::Absent;
+        marks == 0 || self.view.marks().iter(marks).all(is_absent)
+    }
+
+    /// Whether this run covers a slot, by itself or as an heir, whichever other runs are taken back.
+    pub fn covers_for_sure(&self, marks: MarkList) -> bool {
+        let is_sure = |op: Op| {
+            self.is_own(op.chain)
+                && !self.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _)))
+        };
+        self.markers(marks, 0, MarkKind::Cover)
+            .any(|op| is_sure(op) || self.view.marks().heirs(op).iter().copied().any(is_sure))
     }
 
     /// The operations in effect that mark a slot in one way.

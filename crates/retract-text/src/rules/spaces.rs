@@ -28,7 +28,7 @@ impl Space {
 
 /// Whether a cell is text that shows, or could while this run stands.
 fn could_show(sight: Sight, cell: &Cell) -> bool {
-    cell.form == Form::Text && (cell.shows() || (cell.state == State::Returnable && !is_covered(sight, cell)))
+    cell.form == Form::Text && (cell.shows() || (cell.state == State::Returnable && !sight.covers_for_sure(cell.marks)))
 }
 
 fn is_covered(sight: Sight, cell: &Cell) -> bool {
@@ -62,11 +62,18 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
             let deleted = || sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| sight.is_own(op.chain));
             cell.elides || (!retract_prose::is_letter(cell.char) && (removed || (cell.is_soft() && deleted())))
         };
+        // Whoever came to a seam later has set it apart, or has meant the two sides to be one word.
+        let came_later = |ours: &Cell, other: &Cell| {
+            let claims = sight.own_claims(ours.marks).map(|op| sight.clock(op));
+            let came = claims.chain((ours.state == State::Own).then(|| sight.written_at(ours.slot))).max();
+            sight.touches(other.slot, other.marks).iter().all(|touch| Some(sight.clock(touch.op)) < came)
+        };
+        let has_parted = || between.iter().any(is_removed_separator);
         let needed = match ours {
             // The next key goes between this character and the space, so only the end of a line needs none.
-            [true, false] => !retract_prose::is_line_end(left.char),
-            [false, true] => takes_space_before(right.char),
-            [false, false] => between.iter().any(is_removed_separator),
+            [true, false] => !retract_prose::is_line_end(left.char) && (came_later(left, right) || has_parted()),
+            [false, true] => takes_space_before(right.char) && (came_later(right, left) || has_parted()),
+            [false, false] => has_parted(),
             [true, true] => false,
         };
         let firm = (!takes_space_after(left.char) && is_firm(sight, left))

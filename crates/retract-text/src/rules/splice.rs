@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use retract_prose::{VALUE_CONTEXT, is_line_end, joins};
 
+use super::claim::Claim;
 use super::gaps::origins_after;
-use super::window::Window;
+use super::window::{Cell, Window};
 use super::{place, replacement, spaces, value};
 use crate::Splice;
 use crate::draft::Draft;
@@ -144,10 +145,19 @@ fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, deleted: Option<(Slot, 
     let edges =
         if len <= SHORT_TEXT { [Some((range.end, len)), None] } else { [Some((range.start, 0)), Some((range.end, 0))] };
     let mut windows = edges.map(|edge| edge.map(|(offset, behind)| judge_values(draft, edit, offset, behind)));
-    let claims = replacement::claims(draft.sight(), range, deleted);
-    let held: Vec<Slot> = claims.iter().flat_map(|claim| claim.kept_ends()).collect();
+    let is_claimed =
+        |cell: &&Cell| cell.marks != 0 && cell.shows() && draft.sight().own_claims(cell.marks).next().is_some();
+    let cells = windows.iter().flatten().flat_map(|window| &window.cells);
+    let claimed: Vec<Slot> = cells.filter(is_claimed).map(|cell| cell.slot).collect();
+    let claims = replacement::claims(draft.sight(), range.clone(), deleted, &claimed);
+    let held: Vec<Slot> = claims.iter().flat_map(Claim::kept_ends).collect();
+    let may_need_less = claims.len() > 1 && claims.iter().any(Claim::has_needs);
     if draft.claim(claims) {
         windows = [None, None];
+        // One of these claims may have made sure of what another needed a third run for.
+        if may_need_less {
+            draft.claim(replacement::claims(draft.sight(), range, deleted, &claimed));
+        }
     }
     for (window, (offset, behind)) in windows.into_iter().zip(edges).filter_map(|(window, edge)| Some((window, edge?)))
     {

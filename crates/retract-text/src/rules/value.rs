@@ -13,6 +13,9 @@ use super::window::{Cell, Reading, Window};
 use crate::checkout::{Form, MarkKind, Standing};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 
+/// A longer string of letters is no word, and would not fit a window.
+const LONGEST_VALUE: usize = 64;
+
 type Extent = RangeInclusive<usize>;
 
 fn extent(value: &[usize]) -> Extent {
@@ -58,6 +61,10 @@ pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, ed
             continue;
         }
         (0..2).for_each(|_| widen(&mut seed, now.iter().chain(&before)));
+        let shown = |value: &&&[usize]| meets(&extent(value), &seed);
+        if now.iter().chain(&before).filter(shown).any(|value| value.len() > LONGEST_VALUE) {
+            continue;
+        }
         let Some(since) = window.cells[seed.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max() else {
             continue;
         };
@@ -176,8 +183,9 @@ impl Spot<'_> {
         self.scraps(&pieces).into_iter().for_each(|index| claim.cover(cells[index].slot.into()));
         // The letters that this run deleted are kept too. That shows nothing, but the next backspace needs no new claim.
         if !changed.is_empty() || !claim.is_empty() {
-            let needs_keeping =
-                |cell: &&Cell| cell.marks != 0 || !sight.is_own(cell.slot.chain) || claim.lacks_subject();
+            let needs_keeping = |cell: &&Cell| {
+                !sight.is_unmarked(cell.marks, cell.slot.n) || !sight.is_own(cell.slot.chain) || claim.lacks_subject()
+            };
             let kept: Vec<&Cell> = self.cells(&pieces).filter(needs_keeping).collect();
             kept.into_iter().for_each(|cell| claim.keep(sight, cell.slot, cell.marks, cell.shows()));
         }
