@@ -44,19 +44,19 @@ effect before: any two words must then be in the same order.
 ## Does it bite?
 
 On the first release's engine, with the words of the Bonterms Cloud Terms, the Common Paper Mutual NDA (both CC BY 4.0) and the
-Series Seed investment agreement (CC0). Each column is seeds 0 to 23,999, and took 8 s on six cores of a busy AMD EPYC. A story
+Series Seed investment agreement (CC0). Each column is seeds 0 to 23,999, and took under 10 s on six cores of a busy AMD EPYC. A story
 ends at its first fault, so the commonest kind hides others.
 
 | Stories whose first fault is | Typing and whole reverts | Every ingredient |
 | --- | --- | --- |
-| A formed word (`Exemptincur`) | 17,185 | 11,935 |
-| A typed word lost (`capcity`, erased in part) | 698 | 998 |
-| An original word missing | 758 | 1,960 |
-| A word that stays, or is doubled | 0 | 1,896 |
-| A replacement not held | 30 | 33 |
-| A word outside its sentence or line | 16 | 251 |
-| The way of typing matters | 37 | 43 |
-| An exception not reported | 4 | 321 |
+| A formed word (`Exemptincur`) | 17,188 | 12,052 |
+| A typed word lost (`capcity`, erased in part) | 698 | 894 |
+| An original word missing | 758 | 1,956 |
+| A word that stays, or is doubled | 0 | 1,894 |
+| A replacement not held | 29 | 32 |
+| A word outside its sentence or line | 16 | 229 |
+| The way of typing matters | 37 | 47 |
+| An exception not reported | 2 | 320 |
 
 Its unit tests give it right and wrong texts with no engine at all.
 
