@@ -316,6 +316,11 @@ export interface Draining {
   peers: string[];
 }
 export interface EditReply {
+  /**
+   * The last edit pasted text that others had changed since it was cut, and it arrived with their changes. Read the
+   * text at `version` before you send offsets into it.
+   */
+  adjusted?: boolean;
   change: string;
   /**
    * False if the edits left the text as it was.

@@ -17,6 +17,23 @@ pub struct Splice {
     pub insert: String,
 }
 
+/// Takes the `len` units at `at` to `to`, which is not inside them. Both offsets are into the text before the move.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Move {
+    pub at: u32,
+    pub len: u32,
+    pub to: u32,
+}
+
+/// Moved text keeps its author and its history, and what others type in it meanwhile travels with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveEdit {
+    #[serde(rename = "move")]
+    pub moved: Move,
+}
+
 /// Replaces a quoted passage. Styles of quotation marks and spaces may differ; words and digits may not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -41,11 +58,15 @@ pub struct Rewrite {
 
 /// One edit. It sees the text as the edits before it in the request left it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(untagged, expecting = "an edit is {at, delete, insert}, {find, replace, clause?} or {text, clause?}")]
+#[serde(
+    untagged,
+    expecting = "an edit is {at, delete, insert}, {move: {at, len, to}}, {find, replace, clause?} or {text, clause?}"
+)]
 pub enum Edit {
     Splice(Splice),
     Quote(Quote),
     Rewrite(Rewrite),
+    Move(MoveEdit),
 }
 
 /// Edits that become one change, all or nothing. With `run` and `base`, it is safe to send again to any peer.
@@ -75,6 +96,10 @@ pub struct EditReply {
     pub changed: bool,
     /// The peer already held this write, so this request added nothing.
     pub repeated: bool,
+    /// The last edit pasted text that others had changed since it was cut, and it arrived with their changes. Read the
+    /// text at `version` before you send offsets into it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub adjusted: bool,
     /// The reverts that hold some or all of this run now, so that its writer learns of them.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reverted_by: Vec<Signed>,

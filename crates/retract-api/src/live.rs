@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::common::is_default;
-use crate::{AuthorKind, Error, Replica, Revert, Run, Splice, Unit};
+use crate::{AuthorKind, Error, Move, MoveEdit, Replica, Revert, Run, Splice, Unit};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -78,6 +78,9 @@ pub struct Hello {
     /// For a writer that keeps no mirror. It gets no text and no news of others, only its answers, without `version`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub write_only: bool,
+    /// Moved text comes as one patch with `len` and `to`, and not as a deletion and an insertion.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub moves: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -122,7 +125,46 @@ pub struct Opened {
     pub run: String,
 }
 
-/// Splices that become one change. Each sees the text as those before it left it.
+/// One part of a [`LiveEdit`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, try_from = "StepFields")]
+pub enum LiveStep {
+    Splice(Splice),
+    Move(MoveEdit),
+}
+
+/// Reading either form in one pass spares each keystroke the buffering that an untagged enum needs.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StepFields {
+    at: Option<u32>,
+    #[serde(default)]
+    delete: u32,
+    #[serde(default)]
+    insert: String,
+    #[serde(rename = "move")]
+    moved: Option<Move>,
+}
+
+impl TryFrom<StepFields> for LiveStep {
+    type Error = &'static str;
+
+    fn try_from(StepFields { at, delete, insert, moved }: StepFields) -> Result<Self, Self::Error> {
+        match (at, moved) {
+            (Some(at), None) => Ok(Self::Splice(Splice { at, delete, insert })),
+            (None, Some(moved)) if delete == 0 && insert.is_empty() => Ok(Self::Move(MoveEdit { moved })),
+            _ => Err("a splice is {at, delete, insert} or {move: {at, len, to}}"),
+        }
+    }
+}
+
+impl From<Splice> for LiveStep {
+    fn from(splice: Splice) -> Self {
+        Self::Splice(splice)
+    }
+}
+
+/// Splices and moves that become one change. Each sees the text as those before it left it.
 ///
 /// | `base` | `merge` | The offsets refer to |
 /// | --- | --- | --- |
@@ -130,7 +172,7 @@ pub struct Opened {
 /// | | | The text as this connection's previous edit left it, without what others did meanwhile. |
 /// | given | true | Both together. Exact, unless a patch touched the place of an unanswered edit. |
 ///
-/// After an edit fails, those that build on it fail with `conflict`, until one names a plain `base`.
+/// After an edit fails or is `adjusted`, those that build on it fail with `conflict`, until one names a plain `base`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LiveEdit {
@@ -142,7 +184,7 @@ pub struct LiveEdit {
     pub base: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub merge: bool,
-    pub splices: Vec<Splice>,
+    pub splices: Vec<LiveStep>,
 }
 
 /// Ctrl-Z or redo of the client's own changes `first` to `last`, which are in one run. `run` and `base` are as in an
@@ -171,6 +213,10 @@ pub struct Change {
     /// Only with `n`: the peer already held the change, so the mirror has its patches.
     #[serde(default, skip_serializing_if = "is_default")]
     pub repeated: bool,
+    /// Only with `n`: the edit's last splice pasted text that others had changed since it was cut, and it arrived with
+    /// their changes. So the edits that build on it fail with `conflict`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub adjusted: bool,
     /// The peer's version with this change applied. Absent where a `sparse` connection skips it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub version: String,
@@ -184,7 +230,8 @@ pub struct Change {
     pub patches: Vec<Patch>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// A splice, or with `to` a move.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Patch {
     pub at: u32,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -194,6 +241,11 @@ pub struct Patch {
     /// The run that first wrote `insert`, where that is not the change's own: restored text keeps its author.
     #[serde(default, skip_serializing_if = "is_default")]
     pub writer: Option<String>,
+    /// Only if the hello asked for `moves`: the `len` units at `at` go to `to`, an offset into the text before this patch.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub len: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub to: Option<u32>,
 }
 
 /// Every request up to `n` that did not fail is on two machines.

@@ -8,7 +8,7 @@ use unicode_segmentation::UnicodeSegmentation;
 use crate::fold::Folded;
 use crate::outline::{Line, Marker, after_separator, is_caption, lines};
 use crate::span::Ruler;
-use crate::{Clause, Excerpt, Splice, outline, rewrite};
+use crate::{Clause, Difference, Excerpt, Styles, compare_in, outline};
 
 const MOST_NAMED: usize = 8;
 /// A first sentence of up to this many words is a caption, whatever its case.
@@ -29,10 +29,15 @@ pub enum RewriteError {
     OtherClause(Vec<Excerpt>),
 }
 
-/// The splices that give `clause`, one of `clauses`, the text `new`. An empty text deletes it with its sub-clauses.
+/// The steps that give `clause`, one of `clauses`, the text `new`. An empty text deletes it with its sub-clauses.
 ///
 /// The clause keeps its heading unless `new` begins with one.
-pub fn rewrite_clause(text: &str, clauses: &[Clause], clause: &Clause, new: &str) -> Result<Vec<Splice>, RewriteError> {
+pub fn rewrite_clause(
+    text: &str,
+    clauses: &[Clause],
+    clause: &Clause,
+    new: &str,
+) -> Result<Vec<Difference>, RewriteError> {
     let old = &text[clause.span.bytes.clone()];
     let whole = with_heading(old, clause, new);
     let excerpts = |places: Vec<Range<usize>>| {
@@ -52,7 +57,7 @@ pub fn rewrite_clause(text: &str, clauses: &[Clause], clause: &Clause, new: &str
     if !doubtful.is_empty() {
         return Err(RewriteError::DropsDoubtful(excerpts(doubtful)));
     }
-    Ok(rewrite(text, &clause.span, &whole))
+    Ok(compare_in(text, &clause.span, &whole, Styles::Keep))
 }
 
 /// Where a part of a line's text begins in `text`, which holds the line.

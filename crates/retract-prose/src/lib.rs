@@ -28,7 +28,7 @@ mod span;
 mod words;
 
 pub use clause::{RewriteError, rewrite_clause};
-pub use compare::{Styles, compare, compare_in, diff, rewrite};
+pub use compare::{Styles, compare, compare_in, diff};
 pub use diff::{Difference, Splice, Step, apply};
 pub use fold::title_key;
 pub use lookup::{ClauseError, clause_at, find_clause, find_clause_to_write};

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use crate::compare::{Hunk, hunks, rewrite};
+use crate::compare::{Hunk, hunks};
 use crate::fold::{Folded, mark_len};
 use crate::matching::Haystack;
 use crate::search::similar;
 use crate::span::{CONTEXT, Ruler, with_context};
-use crate::{Excerpt, Span, Splice};
+use crate::{Difference, Excerpt, Span, Styles, compare_in};
 
 const MOST_CANDIDATES: usize = 8;
 const LONGEST_CONTEXT: usize = 16 * CONTEXT;
@@ -56,23 +56,23 @@ pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span
     Err(QuoteError::NoMatch { nearest: near.into_iter().map(in_text).map(excerpt).collect() })
 }
 
-/// The splices that turn the one match of `quote` into `replacement`. Empty if that changes nothing.
+/// The steps that turn the one match of `quote` into `replacement`. Empty if that changes nothing.
 pub fn replace_quote(
     text: &str,
     quote: &str,
     replacement: &str,
     within: Option<&Span>,
-) -> Result<Vec<Splice>, QuoteError> {
+) -> Result<Vec<Difference>, QuoteError> {
     Ok(replace_match(text, &find_quote(text, quote, within)?, quote, replacement))
 }
 
-/// The splices that turn `span`, where `quote` was found, into `replacement`.
+/// The steps that turn `span`, where `quote` was found, into `replacement`.
 ///
 /// What the quote and the replacement have in common stays as the text has it, with its emphasis and line breaks.
-pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) -> Vec<Splice> {
+pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) -> Vec<Difference> {
     let found = &text[span.bytes.clone()];
     if found == quote {
-        return rewrite(text, span, replacement);
+        return compare_in(text, span, replacement, Styles::Keep);
     }
     let (quoted, own) = (Folded::new(quote), Folded::new(found));
     let lead = |folded: &Folded| folded.text.len() - folded.text.trim_start_matches([' ', '\n']).len();
@@ -96,7 +96,7 @@ pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) ->
         new.extend([&found[copied..start], &opening, words, &closing]);
         copied = end;
     }
-    rewrite(text, span, &(new + &found[copied..]))
+    compare_in(text, span, &(new + &found[copied..]), Styles::Keep)
 }
 
 /// Pairs the words off if both sides have as many, so that the marks and line breaks between them stay.

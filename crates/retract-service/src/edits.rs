@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, Edit, EditReply, EditRequest, UndoOwn, limits};
+use retract_api::{Code, Edit, EditReply, EditRequest, MoveEdit, UndoOwn, limits};
 use retract_sync::{DocId, Node, Time, Writer};
 use retract_text::{ChangeId, Document, Key, OwnUndo, Splice, Step, Unit, Version};
 
@@ -42,15 +42,18 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     }
     if handle.unit == Unit::Utf16
         && unit != handle.unit
-        && request.edits.iter().any(|edit| matches!(edit, Edit::Splice(_)))
+        && request.edits.iter().any(|edit| matches!(edit, Edit::Splice(_) | Edit::Move(_)))
     {
         return Err(Failure::bad("the `unit` of an edit's offsets belongs in its body"));
     }
     if let Some(first) = handle.first_copy(key).await? {
         return reply(&handle, Outcome::repeat(first), key, wait).await;
     }
-    let splices =
-        request.edits.iter().map(|edit| if let Edit::Splice(each) = edit { Some(splice(each)) } else { None });
+    let splices = request.edits.iter().map(|edit| match edit {
+        Edit::Splice(each) => Some(splice(each)),
+        Edit::Move(each) => Some(moved(each)),
+        Edit::Quote(_) | Edit::Rewrite(_) => None,
+    });
     let outcome = match splices.collect::<Option<Vec<_>>>() {
         Some(splices) => {
             let edit = retract_sync::EditRequest { run, base: base.as_ref(), steps: &splices, unit, key };
@@ -76,6 +79,10 @@ pub fn check_count(edits: usize) -> Result<()> {
         1..=limits::EDITS_PER_REQUEST => Ok(()),
         _ => Err(Failure::new(Code::TooLarge, format!("a request may hold {} edits", limits::EDITS_PER_REQUEST))),
     }
+}
+
+pub fn moved(&MoveEdit { moved }: &MoveEdit) -> Step<'static> {
+    Step::Move { at: moved.at as usize, len: moved.len as usize, to: moved.to as usize }
 }
 
 pub fn splice(splice: &retract_api::Splice) -> Step<'_> {
@@ -132,9 +139,13 @@ async fn reply(handle: &Handle, outcome: Outcome, key: Option<Key>, wait: u64) -
     if let Some(standing) = handle.first_copy(key).await?.filter(|&standing| standing != change) {
         (change, repeated, saved) = (standing, true, handle.saved(standing, if saved { wait } else { 0 }).await?);
     }
-    let reverted_by = handle.read(|document| Ok(views::reverted_by(document, change.run))).await?;
+    let (reverted_by, adjusted) =
+        handle.read(|document| Ok((views::reverted_by(document, change.run), document.is_adjusted(&change)))).await?;
     let (run, version) = (change.run.to_string(), Version::from(change).to_string());
-    Reply::written(saved, EditReply { change: change.to_string(), run, version, saved, changed, repeated, reverted_by })
+    Reply::written(
+        saved,
+        EditReply { change: change.to_string(), run, version, saved, changed, repeated, adjusted, reverted_by },
+    )
 }
 
 pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Reply<EditReply>> {

@@ -55,7 +55,9 @@ impl From<retract_text::Error> for Failure {
             // The request is sound, and a replica that has been upgraded can serve it.
             Text::NeedsUpgrade => (Code::Unavailable, None),
             Text::Malformed(_) | Text::BadSelection(_) => (Code::BadRequest, None),
-            Text::OutOfRange { edit, .. } | Text::SplitsCharacter { edit } => (Code::BadRequest, Some(edit as u32)),
+            Text::OutOfRange { edit, .. } | Text::SplitsCharacter { edit } | Text::MovedIntoItself { edit } => {
+                (Code::BadRequest, Some(edit as u32))
+            }
             Text::Missing(_) | Text::OtherRules(_) => (Code::MissingChanges, None),
             Text::UnknownRun(_) => (Code::NotFound, None),
             Text::RunClosed(_) => (Code::RunClosed, None),

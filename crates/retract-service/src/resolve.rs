@@ -1,13 +1,13 @@
-//! Turns quotes and whole texts into splices.
+//! Turns quotes and whole texts into splices and moves.
 //!
-//! The splices are a function of the request and of the text at its base, so a retry builds the same change on any
+//! Those are a function of the request and of the text at its base, so a retry builds the same change on any
 //! peer. What others have done since decides only whether the request is refused.
 
 use std::ops::Range;
 
-use retract_api::{Code, Edit, Quote, Rewrite};
-use retract_prose::{Excerpt, QuoteError, RewriteError, Span, Splice};
-use retract_text::{Hunk, Unit};
+use retract_api::{Code, Edit, Move, Quote, Rewrite};
+use retract_prose::{Difference, Excerpt, QuoteError, RewriteError, Span, Splice, Styles};
+use retract_text::{Hunk, Step, Unit};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
@@ -15,8 +15,8 @@ use super::views::Text;
 
 #[derive(Default)]
 pub struct Resolved {
-    /// In scalar values. Each sees the text as those before it left it.
-    pub splices: Vec<Splice>,
+    /// In scalar values. Each sees the text as those before it left it. The flag says that the writer spelt it out.
+    differences: Vec<(Difference, bool)>,
     /// For each quote and clause: its edit's index, and the stretch of the base that the writer relied on.
     relied_on: Vec<(usize, Range<usize>)>,
 }
@@ -37,45 +37,80 @@ impl Resolved {
         !self.relied_on.is_empty()
     }
 
-    /// Notes a stretch of the text as the splices so far have left it.
+    pub fn steps(&self) -> Vec<Step<'_>> {
+        let steps = self.differences.iter().map(|(difference, is_typed)| match *difference {
+            Difference::Splice(Splice { at, delete, ref insert })
+            | Difference::Restyle(Splice { at, delete, ref insert }) => {
+                let splice = retract_text::Splice { at, delete, insert };
+                if *is_typed { Step::Typed(splice) } else { Step::Compared(splice) }
+            }
+            Difference::Move { at, len, to } => Step::Move { at, len, to },
+        });
+        steps.collect()
+    }
+
+    /// Notes a stretch of the text as the steps so far have left it.
     fn rely_on(&mut self, edit: usize, span: &Span) {
-        let Range { mut start, mut end } = span.chars;
-        for splice in self.splices.iter().rev() {
+        let mut parts = vec![span.chars.clone()];
+        for (difference, _) in self.differences.iter().rev() {
+            parts = parts.into_iter().flat_map(|part| before(part, difference)).collect();
+        }
+        self.relied_on.extend(parts.into_iter().map(|part| (edit, part)));
+    }
+}
+
+/// Where a stretch was before a step. A move can have put it together from several.
+fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Vec<Range<usize>> {
+    match *difference {
+        Difference::Splice(ref splice) | Difference::Restyle(ref splice) => {
             let inserted_end = splice.at + splice.insert.chars().count();
             let before = |offset: usize, if_inside| match offset {
                 _ if offset <= splice.at => offset,
                 _ if offset >= inserted_end => offset - inserted_end + splice.at + splice.delete,
                 _ => if_inside,
             };
-            (start, end) = (before(start, splice.at), before(end, splice.at + splice.delete));
+            std::iter::once(before(start, splice.at)..before(end, splice.at + splice.delete)).collect()
         }
-        self.relied_on.push((edit, start..end));
+        Difference::Move { at, len, to } => {
+            // A move swaps two neighbouring stretches. Each of the four is given by where it is now and where it began.
+            let (first, middle, last) = if to <= at { (to, at, at + len) } else { (at, at + len, to) };
+            let turn = first + (last - middle);
+            let stretches = [(0..first, 0), (first..turn, middle), (turn..last, first), (last..usize::MAX, last)];
+            let shared = |(now, was): (Range<usize>, usize)| {
+                let (start, end) = (start.max(now.start), end.min(now.end));
+                (start < end).then(|| start - now.start + was..end - now.start + was)
+            };
+            stretches.into_iter().filter_map(shared).collect()
+        }
     }
 }
 
 pub fn resolve(mut text: String, edits: &[Edit], unit: Unit) -> Result<Resolved> {
     let mut resolved = Resolved::default();
     for (index, edit) in edits.iter().enumerate() {
-        let step = match edit {
+        let placed = match edit {
             Edit::Splice(splice) => scalar_splice(&text, splice, unit, index).map(|splice| (vec![splice], None)),
+            Edit::Move(edit) => scalar_move(&text, edit.moved, unit, index).map(|moved| (vec![moved], None)),
             Edit::Quote(quote) => replace_quote(&text, quote, unit),
             Edit::Rewrite(rewrite) => replace_whole(&text, rewrite, unit),
         };
-        let (splices, passage) = step.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+        let (differences, passage) = placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
         if let Some(passage) = passage {
             resolved.rely_on(index, &passage);
         }
         if index + 1 < edits.len() {
-            text = retract_prose::apply(&text, &splices);
+            text = retract_prose::apply(&text, &differences);
         }
-        resolved.splices.extend(splices);
+        let is_typed = matches!(edit, Edit::Splice(_));
+        resolved.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
     }
     Ok(resolved)
 }
 
-type Step = (Vec<Splice>, Option<Span>);
+/// What an edit comes to, and the passage that it relies on.
+type Placed = (Vec<Difference>, Option<Span>);
 
-fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Step> {
+fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
     let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
     let within: Result<Option<Span>> = quote.clause.as_deref().map(span).transpose();
     let passage = retract_prose::find_quote(text, &quote.find, within?.as_ref())
@@ -83,10 +118,9 @@ fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Step> {
     Ok((retract_prose::replace_match(text, &passage, &quote.find, &quote.replace), Some(passage)))
 }
 
-fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Step> {
+fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
     let Some(name) = &rewrite.clause else {
-        let whole = Span { bytes: 0..text.len(), chars: 0..text.chars().count() };
-        return Ok((retract_prose::rewrite(text, &whole, &rewrite.text), None));
+        return Ok((retract_prose::compare(text, &rewrite.text, Styles::Keep), None));
     };
     let outline = retract_prose::outline(text);
     let clause = find_clause_to_write(text, &outline, name, unit)?;
@@ -117,19 +151,34 @@ fn with_passages(failure: Failure, text: &str, excerpts: &[Excerpt], unit: Unit)
     failure.with(|error| error.passages = passages)
 }
 
-fn scalar_splice(text: &str, splice: &retract_api::Splice, unit: Unit, edit: usize) -> Result<Splice> {
-    let (start, end) = (splice.at as usize, splice.at as usize + splice.delete as usize);
-    let scalars = |offset: usize| {
-        let (mut chars, mut units, mut rest) = (0, 0, text.chars());
+/// Offsets in scalar values.
+fn scalars<const N: usize>(text: &str, offsets: [usize; N], unit: Unit, edit: usize) -> Result<[usize; N]> {
+    let (mut scalars, end) = ([0; N], offsets.into_iter().max().unwrap_or(0));
+    for (chars, offset) in scalars.iter_mut().zip(offsets) {
+        let (mut units, mut rest) = (0, text.chars());
         while units < offset {
             let c = rest.next().ok_or(retract_text::Error::OutOfRange { edit, end, len: units })?;
-            chars += 1;
+            *chars += 1;
             units += if unit == Unit::Utf16 { c.len_utf16() } else { 1 };
         }
-        if units == offset { Ok(chars) } else { Err(retract_text::Error::SplitsCharacter { edit }) }
-    };
-    let at = scalars(start)?;
-    Ok(Splice { at, delete: scalars(end)? - at, insert: splice.insert.clone() })
+        if units != offset {
+            return Err(retract_text::Error::SplitsCharacter { edit }.into());
+        }
+    }
+    Ok(scalars)
+}
+
+fn scalar_splice(text: &str, splice: &retract_api::Splice, unit: Unit, edit: usize) -> Result<Difference> {
+    let [at, end] = scalars(text, [splice.at as usize, splice.at as usize + splice.delete as usize], unit, edit)?;
+    Ok(Difference::Splice(Splice { at, delete: end - at, insert: splice.insert.clone() }))
+}
+
+fn scalar_move(text: &str, Move { at, len, to }: Move, unit: Unit, edit: usize) -> Result<Difference> {
+    let [at, end, to] = scalars(text, [at as usize, at as usize + len as usize, to as usize], unit, edit)?;
+    if at < to && to < end {
+        return Err(retract_text::Error::MovedIntoItself { edit }.into());
+    }
+    Ok(Difference::Move { at, len: end - at, to })
 }
 
 #[cfg(test)]
@@ -157,10 +206,20 @@ mod tests {
     }
 
     #[test]
+    fn a_quote_across_the_seam_of_a_move_relies_on_both_its_old_places() {
+        let moved = Edit::Move(retract_api::MoveEdit { moved: Move { at: 0, len: 5, to: 17 } });
+        let resolved =
+            resolve("One. Two. Three. ".into(), &[moved, quote("Three. One", "Four. One")], Unit::Scalar).unwrap();
+        assert_eq!(resolved.first_stale(&[hunk(5, "Two", "Six")]), None);
+        assert_eq!(resolved.first_stale(&[hunk(1, "n", "")]), Some(1));
+        assert_eq!(resolved.first_stale(&[hunk(11, "h", "")]), Some(1));
+    }
+
+    #[test]
     fn offsets_beside_quotes_count_the_unit_asked_for() {
         let splice = |at| Edit::Splice(retract_api::Splice { at, delete: 1, insert: "!".into() });
         let resolved = resolve("\u{1f600} one.".into(), &[quote("one", "three"), splice(8)], Unit::Utf16).unwrap();
-        assert_eq!(resolved.splices.last(), Some(&Splice { at: 7, delete: 1, insert: "!".into() }));
+        assert_eq!(resolved.steps()[1], Step::Typed(retract_text::Splice { at: 7, delete: 1, insert: "!" }));
         let failure = resolve("\u{1f600} one.".into(), &[quote("one", "two"), splice(1)], Unit::Utf16).err().unwrap();
         assert_eq!((failure.code(), failure.0.edit), (Code::BadRequest, Some(1)));
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use retract_api::{Code, Edit, Excerpt, limits};
 use retract_sync::Need;
-use retract_text::{Key, RunId, Splice, Unit, Version};
+use retract_text::{Key, RunId, Unit, Version};
 
 use super::edits::{Outcome, only_quotes, write};
 use super::failure::{Failure, Result};
@@ -38,13 +38,8 @@ impl Wording<'_> {
             Ok(placed) => placed,
             Err(failure) => return self.refuse(failure, base.as_ref()).await,
         };
-        let borrow = |each| {
-            let &retract_prose::Splice { at, delete, ref insert } = each;
-            retract_text::Step::Compared(Splice { at, delete, insert })
-        };
-        let splices: Vec<_> = resolved.splices.iter().map(borrow).collect();
-        let (run, key) = (self.run, self.key);
-        let edit = retract_sync::EditRequest { run, base: Some(&base), steps: &splices, unit: Unit::Scalar, key };
+        let (run, key, steps) = (self.run, self.key, resolved.steps());
+        let edit = retract_sync::EditRequest { run, base: Some(&base), steps: &steps, unit: Unit::Scalar, key };
         write(self.handle, &edit, self.wait).await
     }
 
@@ -82,6 +77,7 @@ impl Wording<'_> {
             Edit::Splice(splice) => splice.insert.len(),
             Edit::Quote(quote) => quote.replace.len(),
             Edit::Rewrite(rewrite) => rewrite.text.len(),
+            Edit::Move(_) => 0,
         };
         let (edits, unit) = (self.edits.clone(), self.unit);
         let work = (text.len() + edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(edits.len());
@@ -138,7 +134,7 @@ impl Wording<'_> {
     async fn stale(&self, edit: usize) -> Result<Failure> {
         let clause = match &self.edits[edit] {
             Edit::Rewrite(rewrite) => rewrite.clause.clone(),
-            Edit::Quote(_) | Edit::Splice(_) => None,
+            Edit::Quote(_) | Edit::Splice(_) | Edit::Move(_) => None,
         };
         let unit = self.unit;
         let describe = move |Outlined { version, text, outline }, ()| {

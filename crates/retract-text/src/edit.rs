@@ -8,7 +8,7 @@ use crate::codec::Bytes;
 use crate::draft::Draft;
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Namer, Path};
-use crate::local::{ChainIx, Op, Operation, RunIx, Slot};
+use crate::local::{ChainIx, Effect, Link, Op, Operation, RunIx, Slot};
 use crate::receive::Resolved;
 use crate::resend::spells;
 use crate::{AuthorKind, Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules};
@@ -158,6 +158,12 @@ impl Document {
     /// Whether a run was begun by a release with other rules, so that nothing new can be planned in it.
     pub fn has_other_rules(&self, run: crate::RunId) -> bool {
         self.find_edit_run(run).is_ok_and(|run| self.history.run(run).opening.rules != RULES)
+    }
+
+    /// Whether a change left another text than its request spelt out: it pasted what others had changed since the cut.
+    pub fn is_adjusted(&self, change: &crate::ChangeId) -> bool {
+        let is_marked = |last| self.history.effects(last).contains(&Effect::Number(Link::Adjusted, 0));
+        self.history.find_change(change).is_ok_and(|(last, _)| is_marked(last))
     }
 
     /// Whether steps are in range at `base`, for a caller that would otherwise open a run for nothing.

@@ -26,6 +26,8 @@ pub enum Error {
     OutOfRange { edit: usize, end: usize, len: usize },
     #[error("edit {edit} would split a surrogate pair")]
     SplitsCharacter { edit: usize },
+    #[error("edit {edit} would move text into itself")]
+    MovedIntoItself { edit: usize },
     #[error("this key was already used for a different request")]
     KeyReused,
     #[error("{0}")]

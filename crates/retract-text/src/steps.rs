@@ -20,7 +20,7 @@ impl View<'_> {
                     (at.saturating_add(delete), delete, insert)
                 }
                 Step::Move { at, len, to } if at < to && to - at < len => {
-                    return Err(Error::BadSelection("text cannot be moved into itself"));
+                    return Err(Error::MovedIntoItself { edit });
                 }
                 Step::Move { at, len, to } => (at.saturating_add(len).max(to), 0, ""),
             };

@@ -225,6 +225,7 @@ class EditReply:
     saved: bool
     changed: bool
     repeated: bool
+    adjusted: bool
     reverted_by: list[Signed]
 
 
@@ -534,13 +535,17 @@ class RevertReply:
     changed: bool
     contested: list[Passage]
     hunks: list[Hunk]
+    lifts: list[str]
     moved: bool
     undone_by: Signed | None
+    unreachable: list[str]
 
 
 @dataclass(frozen=True)
 class Revoked:
     token_id: str
+    authors: list[str]
+    until_ms: int | None
 
 
 @dataclass(frozen=True)
@@ -588,6 +593,7 @@ class SweptDoc:
     state: SweptState
     revert: str | None
     runs: list[str]
+    lifts: list[str]
     edits: int
     kept: list[Kept]
     saved: bool
@@ -602,3 +608,4 @@ class Sweep:
     complete: bool
     docs: list[SweptDoc]
     unreachable: list[str]
+    preview: str | None

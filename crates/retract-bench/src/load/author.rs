@@ -194,7 +194,7 @@ impl Author {
             self.start = self.socket().clause.start;
             base = Some(self.socket().version.clone());
         }
-        let splices = self.pen.edits(self.script.kind, splices, self.start);
+        let splices = self.pen.edits(self.script.kind, splices, self.start).into_iter().map(Into::into).collect();
         self.n += 1;
         let edit = LiveEdit { n: self.n, run: base.as_ref().map(|_| run.to_owned()), base, merge: false, splices };
         self.visit.waits().edits_due(run, dues_us);

@@ -132,7 +132,7 @@ impl Pipeline {
                 run,
                 base,
                 merge: false,
-                splices: edit.request.clone(),
+                splices: edit.request.iter().cloned().map(Into::into).collect(),
             }));
         }
         if messages.is_empty() { Ok(()) } else { socket.send(messages).await }

@@ -95,7 +95,7 @@ impl Session {
             run: (index == 0).then(|| self.run.clone()),
             base: (index == 0).then(|| self.base.clone()),
             merge: false,
-            splices: self.unsaved[index].splices.clone(),
+            splices: self.unsaved[index].splices.iter().cloned().map(Into::into).collect(),
         })
     }
 

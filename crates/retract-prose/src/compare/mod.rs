@@ -60,12 +60,7 @@ pub fn compare(old: &str, new: &str, styles: Styles) -> Vec<Difference> {
 /// The text around the stretch shows the document's style and which lines are whole. A value that the stretch starts or
 /// ends in is compared whole, so a splice may reach outside it.
 pub fn compare_in(text: &str, span: &Span, new: &str, styles: Styles) -> Vec<Difference> {
-    Passage::new(text, span, new).differences(styles, true)
-}
-
-/// The splices of [`compare_in`] with [`Styles::Keep`], for callers that cannot move text.
-pub fn rewrite(text: &str, span: &Span, new: &str) -> Vec<Splice> {
-    splices(Passage::new(text, span, new).differences(Styles::Keep, false))
+    Passage::new(text, span, new).differences(styles)
 }
 
 /// The splices, in whole values, that turn `old` into exactly `new`. A move is a deletion and an insertion.
@@ -130,7 +125,7 @@ impl<'a> Passage<'a> {
         Self { text, bytes: start..end, at: span.chars.start - new[0].chars().count(), new }
     }
 
-    fn differences(&self, styles: Styles, may_move: bool) -> Vec<Difference> {
+    fn differences(&self, styles: Styles) -> Vec<Difference> {
         let (text, Range { start, end }) = (self.text, self.bytes.clone());
         let asked = if self.new[0].is_empty() && self.new[2].is_empty() {
             Cow::from(self.new[1])
@@ -140,14 +135,14 @@ impl<'a> Passage<'a> {
         let (lead, trail) = shared_lines(&text[start..end], &asked);
         let (bytes, asked) = (start + lead..end - trail, middle(&asked, lead, trail));
         if styles == Styles::Take {
-            return self.steps(&bytes, asked, OnStyle::Restyle, may_move);
+            return self.steps(&bytes, asked, OnStyle::Restyle, true);
         }
         let near = text.floor_char_boundary(bytes.start.saturating_sub(STYLE_REACH))
             ..text.floor_char_boundary(bytes.end + STYLE_REACH);
         let samples = [&text[bytes.clone()], &text[near]];
         let asked = style::with_line_ends(asked, &samples);
         let styled = style::with_quotes(&asked, text[..bytes.start].chars().next_back().unwrap_or('\n'), &samples);
-        let steps = self.steps(&bytes, &styled, OnStyle::Ignore, may_move);
+        let steps = self.steps(&bytes, &styled, OnStyle::Ignore, true);
         if steps.is_empty() { self.steps(&bytes, &asked, OnStyle::SpliceButForLineEnds, false) } else { steps }
     }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use retract_api::live::Hello;
 use retract_sync::Ticket;
-use retract_text::{ChangeId, Unit};
+use retract_text::ChangeId;
 
-use super::lines;
+use super::lines::{self, Dialect, Own};
 use super::outbox::Outbox;
 use super::post::Urgency;
 use crate::extract::Caller;
@@ -16,7 +16,7 @@ use crate::views;
 pub struct Client {
     pub outbox: Arc<Outbox>,
     pub caller: Caller,
-    pub unit: Unit,
+    pub dialect: Dialect,
     pub sparse: bool,
     pub write_only: bool,
     pub answers: VecDeque<Answer>,
@@ -26,7 +26,7 @@ pub struct Client {
 }
 
 pub enum Answer {
-    Change { n: u64, id: ChangeId },
+    Change(Own),
     Saved { n: u64 },
     Line(String),
 }
@@ -44,7 +44,7 @@ impl Client {
         Self {
             outbox,
             caller,
-            unit: views::unit(hello.unit),
+            dialect: Dialect { unit: views::unit(hello.unit), moves: hello.moves },
             sparse: hello.sparse,
             write_only: hello.write_only,
             answers: VecDeque::new(),
@@ -66,10 +66,10 @@ impl Client {
             match answer {
                 Answer::Line(line) => self.outbox.push(Urgency::Now, &line),
                 Answer::Saved { n } => self.outbox.saved(n),
-                Answer::Change { n, id } => {
+                Answer::Change(asked) => {
                     let (mut own, mut rest) = (String::new(), Vec::new());
-                    lines::own_fields(&mut own, n, id, true);
-                    let rest = lines::change_fields(&mut rest, id.run, self.caller.author(), &[], self.unit);
+                    lines::own_fields(&mut own, asked, true);
+                    let rest = lines::change_fields(&mut rest, asked.id.run, self.caller.author(), &[], self.dialect);
                     let version = if self.write_only { "" } else { version };
                     self.outbox.change(Urgency::Answer, &[lines::CHANGE, &own, version, rest]);
                 }

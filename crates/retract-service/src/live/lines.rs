@@ -12,16 +12,34 @@ pub const CHANGE: &str = r#"{"change":{"#;
 const VERSION_OPENS: &str = r#""version":""#;
 const VERSION_ENDS: &str = r#"","#;
 
+/// What only its writer is told of a change.
+#[derive(Clone, Copy)]
+pub struct Own {
+    pub n: u64,
+    pub id: ChangeId,
+    pub adjusted: bool,
+}
+
+/// How a client wants its patches.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    pub unit: Unit,
+    pub moves: bool,
+}
+
 pub fn line(message: &PeerMessage) -> String {
     serde_json::to_string(message).expect("the API's types are plain data")
 }
 
 /// Replaces what `out` held.
-pub fn own_fields(out: &mut String, n: u64, id: ChangeId, repeated: bool) {
+pub fn own_fields(out: &mut String, Own { n, id, adjusted }: Own, repeated: bool) {
     out.clear();
     write!(out, r#""n":{n},"id":"{id}","#).expect("a string takes any length");
     if repeated {
         out.push_str(r#""repeated":true,"#);
+    }
+    if adjusted {
+        out.push_str(r#""adjusted":true,"#);
     }
 }
 
@@ -39,9 +57,15 @@ pub fn digest_field(out: &mut String, field: &str) {
     write!(out, r#""digest":{digest},"#).expect("a string takes any length");
 }
 
-/// The rest of a [`live::Change`], which is the same for every client that counts in `unit`.
-pub fn change_fields<'o>(out: &'o mut Vec<u8>, run: RunId, author: &str, patches: &[Patch], unit: Unit) -> &'o str {
-    #[derive(Serialize)]
+/// The rest of a [`live::Change`], which is the same for every client of one dialect.
+pub fn change_fields<'o>(
+    out: &'o mut Vec<u8>,
+    run: RunId,
+    author: &str,
+    patches: &[Patch],
+    dialect: Dialect,
+) -> &'o str {
+    #[derive(Default, Serialize)]
     struct Borrowed<'a> {
         at: u32,
         #[serde(skip_serializing_if = "is_zero")]
@@ -50,6 +74,10 @@ pub fn change_fields<'o>(out: &'o mut Vec<u8>, run: RunId, author: &str, patches
         insert: &'a str,
         #[serde(skip_serializing_if = "Option::is_none")]
         writer: Option<String>,
+        #[serde(skip_serializing_if = "is_zero")]
+        len: u32,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        to: Option<u32>,
     }
     fn is_zero(count: &u32) -> bool {
         *count == 0
@@ -60,11 +88,18 @@ pub fn change_fields<'o>(out: &'o mut Vec<u8>, run: RunId, author: &str, patches
     out.extend_from_slice(br#"","author":"#);
     serde_json::to_writer(&mut *out, author).expect("a vector takes any length");
     out.extend_from_slice(br#","patches":"#);
-    let patches = patches.iter().map(|patch| Borrowed {
-        at: patch.at.get(unit),
-        delete: patch.delete.get(unit),
-        insert: &patch.insert,
-        writer: patch.writer.filter(|&writer| writer != run).map(|writer| writer.to_string()),
+    let Dialect { unit, moves } = dialect;
+    let patches = patches.chunk_by(|_, next| moves && next.moved && next.writer.is_some()).map(|patches| {
+        let (patch, at, delete) = (&patches[0], patches[0].at.get(unit), patches[0].delete.get(unit));
+        match patches.get(1).map(|inserted| inserted.at.get(unit)) {
+            Some(to) => {
+                Borrowed { at, len: delete, to: Some(if to > at { to + delete } else { to }), ..Borrowed::default() }
+            }
+            None => {
+                let writer = patch.writer.filter(|&writer| writer != run).map(|writer| writer.to_string());
+                Borrowed { at, delete, insert: &patch.insert, writer, ..Borrowed::default() }
+            }
+        }
     });
     serde::Serializer::collect_seq(&mut serde_json::Serializer::new(&mut *out), patches)
         .expect("a vector takes any length");
@@ -78,7 +113,7 @@ pub fn patches(hunks: Vec<Hunk>, unit: Unit) -> Vec<live::Patch> {
     let patch = |hunk: Hunk| {
         let (at, removed) = (hunk.at + growth, Size::of(&hunk.removed));
         growth = growth + Size::of(&hunk.inserted) - removed;
-        live::Patch { at: at.get(unit), delete: removed.get(unit), insert: hunk.inserted, writer: None }
+        live::Patch { at: at.get(unit), delete: removed.get(unit), insert: hunk.inserted, ..live::Patch::default() }
     };
     hunks.into_iter().map(patch).collect()
 }
@@ -94,23 +129,33 @@ mod tests {
         let patches = [
             Patch { at, delete: none, insert: "\"a\"\n".into(), writer: Some(RunId(8)), moved: false },
             Patch { at, delete: at, ..Patch::default() },
+            Patch { at: none, delete: at, moved: true, ..Patch::default() },
+            Patch { at, delete: none, insert: "👩".into(), writer: Some(RunId(8)), moved: true },
         ];
         let (mut buffer, mut own, mut digest) = (Vec::new(), String::new(), String::new());
-        let fields = change_fields(&mut buffer, id.run, "o\"neil", &patches, Unit::Utf16);
-        own_fields(&mut own, 5, id, true);
+        let fields =
+            change_fields(&mut buffer, id.run, "o\"neil", &patches, Dialect { unit: Unit::Utf16, moves: true });
+        own_fields(&mut own, Own { n: 5, id, adjusted: true }, true);
         digest_field(&mut digest, r#""version":"foobar","#);
         let version = version_field(&mut String::new(), &id.into());
         let expected = PeerMessage::Change(live::Change {
             n: Some(5),
             id: Some(id.to_string()),
             repeated: true,
+            adjusted: true,
             version: Version::from(id).to_string(),
             digest: Some(0xbf9c_f968),
             run: id.run.to_string(),
             author: "o\"neil".into(),
             patches: vec![
-                live::Patch { at: 2, delete: 0, insert: "\"a\"\n".into(), writer: Some(RunId(8).to_string()) },
-                live::Patch { at: 2, delete: 2, insert: "".into(), writer: None },
+                live::Patch {
+                    at: 2,
+                    insert: "\"a\"\n".into(),
+                    writer: Some(RunId(8).to_string()),
+                    ..Default::default()
+                },
+                live::Patch { at: 2, delete: 2, ..Default::default() },
+                live::Patch { at: 0, len: 2, to: Some(4), ..Default::default() },
             ],
         });
         assert_eq!([CHANGE, &own, &version, &digest, fields].concat(), line(&expected));

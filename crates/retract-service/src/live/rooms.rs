@@ -52,7 +52,7 @@ struct State {
 struct Scratch {
     text: String,
     digest: String,
-    by_unit: [Vec<u8>; 2],
+    by_dialect: [Vec<u8>; 4],
 }
 
 struct Room {
@@ -94,7 +94,7 @@ impl Rooms {
             room.clients.iter().for_each(|client| client.outbox.fail(error.clone().into()));
         }
         scratch
-            .by_unit
+            .by_dialect
             .iter_mut()
             .filter(|fields| fields.capacity() > SCRATCH_BYTES)
             .for_each(|fields| *fields = Vec::new());
@@ -253,30 +253,31 @@ fn check_all(node: &Node, doc: DocId, clients: &[Client]) {
 }
 
 fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &mut Scratch) {
-    let (Changed { id, patches, .. }, Scratch { text, digest, by_unit }) = (changed, scratch);
+    let (Changed { id, patches, .. }, Scratch { text, digest, by_dialect }) = (changed, scratch);
     let version = lines::version_field(text, &changed.version);
     let author = document.signature(id.run).map_or("", |signature| &signature.author);
     let notices = notices(document, id.run, patches.is_empty());
     let usual = if room.clients.len() >= CROWD { Urgency::Crowd } else { Urgency::News };
     // Only a revert has both, and somebody is watching for it.
     let urgency = if patches.is_empty() || notices.is_empty() { usual } else { Urgency::Now };
-    let (mut buffers, mut encoded) = (by_unit.each_mut().map(Some), [""; 2]);
+    let (mut buffers, mut encoded) = (by_dialect.each_mut().map(Some), [""; 4]);
+    let has_moves = patches.iter().any(|patch| patch.moved);
     digest.clear();
     for client in &mut room.clients {
-        let unit = client.unit;
-        if let Some(buffer) = buffers[unit as usize].take() {
-            encoded[unit as usize] = lines::change_fields(buffer, id.run, author, patches, unit);
+        let dialect = client.dialect.unit as usize + 2 * usize::from(has_moves && client.dialect.moves);
+        if let Some(buffer) = buffers[dialect].take() {
+            encoded[dialect] = lines::change_fields(buffer, id.run, author, patches, client.dialect);
         }
-        let fields = encoded[unit as usize];
+        let fields = encoded[dialect];
         let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
-            Answer::Change { n, id: asked } if asked == id => Some((index, *n)),
+            Answer::Change(asked) if asked.id == *id => Some((index, *asked)),
             _ => None,
         });
         match own {
-            Some((index, n)) => {
+            Some((index, asked)) => {
                 client.send_answers(index, &room.version);
                 client.answers.pop_front();
-                lines::own_fields(text, n, *id, false);
+                lines::own_fields(text, asked, false);
                 let version = if client.write_only { "" } else { &version };
                 client.outbox.change(Urgency::Echo, &[lines::CHANGE, text, version, fields]);
             }

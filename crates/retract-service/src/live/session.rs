@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retract_api::live::{
-    self, ClientMessage, Cursor, Hello, LiveEdit, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
+    self, ClientMessage, Cursor, Hello, LiveEdit, LiveStep, LiveUndo, Open, Opened, PeerMessage, Presence, Welcome,
 };
 use retract_api::{Code, limits};
 use retract_sync::{EditRequest, Need, Node, Time, Writer};
@@ -44,7 +44,7 @@ pub struct Session {
     name: String,
     shows_cursor: bool,
     run: Option<RunId>,
-    /// The last edit, unless it failed.
+    /// The last edit, unless it failed or was adjusted.
     previous: Option<ChangeId>,
     /// Whether its base was far in the past. Then so is that of an edit which carries on from it.
     previous_was_far: bool,
@@ -222,7 +222,7 @@ impl Session {
         let previous = self.previous.take();
         edits::check_count(edit.splices.len())?;
         let (run, base) = self.place(edit.run.as_deref(), edit.base.as_deref(), edit.merge, previous)?;
-        let splices: Vec<_> = edit.splices.iter().map(edits::splice).collect();
+        let splices: Vec<_> = edit.splices.iter().map(step).collect();
         let (doc, unit) = (self.handle.doc, self.handle.unit);
         let request = EditRequest { run: Some(run), base: Some(&base), steps: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
@@ -287,8 +287,12 @@ impl Session {
             self.run = Some(parse_run(run)?);
         }
         let run = self.run.ok_or_else(|| Failure::bad("open a run first, or name one"))?;
-        let broken =
-            || Failure::new(Code::Conflict, "there is no previous edit to build on, or it failed; name a `base`");
+        let broken = || {
+            Failure::new(
+                Code::Conflict,
+                "there is no previous edit to build on, or it failed or was adjusted; name a `base`",
+            )
+        };
         let base = match base.map(|base| parse_version("base", base)).transpose()? {
             Some(base) if merge => base.heads().iter().copied().chain([previous.ok_or_else(broken)?.head()]).collect(),
             Some(base) => base,
@@ -308,11 +312,12 @@ impl Session {
         let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
         let make = |node: &mut Node, now| {
             let id = make(node, now, writer)?;
-            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change { n, id });
-            Ok(id)
+            let adjusted = node.read(now, handle.doc, |document| document.is_adjusted(&id))?;
+            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(lines::Own { n, id, adjusted }));
+            Ok((id, adjusted))
         };
-        let change = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;
-        self.previous = Some(change);
+        let (change, adjusted) = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;
+        self.previous = (!adjusted).then_some(change);
         // A change is saved only with all its ancestors, so one confirmation covers a chain.
         self.written.pop_if(|(_, last)| Some(*last) == builds_on);
         self.written.push((n, change));
@@ -330,6 +335,13 @@ impl Session {
         let (core, doc) = (&self.handle.api.core, self.handle.doc);
         core.rooms().show(doc, &self.outbox, &line);
         core.with(|node, _| node.broadcast(doc, line.into_bytes()));
+    }
+}
+
+fn step(step: &LiveStep) -> retract_text::Step<'_> {
+    match step {
+        LiveStep::Splice(splice) => edits::splice(splice),
+        LiveStep::Move(edit) => edits::moved(edit),
     }
 }
 

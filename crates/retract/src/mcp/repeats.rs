@@ -44,7 +44,7 @@ fn is_undone(edit: &api::Edit, then: &str, now: &str) -> bool {
             growth(replace).is_lt() || (!replace.contains(find) && growth(find).is_gt())
         }
         api::Edit::Rewrite(rewrite) => growth(&rewrite.text).is_lt(),
-        api::Edit::Splice(_) => false,
+        api::Edit::Splice(_) | api::Edit::Move(_) => false,
     }
 }
 
