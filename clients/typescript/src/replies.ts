@@ -601,6 +601,10 @@ export interface Spot {
    */
   by: string[];
   /**
+   * The name of the innermost clause that holds it. Given in the list of places, and for a dry run.
+   */
+  clause: string | null;
+  /**
    * The `id` of each of its entries of `kept`, `places` and `check`. Settle the first with `whole_spot`.
    */
   ids: string[];
@@ -609,6 +613,10 @@ export interface Spot {
    * It before the run, as the run left it, and as it reads with the revert. Long texts are cut short.
    */
   original: string;
+  /**
+   * What each of those would make of `present`. Empty in a long passage.
+   */
+  outcomes: Outcome[];
   /**
    * The `id` of the passage that it is in.
    */
@@ -620,6 +628,14 @@ export interface Spot {
   revert: string | null;
   stake: Stake;
   written: string;
+}
+export interface Outcome {
+  action: Settlement;
+  /**
+   * Others' words that it deletes.
+   */
+  removes: Removal[];
+  text: string;
 }
 /**
  * The reply to a write that has nothing else to tell.

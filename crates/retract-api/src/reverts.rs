@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::common::is_default;
-use crate::{AuthorKind, Hunk, Passage, Signed, Time, Unit};
+use crate::{AuthorKind, Hunk, Passage, Removal, Signed, Time, Unit};
 
 /// Holds exactly one selection: `{run}`, `{run, through}`, `{run, include_unseen}`, `{run, passages}`,
 /// `{run, clause}`, `{first, last}` or `{author, since?, until?}`.
@@ -331,6 +331,19 @@ pub struct Spot {
     pub revert: Option<String>,
     /// The ways to settle it that would change the text. `leave` is always possible.
     pub actions: Vec<Settlement>,
+    /// What each of those would make of `present`. Empty in a long passage.
+    pub outcomes: Vec<Outcome>,
+    /// The name of the innermost clause that holds it. Given in the list of places, and for a dry run.
+    #[schema(required = true)]
+    pub clause: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outcome {
+    pub action: Settlement,
+    pub text: String,
+    /// Others' words that it deletes.
+    pub removes: Vec<Removal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -393,7 +406,7 @@ pub enum Settlement {
     /// Leaves the text as it is.
     #[default]
     Leave,
-    /// Deletes what was kept or stranded at the place, and no word of the original.
+    /// Deletes what was kept or stranded at the place, and no word of the original. It is refused to agents.
     Remove,
     /// As the choice `original`, and refused to agents.
     Restore,

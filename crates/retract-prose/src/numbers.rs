@@ -47,7 +47,7 @@ pub(crate) fn around_number(line: &str) -> (&str, Option<&str>) {
 
 /// Where the number is in a line that starts with one, with its brackets or stop: `14.`, `2.1`, `(a)`, `iv)`. It may
 /// follow Markdown marks and a label, as in `## Section 3`.
-pub(crate) fn clause_number(line: &[char]) -> Option<Range<usize>> {
+pub fn clause_number(line: &[char]) -> Option<Range<usize>> {
     let line = &line[..line.len().min(NUMBER_REACH)];
     let skip = |from: usize, test: fn(char) -> bool| from + line[from..].iter().take_while(|&&c| test(c)).count();
     let marks = skip(0, |c| is_blank(c) || matches!(c, '#' | '*' | '_' | '>' | '§'));

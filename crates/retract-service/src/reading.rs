@@ -34,6 +34,19 @@ impl Outlined {
             handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)))).await?;
         handle.compute(text.len(), move || work(Self::new(version, text), more)).await
     }
+
+    /// The same where `more` reads a run's passages, which for a large run is done on a copy.
+    pub async fn review<M: Send + 'static, T: Send + 'static>(
+        handle: &Handle,
+        run: retract_text::RunId,
+        more: impl FnOnce(&mut Document) -> Result<M> + Send + 'static,
+        work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if !handle.read(|document| Ok(document.is_heavy(run))).await? {
+            return Self::read(handle, more, work).await;
+        }
+        handle.on_copy(move |copy| work(Self::new(copy.version().to_string(), copy.text()), more(copy)?)).await
+    }
 }
 
 /// The clause with this name, or an error that lists the likely ones.

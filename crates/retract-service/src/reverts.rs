@@ -1,8 +1,10 @@
 //! Reverts, their previews and undos, and the reports on them.
 
-use retract_api::{Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
+use retract_api::{
+    Choice, Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert,
+};
 use retract_sync::{AuthorWork, Need, Outcome, Target, lifted_by};
-use retract_text::{ChangeId, Document, Hunk, Key, RunId, Selection, Size, Unit, Version};
+use retract_text::{ChangeId, Choices, Clauses, Document, Hunk, Key, Preview, RunId, Selection, Size, Unit, Version};
 
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
@@ -18,7 +20,12 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
     if !request.dry_run {
         handle.caller.require_writer()?;
+        if request.choices.values().chain([&request.contested]).any(|choice| *choice == Choice::Original) {
+            rights::require_deleting_corrections(&handle.caller)?;
+        }
     }
+    let named = request.choices.iter().map(|(id, choice)| (id.clone(), views::choice(*choice))).collect();
+    let choices = Choices { contested: views::choice(request.contested), named };
     // Any other selection names its edits, and is refused if they are out of reach.
     let by_author = request.author.is_some();
     let unreachable = || {
@@ -26,7 +33,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         replicas.into_iter().filter(|replica| !replica.in_touch).map(|replica| replica.peer).collect()
     };
     if request.dry_run {
-        let reply = preview(&handle, target(&handle, &request).await?, unit, wait).await?;
+        let reply = preview(&handle, target(&handle, &request).await?, choices, unit, wait).await?;
         return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
     let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
@@ -37,7 +44,7 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         Some(first) => Ok(Outcome::Written(first)),
         None => {
             let (target, writer) = (target(&handle, &request).await?, handle.caller.writer());
-            let need = Need::Revert { doc: handle.doc, target, writer, reason: request.reason, key };
+            let need = Need::Revert { doc: handle.doc, target, choices, writer, reason: request.reason, key };
             handle.api.core.request_on(need, wait, handle.stale).await
         }
     };
@@ -92,12 +99,20 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<Target> {
 
 async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<String>> {
     let unit = handle.unit;
-    let redline = |document: &mut Document| Ok(document.redline(run)?);
-    Outlined::read(handle, redline, move |Outlined { text, outline, .. }, passages| {
-        let span = &find_clause_to_write(&text.string, &outline, &clause, unit)?.span.chars;
-        let inside =
-            passages.into_iter().filter(|passage| (span.start..=span.end).contains(&(passage.at.chars as usize)));
-        let ids: Vec<String> = inside.map(|passage| passage.id).collect();
+    let redline = move |document: &mut Document| Ok(document.redline(run)?);
+    Outlined::review(handle, run, redline, move |Outlined { text, outline, .. }, passages| {
+        let clauses = Clauses::new(&text.string, &outline, &passages);
+        let find = |outline| find_clause_to_write(&text.string, outline, &clause, unit);
+        let span = match find(&outline) {
+            Ok(found) => clauses.widen(found),
+            // One that the run deleted goes by its old number.
+            Err(failure) if failure.code() == Code::NotFound => {
+                find(clauses.outline()).map_err(|_| failure)?.span.chars.clone()
+            }
+            Err(failure) => return Err(failure),
+        };
+        let inside = passages.into_iter().enumerate().filter(|&(index, _)| clauses.is_in(index, &span));
+        let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
         if ids.is_empty() {
             Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause"))
         } else {
@@ -118,30 +133,56 @@ pub async fn select(handle: &Handle, target: Target, wait: u64) -> Result<Option
     }
 }
 
-async fn preview(handle: &Handle, target: Target, unit: Unit, wait: u64) -> Result<RevertReply> {
+/// Runs a look at some runs or reverts wherever that does not hold up typing.
+async fn review<T: Send + 'static>(
+    handle: &Handle,
+    runs: &[RunId],
+    look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    const FEW_RUNS: usize = 16;
+    let is_heavy =
+        |document: &mut Document| Ok(runs.len() > FEW_RUNS || runs.iter().any(|&run| document.is_heavy(run)));
+    if handle.read(is_heavy).await? { handle.on_copy(look).await } else { handle.read(look).await }
+}
+
+async fn preview(handle: &Handle, target: Target, choices: Choices, unit: Unit, wait: u64) -> Result<RevertReply> {
     let Some(selection) = select(handle, target.clone(), wait).await? else {
         return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
     };
     let runs = match &selection {
-        Selection::Runs(runs) => runs.iter().map(RunId::to_string).collect(),
-        Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![run.to_string()],
+        Selection::Runs(runs) => runs.clone(),
+        Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
     };
-    let preview = |document: &mut Document| {
-        let (preview, lifts) = match &target {
-            Target::Author(work) => (work.preview(document)?, work.lifts(document)),
-            _ => (document.preview(&selection)?, Vec::new()),
+    let names = runs.iter().map(RunId::to_string).collect();
+    let preview = move |document: &mut Document| {
+        let (Preview { hunks, kept, check, spots, contested }, lifts) = match &target {
+            Target::Author(work) => (work.preview(document, &choices)?, work.lifts(document)),
+            _ => (document.preview_with(&selection, &choices)?, Vec::new()),
         };
-        Ok(RevertReply {
+        let reply = RevertReply {
             saved: false,
-            kept: preview.kept.into_iter().map(|kept| views::kept(document, kept, unit)).collect(),
-            runs,
+            kept: kept.into_iter().map(|kept| views::kept(kept, unit)).collect(),
+            check: check.into_iter().map(|check| views::check(check, unit)).collect(),
+            runs: names,
             lifts: lifts.iter().map(RunId::to_string).collect(),
-            changed: !preview.hunks.is_empty(),
-            hunks: Some(views::hunks(preview.hunks, unit, Side::Older, &|range| document.slice(range))),
+            changed: !hunks.is_empty(),
+            hunks: Some(views::hunks(hunks, unit, Side::Older, &|range| document.slice(range))),
             ..no_revert(document)
-        })
+        };
+        // Only what a reviewer has to decide needs the names of clauses, and so the whole text.
+        let text = if spots.is_empty() && contested.is_empty() { String::new() } else { document.text() };
+        Ok((reply, spots, contested, text))
     };
-    handle.read(preview).await
+    let (reply, spots, contested, text) = review(handle, &runs, preview).await?;
+    let complete = handle.compute(text.len(), move || {
+        let Outlined { text, outline, .. } = Outlined::new(String::new(), text);
+        RevertReply {
+            spots: views::spots(spots, &outline, unit),
+            contested: text.passages(contested, &outline, unit),
+            ..reply
+        }
+    });
+    Ok(complete.await)
 }
 
 async fn nothing_selected(handle: &Handle) -> Result<RevertReply> {
@@ -179,14 +220,15 @@ async fn receipt(
 ) -> Result<Reply<RevertReply>> {
     let saved = handle.saved(change, wait).await?;
     let surely_changed = handle.api.core.peek(|node| node.surely_changed_text(handle.doc, change));
-    let receipt = |document: &mut Document| {
+    let receipt = move |document: &mut Document| {
         if document.revert_info(change.run).is_none() {
             // Nothing was selected, and the change holds only the key.
             return Ok(RevertReply { saved, ..no_revert(document) });
         }
-        let retract_api::Revert { revert, state, runs, undone_by, .. } = views::revert(document, change.run)?;
+        let Report { revert, kept, check, spots, outvoted, .. } = report_on(document, change.run, unit)?;
+        let retract_api::Revert { revert, state, runs, undone_by, .. } = revert;
         let effect = if surely_changed && previewed.is_none() { Vec::new() } else { document.effect(change.run)? };
-        let (kept, changed) = (views::report(document, change.run, unit)?, surely_changed || !effect.is_empty());
+        let changed = surely_changed || !effect.is_empty();
         let moved = match previewed {
             Some(previewed) => {
                 !document.holds(&previewed) || moved(&effect, &kept, document.hunks_since(&previewed)?, unit)
@@ -198,6 +240,9 @@ async fn receipt(
             state,
             saved,
             kept,
+            check,
+            spots,
+            outvoted,
             runs,
             changed,
             moved,
@@ -205,7 +250,7 @@ async fn receipt(
             ..no_revert(document)
         })
     };
-    Reply::written(saved, handle.read(receipt).await?)
+    Reply::written(saved, review(handle, &[change.run], receipt).await?)
 }
 
 /// Whether the revert did something other than its preview showed. If nobody touched its passages, each of its hunks
@@ -246,20 +291,21 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
 }
 
 pub async fn report(handle: Handle, name: Name) -> Result<Reply<Report>> {
-    let id = name.run()?;
+    let (id, unit) = (name.run()?, handle.unit);
     handle.await_run(id, wait_ms(None)).await?;
-    let report = handle.read(|document| {
-        let (revert, kept) = (views::revert(document, id)?, views::report(document, id, handle.unit)?);
-        Ok(Report {
-            revert,
-            version: document.version().to_string(),
-            kept,
-            check: Vec::new(),
-            spots: Vec::new(),
-            outvoted: Vec::new(),
-        })
-    });
-    Reply::ok(report.await?)
+    Reply::ok(review(&handle, &[id], move |document| report_on(document, id, unit)).await?)
+}
+
+fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {
+    let retract_text::Report { kept, check, spots, outvoted } = document.report(revert)?;
+    Ok(Report {
+        revert: views::revert(document, revert)?,
+        version: document.version().to_string(),
+        kept: kept.into_iter().map(|kept| views::kept(kept, unit)).collect(),
+        check: check.into_iter().map(|check| views::check(check, unit)).collect(),
+        spots: views::spots(spots, &[], unit),
+        outvoted: views::outvoted(document, outvoted),
+    })
 }
 
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RevertList>> {

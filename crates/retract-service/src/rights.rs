@@ -40,3 +40,11 @@ pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> R
         format!("an agent may not undo what {} decided about these edits; ask a person", other.signature.author);
     Err(Failure::new(Code::Forbidden, message))
 }
+
+/// For the choice `original`, and for settling a place by deleting others' words.
+pub fn require_deleting_corrections(caller: &Caller) -> Result<()> {
+    if caller.0.kind != Kind::Agent {
+        return Ok(());
+    }
+    Err(Failure::new(Code::Forbidden, "an agent may not delete others' corrections to a run; ask a person"))
+}

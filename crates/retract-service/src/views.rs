@@ -3,12 +3,12 @@
 use retract_api as api;
 use retract_prose::{Clause, Span};
 use retract_sync::{Access, DocId, Node, attribute};
-use retract_text::{AuthorKind, Document, Hunk, Kept, KeptKind, Passage, RevertInfo, RunId, Size, Unit};
+use retract_text::{
+    Action, AuthorKind, ChangeId, Check, Choice, Clauses, Document, Hunk, Kept, KeptKind, Outvoted, Passage, Readings,
+    RevertInfo, RunId, Size, Spot, Stake, Unit, Why,
+};
 
 use super::failure::Result;
-
-/// Followed by a place's ID. Its value is the author who settled the place.
-pub const SETTLED: &str = "settled/";
 
 /// How much text is given on each side of a hunk or a passage, before it is cut to whole words.
 const CONTEXT_CHARS: usize = 48;
@@ -118,30 +118,120 @@ pub fn revert(document: &Document, revert: RunId) -> Result<api::Revert> {
         redundant: info.redundant,
         undoes: info.undoes.map(|undone| undone.to_string()),
         undone_by: info.undone_by.and_then(|undo| signed(document, undo)),
-        settlement: None,
+        settlement: info.settlement.map(settlement),
     })
 }
 
-pub fn report(document: &Document, revert: RunId, unit: Unit) -> Result<Vec<api::Kept>> {
-    Ok(document.report(revert)?.into_iter().map(|entry| kept(document, entry, unit)).collect())
-}
-
-pub fn kept(document: &Document, kept: Kept, unit: Unit) -> api::Kept {
+pub fn kept(kept: Kept, unit: Unit) -> api::Kept {
     let (kind, shows) = match kept.kind {
         KeptKind::NotRestored => (api::KeptKind::NotRestored, false),
         KeptKind::AlreadyRemoved => (api::KeptKind::AlreadyRemoved, false),
         KeptKind::NotRemoved => (api::KeptKind::NotRemoved, true),
         KeptKind::Stranded => (api::KeptKind::Stranded, true),
     };
-    let responsible = |(author, change)| api::Responsible { author, change: ToString::to_string(&change) };
-    api::Kept {
-        settled_by: document.attribute(&format!("{SETTLED}{}", kept.id)).map(str::to_owned),
-        id: kept.id,
-        kind,
-        at: kept.at.get(unit),
-        len: if shows { Size::of(&kept.text).get(unit) } else { 0 },
-        text: kept.text,
-        by: kept.by.into_iter().map(responsible).collect(),
+    let Kept { id, text, at, by, settled_by, .. } = kept;
+    let len = if shows { Size::of(&text).get(unit) } else { 0 };
+    api::Kept { id, kind, at: at.get(unit), len, text, by: responsible(by), settled_by }
+}
+
+fn responsible(by: Vec<(String, ChangeId)>) -> Vec<api::Responsible> {
+    by.into_iter().map(|(author, change)| api::Responsible { author, change: change.to_string() }).collect()
+}
+
+pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit) -> api::Check {
+    let why = match why {
+        Why::Unread => api::Why::Unread,
+        Why::Beside => api::Why::Beside,
+        Why::Copied => api::Why::Copied,
+        Why::Numbering => api::Why::Numbering,
+        Why::Reference => api::Why::Reference,
+        Why::Term => api::Why::Term,
+        Why::Markup => api::Why::Markup,
+        Why::Merged => api::Why::Merged,
+    };
+    api::Check { id, why, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
+}
+
+/// With an empty outline, they name no clause.
+pub fn spots(spots: Vec<Spot>, outline: &[Clause], unit: Unit) -> Vec<api::Spot> {
+    let view = |Spot { ids, stake, at, len, by, passage, text, revert, actions, outcomes }| {
+        let stake = match stake {
+            Stake::Number => api::Stake::Number,
+            Stake::Negation => api::Stake::Negation,
+            Stake::Sentence => api::Stake::Sentence,
+            Stake::Words => api::Stake::Words,
+            Stake::Form => api::Stake::Form,
+        };
+        let outcome = |it: retract_text::Outcome| api::Outcome {
+            action: settlement(it.action),
+            text: it.text,
+            removes: removals(it.removes),
+        };
+        let (passage, original, written) =
+            Option::map_or_else(passage, Default::default, |it: Passage| (Some(it.id), it.original, it.written));
+        api::Spot {
+            ids,
+            stake,
+            at: at.get(unit),
+            len: len.get(unit),
+            original,
+            written,
+            present: text,
+            by,
+            passage,
+            revert: revert.as_ref().map(RunId::to_string),
+            actions: actions.into_iter().map(settlement).collect(),
+            outcomes: outcomes.into_iter().map(outcome).collect(),
+            clause: clause_name_at(outline, at.chars as usize),
+        }
+    };
+    spots.into_iter().map(view).collect()
+}
+
+fn removals(removes: Vec<(String, String)>) -> Vec<api::Removal> {
+    removes.into_iter().map(|(author, text)| api::Removal { author, text }).collect()
+}
+
+pub fn outvoted(document: &Document, all: Vec<Outvoted>) -> Vec<api::Outvoted> {
+    let view = |choice| match choice {
+        Choice::Exact => api::Choice::Exact,
+        Choice::Keep => api::Choice::Keep,
+        Choice::Original => api::Choice::Original,
+    };
+    let one = |it: Outvoted| {
+        Some(api::Outvoted {
+            passage: it.passage,
+            chosen: view(it.chosen),
+            stands: view(it.stands),
+            by: signed(document, it.by)?,
+        })
+    };
+    all.into_iter().filter_map(one).collect()
+}
+
+pub fn choice(choice: api::Choice) -> Choice {
+    match choice {
+        api::Choice::Exact => Choice::Exact,
+        api::Choice::Keep => Choice::Keep,
+        api::Choice::Original => Choice::Original,
+    }
+}
+
+pub fn action(action: api::Settlement) -> Action {
+    match action {
+        api::Settlement::Leave => Action::Leave,
+        api::Settlement::Remove => Action::Remove,
+        api::Settlement::Restore => Action::Restore,
+        api::Settlement::Keep => Action::Keep,
+    }
+}
+
+fn settlement(action: Action) -> api::Settlement {
+    match action {
+        Action::Leave => api::Settlement::Leave,
+        Action::Remove => api::Settlement::Remove,
+        Action::Restore => api::Settlement::Restore,
+        Action::Keep => api::Settlement::Keep,
     }
 }
 
@@ -200,11 +290,30 @@ impl Text {
         api::Clause { name: clause.name.clone(), title, level, at, len: self.offset(chars.end, unit) - at }
     }
 
-    pub fn passage(&self, passage: Passage, outline: &[Clause], unit: Unit) -> api::Passage {
-        let at = passage.at.chars as usize;
-        let (before, after) = context(at..at + passage.len.chars as usize, &|range| self.slice(range));
-        let Passage { id, original, written, present, reverted, .. } = passage;
-        let (clause, at, len) = (clause_name_at(outline, at), passage.at.get(unit), passage.len.get(unit));
+    /// Passages of one run, in document order.
+    pub fn passages(&self, passages: Vec<Passage>, outline: &[Clause], unit: Unit) -> Vec<api::Passage> {
+        let clauses = Clauses::new(&self.string, outline, &passages);
+        passages
+            .into_iter()
+            .enumerate()
+            .map(|(index, passage)| self.passage(passage, clauses.names(index), unit))
+            .collect()
+    }
+
+    /// `clauses` are the innermost and the outermost.
+    pub fn passage(&self, passage: Passage, clauses: Option<[String; 2]>, unit: Unit) -> api::Passage {
+        let Passage { id, at, len, original, written, present, reverted, own, contested, readings } = passage;
+        let (before, after) = context(at.chars as usize..(at + len).chars as usize, &|range| self.slice(range));
+        let (clause, section) = clauses.map(|[inner, outer]| (inner, outer)).unzip();
+        let own = own.into_iter().map(|(at, len)| api::Extent { at: at.get(unit), len: len.get(unit) }).collect();
+        let readings = readings.map(|Readings { exact, keep, original, by, removes }| api::Readings {
+            exact,
+            keep,
+            original,
+            by,
+            removes: removals(removes),
+        });
+        let (at, len) = (at.get(unit), len.get(unit));
         api::Passage {
             id,
             at,
@@ -215,13 +324,17 @@ impl Text {
             before,
             after,
             clause,
-            section: None,
+            section,
             reverted,
-            own: Vec::new(),
-            contested: false,
-            readings: None,
+            own,
+            contested,
+            readings,
         }
     }
+}
+
+pub fn clauses_at(outline: &[Clause], at: usize) -> Option<[String; 2]> {
+    Clauses::holding(outline, at).map(|both| both.map(|clause| clause.name.clone()))
 }
 
 fn clause_name_at(outline: &[Clause], at: usize) -> Option<String> {

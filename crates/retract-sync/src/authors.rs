@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{ChangeId, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version};
+use retract_text::{ChangeId, Choices, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version};
 
 use crate::{DocId, Error, Node, Time};
 
@@ -70,17 +70,17 @@ impl AuthorWork {
     }
 
     /// What taking the author back would do now. With reverts to lift, it is tried on a copy.
-    pub fn preview(&self, document: &mut Document) -> Result<Preview, retract_text::Error> {
+    pub fn preview(&self, document: &mut Document, choices: &Choices) -> Result<Preview, retract_text::Error> {
         let (selection, lifts) = (Selection::Runs(self.selection(document)), self.lifts(document));
         let Some(signature) = lifts.first().and_then(|&lift| document.signature(lift)) else {
-            return document.preview(&selection);
+            return document.preview_with(&selection, choices);
         };
         let mut copy = document.clone();
         for lift in lifts {
             copy.undo(lift, signature, None)?;
         }
-        let preview = copy.preview(&selection)?;
-        copy.revert(&selection, signature, None)?;
+        let preview = copy.preview_with(&selection, choices)?;
+        copy.revert_with(&selection, choices, signature, None)?;
         Ok(Preview { hunks: copy.hunks_since(&document.version())?, ..preview })
     }
 }
@@ -122,7 +122,7 @@ impl Node {
         &mut self,
         now: Time,
         doc: DocId,
-        work: &AuthorWork,
+        (work, choices): (&AuthorWork, &Choices),
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
@@ -132,7 +132,7 @@ impl Node {
             return self.write_revert(now, doc, |document| document.undo(last, signature, key));
         }
         self.write_companions(now, doc, lifts, signature, key)?;
-        self.write_revert(now, doc, |document| document.revert(&Selection::Runs(runs), signature, key))
+        self.write_revert(now, doc, |document| document.revert_with(&Selection::Runs(runs), choices, signature, key))
     }
 
     /// Undoes a revert or an undo, with those that it stands for.

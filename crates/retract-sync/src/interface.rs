@@ -61,7 +61,14 @@ pub enum Need {
     /// What a revert would select, for a dry run. Ends in `Selected`, or as `Revert` fails.
     Select { doc: DocId, target: Target },
     /// Waits as `Select` does, then writes the revert. Ends in `Written`. On an error nothing was written.
-    Revert { doc: DocId, target: Target, writer: Writer, reason: String, key: Option<Key> },
+    Revert {
+        doc: DocId,
+        target: Target,
+        choices: retract_text::Choices,
+        writer: Writer,
+        reason: String,
+        key: Option<Key>,
+    },
     /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::with_content`;
     /// without, `Node::new_doc_id`. Ends in `Written` or `KeyTaken`.
     Create { doc: DocId, content: NewDocument, writer: Writer, key: Option<Key> },

@@ -186,8 +186,8 @@ impl Node {
                 (!waiting || self.is_overdue(request)).then_some(Ok(Outcome::Ready))
             }
             Need::Select { target, .. } => self.step_select(doc, request, target),
-            Need::Revert { target, writer, reason, key, .. } => {
-                self.step_revert(doc, request, target, (writer, reason), *key)
+            Need::Revert { target, choices, writer, reason, key, .. } => {
+                self.step_revert(doc, request, (target, choices), (writer, reason), *key)
             }
             Need::Pin { pinned, .. } => Some(self.pin(doc, *pinned)),
             Need::Open { .. } | Need::Create { .. } | Need::Survey(_) => Some(Ok(Outcome::Ready)),

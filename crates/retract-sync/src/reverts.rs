@@ -1,6 +1,6 @@
 //! When a revert, or anything else that names changes, has to wait or be refused.
 
-use retract_text::{ChangeId, Document, Key, Patch, RunId, Selection, Version, Written};
+use retract_text::{ChangeId, Choices, Document, Key, Patch, RunId, Selection, Version, Written};
 
 use crate::catch_up::Poll;
 use crate::pull::Consulted;
@@ -114,9 +114,8 @@ impl Node {
             }
             Target::Passages { run, ids } => {
                 require!(self.step_run(doc, request, *run));
-                let selection = Selection::Passages { run: *run, ids: ids.clone() };
-                require!(self.step_passages(doc, request, &selection));
-                selection
+                require!(self.step_passages(doc, request, ids));
+                Selection::Passages { run: *run, ids: ids.clone() }
             }
             Target::Author(work) => {
                 if self.poll_replicas(doc, request).waiting {
@@ -131,8 +130,8 @@ impl Node {
     }
 
     /// Only the engine can tell which changes a passage's name stands for.
-    fn step_passages(&mut self, doc: DocId, request: &Request, selection: &Selection) -> Step {
-        match self.live.get_mut(&doc)?.document.preview(selection) {
+    fn step_passages<'a>(&mut self, doc: DocId, request: &Request, ids: impl IntoIterator<Item = &'a String>) -> Step {
+        match self.live.get_mut(&doc)?.document.check_passages(ids) {
             Err(retract_text::Error::Missing(_)) => {
                 self.poll_replicas(doc, request);
                 self.missing(request, || "a named passage has not reached this peer".to_owned())
@@ -145,7 +144,7 @@ impl Node {
         &mut self,
         doc: DocId,
         request: &Request,
-        target: &Target,
+        (target, choices): (&Target, &Choices),
         (writer, reason): (&Writer, &str),
         key: Option<Key>,
     ) -> Step {
@@ -159,6 +158,7 @@ impl Node {
             Err(Error::NothingSelected) if key.is_some() => None,
             other => return Some(other),
         };
+        require!(self.step_passages(doc, request, choices.named.iter().map(|(id, _)| id)));
         let signature = self.sign(self.now, writer, reason);
         let Some(selection) = selection else {
             // The key alone is stored, or a retry would take back the runs begun since.
@@ -166,9 +166,9 @@ impl Node {
             return Some(self.write(self.now, doc, key_alone).map(Outcome::Written));
         };
         if let Target::Author(work) = target {
-            return Some(self.take_back(self.now, doc, work, &signature, key).map(Outcome::Written));
+            return Some(self.take_back(self.now, doc, (work, choices), &signature, key).map(Outcome::Written));
         }
-        let revert = |document: &mut Document| document.revert(&selection, &signature, key);
+        let revert = |document: &mut Document| document.revert_with(&selection, choices, &signature, key);
         Some(self.write_revert(self.now, doc, revert).map(Outcome::Written))
     }
 

@@ -28,6 +28,7 @@
 //! # Ok::<(), retract_text::Error>(())
 //! ```
 
+mod anchor;
 mod branch;
 mod change;
 mod checkout;
@@ -58,8 +59,8 @@ mod succession;
 #[cfg(test)]
 mod tests;
 mod views;
-mod words;
 
+pub use anchor::{Anchor, AnchorRange, Side};
 pub use branch::Branch;
 pub use change::{Change, Label};
 pub use document::Document;
@@ -67,4 +68,5 @@ pub use error::Error;
 pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use requests::*;
+pub use review::{Clauses, Plan, Refusal};
 pub use views::*;

@@ -4,32 +4,49 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
-use crate::local::{Effect, Op, Operation, Ops, RunIx, Target};
-use crate::{Document, Error, Hunk, Key, Preview, RevertInfo, RunId, Selection, Signature, Written};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Target};
+use crate::{
+    Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
+    Size, Spot, Written,
+};
 
-/// The attribute in which a revert notes the ends of its span.
+/// The attribute in which a revert of format 1 notes the ends of its span.
 const SPAN: &str = "revert/span";
 
 impl Document {
     /// The revert is `written.id.run`. Reverting what is already reverted names the same level, so it changes nothing.
     pub fn revert(&mut self, selection: &Selection, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.revert_with(selection, &Choices::default(), signature, key)
+    }
+
+    /// The same, with the reviewer's choices for contested passages.
+    pub fn revert_with(
+        &mut self,
+        selection: &Selection,
+        choices: &Choices,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
         self.once(key, |document| {
-            let (targets, mut operation) = (document.select(selection)?, Operation::default());
-            let lifted = document.lifted_by(selection, &targets);
+            let (targets, mut levels) = (document.select(selection)?, Operation::default());
+            let (lifted, decisions) =
+                (document.lifted_by(selection, &targets), document.view().decisions(&targets, choices)?);
             for target in targets {
                 let target = document.history.intern(target);
-                operation.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
+                levels.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
             }
             let lift = |target| Effect::Level { target, level: document.present.level(target).next_multiple_of(2) };
-            operation.effects.extend(lifted.into_iter().map(lift));
-            if let Some(ends) = Self::ends_of(selection) {
-                operation.effects.extend(document.attribute_writes(&[(SPAN, &ends)]).effects);
-            }
-            document.open(Role::Revert, signature, &[operation], key)
+            levels.effects.extend(lifted.into_iter().map(lift));
+            levels
+                .effects
+                .extend(document.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
+            let decisions = decisions.into_iter().map(|decision| decision.intern(&mut document.history));
+            let operations: Vec<Operation> = [levels].into_iter().chain(decisions).collect();
+            document.open(Role::Revert, signature, &operations, key)
         })
     }
 
-    /// Undoes a revert or an undo, by writing its levels plus one.
+    /// Undoes a revert, a settlement or an undo, by writing its levels plus one.
     pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
             let run = document.view().find_revert(revert)?;
@@ -39,6 +56,9 @@ impl Document {
             levels.extend(twins);
             let is_lifted = |(target, _): &(u32, u32)| document.history.targets[*target as usize].own;
             levels.extend(document.view().levels_written(run).into_iter().filter(is_lifted));
+            if document.history.run(run).opening.role == Role::Settle {
+                levels.push((document.history.intern(Target { run, edits: SmallVec::new(), own: false }), 0));
+            }
             let effects =
                 levels.into_iter().map(|(target, level)| Effect::Level { target, level: level.saturating_add(1) });
             document.open(Role::Undo(revert), signature, &[Operation::with(effects)], key)
@@ -47,18 +67,31 @@ impl Document {
 
     /// What a revert would do now.
     pub fn preview(&mut self, selection: &Selection) -> Result<Preview, Error> {
+        self.preview_with(selection, &Choices::default())
+    }
+
+    /// The same with choices. Where there are any, or earlier ones to end, it is tried on a copy.
+    pub fn preview_with(&mut self, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
-        let lifted =
-            self.lifted_by(selection, &targets).into_iter().filter(|&target| self.present.level(target) % 2 == 1);
-        let lifted: Vec<Target> = lifted.map(|target| self.history.targets[target as usize].clone()).collect();
-        self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
-        let kept = self.view().kept(targets.iter().map(|target| (target, true)));
-        Ok(Preview {
-            hunks: self
-                .present
-                .hunks_undone_by(|present, watch| present.suppose(&self.history, &lifted, &targets, watch)),
-            kept,
-        })
+        let contested = self.view().contested(&targets);
+        let (report, hunks) = if self.view().decisions(&targets, choices)?.is_empty() {
+            let is_odd = |&target: &u32| self.present.level(target) % 2 == 1;
+            let lifted = self.lifted_by(selection, &targets).into_iter().filter(is_odd);
+            let lifted: Vec<Target> = lifted.map(|target| self.history.targets[target as usize].clone()).collect();
+            self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
+            let report = self.view().supposed_report(&targets);
+            (
+                report,
+                self.present.hunks_undone_by(|present, watch| present.suppose(&self.history, &lifted, &targets, watch)),
+            )
+        } else {
+            let mut copy = self.clone();
+            let revert = copy.revert_with(selection, choices, &previewer(), None)?.id.run;
+            (copy.report(revert)?, copy.effect(revert)?)
+        };
+        let Report { kept, check, mut spots, .. } = report;
+        to_older_text(&mut spots, &hunks);
+        Ok(Preview { hunks, kept, check, spots, contested })
     }
 
     /// What a revert or an undo removed and restored when it was made. Costs in proportion to the changes since.
@@ -82,8 +115,77 @@ impl Document {
     }
 }
 
+fn previewer() -> Signature {
+    let (author, label, origin) = ("the reviewer".into(), String::new(), String::new());
+    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 0, nonce: 0, automatic: false }
+}
+
+/// Puts a preview's spots where they are in the text before its hunks.
+fn to_older_text(spots: &mut [Spot], hunks: &[Hunk]) {
+    let mut growth = Size::default();
+    let ends = |hunk: &Hunk| {
+        let (start, [removed, inserted]) =
+            (hunk.at + growth, [&hunk.removed, &hunk.inserted].map(|text| Size::of(text)));
+        growth = growth + inserted - removed;
+        (hunk.at..hunk.at + removed, start..start + inserted)
+    };
+    let hunks: Vec<_> = hunks.iter().map(ends).collect();
+    let older = |at: Size, is_end: bool| {
+        let begun = hunks.partition_point(|(_, new)| new.start <= at);
+        match hunks[..begun].last() {
+            None => at,
+            Some((old, new)) if at > new.end || (at == new.end && at > new.start) => old.end + (at - new.end),
+            Some((old, new)) if is_end && (at > new.start || new.is_empty()) => old.end,
+            Some((old, _)) => old.start,
+        }
+    };
+    for spot in spots {
+        let (start, end) = (older(spot.at, false), older(spot.at + spot.len, true));
+        (spot.at, spot.len, spot.revert) = (start, end.max(start) - start, None);
+    }
+}
+
 impl View<'_> {
+    /// The revert or settlement that a line of undos began with.
+    fn first_decision(&self, mut revert: RunIx) -> RunIx {
+        while let Role::Undo(undone) = self.history.run(revert).opening.role
+            && let Some(earlier) = self.history.find_run(undone).ok().filter(|&earlier| earlier < revert)
+        {
+            revert = earlier;
+        }
+        revert
+    }
+
     fn revert_info(&self, revert: RunId) -> Option<RevertInfo> {
+        let (run, history) = (self.find_revert(revert).ok()?, &self.history);
+        let (info, first) = (self.levels_info(revert)?, self.first_decision(run));
+        if history.run(first).opening.role != Role::Settle {
+            return Some(info);
+        }
+        // A settlement stands while its own level is even, which is the other way round.
+        let own = history.find_target(&Target { run: first, edits: SmallVec::new(), own: false });
+        let undo = own.filter(|&target| self.level(target) % 2 == 1).and_then(|target| self.level_writer(target));
+        let (mut settlement, mut runs) = (None, Vec::new());
+        for effect in history.effects(history.opening(first)) {
+            match *effect {
+                Effect::Settles(index) => settlement = Some(Action::named(&history.attributes[index as usize].1)),
+                Effect::Target(Link::While, target) => runs.push(history.run(history.targets[target as usize].run).id),
+                _ => {}
+            }
+        }
+        Some(RevertInfo {
+            runs,
+            whole: false,
+            takes_back: !info.takes_back,
+            redundant: info.redundant && run != first,
+            reverted: self.standing(history.opening(first)) == Standing::InEffect,
+            undone_by: if run == first { undo.map(|op| history.run_of(op.chain).id) } else { info.undone_by },
+            settlement,
+            ..info
+        })
+    }
+
+    fn levels_info(&self, revert: RunId) -> Option<RevertInfo> {
         let (run, history) = (self.find_revert(revert).ok()?, &self.history);
         let levels = self.selected_levels(run);
         let targets = || levels.iter().map(|&(target, _)| &history.targets[target as usize]);
@@ -108,12 +210,13 @@ impl View<'_> {
             redundant: levels.iter().all(done_before),
             reverted: levels.iter().all(|&(target, _)| self.stands_reverted(target)),
             undone_by,
+            settlement: None,
         })
     }
 
     pub(crate) fn find_revert(&self, revert: RunId) -> Result<RunIx, Error> {
         let run = self.history.find_run(revert)?;
-        let is_revert = matches!(self.history.run(run).opening.role, Role::Revert | Role::Undo(_));
+        let is_revert = matches!(self.history.run(run).opening.role, Role::Revert | Role::Undo(_) | Role::Settle);
         if is_revert { Ok(run) } else { Err(Error::UnknownRun(revert)) }
     }
 
@@ -134,14 +237,8 @@ impl View<'_> {
             levels.retain(|&(target, _)| !self.history.targets[target as usize].own);
             levels
         };
-        let mut first = revert;
-        while let Role::Undo(undone) = self.history.run(first).opening.role
-            && let Some(earlier) = self.history.find_run(undone).ok().filter(|&earlier| earlier < first)
-        {
-            first = earlier;
-        }
-        let mut levels = written(revert);
-        levels.truncate(written(first).len());
+        let (first, mut levels) = (self.first_decision(revert), written(revert));
+        levels.truncate(if self.history.run(first).opening.role == Role::Settle { 1 } else { written(first).len() });
         levels
     }
 
@@ -158,7 +255,7 @@ impl View<'_> {
     }
 
     /// Whether a target is odd, or reverts of other targets hold all its edits.
-    fn stands_reverted(&self, target: u32) -> bool {
+    pub(crate) fn stands_reverted(&self, target: u32) -> bool {
         let held = |ops: &Ops| self.standings_of(*ops).all(|(standing, _)| standing != Standing::InEffect);
         let named = &self.history.targets[target as usize];
         let others = self.history.run(named.run).targets.iter().any(|&other| self.level(other) % 2 == 1);
@@ -180,30 +277,38 @@ impl View<'_> {
     }
 
     /// The ends that a revert noted for its span.
-    fn noted_span(&self, revert: Op) -> Option<&str> {
-        let mut ends = None;
-        self.history.chain(revert.chain).each_effect(revert.seq..revert.seq + 1, |_, effect| {
-            if let Effect::Attribute(index) = effect {
-                ends = Some(self.history.attributes[index as usize].1.as_str());
+    fn noted_span(&self, revert: Op) -> SmallVec<[Op; 2]> {
+        let (history, mut ends) = (self.history, SmallVec::new());
+        for &effect in history.effects(revert) {
+            match effect {
+                Effect::Op(Link::SpanEnd, end) => ends.push(end),
+                Effect::Attribute(index) if history.attributes[index as usize].0 == SPAN => {
+                    let names = history.attributes[index as usize].1.split(' ');
+                    ends.extend(names.filter_map(|name| Some(history.find_change(&name.parse().ok()?).ok()?.0)));
+                }
+                _ => {}
             }
-        });
+        }
         ends
     }
 
-    /// The levels of reverts concurrent with `revert` that name the very same edits in another way, or the same span.
+    /// The levels of the reverts that name the very same edits in another way, or the same span. One that was made after
+    /// `revert` and names the whole run is none, since it also holds what the run may still write.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
-        let history = &self.history;
+        let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
-        let concurrent = |other| history.are_concurrent(history.opening(revert), other);
-        let span = self.noted_span(history.opening(revert));
+        let is_later = |other| history.lv(other) > history.lv(own) && !history.are_concurrent(own, other);
+        let span = self.noted_span(own);
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
         for &other in self.history.run(named.run).targets.iter().filter(|&&other| other != target) {
             if level % 2 == 1 && self.level(other) % 2 == 1 {
                 let same_edits = self.edits_in(&history.targets[other as usize]) == *edits;
-                let alike = |op| same_edits || (span.is_some() && self.noted_span(op) == span);
+                let alike = |op| same_edits || (!span.is_empty() && self.noted_span(op) == span);
+                let is_open =
+                    history.targets[other as usize].edits.is_empty() && history.run(named.run).closed_ms.is_none();
                 let writes = history.uses(other).levels.iter();
-                let racing = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && concurrent(op));
-                twins.extend(racing.map(|&(_, level)| (other, level)).max());
+                let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && !(is_open && is_later(op)));
+                twins.extend(same.map(|&(_, level)| (other, level)).max());
             }
         }
         twins

@@ -18,16 +18,48 @@ impl Document {
                 }
                 Ok(named.into_iter().map(|run| Target { run, edits: SmallVec::new(), own: false }).collect())
             }
-            Selection::Span { first, last } => Ok(vec![self.with_restatement(self.edits_between(first, last)?)]),
-            Selection::Passages { run, ids } => Ok(vec![self.view().passages_target(self.find_edit_run(*run)?, ids)?]),
+            Selection::Span { first, last } => {
+                Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
+            }
+            Selection::Passages { run, ids } => {
+                let (run, edits) = (self.find_edit_run(*run)?, self.history.passage_edits(ids)?);
+                if edits.iter().any(|ops| self.history.chain(ops.chain).run != run) {
+                    return Err(Error::BadSelection("that is not a passage of this run"));
+                }
+                if edits.is_empty() {
+                    return Err(Error::BadSelection("no passage is selected"));
+                }
+                Ok(vec![self.known_as(Target { run, edits, own: false })])
+            }
         }
+    }
+
+    /// `Error::Missing` if a passage's name stands for edits that have not arrived.
+    pub fn check_passages<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<(), Error> {
+        self.history.passage_edits(ids).map(|_| ())
+    }
+
+    /// Two names for the same edits are one revert. So some edits go by the name under which they stand taken back, and
+    /// all those of a closed run by that run's.
+    fn known_as(&self, target: Target) -> Target {
+        let (view, run) = (self.view(), self.history.run(target.run));
+        let is_odd = |&target: &u32| view.level(target) % 2 == 1;
+        if self.history.find_target(&target).is_some_and(|it| is_odd(&it)) || !self.withdrawn_by(&target).is_empty() {
+            return target;
+        }
+        let standing = run.targets.iter().copied().filter(is_odd).map(|it| self.history.targets[it as usize].clone());
+        let whole = run.closed_ms.map(|_| Target { edits: SmallVec::new(), ..target });
+        let edits = std::cell::LazyCell::new(|| view.edits_in(&target));
+        let same = standing.chain(whole).find(|other| !edits.is_empty() && view.edits_in(other) == *edits);
+        same.unwrap_or(target)
     }
 
     /// Names a span by its ends, since what lies between them can depend on the order in which a replica got its edits.
     /// Concurrent reverts of it are then still known for one.
-    pub(crate) fn ends_of(selection: &Selection) -> Option<String> {
+    pub(crate) fn ends_of(&self, selection: &Selection) -> Option<[Op; 2]> {
         let Selection::Span { first, last } = selection else { return None };
-        Some(format!("{} {}", first.min(last), first.max(last)))
+        let [first, last] = [first.min(last), first.max(last)].map(|end| self.history.find_change(end).ok());
+        Some([first?.0, last?.0])
     }
 
     /// A span, and in format 1 the edit after it if that only says again what the span's last edits added up to.

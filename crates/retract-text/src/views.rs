@@ -39,6 +39,8 @@ pub struct RevertInfo {
     pub reverted: bool,
     /// The undo that lifted this one, also when this one lost a race to it.
     pub undone_by: Option<RunId>,
+    /// For a settlement and its undos. Such a one is `reverted` while it stands, and `takes_back` if it made it stand.
+    pub settlement: Option<Action>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,9 +49,9 @@ pub enum KeptKind {
     NotRestored,
     /// Would have been removed, but someone else had deleted it.
     AlreadyRemoved,
-    /// Would have been removed, but it is the rest of a word that someone else overwrote in part.
+    /// Would have been removed, but it is the rest of a value or a short replacement that someone else changed.
     NotRemoved,
-    /// Someone else's text, untouched, written inside the removed text or joined to one of its words.
+    /// Someone else's text, untouched, that has lost its surroundings.
     Stranded,
 }
 
@@ -64,6 +66,115 @@ pub struct Kept {
     pub at: Size,
     /// Who is responsible: each author, with the first of their changes that is.
     pub by: Vec<(String, ChangeId)>,
+    /// Who settled it, decided its passage, or made it with the revert in view.
+    pub settled_by: Option<String>,
+}
+
+/// Why some text should be read. docs/reverts.md defines each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Why {
+    Unread,
+    Beside,
+    Copied,
+    Numbering,
+    Reference,
+    Term,
+    Markup,
+    Merged,
+}
+
+/// Text that someone should read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Check {
+    pub id: String,
+    pub why: Why,
+    pub at: Size,
+    pub len: Size,
+    /// Cut short if it is long.
+    pub text: String,
+    pub by: Vec<(String, ChangeId)>,
+    pub settled_by: Option<String>,
+}
+
+/// What is at stake at a spot, from the most to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stake {
+    Number,
+    Negation,
+    Sentence,
+    Words,
+    Form,
+}
+
+/// The unsettled marks that a reviewer decides together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Spot {
+    /// Those of kept places come first.
+    pub ids: Vec<String>,
+    pub stake: Stake,
+    pub at: Size,
+    pub len: Size,
+    pub by: Vec<String>,
+    /// Of a long passage, only the part around the marks.
+    pub passage: Option<Passage>,
+    /// As it reads with the revert, cut short if it is long.
+    pub text: String,
+    pub revert: Option<RunId>,
+    /// Those that would change the text.
+    pub actions: Vec<Action>,
+    /// What each would make of `text`. Empty in a long passage.
+    pub outcomes: Vec<Outcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub action: Action,
+    pub text: String,
+    /// Others' words that it deletes, each after its author.
+    pub removes: Vec<(String, String)>,
+}
+
+/// A reviewer's choice that lost to a concurrent one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outvoted {
+    pub passage: String,
+    pub chosen: Choice,
+    pub stands: Choice,
+    pub by: RunId,
+}
+
+/// What a revert or an undo leaves for its reviewer. Spots are in order of stake, and the rest in document order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub kept: Vec<Kept>,
+    pub check: Vec<Check>,
+    pub spots: Vec<Spot>,
+    pub outvoted: Vec<Outvoted>,
+}
+
+/// What a contested passage becomes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Choice {
+    #[default]
+    Exact,
+    Keep,
+    Original,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Choices {
+    pub contested: Choice,
+    /// By [`Passage::id`], for single passages.
+    pub named: Vec<(String, Choice)>,
+}
+
+/// A way to settle a place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Leave,
+    Remove,
+    Restore,
+    Keep,
 }
 
 /// One difference between two texts. Hunks are in document order, and `at` is an offset into the older text.
@@ -78,22 +189,43 @@ pub struct Hunk {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Preview {
     pub hunks: Vec<Hunk>,
-    /// Their offsets are into the text as it would be.
+    /// The offsets of `kept` and `check` are into the text as it would be, and all others into the present text.
     pub kept: Vec<Kept>,
+    pub check: Vec<Check>,
+    pub spots: Vec<Spot>,
+    pub contested: Vec<Passage>,
 }
 
 /// One readable change that a run made, in whole words. It can be taken back alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Passage {
-    /// Names the passage's edits on every replica.
+    /// Names the passage's edits on every replica, also after the run has gone on.
     pub id: String,
-    /// The stretch of the present text that the passage occupies.
+    /// The stretch of the present text that the passage occupies, with others' corrections in it and against it.
     pub at: Size,
     pub len: Size,
-    /// The stretch without the run's edits, as the run left it, and as it is now.
+    /// As it was before its edits, as they left it, and as it is now.
     pub original: String,
     pub written: String,
     pub present: String,
     /// All its edits stand taken back.
     pub reverted: bool,
+    /// The parts of `present` that the run wrote, each as an offset of the text and a length.
+    pub own: Vec<(Size, Size)>,
+    /// Someone else has since edited inside it or against its edge.
+    pub contested: bool,
+    /// Given if it is contested and not yet taken back.
+    pub readings: Option<Readings>,
+}
+
+/// What would stand in the place of a passage's `present` under each choice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Readings {
+    pub exact: String,
+    pub keep: String,
+    pub original: String,
+    /// The authors who contest it.
+    pub by: Vec<String>,
+    /// Others' words that `original` deletes, each after its author.
+    pub removes: Vec<(String, String)>,
 }

@@ -131,12 +131,13 @@ impl Peers {
             let (at, shows) = (kept.at.chars as usize, matches!(kept.kind, KeptKind::NotRemoved | KeptKind::Stranded));
             Kept { range: at..at + if shows { kept.text.chars().count() } else { 0 }, text: kept.text }
         };
-        Ok(self.replicas[peer].report(revert)?.into_iter().map(entry).collect())
+        Ok(self.replicas[peer].report(revert)?.kept.into_iter().map(entry).collect())
     }
 
-    /// The stretches that are marked `merged`. `None` while the engine has no such marks.
-    pub(crate) fn merged(&self, _peer: usize) -> Option<Vec<Range<usize>>> {
-        None
+    /// The stretches that are marked `merged`.
+    pub(crate) fn merged(&self, peer: usize) -> Option<Vec<Range<usize>>> {
+        let merged = self.replicas[peer].places().check.into_iter().filter(|it| it.why == retract_text::Why::Merged);
+        Some(merged.map(|it| it.at.chars as usize..(it.at + it.len).chars as usize).collect())
     }
 }
 

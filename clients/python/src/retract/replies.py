@@ -383,6 +383,13 @@ class Check:
 
 
 @dataclass(frozen=True)
+class Outcome:
+    action: Settlement
+    text: str
+    removes: list[Removal]
+
+
+@dataclass(frozen=True)
 class Spot:
     """The marks that a reviewer decides together: those in one passage, or in one sentence of a long passage. Spots
     come in order of `stake`, and then in document order.
@@ -399,6 +406,8 @@ class Spot:
     passage: str | None
     revert: str | None
     actions: list[Settlement]
+    outcomes: list[Outcome]
+    clause: str | None
 
 
 @dataclass(frozen=True)

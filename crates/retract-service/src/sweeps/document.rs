@@ -51,7 +51,7 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
         match earlier? {
             None if action == SweepAction::Revert && !is_idle => {
                 let signature = node.sign(now, &handle.caller.writer(), &plan.reason);
-                Ok(Some(node.take_back(now, handle.doc, &work, &signature, Some(plan.key()))?))
+                Ok(Some(node.take_back(now, handle.doc, (&work, &Default::default()), &signature, Some(plan.key()))?))
             }
             earlier => Ok(earlier),
         }
@@ -132,8 +132,8 @@ fn describe(handle: &Handle, document: &Document, runs: &[RunId], lifts: &[RunId
 
 fn unswept(handle: &Handle, document: &mut Document, work: &AuthorWork) -> Result<SweptDoc> {
     let described = describe(handle, document, &runs_in_effect(document, work), &work.lifts(document));
-    let kept = if described.runs.is_empty() { Vec::new() } else { work.preview(document)?.kept };
-    Ok(SweptDoc { kept: kept.into_iter().map(|kept| views::kept(document, kept, handle.unit)).collect(), ..described })
+    let kept = if described.runs.is_empty() { Vec::new() } else { work.preview(document, &Default::default())?.kept };
+    Ok(SweptDoc { kept: kept.into_iter().map(|kept| views::kept(kept, handle.unit)).collect(), ..described })
 }
 
 fn swept(handle: &Handle, document: &Document, revert: RunId, saved: bool) -> Result<SweptDoc> {
@@ -141,7 +141,11 @@ fn swept(handle: &Handle, document: &Document, revert: RunId, saved: bool) -> Re
     // Where the author had only made reverts, the sweep's change is the lifting of one.
     let (stands, runs, kept) = match own.undoes {
         Some(_) => (own.undone_by.is_none(), Vec::new(), Vec::new()),
-        None => (own.reverted, own.runs, views::report(document, revert, handle.unit)?),
+        None => (
+            own.reverted,
+            own.runs,
+            document.report(revert)?.kept.into_iter().map(|kept| views::kept(kept, handle.unit)).collect(),
+        ),
     };
     Ok(SweptDoc {
         state: if stands { SweptState::Reverted } else { SweptState::Restored },

@@ -114,7 +114,6 @@ impl Matter {
             for &peer in &replicas {
                 let mut answer = read(peer, &path).await?;
                 answer["replicas"].take();
-                forget_passage_ids(&mut answer);
                 let first = first.get_or_insert_with(|| answer.clone());
                 if *first != answer {
                     self.fail(format!("p{} answers {path} with\n{first}\nand p{peer} with\n{answer}", replicas[0]));
@@ -130,20 +129,6 @@ impl Matter {
             self.check_leaver(peer).await;
         }
         Some(())
-    }
-}
-
-/// A passage of a run that has forked is still named by the order in which its chains arrived.
-fn forget_passage_ids(answer: &mut Value) {
-    match answer {
-        Value::Object(fields) => {
-            if fields.contains_key("written") {
-                fields.remove("id");
-            }
-            fields.values_mut().for_each(forget_passage_ids);
-        }
-        Value::Array(items) => items.iter_mut().for_each(forget_passage_ids),
-        _ => {}
     }
 }
 

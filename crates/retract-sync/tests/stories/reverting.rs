@@ -8,7 +8,14 @@ use crate::cluster::{Cluster, Name, writer};
 const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
 
 fn revert(doc: DocId, target: Target) -> Need {
-    Need::Revert { doc, target, writer: writer("reviewer"), reason: String::new(), key: None }
+    Need::Revert {
+        doc,
+        target,
+        choices: Default::default(),
+        writer: writer("reviewer"),
+        reason: String::new(),
+        key: None,
+    }
 }
 
 /// The agent writes " One." on Ada for all to see, and " Two." after she is cut off.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::{Cursor, Form, Fragment, MarkKind, MarkList, Standing, View};
+use crate::Size;
 use crate::history::History;
 use crate::local::{Op, Ops, Slot, Slots, Span};
 
@@ -195,5 +196,73 @@ impl<'v> View<'v> {
     pub(crate) fn shows_if(&self, slot: Slot, marks: MarkList, acts: impl Fn(MarkKind, Op) -> bool) -> bool {
         // A writer is in effect on the same terms as a deleter.
         self.marks.shows(marks, slot.n, acts(MarkKind::Delete, self.history.writer(slot)), acts)
+    }
+}
+
+/// Passing this many fragments costs about as much as finding one from scratch.
+const LOOK_AHEAD: usize = 16;
+
+impl<'v> View<'v> {
+    #[inline]
+    pub(crate) fn fragment(&self, at: Cursor) -> Fragment {
+        self.tree.get(at)
+    }
+
+    /// The fragment that holds a slot, and the size of the text before it. Edits mostly move forwards, so it tends to
+    /// be just after the `last` one, where it is found without climbing the tree.
+    #[inline]
+    pub(crate) fn locate(&self, slot: Slot, mut last: Option<(Cursor, Size)>) -> (Cursor, Size) {
+        for _ in 0..LOOK_AHEAD {
+            let Some((cursor, before)) = last else { break };
+            let fragment = self.tree.get(cursor);
+            if fragment.holds(slot) {
+                return (cursor, before);
+            }
+            last = self.next(cursor).map(|next| (next, before + fragment.size()));
+        }
+        let at = self.point_before(slot).at;
+        (at, self.offset_of(Point { at, n: self.tree.get(at).slots.start }))
+    }
+
+    /// The fragments of a range of the text, cut to it, with all the hidden ones in it and at its ends. Absent ones too.
+    pub(crate) fn fragments_in(self, text: Range<u32>) -> impl Iterator<Item = (Cursor, Fragment)> + 'v {
+        let before = text.start.checked_sub(1).map(|offset| self.slot_at(offset).1);
+        let (mut point, mut left) = (before.map(|it| Point { n: it.n + 1, ..it }).or(self.start()), text.len() as u32);
+        std::iter::from_fn(move || {
+            loop {
+                let Point { at, n } = point?;
+                let mut fragment = self.tree.get(at);
+                fragment.slots.start = n.max(fragment.slots.start);
+                point = self.next(at).map(|at| Point { at, n: 0 });
+                if fragment.size().chars > left {
+                    (fragment.slots.end, point) = (fragment.slots.start + left, None);
+                }
+                left -= fragment.size().chars;
+                if !fragment.slots.is_empty() {
+                    return Some((at, fragment));
+                }
+            }
+        })
+    }
+
+    /// The characters that show from an offset on, forwards or backwards.
+    pub(crate) fn chars_from(self, mut offset: u32, forward: bool) -> impl Iterator<Item = char> + 'v {
+        let mut rest = Slots { chain: 0, start: 0, end: 0 };
+        std::iter::from_fn(move || {
+            if rest.is_empty() {
+                let next = if forward { Some(offset) } else { offset.checked_sub(1) };
+                let (slot, point) = self.slot_at(next.filter(|&next| next < self.size().chars)?);
+                rest = self.tree.get(point.at).slots;
+                rest = if forward { Slots { start: slot.n, ..rest } } else { Slots { end: slot.n + 1, ..rest } };
+                offset = if forward { offset + rest.len() } else { offset - rest.len() };
+            }
+            let slot = if forward { rest.first() } else { rest.last() };
+            if forward {
+                rest.start += 1
+            } else {
+                rest.end -= 1
+            }
+            Some(self.history.char(slot))
+        })
     }
 }

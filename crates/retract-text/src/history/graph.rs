@@ -297,7 +297,8 @@ impl Graph {
             count_step();
             let index = self.segment_of(top);
             let start = self.segments[index].lv;
-            if start <= change {
+            // All that this replica held then, and all that came earlier in a chain, is among a change's ancestors.
+            if start <= change || self.segments[index].width == 1 || self.segments[index].chain == target.chain {
                 return true;
             }
             walk.skip_from(start);

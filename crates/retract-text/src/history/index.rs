@@ -32,6 +32,12 @@ impl History {
     }
 
     pub fn index(&mut self, op: Op, effect: Effect) {
+        if let Effect::Level { target, .. } | Effect::Target(_, target) = effect {
+            let (named, uses) = (&self.targets[target as usize], self.uses(target));
+            if named.own && uses.levels.is_empty() && uses.links.is_empty() {
+                self.withdrawals.entry(named.run).or_default().push(target);
+            }
+        }
         match effect {
             Effect::Level { target, level } => {
                 let named = &self.targets[target as usize];
@@ -45,6 +51,7 @@ impl History {
             }
             Effect::Target(_, target) => self.uses_mut(target).links.push(op),
             Effect::Op(Link::Needs, needed) => _ = self.needed.insert((needed, op)),
+            Effect::Op(Link::Release, released) => _ = self.released.insert((released, op)),
             Effect::Settles(index) => {
                 self.settlements.entry(self.attributes[index as usize].0.clone()).or_default().push(op);
             }
@@ -81,6 +88,16 @@ impl History {
     pub fn needing(&self, Ops { chain, start, end }: Ops) -> impl Iterator<Item = Op> {
         let [from, to] = [start, end.max(start)].map(|seq| (Op { chain, seq }, Op { chain: 0, seq: 0 }));
         (!self.needed.is_empty()).then(|| self.needed.range(from..to)).into_iter().flatten().map(|&(_, op)| op)
+    }
+
+    /// The operations that release one, whatever their standing.
+    pub fn releasing(&self, op: Op) -> impl Iterator<Item = Op> {
+        let from = self.released.range((op, Op { chain: 0, seq: 0 })..);
+        from.take_while(move |(released, _)| *released == op).map(|&(_, by)| by)
+    }
+
+    pub fn withdrawals(&self, run: RunIx) -> &[u32] {
+        self.withdrawals.get(&run).map_or(&[], Vec::as_slice)
     }
 
     /// The operations that hold a choice about some of a run's edits, whatever their standing.

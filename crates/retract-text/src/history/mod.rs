@@ -66,6 +66,10 @@ pub(crate) struct History {
     uses: Vec<TargetUses>,
     /// Pairs of an operation and one that needs it.
     needed: BTreeSet<(Op, Op)>,
+    /// The same for one that releases it.
+    released: BTreeSet<(Op, Op)>,
+    /// The targets that their own authors have ever withdrawn, by run.
+    withdrawals: FxHashMap<RunIx, Vec<u32>>,
     /// The reviewers' choices, by the run whose edits they name.
     choices: FxHashMap<RunIx, Vec<Op>>,
     /// The operations that settled each place.

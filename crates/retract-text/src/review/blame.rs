@@ -1,35 +1,27 @@
 //! Who is responsible for an entry of a report.
 
-use std::cmp::Ordering;
-
 use rustc_hash::FxHashMap;
 
+use super::lens::holds;
 use crate::ChangeId;
 use crate::checkout::{Standing, View};
-use crate::local::{Op, Ops};
+use crate::local::Op;
 
 pub(super) struct Blame<'a> {
-    document: View<'a>,
+    view: View<'a>,
     upholders: FxHashMap<Op, Op>,
 }
 
 impl<'a> Blame<'a> {
-    pub fn new(document: View<'a>) -> Self {
-        Self { document, upholders: FxHashMap::default() }
-    }
-
-    /// An order that every replica agrees on, oldest first.
-    fn by_age(&self, a: &Op, b: &Op) -> Ordering {
-        let history = &self.document.history;
-        let age = |op: &Op| (history.clock(*op), history.run_of(op.chain).id, op.seq);
-        age(a).cmp(&age(b)).then_with(|| history.fork_order(a.chain, b.chain))
+    pub fn new(view: View<'a>) -> Self {
+        Self { view, upholders: FxHashMap::default() }
     }
 
     /// The operation in effect because of which a cover acts: itself, or an heir.
     pub fn upholder(&mut self, cover: Op) -> Op {
         let (mut op, mut passed) = (cover, Vec::new());
-        while self.document.standing(op) != Standing::InEffect {
-            let heir = self.document.marks.heirs(op).iter().min_by(|a, b| self.by_age(a, b));
+        while self.view.standing(op) != Standing::InEffect {
+            let heir = self.view.marks().heirs(op).iter().min_by(|a, b| self.view.history.by_age(a, b));
             passed.push(op);
             op = *self.upholders.get(&op).or(heir).expect("a cover that acts is in effect or has an heir");
         }
@@ -37,29 +29,40 @@ impl<'a> Blame<'a> {
         op
     }
 
-    /// The reverts that hold an operation, or the operation itself if its author withdrew it.
+    /// The reverts that hold an operation, or else the operation itself.
     pub fn holders(&self, op: Op) -> Vec<Op> {
-        let document = self.document;
-        if document.standing(op) == Standing::Withdrawn {
-            return vec![op];
-        }
-        let holds = |target: &&u32| {
-            let edits = &document.history.targets[**target as usize].edits;
-            document.level(**target) % 2 == 1
-                && (edits.is_empty() || edits.iter().any(|ops| ops.overlap(Ops::from(op)) > 0))
-        };
-        let targets = &document.history.run_of(op.chain).targets;
-        targets.iter().filter(holds).filter_map(|&target| document.level_writer(target)).collect()
+        let (view, targets) = (self.view, &self.view.history.run_of(op.chain).targets);
+        let holds =
+            |target: &&u32| view.level(**target) % 2 == 1 && holds(view, &view.history.targets[**target as usize], op);
+        let reverts: Vec<Op> = targets.iter().filter(holds).filter_map(|&target| view.level_writer(target)).collect();
+        if reverts.is_empty() || view.standing(op) == Standing::Withdrawn { vec![op] } else { reverts }
+    }
+}
+
+impl<'a> View<'a> {
+    pub(super) fn author(self, op: Op) -> &'a str {
+        &self.history.run_of(op.chain).opening.signature.author
     }
 
-    /// Each author among some operations, with the earliest of their changes.
-    pub fn authors(&self, mut ops: Vec<Op>) -> Vec<(String, ChangeId)> {
-        let history = &self.document.history;
-        let author = |op: &Op| &history.run_of(op.chain).opening.signature.author;
+    /// The earliest of each author's operations, by author.
+    pub(super) fn earliest(self, ops: impl IntoIterator<Item = Op>) -> Vec<Op> {
+        let mut ops: Vec<Op> = ops.into_iter().collect();
+        ops.sort_unstable();
+        ops.dedup_by_key(|op| op.chain);
+        ops.sort_by(|a, b| self.author(*a).cmp(self.author(*b)).then_with(|| self.history.by_age(a, b)));
+        ops.dedup_by_key(|op| self.author(*op));
+        ops
+    }
+
+    pub(super) fn authors(self, ops: impl IntoIterator<Item = Op>) -> Vec<String> {
+        self.earliest(ops).into_iter().map(|op| self.author(op).to_owned()).collect()
+    }
+
+    /// The names of the changes that hold some operations. They are hashed in order, so each old block is hashed once.
+    pub(super) fn changes_of(self, ops: impl Iterator<Item = Op>) -> FxHashMap<Op, ChangeId> {
+        let mut ops: Vec<_> = ops.map(|op| (self.history.lv(op), op)).collect();
         ops.sort_unstable();
         ops.dedup();
-        ops.sort_by(|a, b| author(a).cmp(author(b)).then_with(|| self.by_age(a, b)));
-        ops.dedup_by_key(|op| author(op));
-        ops.iter().map(|op| (author(op).clone(), history.id(history.lv(*op)))).collect()
+        ops.into_iter().map(|(lv, op)| (op, self.history.id(lv))).collect()
     }
 }

@@ -1,124 +1,254 @@
-//! What a revert or an undo left alone. Nothing is frozen: a report is a function of the changes held.
+//! What a revert or an undo leaves for its reviewer. Nothing is frozen: a report follows later edits.
 
-use super::blame::Blame;
-use super::{Touched, stranded};
-use crate::checkout::{MarkKind, OpSet, Standing, Stretch, View};
-use crate::local::{Op, Target};
-use crate::{Document, Error, Kept, KeptKind, RunId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-struct Entry {
-    kind: KeptKind,
-    stretch: Stretch,
-    by: Vec<Op>,
+use super::check::Mark;
+use super::choices::{chosen_edits, overlaps};
+use super::kept::Entry;
+use super::scene::{Scene, Zone};
+use super::survey::Survey;
+use crate::anchor::short_digest;
+use crate::checkout::{Standing, View};
+use crate::local::{Link, Op, Ops, RunIx, Target};
+use crate::{Check, Choice, Document, Error, Kept, Outvoted, Report, RunId, Side, Why};
+
+/// Followed by a run and a character's number, it names the attribute by which the first release settled a place.
+const SETTLED: &str = "settled/";
+/// Marked text is quoted up to this many characters.
+pub(super) const LONGEST_QUOTE: u32 = 600;
+
+/// A mark with its name, and who has settled it.
+pub(super) struct Named<T> {
+    pub id: String,
+    pub settled_by: Option<String>,
+    pub mark: T,
 }
 
-/// No character is in two entries. This set has "written" those that are in one.
-fn listed_in(entries: &[Entry]) -> OpSet {
-    OpSet::of_slots(entries.iter().map(|entry| entry.stretch.slots))
+/// All that is to be said about one scene, in document order.
+pub(super) struct Findings<'v> {
+    pub survey: Survey<'v>,
+    pub revert: Option<RunId>,
+    pub kept: Vec<Named<Entry>>,
+    pub check: Vec<Named<Mark>>,
 }
 
 impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
-    pub fn report(&self, revert: RunId) -> Result<Vec<Kept>, Error> {
-        let view = self.view();
-        let levels = view.selected_levels(view.find_revert(revert)?);
-        Ok(view.kept(
-            levels.iter().map(|&(target, _)| (&self.history.targets[target as usize], view.level(target) % 2 == 1)),
-        ))
+    pub fn report(&self, revert: RunId) -> Result<Report, Error> {
+        let (view, run) = (self.view(), self.view().find_revert(revert)?);
+        Ok(Report { outvoted: view.outvoted(run), ..view.report(&view.findings(run), Vec::new(), |_| true) })
     }
 }
 
-impl View<'_> {
-    /// The report for some targets, each of which is taken back or brought back.
-    pub(crate) fn kept<'a>(&self, targets: impl Iterator<Item = (&'a Target, bool)> + Clone) -> Vec<Kept> {
-        let (mut entries, mut stranded, mut blame) = (Vec::<Entry>::new(), Vec::new(), Blame::new(*self));
-        for reverted in [true, false] {
-            let chosen = targets.clone().filter(|target| target.1 == reverted).map(|target| target.0);
-            let scope = self.scope(chosen.clone());
-            let touched = self.touched(&scope);
-            // Where one run's edits stand taken back and another's do not, both can have touched the same text.
-            let listed = listed_in(&entries);
-            let unlisted = |&Touched { stretch, deleted, .. }: &Touched| {
-                listed.others(stretch.slots).map(move |slots| (Stretch { slots, ..stretch }, deleted))
-            };
-            let departures = touched.iter().flat_map(unlisted);
-            entries.extend(
-                departures.filter_map(|(one, deleted)| self.departure(one, deleted, &scope, reverted, &mut blame)),
-            );
-            // Text that its own writer withdrew still shows where someone else kept it meanwhile.
-            let withdrawn = self.ops_if(chosen.clone(), |standing| reverted && standing == Standing::Withdrawn);
-            let kept = self.stretches_of(withdrawn.written.to_vec(), &withdrawn).filter(|stretch| stretch.visible);
-            entries.extend(kept.filter_map(|one| self.departure(one, false, &scope, true, &mut blame)));
-            stranded.extend(stranded::enclosed(self, &scope, &touched, reverted));
-            stranded.extend(if withdrawn.ops.is_empty() {
-                stranded::made_up(self, &scope, &touched, reverted)
-            } else {
-                // Others may have typed into that text too, before they learnt that it was withdrawn.
-                let all = self.ops_if(chosen, |_| true);
-                stranded::made_up(self, &all, &self.touched(&all), reverted)
-            });
-        }
-        let listed = listed_in(&entries);
-        entries.extend(self.stretches_of(stranded, &listed).filter(|stretch| !stretch.written).map(|stretch| Entry {
-            kind: KeptKind::Stranded,
-            stretch,
-            by: [stretch.slots.first(), stretch.slots.last()].map(|slot| self.history.writer(slot)).into(),
-        }));
-        entries.sort_by_cached_key(|entry| (self.tree.order(entry.stretch.at), entry.stretch.slots.start, entry.kind));
-        let (mut report, mut end) = (Vec::<(Kept, Vec<Op>)>::new(), 0);
-        for Entry { kind, stretch, by } in entries {
-            let at = self.offset_of_stretch(&stretch);
-            if !report.last().is_some_and(|(last, _)| last.kind == kind && end == at.chars) {
-                let id = format!("{}-{}", self.history.run_of(stretch.slots.chain).id, stretch.slots.start);
-                report.push((Kept { id, kind, text: String::new(), at, by: Vec::new() }, Vec::new()));
+impl<'v> View<'v> {
+    /// One for the targets that stand taken back, and one for the others.
+    pub(super) fn findings(self, revert: RunIx) -> Vec<Findings<'v>> {
+        let history = self.history;
+        let mut targets: Vec<u32> = self.selected_levels(revert).into_iter().map(|(target, _)| target).collect();
+        targets.retain(|&target| history.chain(history.opening(history.targets[target as usize].run).chain).edits_text);
+        let (taken, restored): (Vec<u32>, _) = targets.into_iter().partition(|&target| self.stands_reverted(target));
+        let find = |(targets, standing): (Vec<u32>, _)| {
+            let named = targets.iter().map(|&target| history.targets[target as usize].clone()).collect();
+            let mut scene = Scene::new(self, named, Some(standing));
+            for &own in &targets {
+                let is_odd = |&target: &u32| self.level(target) % 2 == 1;
+                let others = history.run(history.targets[own as usize].run).targets.iter().copied();
+                let holders = others.filter(|it| if is_odd(&own) == scene.taken { *it == own } else { is_odd(it) });
+                let writes = holders
+                    .flat_map(|it| history.uses(it).levels.iter().filter(move |write| write.1 == self.level(it)));
+                scene.deciders.extend(writes.map(|&(op, _)| op));
             }
-            let (kept, responsible) = report.last_mut().expect("there is one now");
-            self.history.spell(stretch.slots, &mut kept.text);
-            responsible.extend(by);
-            end = at.chars + self.shown_size(&stretch).chars;
-        }
-        report.into_iter().map(|(kept, responsible)| Kept { by: blame.authors(responsible), ..kept }).collect()
+            scene.deciders.sort_unstable();
+            scene.deciders.dedup();
+            Findings::new(scene, Some(history.run(revert).id))
+        };
+        let both = [(taken, Standing::Reverted), (restored, Standing::InEffect)];
+        both.into_iter().filter(|(targets, _)| !targets.is_empty()).map(find).collect()
     }
 
-    /// How a stretch departs from the plain inverse of the edits, if it does.
-    fn departure(
-        &self,
-        stretch: Stretch,
-        deleted: bool,
-        scope: &OpSet,
-        reverted: bool,
-        blame: &mut Blame,
-    ) -> Option<Entry> {
-        // What the edits wrote and deleted themselves should show neither with them nor without them.
-        let should_show = stretch.written != deleted && deleted == reverted;
-        let as_it_should = if stretch.visible { should_show } else { stretch.written == deleted };
-        if as_it_should {
-            return None;
+    /// The report on some targets that are only supposed to be taken back.
+    pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
+        let findings = Findings::new(Scene::new(self, targets.to_vec(), Some(Standing::Reverted)), None);
+        self.report(&[findings], Vec::new(), |_| true)
+    }
+
+    /// Puts findings together, with `loose` marks that no revert made. Of marks with one name, the first counts.
+    pub(super) fn report(
+        self,
+        all: &[Findings],
+        loose: Vec<Named<Mark>>,
+        wanted: impl Fn(&Option<String>) -> bool,
+    ) -> Report {
+        let (mut seen, mut report) = (FxHashSet::default(), Report::default());
+        let (mut kept, mut check) = (Vec::new(), Vec::new());
+        for findings in all {
+            let (own_kept, own_check) = (kept.len(), check.len());
+            kept.extend(findings.kept.iter().filter(|it| wanted(&it.settled_by) && seen.insert(&it.id)));
+            check.extend(findings.check.iter().filter(|it| wanted(&it.settled_by) && seen.insert(&it.id)));
+            report.spots.extend(findings.spots(&kept[own_kept..], &check[own_check..]));
         }
-        let mut by = Vec::new();
-        for slot in [stretch.slots.first(), stretch.slots.last()] {
-            let acting = |kind| self.marks.of_kind(stretch.marks, slot.n, kind).filter(move |&op| self.acts(kind, op));
-            if stretch.visible {
-                by.extend(acting(MarkKind::Keep));
-                let deleters =
-                    self.marks.of_kind(stretch.marks, slot.n, MarkKind::Delete).filter(|&op| scope.holds(op));
-                deleters.filter(|_| !reverted).for_each(|op| by.extend(blame.holders(op)));
-                continue;
-            }
-            by.extend(acting(MarkKind::Delete).filter(|&op| !scope.holds(op)));
-            if should_show {
-                acting(MarkKind::Cover).for_each(|op| by.push(blame.upholder(op)));
-                if stretch.writer != Standing::InEffect {
-                    by.extend(blame.holders(self.history.writer(slot)));
+        for mark in loose.iter().filter(|it| wanted(&it.settled_by) && seen.insert(&it.id)) {
+            report.spots.push(self.lone_spot(mark, None));
+            check.push(mark);
+        }
+        kept.sort_by_key(|it| it.mark.at);
+        check.sort_by_key(|it| (it.mark.at, it.mark.why));
+        report.spots.sort_by_key(|spot| (spot.stake, spot.at));
+        let changes = self
+            .changes_of(kept.iter().flat_map(|it| &it.mark.by).chain(check.iter().flat_map(|it| &it.mark.by)).copied());
+        let by = |ops: &[Op]| ops.iter().map(|op| (self.author(*op).to_owned(), changes[op])).collect();
+        for Named { id, settled_by, mark } in kept {
+            let mut text = String::new();
+            mark.slots.iter().for_each(|&slots| self.history.spell(slots, &mut text));
+            let (id, settled_by) = (id.clone(), settled_by.clone());
+            report.kept.push(Kept { id, kind: mark.kind, text, at: mark.at, by: by(&mark.by), settled_by });
+        }
+        for Named { id, settled_by, mark } in check {
+            let (id, settled_by, text) = (id.clone(), settled_by.clone(), self.quote(mark));
+            report.check.push(Check {
+                id,
+                why: mark.why,
+                at: mark.at,
+                len: mark.len,
+                text,
+                by: by(&mark.by),
+                settled_by,
+            });
+        }
+        report
+    }
+
+    pub(super) fn quote(self, mark: &Mark) -> String {
+        self.slice(mark.at.chars as usize..(mark.at.chars + mark.len.chars.min(LONGEST_QUOTE)) as usize)
+    }
+
+    /// What nobody has read is named with its words, so that settling it does not settle what they become.
+    pub(super) fn name_mark(self, mut mark: Mark) -> Named<Mark> {
+        let mut id = format!("{:?}-{}", mark.why, self.anchor_at(mark.at.chars, Side::Before)).to_lowercase();
+        if matches!(mark.why, Why::Unread | Why::Merged) {
+            let text = self.slice(mark.at.chars as usize..(mark.at + mark.len).chars as usize);
+            id = format!("{id}-{:08x}", short_digest(text.as_bytes()));
+        }
+        mark.by = self.earliest(mark.by);
+        Named { settled_by: self.settler(&id), id, mark }
+    }
+
+    /// The earliest settlement of a place that stands.
+    pub(super) fn settlement(self, place: &str) -> Option<Op> {
+        let standing = self.history.settlements(place).iter().filter(|&&op| self.standing(op) == Standing::InEffect);
+        standing.copied().min_by(|a, b| self.history.by_age(a, b))
+    }
+
+    pub(super) fn settler(self, place: &str) -> Option<String> {
+        let (history, old_name) = (self.history, place.splitn(3, '-').take(2).collect::<Vec<_>>().join("-"));
+        let by_attribute = || {
+            history
+                .latest_attributes
+                .get(&format!("{SETTLED}{old_name}"))
+                .map(|&(_, index)| &history.attributes[index as usize].1[..])
+        };
+        self.settlement(place).map(|op| self.author(op)).or_else(by_attribute).map(str::to_owned)
+    }
+
+    /// The choices of a revert or a settlement that concurrent ones have beaten.
+    fn outvoted(self, revert: RunIx) -> Vec<Outvoted> {
+        let (history, opening) = (self.history, self.history.opening(revert));
+        let lost = |edits: u32, chosen, rival: Op| {
+            let stands = if chosen_edits(history, rival).is_some() { Choice::Keep } else { Choice::Exact };
+            let passage = history.passage_id(&history.targets[edits as usize].edits);
+            Outvoted { passage, chosen, stands, by: history.run_of(rival.chain).id }
+        };
+        let ops = history.chain(opening.chain).numbers::<true>().map(|seq| Op { seq, ..opening });
+        let own: Vec<_> = ops.filter_map(|op| Some((op, chosen_edits(history, op)?))).collect();
+        let originals = own.iter().filter(|(_, (link, _))| *link == Link::Original);
+        let mut outvoted: Vec<Outvoted> = originals
+            .filter_map(|&(op, (_, edits))| Some(lost(edits, Choice::Original, self.outvoter(history, op, edits)?)))
+            .collect();
+        let chosen =
+            Ops::normalize(own.iter().flat_map(|(_, (_, edits))| &history.targets[*edits as usize].edits).copied());
+        for (target, _) in self.selected_levels(revert).into_iter().filter(|(_, level)| level % 2 == 1) {
+            let target = &history.targets[target as usize];
+            for &rival in history.choices(target.run).iter().filter(|rival| rival.chain != opening.chain) {
+                let Some((Link::Spares, edits)) = chosen_edits(history, rival) else { continue };
+                let spared = &history.targets[edits as usize].edits;
+                let is_exact =
+                    (target.edits.is_empty() || overlaps(&target.edits, spared)) && !overlaps(&chosen, spared);
+                if is_exact && self.standing(rival) == Standing::InEffect && history.are_concurrent(rival, opening) {
+                    outvoted.push(lost(edits, Choice::Exact, rival));
                 }
             }
         }
-        let kind = match (should_show, stretch.visible) {
-            (true, _) => KeptKind::NotRestored,
-            (false, true) => KeptKind::NotRemoved,
-            (false, false) if by.is_empty() => return None,
-            (false, false) => KeptKind::AlreadyRemoved,
+        outvoted.sort_by(|a, b| (&a.passage, a.by).cmp(&(&b.passage, b.by)));
+        outvoted.dedup_by(|a, b| a.passage == b.passage);
+        outvoted
+    }
+}
+
+impl<'v> Findings<'v> {
+    fn new(scene: Scene<'v>, revert: Option<RunId>) -> Self {
+        let (view, departures) = (scene.view, scene.departures());
+        let departs = |_: &Scene, zone: &Zone| {
+            let next = departures.get(departures.partition_point(|entry| entry.at.chars < zone.text.start));
+            next.is_some_and(|entry| entry.at.chars <= zone.text.end)
         };
-        Some(Entry { kind, stretch, by })
+        let survey = Survey::noisy(scene, departs);
+        // Tracing passages cuts the stretches, and so numbers them anew.
+        let mut kept = if departures.is_empty() { departures } else { survey.scene.departures() };
+        let mut check = survey.scene.breaks();
+        for window in &survey.windows {
+            let later = survey.later_cells(window);
+            kept.extend(survey.stranded(&window.0, &later));
+            check.extend(survey.marks(&window.0, &later));
+        }
+        kept.sort_by_cached_key(|entry| (entry.at, view.order(view.point_before(entry.slots[0].first()))));
+        check.sort_by_key(|mark| (mark.at, mark.why, mark.len));
+        check.dedup_by_key(|mark| (mark.at, mark.why));
+        let restored = survey.restored();
+        let name = |mut entry: Entry| {
+            let id = view.history.anchor(entry.slots[0].first(), Side::Before).to_string();
+            let choice = survey.passage_of(entry.part).and_then(|passage| restored.get(&passage));
+            let decider = || survey.decider(&entry.by, choice.copied()).map(|op| view.author(op).to_owned());
+            let settled_by = view.settler(&id).or_else(decider);
+            entry.by = view.earliest(entry.by);
+            Named { id, settled_by, mark: entry }
+        };
+        let (kept, check) =
+            (kept.into_iter().map(name).collect(), check.into_iter().map(|it| view.name_mark(it)).collect());
+        Self { survey, revert, kept, check }
+    }
+}
+
+impl Survey<'_> {
+    /// The passages for which the choice `original` stands, each with the latest such.
+    fn restored(&self) -> FxHashMap<usize, Op> {
+        let (view, history) = (self.scene.view, self.scene.view.history);
+        let choices = self.scene.scope.runs.keys().flat_map(|&run| history.choices(run));
+        let mut choices: Vec<Op> = choices.copied().filter(|&op| view.standing(op) == Standing::InEffect).collect();
+        choices.sort_by(|a, b| history.by_age(a, b));
+        let passages = self.passages.iter().enumerate().filter(|_| !choices.is_empty());
+        let mut edits: Vec<(Ops, usize)> =
+            passages.flat_map(|(index, it)| it.edits.iter().map(move |&ops| (ops, index))).collect();
+        edits.sort_unstable();
+        let mut restored = FxHashMap::default();
+        for choice in choices {
+            let Some((Link::Original, target)) = chosen_edits(history, choice) else { continue };
+            for ops in &history.targets[target as usize].edits {
+                let from = edits.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start));
+                restored.extend(
+                    edits[from..].iter().take_while(|(it, _)| it.overlap(*ops) > 0).map(|&(_, index)| (index, choice)),
+                );
+            }
+        }
+        restored
+    }
+
+    /// Whoever has decided a place without settling it: they made it with the revert in view, or chose `original` with
+    /// it in view.
+    fn decider(&self, by: &[Op], choice: Option<Op>) -> Option<Op> {
+        let scene = &self.scene;
+        let edits = || by.iter().copied().filter(|&op| !scene.is_choice(op));
+        let own =
+            edits().all(|op| scene.is_aware(op)).then(|| scene.view.earliest(by.iter().copied()).first().copied());
+        own.flatten().or(choice.filter(|&choice| edits().all(|op| scene.past.saw(choice, op))))
     }
 }

@@ -74,6 +74,7 @@ impl Group {
         let Some(revert) = step.get("of").map(|name| self.reverts[name.as_str().unwrap()]) else { return Ok(()) };
         let report = self.replicas[peer].report(revert).unwrap();
         check(self.apart || report == self.replicas[0].report(revert).unwrap(), || "the reports differ".into())?;
+        let report = report.kept;
         let (stranded, kept): (Vec<_>, Vec<_>) = report.iter().partition(|entry| entry.kind == KeptKind::Stranded);
         let name = |kind| ["not_restored", "already_removed", "not_removed"][kind as usize];
         let kept: Vec<_> = kept.iter().map(|entry| vec![name(entry.kind), &entry.text]).collect();

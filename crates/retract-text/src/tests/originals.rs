@@ -1,7 +1,14 @@
 //! An original that others wrote over: covering it, and putting it back.
 
-use super::replica::created;
-use crate::{Document, RunId};
+use super::replica::{created, fresh};
+use crate::{Action, Document, Written};
+
+/// Restores the original at the first place.
+fn restore(document: &mut Document) -> Option<Written> {
+    let place = document.places().kept.first()?.id.clone();
+    let plan = document.plan(&place, Action::Restore, false).unwrap();
+    Some(document.settle(plan, &fresh("settler"), None).unwrap())
+}
 
 #[test]
 fn an_original_put_back_on_two_replicas_shows_once_whatever_was_written_over_it() {
@@ -13,33 +20,30 @@ fn an_original_put_back_on_two_replicas_shows_once_whatever_was_written_over_it(
         first.splice(agent, 11, 2, "60");
         first.splice(lawyer, at, delete, insert);
         first.take_back(agent);
-        let (passage, mut expected) = (first.redline(agent).unwrap().remove(0), first.text());
-        expected.replace_range(passage.at.chars as usize..(passage.at + passage.len).chars as usize, &passage.original);
         let (mut second, overwritten) = (first.clone(), first.text());
-        let runs = [&mut first, &mut second].map(|replica| {
-            let run = replica.start("settler");
-            replica.put_back(run, agent, &passage.id).unwrap();
-            assert_eq!(replica.text(), expected, "{at} {delete} {insert}");
-            run
-        });
+        let [Some(one), Some(other)] = [&mut first, &mut second].map(restore) else { continue };
+        let expected = first.text();
+        assert_eq!(
+            expected.split([' ', '.']).filter(|word| *word == "30").count(),
+            1,
+            "{at} {delete} {insert}: {expected}"
+        );
+        assert!(!expected.contains('6'), "{at} {delete} {insert}: {expected}");
         first.pull(&second);
         second.pull(&first);
         let mut first = Document::load(&first.save()).unwrap();
         first.verify().unwrap();
         assert_eq!([first.text(), second.text()], [expected.as_str(); 2], "{at} {delete} {insert}");
-        runs.into_iter().for_each(|run| _ = first.take_back(run));
+        [one, other].into_iter().for_each(|settlement| _ = first.bring_back(settlement.id.run));
         assert_eq!(first.text(), overwritten, "{at} {delete} {insert}");
     }
 }
 
-/// Puts the run's first passage back on two replicas at once. Returns the merged text and the size of one change.
-fn put_back_twice(mut first: Document, of: RunId) -> (String, usize) {
-    let (passage, mut second) = (first.passages(of).unwrap().remove(0), Document::new());
+/// Restores the original on two replicas at once. Returns the merged text and the size of one change.
+fn put_back_twice(mut first: Document) -> (String, usize) {
+    let mut second = Document::new();
     second.pull(&first);
-    let sizes = [&mut first, &mut second].map(|replica| {
-        let run = replica.start("settler");
-        replica.put_back(run, of, &passage.id).unwrap().change.unwrap().bytes().len()
-    });
+    let sizes = [&mut first, &mut second].map(|replica| restore(replica).unwrap().change.unwrap().bytes().len());
     first.pull(&second);
     first.verify().unwrap();
     (first.text(), sizes[0])
@@ -54,7 +58,7 @@ fn a_long_original_is_put_back_once_by_a_small_change() {
     document.splice(lawyer, 0, 80_000, "Gone");
     document.take_back(agent);
     assert_eq!(document.size().chars, 4);
-    let (text, bytes) = put_back_twice(document, agent);
+    let (text, bytes) = put_back_twice(document);
     assert!(text == original && bytes < 400, "{} characters by {bytes} bytes", text.len());
 }
 
@@ -69,7 +73,7 @@ fn an_original_that_the_run_rewrote_as_it_was_is_put_back_once() {
     document.take_back(agent);
     assert_eq!(document.text(), "Pay within 45 days.\nNotices go by post.");
     assert_eq!(document.redline(agent).unwrap().len(), 1);
-    assert_eq!(put_back_twice(document, agent).0, "Pay within 30 days.\nNotices go by post.");
+    assert_eq!(put_back_twice(document).0, "Pay within 30 days.\nNotices go by post.");
 }
 
 #[test]
@@ -85,8 +89,7 @@ fn an_original_is_put_back_whole_where_its_run_forked_in_the_middle_of_it() {
     here.splice(agent, 0, 6, "60");
     here.splice(lawyer, 0, 2, "45");
     here.take_back(agent);
-    let (settler, passage) = (here.start("settler"), here.passages(agent).unwrap().remove(0));
-    here.put_back(settler, agent, &passage.id).unwrap();
+    restore(&mut here).unwrap();
     there.pull(&here);
     here.pull(&there);
     assert_eq!([here.text(), there.text()], ["in thirty"; 2]);

@@ -6,8 +6,8 @@ use fastrand::Rng;
 use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
 use crate::{
-    Change, ChangeId, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection, Signature, Size, Splice,
-    Unit, Version, Written,
+    Action, Change, ChangeId, Choice, Choices, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection,
+    Signature, Size, Splice, Unit, Version, Written,
 };
 
 const WORDS: [&str; 14] =
@@ -162,31 +162,51 @@ impl World {
     fn revert(&mut self, peer: usize, index: usize) {
         let (run, signature) = (self.runs[index].0, self.sign());
         let passages = self.replicas[peer].document.redline(run).unwrap_or_default();
+        let ids = |rng: &mut Rng| passages.iter().filter(|_| rng.bool()).map(|one| one.id.clone()).collect::<Vec<_>>();
         let selection = match (self.rng.u8(..4), self.span(index)) {
             (0, Some((first, last))) => Selection::Span { first, last },
-            (1, _) => Selection::Passages {
-                run,
-                ids: passages.into_iter().filter(|_| self.rng.bool()).map(|one| one.id).collect(),
-            },
+            (1, _) => Selection::Passages { run, ids: ids(&mut self.rng) },
             _ => Selection::Runs(vec![run]),
         };
+        let choice = |rng: &mut Rng| [Choice::Exact, Choice::Exact, Choice::Keep, Choice::Original][rng.usize(..4)];
+        let named = if self.rng.u8(..4) == 0 { ids(&mut self.rng) } else { Vec::new() };
+        let named = named.into_iter().map(|id| (id, choice(&mut self.rng))).collect();
+        let choices = Choices { contested: choice(&mut self.rng), named };
         let document = &mut self.replicas[peer].document;
         let before = document.text();
-        let Ok(preview) = document.preview(&selection) else { return };
-        let written = document.revert(&selection, &signature, None).unwrap();
+        let Ok(preview) = document.preview_with(&selection, &choices) else { return };
+        let written = document.revert_with(&selection, &choices, &signature, None).unwrap();
         assert_eq!(with_hunks(&before, &preview.hunks), document.text(), "a preview is what happens");
         assert_eq!(document.effect(written.id.run).unwrap(), preview.hunks);
         let places = |report: Vec<crate::Kept>| {
             report.into_iter().map(|kept| (kept.kind, kept.text, kept.at)).collect::<Vec<_>>()
         };
-        assert_eq!(places(document.report(written.id.run).unwrap()), places(preview.kept));
         if !preview.hunks.is_empty() {
+            assert_eq!(places(document.report(written.id.run).unwrap().kept), places(preview.kept));
             let mut undone = document.clone();
             undone.bring_back(written.id.run);
             assert_eq!(undone.text(), before, "an undo restores the text exactly");
         }
         let revert = self.wrote(peer, written).run;
         self.reverts.push(revert);
+        if self.rng.bool() {
+            self.settle(peer);
+        }
+    }
+
+    fn settle(&mut self, peer: usize) {
+        let (signature, document) = (self.sign(), &mut self.replicas[peer].document);
+        let (before, spots) = (document.text(), document.places().spots);
+        let Some(place) = self.rng.choice(&spots).and_then(|spot| self.rng.choice(&spot.ids)) else { return };
+        let action = [Action::Leave, Action::Remove, Action::Restore, Action::Keep][self.rng.usize(..4)];
+        let Ok(plan) = document.plan(place, action, self.rng.bool()) else { return };
+        let written = document.settle(plan, &signature, None).unwrap();
+        assert!(!document.places().spots.iter().any(|spot| spot.ids.contains(place)), "a settled place is not listed");
+        let mut undone = document.clone();
+        undone.bring_back(written.id.run);
+        assert_eq!((undone.text(), undone.places().spots), (before, spots), "an undo opens the place again");
+        let settlement = self.wrote(peer, written).run;
+        self.reverts.push(settlement);
     }
 
     fn pull(&mut self, to: usize, from: usize) {
@@ -259,6 +279,8 @@ impl World {
                 assert_eq!(document.revert_info(revert), reference.revert_info(revert));
             }
             self.runs.iter().for_each(|(run, ..)| assert_eq!(document.run(*run), reference.run(*run)));
+            self.runs.iter().for_each(|(run, ..)| assert_eq!(document.passages(*run), reference.passages(*run)));
+            assert_eq!(document.places(), reference.places());
         }
     }
 }

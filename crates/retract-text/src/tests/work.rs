@@ -54,7 +54,7 @@ fn revert_after(history: usize) -> u64 {
     let count = steps(|| {
         let written =
             document.revert(&crate::Selection::Runs(vec![agent]), &super::replica::fresh("reviewer"), None).unwrap();
-        assert_eq!(document.report(written.id.run).unwrap(), []);
+        assert_eq!(document.report(written.id.run).unwrap(), crate::Report::default());
         other.receive(&written.change.unwrap()).unwrap();
     });
     assert!([document, other].iter().all(|replica| replica.text() == format!("{clause}{rest}")));

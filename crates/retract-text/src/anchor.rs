@@ -1,0 +1,152 @@
+//! Names for characters and operations that are equal on all replicas, and last whatever is written afterwards.
+//!
+//! A run and a number are not enough where a run forks, and the hash of an old change costs a block of rehashing. So a
+//! name also holds a short digest of the operation itself.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::checkout::View;
+use crate::codec::{Bytes, Sink};
+use crate::history::History;
+use crate::local::{ChainIx, Effect, Op, RunIx, Slot};
+use crate::{Document, Error, RunId, Size};
+
+/// An operation's digest reads this many of its characters.
+const DIGESTED_CHARS: u32 = 32;
+
+/// The side of its character on which an anchor stands. It stays there when text is typed at its offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Side {
+    Before,
+    After,
+}
+
+/// A position that follows its character through edits, moves, reverts and undos. Prints as URL-safe text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Anchor {
+    /// Before no character is the end of the text, and after none is its start.
+    slot: Option<(RunId, u32, u32)>,
+    side: Side,
+}
+
+/// A stretch of text, which does not grow by typing at its edges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AnchorRange {
+    pub start: Anchor,
+    pub end: Anchor,
+}
+
+impl Document {
+    /// An anchor at a scalar offset of the present text, clamped to its end.
+    pub fn anchor_at(&self, offset: usize, side: Side) -> Anchor {
+        self.view().anchor_at(offset.min(self.size().chars as usize) as u32, side)
+    }
+
+    /// Where an anchor is now, also if its character is hidden. `None` if this replica lacks that character.
+    pub fn offset_of(&self, anchor: &Anchor) -> Option<Size> {
+        let (view, history) = (self.view(), &self.history);
+        let Some((run, n, tag)) = anchor.slot else {
+            return Some(if anchor.side == Side::Before { self.size() } else { Size::default() });
+        };
+        let mut claims = history.claimants::<false>(history.find_run(run).ok()?, n).map(|chain| Slot { chain, n });
+        let slot = claims.find(|&slot| history.tag(history.writer(slot)) == tag)?;
+        Some(view.offset_of(if anchor.side == Side::Before { view.point_before(slot) } else { view.point_after(slot) }))
+    }
+
+    pub fn anchor_range(&self, range: std::ops::Range<usize>) -> AnchorRange {
+        let start = self.anchor_at(range.start, Side::Before);
+        AnchorRange { start, end: if range.is_empty() { start } else { self.anchor_at(range.end, Side::After) } }
+    }
+
+    /// It is empty if a move has put its end before its start.
+    pub fn range_of(&self, range: &AnchorRange) -> Option<std::ops::Range<Size>> {
+        let start = self.offset_of(&range.start)?;
+        Some(start..self.offset_of(&range.end)?.max(start))
+    }
+}
+
+impl View<'_> {
+    pub(crate) fn anchor_at(&self, offset: u32, side: Side) -> Anchor {
+        let beside = if side == Side::Before { Some(offset) } else { offset.checked_sub(1) };
+        match beside.filter(|&offset| offset < self.size().chars) {
+            Some(offset) => self.history.anchor(self.slot_at(offset).0, side),
+            None => Anchor { slot: None, side },
+        }
+    }
+}
+
+impl History {
+    pub fn anchor(&self, slot: Slot, side: Side) -> Anchor {
+        Anchor { slot: Some((self.chain(slot.chain).name, slot.n, self.tag(self.writer(slot)))), side }
+    }
+
+    fn claimants<const OF_OPS: bool>(&self, run: RunIx, n: u32) -> impl Iterator<Item = ChainIx> {
+        self.run(run).chains.iter().copied().filter(move |&chain| self.chain(chain).numbers::<OF_OPS>().contains(&n))
+    }
+
+    /// The operation with this number and [`Self::tag`].
+    pub fn tagged(&self, run: RunIx, seq: u32, tag: u32) -> Option<Op> {
+        self.claimants::<true>(run, seq).map(|chain| Op { chain, seq }).find(|&op| self.tag(op) == tag)
+    }
+
+    /// Tells an operation from the others with its number. Only where forks wrote the very same at the same time does
+    /// it depend on them, and cost their hashes.
+    pub fn tag(&self, op: Op) -> u32 {
+        let (digest, held) = (self.digest(op), self.chain(op.chain));
+        let is_earlier_twin = |&chain: &ChainIx| {
+            chain != op.chain && self.digest(Op { chain, ..op }) == digest && self.fork_order(chain, op.chain).is_lt()
+        };
+        digest.wrapping_add(self.claimants::<true>(held.run, op.seq).filter(is_earlier_twin).count() as u32)
+    }
+
+    fn digest(&self, op: Op) -> u32 {
+        let (held, written, mut bytes) = (self.chain(op.chain), self.written(op.into()), Bytes::new());
+        [op.seq, self.clock(op), written.start, written.len()].into_iter().for_each(|n| bytes.varint(n.into()));
+        written.each().take(DIGESTED_CHARS as usize).for_each(|slot| bytes.varint(self.char(slot).into()));
+        let mut spot = (!written.is_empty()).then(|| held.origins(op.chain, written.start).left).flatten();
+        held.each_effect(op.seq..op.seq + 1, |_, effect| {
+            if let Effect::Delete(slots) = effect {
+                spot = spot.or(Some(slots.first()));
+            }
+        });
+        if let Some(slot) = spot {
+            [self.chain(slot.chain).name.0, slot.n.into()].into_iter().for_each(|n| bytes.varint(n));
+        }
+        short_digest(&bytes)
+    }
+}
+
+pub(crate) fn short_digest(bytes: &[u8]) -> u32 {
+    u32::from_be_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl fmt::Display for Anchor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.slot, self.side) {
+            (None, Side::Before) => f.write_str("end"),
+            (None, Side::After) => f.write_str("start"),
+            (Some((run, n, tag)), Side::Before) => write!(f, "{run}-{n}-{tag:08x}"),
+            (Some((run, n, tag)), Side::After) => write!(f, "{run}-{n}-{tag:08x}-after"),
+        }
+    }
+}
+
+impl FromStr for Anchor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let slot =
+            |run: &str, n: &str, tag| Some((run.parse().ok()?, n.parse().ok()?, u32::from_str_radix(tag, 16).ok()?));
+        let parse = || {
+            Some(match text.split('-').collect::<Vec<_>>()[..] {
+                ["end"] => Self { slot: None, side: Side::Before },
+                ["start"] => Self { slot: None, side: Side::After },
+                [run, n, tag] => Self { slot: Some(slot(run, n, tag)?), side: Side::Before },
+                [run, n, tag, "after"] => Self { slot: Some(slot(run, n, tag)?), side: Side::After },
+                _ => return None,
+            })
+        };
+        parse().ok_or(Error::Malformed("not an anchor"))
+    }
+}

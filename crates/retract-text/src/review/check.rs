@@ -1,0 +1,151 @@
+//! Text near a revert that someone should read: sentences and words that never stood, and sentences that lean on it.
+
+use std::ops::Range;
+
+use retract_prose::is_line_end;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::lens::{Edits, Lens, Past, When};
+use super::survey::Survey;
+use super::window::{Cells, Reading, Window};
+use crate::change::Role;
+use crate::checkout::Standing;
+use crate::local::Op;
+use crate::{Size, Why};
+
+/// A sentence is read with this much text around it, to tell where it starts and ends.
+const CONTEXT: u32 = 24;
+/// Of the runs that have worked on a sentence, this many of the latest are asked whether they saw it.
+const MOST_WITNESSES: usize = 8;
+
+/// An entry of `check`, before it is named.
+pub(super) struct Mark {
+    pub why: Why,
+    pub at: Size,
+    pub len: Size,
+    pub by: Vec<Op>,
+}
+
+impl Mark {
+    pub fn new(why: Why, (at, len): (Size, Size), by: Vec<Op>) -> Self {
+        Self { why, at, len, by }
+    }
+}
+
+/// The versions in which some text surely stood: before the first and after the last of each run's operations on it.
+pub(super) fn witnesses<'a>(past: &'a Past<'a>, ops: &[Op]) -> impl Iterator<Item = Lens<'a>> {
+    let (history, mut runs) = (past.view.history, FxHashMap::<_, [Op; 2]>::default());
+    for &op in ops.iter().filter(|op| history.run_of(op.chain).opening.role != Role::Revert) {
+        let [first, last] = runs.entry(history.chain(op.chain).run).or_insert([op; 2]);
+        let order =
+            |other: &Op| if other.chain == op.chain { op.seq.cmp(&other.seq) } else { history.by_age(&op, other) };
+        (*first, *last) =
+            (if order(first).is_lt() { op } else { *first }, if order(last).is_gt() { op } else { *last });
+    }
+    let mut runs: Vec<[Op; 2]> = runs.into_values().collect();
+    runs.sort_by(|a, b| history.by_age(&b[1], &a[1]));
+    let one = |op| Edits::from_elem(op, 1);
+    let versions = runs
+        .into_iter()
+        .take(MOST_WITNESSES)
+        .flat_map(move |[first, last]| [When::After(one(last)), When::Before(one(first))]);
+    versions.map(move |when| Lens::new(past, when))
+}
+
+/// The values of `now` in `chars` that none of some readings has.
+pub(super) fn formed(now: &Reading, chars: &Range<usize>, stood: &[Reading]) -> Vec<Range<usize>> {
+    let known: FxHashSet<&[char]> = stood.iter().flat_map(|it| it.values().map(|value| &it.chars[value])).collect();
+    let values =
+        retract_prose::values(&now.chars[chars.clone()]).map(|it| chars.start + it.start..chars.start + it.end);
+    values.filter(|value| !known.contains(&now.chars[value.clone()])).collect()
+}
+
+/// Whether a reading has a sentence, whatever the white space in it.
+pub(super) fn has_sentence(reading: &Reading, sentence: &[char]) -> bool {
+    fn words(text: &[char]) -> impl Iterator<Item = &[char]> {
+        text.split(|c| c.is_whitespace()).filter(|word| !word.is_empty())
+    }
+    reading.sentences().any(|own| words(&reading.chars[own]).eq(words(sentence)))
+}
+
+impl Survey<'_> {
+    pub fn marks(&self, window: &Window, later: &[bool]) -> Vec<Mark> {
+        let (now, mut marks) = (window.read(&window.all(), &self.scene.lens(When::Now)), Vec::new());
+        let sentences: Vec<Range<usize>> = now.sentences().collect();
+        for (index, sentence) in sentences.iter().enumerate() {
+            // All the cells up to the nearest character of the sentence on each side.
+            let start = index.checked_sub(1).map_or(0, |before| now.cells_of(&sentences[before]).end - 1);
+            let room = start..sentences.get(index + 1).map_or(window.cells.len(), |next| now.cells_of(next).start + 1);
+            if !self.has_flipped(window, &room) {
+                continue;
+            }
+            marks.extend(self.unread(window, &now, sentence, &room));
+            let cells = now.cells_of(sentence);
+            if window.is_whole(&now, sentence, |cell| later[cell])
+                && (self.leans(window, (room.start..cells.start).rev()) || self.leans(window, cells.end..room.end))
+            {
+                let by: Vec<Op> = window.cells[cells.clone()]
+                    .iter()
+                    .filter(|it| it.visible && !it.soft)
+                    .map(|it| it.writer)
+                    .collect();
+                if !by.iter().all(|&op| self.scene.is_aware(op)) {
+                    marks.push(Mark::new(Why::Beside, window.extent(&cells), by));
+                }
+            }
+        }
+        marks
+    }
+
+    fn has_flipped(&self, window: &Window, cells: &Cells) -> bool {
+        let mut last = None;
+        let mut parts = window.cells[cells.clone()].iter().filter_map(|cell| cell.part());
+        parts.any(|part| last.replace(part) != Some(part) && self.scene.has_flipped(&self.scene.touched[part]))
+    }
+
+    /// Marks a sentence that stood in no earlier version, and the words in it that did not either.
+    fn unread(&self, window: &Window, now: &Reading, sentence: &Range<usize>, room: &Cells) -> Vec<Mark> {
+        let (scene, view) = (&self.scene, self.scene.view);
+        if window.cells[room.clone()].iter().all(|cell| scene.is_quiet(cell.slot.chain, cell.marks)) {
+            return Vec::new();
+        }
+        let mut ops: Vec<Op> = Vec::new();
+        for op in window.cells[room.clone()].iter().flat_map(|cell| cell.ops(view)) {
+            if !ops.iter().rev().take(4).any(|known| *known == op) && !scene.is_old(op.chain) {
+                ops.push(op);
+            }
+        }
+        let (context, mut stood) = (window.around(room, CONTEXT, &window.all()), Vec::new());
+        let own = ops.iter().filter(|&&op| scene.scope.named.holds(op)).min_by(|a, b| view.history.by_age(a, b));
+        let before = own.map(|&op| scene.lens(When::Before(Edits::from_elem(op, 1))));
+        for lens in [scene.otherwise()].into_iter().chain(before).chain(witnesses(&scene.past, &ops)) {
+            stood.push(window.read(&context, &lens));
+            if has_sentence(&stood[stood.len() - 1], &now.chars[sentence.clone()]) {
+                return Vec::new();
+            }
+        }
+        ops.retain(|&op| !scene.scope.owns(op) && !scene.is_choice(op) && view.standing(op) == Standing::InEffect);
+        let (by, mut marks) = (view.earliest(ops), Vec::new());
+        marks.push(Mark::new(Why::Unread, window.extent(&now.cells_of(sentence)), by.clone()));
+        for value in formed(now, sentence, &stood) {
+            let cells = now.cells_of(&value);
+            if self.has_flipped(window, &window.around(&cells, 0, &window.all())) {
+                marks.push(Mark::new(Why::Merged, window.extent(&cells), by.clone()));
+            }
+        }
+        marks
+    }
+
+    /// Whether the cells beside a sentence hold text that has gone from its line, or lead to text that has come back.
+    fn leans(&self, window: &Window, outwards: impl Iterator<Item = usize>) -> bool {
+        let mut same_line = true;
+        for cell in outwards.map(|index| &window.cells[index]) {
+            let flipped = self.touched(cell).filter(|one| self.scene.has_flipped(one));
+            same_line &= !is_line_end(cell.char) || !(cell.visible || flipped.is_some());
+            if flipped.is_some() && (cell.visible || same_line) {
+                return true;
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,90 @@
+//! Which clause each passage of a run is in. A clause that is gone is no part of its neighbours.
+
+use std::ops::Range;
+
+use retract_prose::{Clause, clause_at, outline};
+
+use crate::Passage;
+
+/// The outline of a text in which the clauses that a run's passages hide are put back.
+pub struct Clauses<'a> {
+    present: &'a [Clause],
+    /// `None` if they hide none.
+    full: Option<Vec<Clause>>,
+    /// For each text that was put back: its present offset, and how many characters have been added up to its end.
+    added: Vec<(usize, usize)>,
+    /// Where each passage is in the full text, without the white space at its ends.
+    spans: Vec<Range<usize>>,
+}
+
+impl<'a> Clauses<'a> {
+    /// `present` is the outline of `text`, and the passages are in document order.
+    pub fn new(text: &str, present: &'a [Clause], passages: &[Passage]) -> Self {
+        let (mut full, mut rest, mut done) = (String::new(), text.chars(), 0);
+        let (mut added, mut spans) = (Vec::<(usize, usize)>::new(), Vec::new());
+        for passage in passages {
+            let (at, shift) = (passage.at.chars as usize, added.last().map_or(0, |last| last.1));
+            let hidden = if passage.reverted { &passage.written } else { &passage.original };
+            let is_gone = passage.present.trim().is_empty() && !hidden.trim().is_empty();
+            let words = if is_gone { hidden } else { &passage.present };
+            let start = at + shift + words.chars().take_while(|c| c.is_whitespace()).count();
+            spans.push(if words.trim().is_empty() {
+                at + shift..at + shift
+            } else {
+                start..start + words.trim().chars().count()
+            });
+            if is_gone {
+                full.extend(rest.by_ref().take(at - done).chain(hidden.chars()));
+                added.push((at, shift + hidden.chars().count()));
+                done = at;
+            }
+        }
+        let full = (!added.is_empty()).then(|| outline(&(full + rest.as_str())));
+        Self { present, full, added, spans }
+    }
+
+    /// The outline in which to look for a clause that the present text lacks.
+    pub fn outline(&self) -> &[Clause] {
+        self.full.as_deref().unwrap_or(self.present)
+    }
+
+    fn in_full(&self, at: usize) -> usize {
+        at + self.added[..self.added.partition_point(|added| added.0 <= at)].last().map_or(0, |last| last.1)
+    }
+
+    /// A clause of the present outline, as it is in the full one.
+    pub fn widen<'b>(&'b self, clause: &'b Clause) -> Range<usize> {
+        let start = self.in_full(clause.span.chars.start);
+        let from = self.outline().partition_point(|it| it.span.chars.start < start);
+        let same = self.outline().get(from).filter(|it| it.span.chars.start == start);
+        same.map_or(start..self.in_full(clause.span.chars.end), |it| it.span.chars.clone())
+    }
+
+    /// Whether a passage is in some characters of the full text.
+    pub fn is_in(&self, passage: usize, clause: &Range<usize>) -> bool {
+        let Range { start, end } = self.spans[passage];
+        if start == end {
+            (clause.start..=clause.end).contains(&start)
+        } else {
+            start < clause.end && clause.start < end
+        }
+    }
+
+    /// The innermost and the outermost clause of an outline that hold an offset.
+    pub fn holding(outline: &[Clause], at: usize) -> Option<[&Clause; 2]> {
+        let (inner, begun) = (clause_at(outline, at)?, outline.partition_point(|it| it.span.chars.start <= at));
+        Some([inner, outline[..begun].iter().rev().find(|it| it.depth == 0).unwrap_or(inner)])
+    }
+
+    /// The names of the innermost and the outermost clause that hold a passage's start.
+    pub fn names(&self, passage: usize) -> Option<[String; 2]> {
+        Some(Self::holding(self.outline(), self.spans[passage].start)?.map(|clause| {
+            let start = clause.span.chars.start;
+            let same = self.present.get(self.present.partition_point(|it| self.in_full(it.span.chars.start) < start));
+            match same.filter(|it| self.in_full(it.span.chars.start) == start) {
+                Some(same) => same.name.clone(),
+                None => clause.number.clone().unwrap_or_else(|| clause.title.clone()),
+            }
+        }))
+    }
+}

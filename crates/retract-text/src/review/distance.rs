@@ -1,0 +1,132 @@
+//! Tells [`retract_prose::distance`] what a revert did, and on demand what others have done since its edits began.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+
+use retract_prose::distance::{self, Aftermath, Edit, Hunk};
+use retract_prose::is_line_end;
+
+use super::check::Mark;
+use super::scene::{Scene, Scope, Touched, without};
+use super::window::size_at;
+use crate::Why;
+use crate::checkout::{MarkKind, Standing, Stretch};
+use crate::local::{Op, Ops};
+
+/// Edits this much later than a revert, in Lamport time, are not compared with it. Otherwise every standing revert
+/// would cost all later history.
+const HORIZON: u32 = 50_000;
+
+struct Since<'a> {
+    scene: &'a Scene<'a>,
+    /// With the oldest operation of each chain in each.
+    edits: OnceCell<Vec<(Edit, Vec<Op>)>>,
+}
+
+/// Adds a stretch to the hunk that ends at its offset, or else returns a new one.
+fn extend(scene: &Scene, last: Option<&mut Hunk>, one: &Touched) -> Option<Hunk> {
+    let at = one.at.chars as usize;
+    let spell = |hunk: &mut Hunk| {
+        scene.view.history.spell(one.stretch.slots, if one.stretch.visible { &mut hunk.now } else { &mut hunk.before });
+        hunk.range.end = one.end() as usize;
+    };
+    // Whole lines are a change apart from that of the line after them, which may be its number.
+    let ends_lines = |last: &Hunk| last.before.is_empty() && last.now.ends_with(is_line_end) && !one.stretch.visible;
+    if let Some(last) = last.filter(|last| last.range.end == at && !ends_lines(last)) {
+        spell(last);
+        return None;
+    }
+    let mut hunk = Hunk::new(at, "", "");
+    spell(&mut hunk);
+    Some(hunk)
+}
+
+impl Scene<'_> {
+    pub fn breaks(&self) -> Vec<Mark> {
+        let mut hunks: Vec<Hunk> = Vec::new();
+        for one in self.touched.iter().filter(|one| self.has_flipped(one)) {
+            let new = extend(self, hunks.last_mut(), one);
+            hunks.extend(new);
+        }
+        let since = Since { scene: self, edits: OnceCell::new() };
+        let mark = |distance::Mark { why, range }| {
+            let why = match why {
+                distance::Why::Copied => Why::Copied,
+                distance::Why::Numbering => Why::Numbering,
+                distance::Why::Reference => Why::Reference,
+                distance::Why::Term => Why::Term,
+                distance::Why::Markup => Why::Markup,
+            };
+            let [start, end] = [range.start, range.end].map(|offset| size_at(self.view, offset as u32));
+            let by = since.near(range).iter().flat_map(|(_, ops)| ops).copied().collect();
+            Mark::new(why, (start, end - start), by)
+        };
+        distance::breaks(&hunks, &since).into_iter().map(mark).collect()
+    }
+
+    /// The edits in effect that the first of the scope had not seen, and that are not in it.
+    fn others(&self) -> Scope {
+        let (view, history) = (self.view, self.view.history);
+        let Some(began) = self.began else { return Scope::default() };
+        let until = self.deciders.iter().map(|&op| history.clock(op).saturating_add(HORIZON)).max().unwrap_or(u32::MAX);
+        let (change, mut ops) = (history.graph.change_of(history.lv(began)).end - 1, Vec::new());
+        for Op { chain, seq: start } in history.cuts(&history.graph.parents(change)) {
+            let (mut end, mut beyond) = (start, history.chain(chain).next_seq);
+            while end < beyond && history.chain(chain).edits_text {
+                let middle = end + (beyond - end) / 2;
+                if history.clock(Op { chain, seq: middle }) <= until { end = middle + 1 } else { beyond = middle }
+            }
+            let in_effect = view.standings_of(Ops { chain, start, end }).filter(|(it, _)| *it == Standing::InEffect);
+            ops.extend(in_effect.map(|(_, ops)| ops));
+        }
+        Scope::of(view, without(&Ops::normalize(ops), &self.scope.named.ops))
+    }
+}
+
+impl Since<'_> {
+    fn near(&self, range: Range<usize>) -> &[(Edit, Vec<Op>)] {
+        let edits = self.edits.get_or_init(|| self.gather());
+        let from = edits.partition_point(|(edit, _)| edit.hunk.range.end < range.start);
+        &edits[from..edits.partition_point(|(edit, _)| edit.hunk.range.start <= range.end).max(from)]
+    }
+
+    fn gather(&self) -> Vec<(Edit, Vec<Op>)> {
+        let (scene, view, others) = (self.scene, self.scene.view, self.scene.others());
+        let mut edits: Vec<(Edit, Vec<Op>)> = Vec::new();
+        for one in others.touched(view) {
+            // What counts is what they wrote and still shows, and what they deleted of the text before the scope.
+            let counts = one.stretch.visible == one.wrote;
+            for slots in scene.scope.named.others(one.stretch.slots).filter(|_| counts) {
+                let one = Touched { stretch: Stretch { slots, ..one.stretch }, ..one };
+                let new = extend(scene, edits.last_mut().map(|(edit, _)| &mut edit.hunk), &one);
+                edits.extend(new.map(|hunk| (Edit { hunk, saw_revert: false }, Vec::new())));
+                let ops = &mut edits.last_mut().expect("there is one now").1;
+                let deleters = |n| view.marks().of_kind(one.stretch.marks, n, MarkKind::Delete);
+                let deleters =
+                    deleters(slots.start).chain(deleters(slots.end - 1)).filter(|&op| others.edits.holds(op));
+                for op in deleters.chain(one.wrote.then(|| view.history.writer(slots.first()))) {
+                    match ops.iter_mut().find(|known| known.chain == op.chain) {
+                        Some(known) => *known = op.min(*known),
+                        None => ops.push(op),
+                    }
+                }
+            }
+        }
+        edits.iter_mut().for_each(|(edit, ops)| edit.saw_revert = ops.iter().all(|&op| scene.is_aware(op)));
+        edits
+    }
+}
+
+impl Aftermath for Since<'_> {
+    fn length(&self) -> usize {
+        self.scene.view.size().chars as usize
+    }
+
+    fn text(&self, range: Range<usize>) -> String {
+        self.scene.view.slice(range)
+    }
+
+    fn others(&self, range: Range<usize>) -> Vec<Edit> {
+        self.near(range).iter().map(|(edit, _)| edit.clone()).collect()
+    }
+}

@@ -1,0 +1,205 @@
+//! Where a revert or an undo is not the plain inverse of its edits, and others' words that it leaves stranded.
+
+use std::ops::Range;
+
+use super::blame::Blame;
+use super::scene::{Scene, Touched};
+use super::survey::Survey;
+use super::window::{Cell, Cells, Window};
+use crate::checkout::{MarkKind, Standing};
+use crate::local::{Op, Slots};
+use crate::{KeptKind, Size};
+
+/// A kept place, before it is named.
+pub(super) struct Entry {
+    pub kind: KeptKind,
+    pub slots: Vec<Slots>,
+    pub at: Size,
+    pub len: Size,
+    pub by: Vec<Op>,
+    /// The touched stretch that it starts with, or lies against.
+    pub part: usize,
+}
+
+impl Scene<'_> {
+    /// Whether a stretch should show now. What the edits wrote and deleted themselves should show neither way.
+    pub fn comes(&self, one: &Touched) -> bool {
+        one.wrote != one.deleted && one.deleted == self.taken
+    }
+
+    /// Whether a stretch would not be there if the edits had always stood as they do now.
+    pub fn goes(&self, one: &Touched) -> bool {
+        if self.taken { one.wrote } else { one.deleted && !one.wrote }
+    }
+
+    /// Whether the revert or undo has shown or hidden a stretch.
+    pub fn has_flipped(&self, one: &Touched) -> bool {
+        one.wrote != one.deleted && one.stretch.visible == self.comes(one) && !self.is_lost(one)
+    }
+
+    /// Whether a stretch is hidden, and would be whichever way the edits stood.
+    fn is_lost(&self, one: &Touched) -> bool {
+        let (view, stretch) = (self.view, &one.stretch);
+        // What was written over the edits' words after they had gone did not take them away.
+        let counts = |(kind, _): &(MarkKind, Op)| *kind == MarkKind::Delete || !(self.taken && one.wrote);
+        let mut hiders = view.marks().hiders(stretch.marks, stretch.slots.start).filter(counts);
+        let is_others = |op| !self.scope.owns(op) && !self.is_choice(op);
+        !stretch.visible
+            && (hiders.any(|(kind, op)| is_others(op) && view.acts(kind, op))
+                || (!one.wrote
+                    && stretch.writer != Standing::InEffect
+                    && is_others(view.history.writer(stretch.slots.first()))))
+    }
+
+    /// The touched stretches that are not as the plain inverse of the edits would leave them, in document order.
+    pub fn departures(&self) -> Vec<Entry> {
+        let (mut entries, mut blame) = (Vec::<Entry>::new(), Blame::new(self.view));
+        for (part, one) in self.touched.iter().enumerate() {
+            let Some((kind, by)) = self.departure(one, &mut blame) else { continue };
+            match entries.last_mut() {
+                Some(last) if last.kind == kind && last.at + last.len == one.at => {
+                    last.slots.push(one.stretch.slots);
+                    last.by.extend(by);
+                    last.len = last.len + one.len;
+                }
+                _ => entries.push(Entry { kind, slots: vec![one.stretch.slots], at: one.at, len: one.len, by, part }),
+            }
+        }
+        entries
+    }
+
+    fn departure(&self, one: &Touched, blame: &mut Blame) -> Option<(KeptKind, Vec<Op>)> {
+        let (view, stretch, comes) = (self.view, &one.stretch, self.comes(one));
+        if if stretch.visible { comes } else { one.wrote == one.deleted } {
+            return None;
+        }
+        let mut by = Vec::new();
+        for slot in [stretch.slots.first(), stretch.slots.last()] {
+            let marking = |kind| view.marks().of_kind(stretch.marks, slot.n, kind);
+            let acting = |kind| marking(kind).filter(move |&op| view.acts(kind, op));
+            if stretch.visible {
+                by.extend(acting(MarkKind::Keep));
+                continue;
+            }
+            by.extend(acting(MarkKind::Delete).filter(|&op| !self.scope.owns(op)));
+            if comes {
+                acting(MarkKind::Cover).for_each(|op| by.push(blame.upholder(op)));
+                if stretch.writer != Standing::InEffect {
+                    by.extend(blame.holders(view.history.writer(slot)));
+                }
+            }
+        }
+        match (comes, stretch.visible) {
+            _ if by.is_empty() => None,
+            (true, _) => Some((KeptKind::NotRestored, by)),
+            (false, true) => Some((KeptKind::NotRemoved, by)),
+            (false, false) => Some((KeptKind::AlreadyRemoved, by)),
+        }
+    }
+}
+
+/// What lies between a row of others' words and the next character that shows.
+#[derive(Default)]
+struct Gap {
+    /// The nearest stretch in it that has gone.
+    gone: Option<usize>,
+    /// Someone had deleted some of that already.
+    overwritten: bool,
+    /// An original stays away here, or the next character is kept, so the words have a place.
+    holds: bool,
+}
+
+impl Survey<'_> {
+    /// For each cell of a window, whether someone else put it there after the passage before or behind it was begun.
+    pub fn later_cells(&self, (window, passages): &(Window, Range<usize>)) -> Vec<bool> {
+        let (passages, mut next) = (&self.passages[passages.clone()], 0);
+        let mut later = Vec::with_capacity(window.cells.len());
+        let (mut known, mut last_written): (_, Option<usize>) = (None, None);
+        for (index, cell) in window.cells.iter().enumerate() {
+            next += usize::from(passages.get(next).is_some_and(|passage| passage.core.end <= index));
+            let inside = passages.get(next).is_some_and(|passage| passage.core.start <= index);
+            let near = next.saturating_sub(usize::from(!inside))..passages.len().min(next + 1);
+            let key = (cell.writer, near.clone());
+            let is_later = match &known {
+                Some((same, is_later)) if *same == key => *is_later,
+                _ => known.insert((key, passages[near].iter().any(|it| self.is_later(it, cell.writer)))).1,
+            };
+            later.push(is_later && cell.part().is_none());
+            if let Some(one) = self.touched(cell) {
+                // Whatever is inside the text of one edit came later, if only by a move.
+                if let Some(last) = last_written.filter(|&last| one.wrote && window.cells[last].writer == cell.writer) {
+                    later[last + 1..index].fill(true);
+                }
+                last_written = one.wrote.then_some(index);
+            }
+        }
+        later
+    }
+
+    /// The rows of others' words that have lost the text on both sides, or the text that they corrected.
+    pub fn stranded(&self, window: &Window, later: &[bool]) -> Vec<Entry> {
+        let (mut rows, mut open) = (Vec::<Cells>::new(), false);
+        for (index, cell) in
+            window.cells.iter().enumerate().filter(|(_, it)| !it.soft && (it.visible || it.part().is_some()))
+        {
+            match rows.last_mut().filter(|_| open) {
+                _ if !later[index] => {}
+                Some(row) => row.end = index + 1,
+                None => rows.push(index..index + 1),
+            }
+            open = later[index] && cell.visible;
+        }
+        let mut changed = None;
+        let mut has_changed = |passage: usize| match changed {
+            Some((known, has_changed)) if known == passage => has_changed,
+            _ => {
+                let mut parts = self.scene.touched[self.passages[passage].parts.clone()].iter();
+                changed.insert((passage, parts.any(|one| self.scene.has_flipped(one)))).1
+            }
+        };
+        let entry = |row: Cells| {
+            let gaps = [self.gap(window.cells[..row.start].iter().rev()), self.gap(window.cells[row.end..].iter())];
+            let part = gaps.iter().find_map(|gap| gap.gone)?;
+            let passage = self.passage_of(part)?;
+            let core = &self.passages[passage].core;
+            let corrects = gaps.iter().any(|gap| gap.overwritten) || (core.start < row.start && row.end < core.end);
+            let enclosed = gaps.iter().all(|gap| gap.gone.is_some());
+            let is_stranded = enclosed || (corrects && !gaps.iter().any(|gap| gap.holds) && has_changed(passage));
+            self.row_entry(window, &row, part).filter(|_| is_stranded)
+        };
+        rows.into_iter().filter_map(entry).collect()
+    }
+
+    /// `None` if it is only white space, or was written with the revert in view.
+    fn row_entry(&self, window: &Window, row: &Cells, part: usize) -> Option<Entry> {
+        let shown = || window.cells[row.clone()].iter().filter(|cell| cell.visible);
+        let mut by: Vec<Op> = shown().filter(|cell| !cell.soft).map(|cell| cell.writer).collect();
+        by.dedup();
+        if shown().all(|cell| cell.char.is_whitespace()) || by.iter().all(|&op| self.scene.is_aware(op)) {
+            return None;
+        }
+        let mut slots: Vec<Slots> = shown().map(|cell| cell.slot.into()).collect();
+        slots.dedup_by(|next, last| last.join(*next));
+        let (at, len) = window.extent(row);
+        Some(Entry { kind: KeptKind::Stranded, slots, at, len, by, part })
+    }
+
+    fn gap<'a>(&self, outwards: impl Iterator<Item = &'a Cell>) -> Gap {
+        let (mut gap, mut last) = (Gap::default(), None);
+        for cell in outwards.filter(|cell| !cell.soft) {
+            if let Some(one) = self.touched(cell).filter(|_| last != cell.part()) {
+                let (goes, comes) = (self.scene.goes(one), self.scene.comes(one));
+                gap.holds |= if cell.visible { goes } else { comes };
+                if goes && !cell.visible {
+                    (gap.gone, gap.overwritten) =
+                        (gap.gone.or(cell.part()), gap.overwritten || self.scene.is_lost(one));
+                }
+                last = cell.part();
+            }
+            if cell.visible {
+                break;
+            }
+        }
+        gap
+    }
+}

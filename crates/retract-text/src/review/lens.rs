@@ -1,0 +1,245 @@
+//! Whether a character shows in another version, worked out for that character alone. A checkout would cost all the
+//! changes since.
+
+use std::cell::{Cell as Memo, RefCell};
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::scene::Scope;
+use super::window::Cell;
+use crate::change::Role;
+use crate::checkout::{MarkKind, MarkList, Standing, View};
+use crate::local::{ChainIx, Effect, Link, Op, Target};
+
+/// Which operations each writer had seen.
+pub(super) struct Past<'v> {
+    pub view: View<'v>,
+    known: RefCell<FxHashMap<(ChainIx, ChainIx), Known>>,
+}
+
+/// For two chains, a pair of operations of which the first saw the second, and a pair of which it did not. Each
+/// answers for many others.
+#[derive(Clone, Copy, Default)]
+struct Known {
+    saw: Option<(u32, u32)>,
+    missed: Option<(u32, u32)>,
+}
+
+impl<'v> Past<'v> {
+    pub fn new(view: View<'v>) -> Self {
+        Self { view, known: RefCell::default() }
+    }
+
+    /// Whether `other` is in an ancestor of the change that holds `op`.
+    pub fn saw(&self, op: Op, other: Op) -> bool {
+        let history = self.view.history;
+        if op.chain == other.chain {
+            return other.seq < op.seq && history.lv(other) < history.graph.change_of(history.lv(op)).start;
+        }
+        if other.seq == 0 && history.run_of(other.chain).opening.role == Role::Import {
+            return true;
+        }
+        let mut all = self.known.borrow_mut();
+        let known = all.entry((op.chain, other.chain)).or_default();
+        if known.saw.is_some_and(|(seq, seen)| op.seq >= seq && other.seq <= seen) {
+            return true;
+        }
+        if known.missed.is_some_and(|(seq, missed)| op.seq <= seq && other.seq >= missed) {
+            return false;
+        }
+        let change = |op| history.graph.change_of(history.lv(op)).end - 1;
+        let reaches =
+            |op, other| history.clock(other) < history.clock(op) && history.graph.reaches(&[change(op)], change(other));
+        let last = |op: Op| Op { seq: history.chain(op.chain).next_seq - 1, ..op };
+        let saw = reaches(op, other);
+        if saw {
+            known.saw = Some((op.seq, if reaches(op, last(other)) { last(other).seq } else { other.seq }));
+        } else {
+            let is_ahead = history.clock(other) >= history.clock(op);
+            known.missed = Some((if is_ahead || reaches(last(op), other) { op.seq } else { last(op).seq }, other.seq));
+        }
+        saw
+    }
+
+    /// The same, or they are in one change.
+    pub fn includes(&self, op: Op, other: Op) -> bool {
+        let history = self.view.history;
+        if op.chain == other.chain {
+            return other.seq <= op.seq || history.lv(other) < history.graph.change_of(history.lv(op)).end;
+        }
+        self.saw(op, other)
+    }
+}
+
+pub(super) type Edits = SmallVec<[Op; 2]>;
+
+pub(super) enum When<'a> {
+    Now,
+    /// What all these edits had seen.
+    Before(Edits),
+    /// These edits and all that they had seen.
+    After(Edits),
+    /// As `Before`, but without the scope, and with the reverts that stand now.
+    Base(Edits, &'a Scope),
+    /// The present with the scope in effect, or taken back, and with no reviewer's choices about it.
+    With(&'a Scope),
+    Without(&'a Scope),
+}
+
+/// One version, as far as single characters go.
+pub(super) struct Lens<'a> {
+    past: &'a Past<'a>,
+    when: When<'a>,
+    /// The operations that depend on others.
+    standings: RefCell<FxHashMap<Op, Standing>>,
+    /// Neighbouring characters mostly share their writer and their marks.
+    last: Memo<Option<(Op, MarkList, bool)>>,
+}
+
+pub(super) fn holds(view: View, target: &Target, op: Op) -> bool {
+    let next = target.edits.get(target.edits.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq)));
+    let whole = || target.edits.is_empty() && target.run == view.history.chain(op.chain).run;
+    whole() || next.is_some_and(|ops| ops.overlap(op.into()) > 0)
+}
+
+impl<'a> Lens<'a> {
+    pub fn new(past: &'a Past<'a>, when: When<'a>) -> Self {
+        Self { past, when, standings: RefCell::default(), last: Memo::new(None) }
+    }
+
+    pub fn is_now(&self) -> bool {
+        matches!(self.when, When::Now)
+    }
+
+    /// For a soft space, whether it would show if its neighbours touched.
+    pub fn shows(&self, cell: &Cell) -> bool {
+        match self.last.get() {
+            _ if self.is_now() => cell.visible,
+            Some((writer, marks, shows))
+                if cell.like_its_neighbours && (writer, marks) == (cell.writer, cell.marks) =>
+            {
+                shows
+            }
+            _ => {
+                let written = self.standing(cell.writer) == Standing::InEffect;
+                let shows =
+                    self.past.view.marks().shows(cell.marks, cell.slot.n, written, |kind, op| self.acts(kind, op));
+                self.last.set(Some((cell.writer, cell.marks, shows)));
+                shows
+            }
+        }
+    }
+
+    pub fn keeps(&self, cell: &Cell) -> bool {
+        self.past.view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Keep).any(|op| self.acts(MarkKind::Keep, op))
+    }
+
+    /// Only the heirs that uphold a cover now are known.
+    pub fn acts(&self, kind: MarkKind, op: Op) -> bool {
+        let mut line = Edits::from_elem(op, 1);
+        while let Some(op) = line.pop() {
+            match self.standing(op) {
+                Standing::InEffect => return true,
+                Standing::Absent => {}
+                _ if kind == MarkKind::Cover => line.extend_from_slice(self.past.view.marks().heirs(op)),
+                _ => {}
+            }
+        }
+        false
+    }
+
+    fn has(&self, op: Op) -> bool {
+        match &self.when {
+            When::Before(edits) => edits.iter().all(|&edit| self.past.saw(edit, op)),
+            When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
+            When::Base(edits, scope) => !scope.named.holds(op) && edits.iter().all(|&edit| self.past.saw(edit, op)),
+            When::Now | When::With(_) | When::Without(_) => true,
+        }
+    }
+
+    fn is_odd(&self, target: u32) -> bool {
+        let view = self.past.view;
+        if !matches!(self.when, When::Before(_) | When::After(_)) {
+            return view.level(target) % 2 == 1;
+        }
+        let writes = view.history.uses(target).levels.iter().rev();
+        writes.fold(0, |most, &(op, level)| if level > most && self.has(op) { level } else { most }) % 2 == 1
+    }
+
+    /// As [`crate::checkout::Checkout::standing`] would give it.
+    pub fn standing(&self, op: Op) -> Standing {
+        if let Some(&known) = self.standings.borrow().get(&op) {
+            return known;
+        }
+        let (view, history) = (self.past.view, self.past.view.history);
+        if !self.has(op) {
+            return Standing::Absent;
+        }
+        let (run, mut linked) = (history.chain(op.chain).run, false);
+        let names = |target: &&u32| holds(view, &history.targets[**target as usize], op);
+        let withdrawn = history.releasing(op).inspect(|_| linked = true).any(|other| self.withdraws(other))
+            || history
+                .withdrawals(run)
+                .iter()
+                .filter(names)
+                .inspect(|_| linked = true)
+                .any(|&it| self.is_withdrawn(it));
+        let held = || match self.when {
+            When::With(scope) if scope.named.holds(op) => false,
+            When::Without(scope) if scope.named.holds(op) => true,
+            _ => {
+                let spares = |&choice: &Op| {
+                    let spares = |it: &Effect| matches!(it, Effect::Target(Link::Spares, edits) if names(&edits));
+                    history.effects(choice).iter().any(spares) && self.standing(choice) == Standing::InEffect
+                };
+                history.run(run).targets.iter().filter(names).any(|&target| self.is_odd(target))
+                    && !history.choices(run).iter().any(spares)
+            }
+        };
+        let mut conditions = history.effects(op).iter().filter(|effect| effect.binds());
+        let standing = match withdrawn {
+            true => Standing::Withdrawn,
+            false if held() || conditions.by_ref().inspect(|_| linked = true).any(|&it| self.fails(op, it)) => {
+                Standing::Reverted
+            }
+            false => Standing::InEffect,
+        };
+        if linked {
+            self.standings.borrow_mut().insert(op, standing);
+        }
+        standing
+    }
+
+    fn fails(&self, op: Op, condition: Effect) -> bool {
+        let history = self.past.view.history;
+        match (condition, &self.when) {
+            (Effect::Op(Link::Needs, needed), _) => self.standing(needed) != Standing::InEffect,
+            (Effect::Target(Link::While, target), When::With(scope) | When::Without(scope))
+                if scope.runs.contains_key(&history.targets[target as usize].run) =>
+            {
+                true
+            }
+            (Effect::Target(Link::While, target), _) => !self.is_odd(target),
+            (Effect::Target(Link::Original, edits), _) => {
+                self.past.view.outvoter(history, op, edits).is_some_and(|rival| self.has(rival))
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether an operation's releases and withdrawals count.
+    pub fn withdraws(&self, op: Op) -> bool {
+        let restates = |effect: &Effect| matches!(effect, Effect::Target(Link::Restates, _));
+        match self.standing(op) {
+            Standing::InEffect => true,
+            Standing::Reverted => self.past.view.history.effects(op).iter().any(restates),
+            Standing::Absent | Standing::Withdrawn => false,
+        }
+    }
+
+    /// For one of [`crate::history::History::withdrawals`].
+    pub fn is_withdrawn(&self, target: u32) -> bool {
+        self.is_odd(target) || self.past.view.history.uses(target).links.iter().any(|&op| self.withdraws(op))
+    }
+}

@@ -1,0 +1,105 @@
+//! Words that concurrent edits formed with no revert. Nothing lists where edits met, so this passes over the text.
+
+use std::ops::Range;
+
+use super::check::{Mark, formed, has_sentence, witnesses};
+use super::lens::{Lens, Past, When};
+use super::window::Window;
+use crate::Why;
+use crate::checkout::{Form, Fragment, MarkKind, Standing, View};
+use crate::local::{Op, Slots};
+
+/// A token is read with this much text around it.
+const CONTEXT: u32 = 24;
+const SENTENCE_CONTEXT: u32 = 400;
+
+/// A row of characters without white space, as it is being passed.
+#[derive(Default)]
+struct Token {
+    start: u32,
+    /// The parts of the fragments in it and at its ends.
+    parts: Vec<Fragment>,
+    has_soft_space: bool,
+}
+
+impl View<'_> {
+    /// Costs in proportion to the document's fragments.
+    pub(super) fn merged(self) -> Vec<Mark> {
+        let (past, mut marks, mut token, mut at) = (Past::new(self), Vec::new(), Token::default(), 0);
+        let mut finish = |token: &mut Token, end: u32| {
+            if token.parts.len() > 1 && token.start < end {
+                marks.extend(judge(&past, token, token.start..end));
+            }
+            token.parts.clear();
+            token.has_soft_space = false;
+        };
+        for (_, fragment) in self.fragments_in(0..self.size().chars).filter(|(_, it)| it.form() != Form::Marker) {
+            let (slots, is_blank) = (fragment.slots, |slot| self.history.char(slot).is_whitespace());
+            let part =
+                |start, end| (start < end).then_some(Fragment { slots: Slots { start, end, ..slots }, ..fragment });
+            let parts_text = fragment.visible() && fragment.form() != Form::Ready;
+            match parts_text.then(|| slots.each().position(is_blank)).flatten() {
+                None if fragment.form() == Form::Text => token.parts.push(fragment),
+                None => token.has_soft_space |= fragment.visible(),
+                Some(head) => {
+                    let tail = slots.each().rev().position(is_blank).unwrap_or(0) as u32;
+                    token.parts.extend(part(slots.start, slots.start + head as u32));
+                    finish(&mut token, at + head as u32);
+                    token.start = at + slots.len() - tail;
+                    token.parts.extend(part(slots.end - tail, slots.end));
+                }
+            }
+            at += fragment.size().chars;
+        }
+        finish(&mut token, at);
+        marks
+    }
+}
+
+/// Whether none of the operations in effect that wrote or deleted a token saw all the others.
+fn is_raced(past: &Past, token: &Token) -> bool {
+    let (view, history) = (past.view, past.view.history);
+    let chain = token.parts[0].slots.chain;
+    let is_alone =
+        |part: &Fragment| part.slots.chain == chain && view.marks().iter(part.marks()).all(|it| it.chain == chain);
+    if token.parts.iter().all(is_alone) {
+        return false;
+    }
+    let mut ops = Vec::new();
+    for part in &token.parts {
+        for slot in [part.slots.first(), part.slots.last()] {
+            ops.extend(view.marks().of_kind(part.marks(), slot.n, MarkKind::Delete));
+            ops.extend(part.visible().then(|| history.writer(slot)));
+        }
+    }
+    ops.retain(|&op| view.standing(op) == Standing::InEffect && history.chain(op.chain).edits_text);
+    let newest = ops.iter().copied().max_by_key(|&op| history.clock(op));
+    newest.is_some_and(|newest| ops.iter().any(|&op| !past.includes(newest, op)))
+}
+
+fn judge(past: &Past, token: &Token, text: Range<u32>) -> Vec<Mark> {
+    if !is_raced(past, token) {
+        return Vec::new();
+    }
+    let (view, context) = (past.view, if token.has_soft_space { SENTENCE_CONTEXT } else { CONTEXT });
+    let around = text.start.saturating_sub(context)..(text.end + context).min(view.size().chars);
+    let window = Window::new(view, around, |_| false);
+    let (now, cells) = (window.read(&window.all(), &Lens::new(past, When::Now)), window.cells_at(text));
+
+    let mut ops: Vec<Op> =
+        window.cells[cells.clone()].iter().filter(|cell| !cell.soft).flat_map(|cell| cell.ops(view)).collect();
+    let stood: Vec<_> = witnesses(past, &ops).map(|lens| window.read(&window.all(), &lens)).collect();
+    let races = |op: &Op, others: &[Op]| others.iter().any(|&it| !past.includes(*op, it) && !past.includes(it, *op));
+    ops.retain(|&op| view.standing(op) == Standing::InEffect);
+    ops.sort_unstable_by(|a, b| b.cmp(a));
+    let mut newest = ops.clone();
+    newest.dedup_by_key(|op| op.chain);
+    let by = view.earliest(ops.into_iter().filter(|op| races(op, &newest)));
+    let (chars, mark) =
+        (now.chars_in(&cells), |why, chars| Mark::new(why, window.extent(&now.cells_of(&chars)), by.clone()));
+    let overlaps = |other: &Range<usize>| other.start < chars.end && chars.start < other.end;
+    let words = formed(&now, &(0..now.chars.len()), &stood).into_iter().filter(overlaps);
+    let is_unread = |it: &Range<usize>| !stood.iter().any(|reading| has_sentence(reading, &now.chars[it.clone()]));
+    let sentences = now.sentences().filter(|it| token.has_soft_space && overlaps(it) && is_unread(it));
+    words.map(|word| mark(Why::Merged, word)).chain(sentences.map(|it| mark(Why::Unread, it))).collect()
+}

@@ -1,0 +1,142 @@
+//! Parts the stretches that some edits touched into passages: whole edits, near each other, in one clause.
+
+use std::ops::Range;
+
+use retract_prose::{clause_number, is_line_end};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::scene::{Scene, Touched};
+use crate::Size;
+use crate::checkout::{Form, OpSet, Stretch};
+use crate::local::{Op, Ops, Slot, Slots};
+
+/// Changes on one line with no more than this many older characters between them read as one.
+const LONGEST_BRIDGE: usize = 12;
+/// The same inside one word.
+const LONGEST_WORD: usize = 40;
+/// A line's number is looked for in this many of its characters.
+const NUMBER_REACH: usize = 48;
+
+/// A passage before its text is read.
+pub(super) struct Group {
+    pub parts: Range<usize>,
+    /// Normalized.
+    pub edits: SmallVec<[Ops; 1]>,
+}
+
+/// Whether a text that starts a line starts a clause.
+fn starts_clause(text: impl Iterator<Item = char>) -> bool {
+    let line: Vec<char> = text.skip_while(|c| c.is_whitespace()).take(NUMBER_REACH).collect();
+    line.first() == Some(&'#') || clause_number(&line).is_some()
+}
+
+impl Scene<'_> {
+    /// The passages, and for each touched stretch whether only others' later text parts it from the one before.
+    pub fn group(&mut self) -> (Vec<Group>, Vec<bool>) {
+        self.cut_at_line_ends();
+        let (history, touched) = (self.view.history, &self.touched);
+        let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| history.whole_edits(ops));
+        let edits: Vec<SmallVec<[Ops; 2]>> = touched.iter().map(|one| whole(one).collect()).collect();
+        // An edit belongs to one passage, so a passage runs to the last stretch that one of its edits touched.
+        let ends = |ops: &Ops| [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
+        let mut last_touched = FxHashMap::default();
+        for (index, edits) in edits.iter().enumerate() {
+            last_touched.extend(edits.iter().flat_map(ends).map(|op| (op, index)));
+        }
+        let (mut groups, mut joined, mut first, mut reach) = (Vec::new(), vec![false; touched.len()], 0, 0);
+        let mut has_words = false;
+        for index in 0..touched.len() {
+            reach = edits[index].iter().flat_map(ends).map(|op| last_touched[&op]).fold(reach, usize::max);
+            has_words = has_words || !self.chars(index).all(char::is_whitespace);
+            if index + 1 < touched.len() {
+                let gap = self.bridge(index, [&edits[index], &edits[index + 1]]);
+                joined[index + 1] = index < reach || gap.is_some();
+                if index < reach || gap.is_some_and(|gap| !has_words || !self.ends_clause(first, index, gap)) {
+                    continue;
+                }
+            }
+            let ops = Ops::normalize(edits[first..=index].iter().flatten().copied());
+            groups.push(Group { parts: first..index + 1, edits: ops });
+            (first, has_words) = (index + 1, false);
+        }
+        (groups, joined)
+    }
+
+    fn chars(&self, part: usize) -> impl DoubleEndedIterator<Item = char> {
+        self.touched[part].stretch.slots.each().map(|slot| self.view.history.char(slot))
+    }
+
+    /// Gives each row of line ends a stretch of its own.
+    fn cut_at_line_ends(&mut self) {
+        let (view, mut cut) = (self.view, Vec::with_capacity(self.touched.len()));
+        for one in &self.touched {
+            let (all, mut at) = (one.stretch.slots, one.at);
+            let breaks = |n| is_line_end(view.history.chain(all.chain).char(n));
+            let mut start = all.start;
+            for end in (all.start + 1..=all.end).filter(|&n| n == all.end || breaks(n) != breaks(n - 1)) {
+                let stretch = Stretch { slots: Slots { start, end, ..all }, ..one.stretch };
+                let len =
+                    if stretch.visible { view.fragment(stretch.at).measure(end - start) } else { Size::default() };
+                cut.push(Touched { stretch, at, len, ..*one });
+                (start, at) = (end, at + len);
+            }
+        }
+        self.touched = cut;
+    }
+
+    /// How many older characters lie between a stretch and the next, if they read as one change. What others have
+    /// typed there since does not count, so it renames no passage.
+    fn bridge(&self, index: usize, edits: [&[Ops]; 2]) -> Option<usize> {
+        let (view, [left, right]) = (self.view, [&self.touched[index], &self.touched[index + 1]]);
+        if left.end() == right.at.chars {
+            return Some(0);
+        }
+        // Of a row of keystrokes, those next to the gap.
+        let makers = |one: &Touched, slot, edits: &[Ops]| {
+            let deleters = view.marks().hiders(one.stretch.marks, slot).map(|(_, op)| op);
+            let own = deleters.chain([view.history.writer(Slot { n: slot, ..one.stretch.slots.first() })]);
+            let first = edits.first().map(|ops| Op { chain: ops.chain, seq: ops.start });
+            own.filter(|&op| self.scope.edits.holds(op)).min_by(|a, b| view.history.by_age(a, b)).or(first)
+        };
+        let sides =
+            [makers(left, left.stretch.slots.end - 1, edits[0]), makers(right, right.stretch.slots.start, edits[1])];
+        let is_older = |writer| sides.iter().flatten().all(|&op| self.past.saw(op, writer));
+        let (mut count, mut spaced, none) = (0, false, OpSet::EMPTY);
+        for stretch in view.stretches(left.stretch.end(), true, &none) {
+            let is_last = stretch.slots.overlap(right.stretch.slots) > 0;
+            let slots =
+                Slots { end: if is_last { right.stretch.slots.start } else { stretch.slots.end }, ..stretch.slots };
+            let shown = slots.each().take(if stretch.visible && stretch.form == Form::Text { usize::MAX } else { 0 });
+            for c in shown.take_while(|&slot| is_older(view.history.writer(slot))).map(|slot| view.history.char(slot)) {
+                (count, spaced) = (count + 1, spaced || c.is_whitespace());
+                if is_line_end(c) || count > if spaced { LONGEST_BRIDGE } else { LONGEST_WORD } {
+                    return None;
+                }
+            }
+            if is_last {
+                break;
+            }
+        }
+        Some(count)
+    }
+
+    /// Whether the passage that began with stretch `first` ends after `index`, because its clause does.
+    fn ends_clause(&self, first: usize, index: usize, gap: usize) -> bool {
+        let breaks = |part| self.chars(part).next().is_some_and(is_line_end);
+        // Lines that were put at the end of a line come after their line ends, and all others before.
+        if breaks(index) == breaks(index + 1) || breaks(index + 1) != breaks(first) {
+            return false;
+        }
+        let (left, right) = (&self.touched[index], &self.touched[index + 1]);
+        if gap > 0 || left.wrote != right.wrote {
+            return gap > 0 || left.wrote;
+        }
+        let adjacent = |&part: &usize| self.touched[part].at.chars == self.touched[part - 1].end() || part == index + 1;
+        let row: Vec<usize> = (index + 1..self.touched.len()).take_while(adjacent).take(2 * NUMBER_REACH).collect();
+        let alike =
+            |part: &&usize| self.touched[**part].wrote == right.wrote && !(right.wrote && self.touched[**part].deleted);
+        let rest = self.view.chars_from(self.touched[row[row.len() - 1]].end(), true);
+        starts_clause(row.iter().filter(alike).flat_map(|&part| self.chars(part)).chain(rest))
+    }
+}

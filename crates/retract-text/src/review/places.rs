@@ -1,0 +1,259 @@
+//! The marks that stay on the page for everyone, and settling them as one change that can be undone.
+
+use rustc_hash::FxHashSet;
+
+use super::choices::{Decision, Rewrite, chosen_edits, overlaps};
+use super::kept::Entry;
+use super::report::{Findings, Named};
+use super::survey::Traced;
+use super::window::Cell;
+use crate::change::Role;
+use crate::checkout::{OpSet, Standing, View};
+use crate::local::{Effect, Link, Op, Operation, RunIx};
+use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, RunId, Signature, Written};
+
+/// Reading this many characters or operations takes a few milliseconds.
+const HEAVY: u32 = 200_000;
+
+/// Why a place cannot be settled in some way.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no such place is marked")]
+    NoSuchPlace,
+    #[error("{0} has already settled this place")]
+    Settled(String),
+    #[error("there is nothing to remove here but words that the text had before the run")]
+    NothingToRemove,
+    #[error("this place can only be left as it is, or edited by hand")]
+    OnlyLeave,
+}
+
+/// What a settlement would write. It fits only the document that made it, until that next changes.
+pub struct Plan {
+    action: Action,
+    places: Vec<String>,
+    decisions: Vec<Decision>,
+    /// The settlement that has left the place already.
+    done: Option<ChangeId>,
+}
+
+impl Action {
+    const ALL: [Self; 4] = [Self::Leave, Self::Remove, Self::Restore, Self::Keep];
+
+    /// As it is stored.
+    fn name(self) -> &'static str {
+        ["leave", "remove", "restore", "keep"][self as usize]
+    }
+
+    /// One that a later release wrote counts as `Leave`.
+    pub(crate) fn named(name: &str) -> Self {
+        Self::ALL.into_iter().find(|action| action.name() == name).unwrap_or(Self::Leave)
+    }
+}
+
+impl Document {
+    /// The unsettled marks of all standing reverts, and the words that concurrent edits formed. Costs those reverts'
+    /// reports, and a pass over the text.
+    pub fn places(&self) -> Report {
+        let view = self.view();
+        let all: Vec<Findings> = view.standing_reverts().flat_map(|revert| view.findings(revert)).collect();
+        view.report(&all, view.merged().into_iter().map(|mark| view.name_mark(mark)).collect(), Option::is_none)
+    }
+
+    /// Whether [`Self::places`] could take more than a few milliseconds.
+    pub fn has_heavy_places(&self) -> bool {
+        const FEW_REVERTS: usize = 256;
+        let view = self.view();
+        self.history.graph.len > HEAVY
+            || self.history.revert_runs.len() > FEW_REVERTS
+            || view.standing_reverts().map(|revert| view.weight(revert)).sum::<u64>() > HEAVY.into()
+    }
+
+    /// The same for the passages of a run, or the report of a revert.
+    pub fn is_heavy(&self, run: RunId) -> bool {
+        self.history.find_run(run).is_ok_and(|run| self.view().weight(run) > HEAVY.into())
+    }
+
+    /// Works out how to settle a place, or with `whole_spot` all that are decided with it.
+    pub fn plan(&self, place: &str, action: Action, whole_spot: bool) -> Result<Plan, Refusal> {
+        let (view, mut plan) =
+            (self.view(), Plan { action, places: vec![place.to_owned()], decisions: Vec::new(), done: None });
+        let mut settler = view.settler(place);
+        let mut all =
+            view.standing_reverts().flat_map(|revert| view.findings(revert)).filter(|_| view.settler(place).is_none());
+        let found = all.find(|findings| {
+            let mut marks = findings
+                .kept
+                .iter()
+                .map(|it| (&it.id, &it.settled_by))
+                .chain(findings.check.iter().map(|it| (&it.id, &it.settled_by)));
+            marks.find(|(id, _)| *id == place).is_some_and(|(_, by)| {
+                settler = by.clone();
+                by.is_none()
+            })
+        });
+        match (found, settler) {
+            (Some(findings), _) => findings.plan(&mut plan, whole_spot)?,
+            (None, Some(_)) if action == Action::Leave => {
+                plan.done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
+            }
+            (None, Some(author)) => return Err(Refusal::Settled(author)),
+            (None, None) if !view.merged().into_iter().any(|mark| view.name_mark(mark).id == place) => {
+                return Err(Refusal::NoSuchPlace);
+            }
+            (None, None) if action != Action::Leave => return Err(Refusal::OnlyLeave),
+            (None, None) => {}
+        }
+        Ok(plan)
+    }
+
+    /// The settlement is `written.id.run`. It is listed among the reverts, and undone like one.
+    pub fn settle(&mut self, plan: Plan, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.once(key, |document| {
+            let Plan { action, places, decisions, done } = plan;
+            if let Some(done) = done {
+                return Ok(Written::retry(done));
+            }
+            let history = &mut document.history;
+            let operation =
+                Operation::with(places.iter().map(|place| Effect::Settles(history.log(place, action.name()))));
+            // What it did to the text goes with the revert, and then the place is open again.
+            let conditions = decisions.iter().flat_map(|it| &it.links).filter(|(link, _)| *link == Link::While);
+            let first = Decision { operation, links: conditions.take(1).cloned().collect() };
+            let operations: Vec<_> = [first].into_iter().chain(decisions).map(|it| it.intern(history)).collect();
+            document.open(Role::Settle, signature, &operations, key)
+        })
+    }
+
+    /// Takes in, as its own write, a change that a copy of this document has made.
+    pub fn take_over(&mut self, change: Change, key: Option<Key>) -> Result<Written, Error> {
+        self.once(key, |document| {
+            Ok(match document.receive(&change)? {
+                Received::Applied(patches) => Written { id: change.id(), change: Some(change), patches },
+                Received::Duplicate => Written::retry(change.id()),
+            })
+        })
+    }
+}
+
+impl View<'_> {
+    /// The characters that a run, or the runs of a revert, wrote and deleted, and the operations that came since.
+    fn weight(self, run: RunIx) -> u64 {
+        let history = self.history;
+        let named = self.selected_levels(run).into_iter().map(|(target, _)| history.targets[target as usize].run);
+        let runs: Vec<RunIx> = if history.run(run).opening.role.edits_text() { vec![run] } else { named.collect() };
+        let began = runs.iter().map(|&run| history.lv(history.opening(run))).min();
+        let mut weight = u64::from(began.map_or(0, |began| history.graph.len - began));
+        for chain in runs.iter().flat_map(|&run| &history.run(run).chains).map(|&chain| history.chain(chain)) {
+            weight += chain.numbers::<false>().len() as u64;
+            chain.each_effect(chain.numbers::<true>(), |_, effect| {
+                if let Effect::Delete(slots) = effect {
+                    weight += u64::from(slots.len());
+                }
+            });
+        }
+        weight
+    }
+
+    /// The reverts that hold edits now, oldest first. Of those with the same targets, only the first.
+    fn standing_reverts(self) -> impl Iterator<Item = RunIx> {
+        let (history, mut seen) = (self.history, FxHashSet::default());
+        let all = history.revert_runs.iter().filter_map(move |&(_, revert)| history.find_run(revert).ok());
+        all.filter(move |&revert| {
+            let levels = self.selected_levels(revert);
+            let stands = |&(target, level): &(u32, u32)| level % 2 == 1 && self.level(target) % 2 == 1;
+            levels.iter().any(stands) && seen.insert(levels.iter().map(|&(target, _)| target).collect::<Vec<_>>())
+        })
+    }
+}
+
+impl Findings<'_> {
+    fn plan(&self, plan: &mut Plan, whole_spot: bool) -> Result<(), Refusal> {
+        let (survey, place) = (&self.survey, plan.places[0].clone());
+        let entry = self.kept.iter().find(|it| it.id == place).map(|it| &it.mark);
+        let removes_corrections = plan.action == Action::Remove && entry.is_some_and(|entry| entry.len.chars == 0);
+        if whole_spot || removes_corrections {
+            let spots = self.spots(&self.kept.iter().collect::<Vec<_>>(), &self.check.iter().collect::<Vec<_>>());
+            plan.places =
+                spots.into_iter().map(|spot| spot.ids).find(|ids| ids.contains(&place)).unwrap_or(vec![place.clone()]);
+        }
+        if plan.action == Action::Leave {
+            return Ok(());
+        }
+        let of_mark = || self.passage_at(&self.check.iter().find(|it| it.id == place)?.mark);
+        let index = entry.map_or_else(of_mark, |entry| survey.passage_of(entry.part)).filter(|_| survey.scene.taken);
+        let passage = &survey.passages[index.ok_or(Refusal::OnlyLeave)?];
+        let left = self.left();
+        plan.decisions = match plan.action {
+            Action::Keep => self.releasing(passage).into_iter().chain(survey.keeping(passage)).collect(),
+            Action::Restore => {
+                let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));
+                survey.writing(passage, &rewrite, true)
+            }
+            Action::Remove | Action::Leave => {
+                let places: Vec<_> = self.kept.iter().filter(|it| plan.places.contains(&it.id)).collect();
+                let rewrite = self.removal(passage, &places, &left);
+                if rewrite.is_empty() {
+                    return Err(Refusal::NothingToRemove);
+                }
+                survey.writing(passage, &rewrite, false)
+            }
+        };
+        Ok(())
+    }
+
+    /// The text of the places that someone has chosen to leave, as what a set has "written".
+    pub fn left(&self) -> OpSet {
+        let view = self.survey.scene.view;
+        let left = self
+            .kept
+            .iter()
+            .filter(|it| it.mark.len.chars > 0 && it.settled_by.is_some() && view.settler(&it.id).is_some());
+        OpSet::of_slots(left.flat_map(|it| &it.mark.slots).copied())
+    }
+
+    /// Deletes what shows at some places. For one whose text is hidden, that is what others wrote in its stead.
+    pub fn removal(&self, passage: &Traced, places: &[&Named<Entry>], left: &OpSet) -> Rewrite {
+        let (survey, window, mut cursor) = (&self.survey, self.survey.window(passage), (usize::MAX, 0));
+        let (mut shown, mut near) = (Vec::new(), Vec::new());
+        for Named { mark, .. } in places {
+            let cells = self.cells_of(mark, &mut cursor);
+            if mark.len.chars > 0 {
+                shown.push(cells);
+                continue;
+            }
+            let is_new = |&index: &usize| {
+                let cell = &window.cells[index];
+                !cell.visible || (!cell.soft && survey.is_later(passage, cell.writer))
+            };
+            let start = (passage.reach.start..cells.start).rev().take_while(is_new).last().unwrap_or(cells.start);
+            near.push(
+                start..(cells.end..passage.reach.end).take_while(is_new).last().map_or(cells.end, |last| last + 1),
+            );
+        }
+        let all =
+            shown.iter().chain(&near).cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0);
+        let sides = std::cell::LazyCell::new(|| survey.sides(passage));
+        let is_correction = |cell| {
+            near.iter().any(|it| it.contains(&cell)) && !sides.spares(cell) && !left.wrote(window.cells[cell].slot)
+        };
+        survey.removing(passage, &all, &|cell| shown.iter().any(|it| it.contains(&cell)) || is_correction(cell))
+    }
+
+    /// Ends the standing choices about a passage.
+    fn releasing(&self, passage: &Traced) -> Option<Decision> {
+        let (survey, view) = (&self.survey, self.survey.scene.view);
+        let (edits, target) = survey.edits_by_target(passage).into_iter().next()?;
+        let is_about_it = |op: &Op| {
+            chosen_edits(view.history, *op)
+                .is_some_and(|(_, it)| overlaps(&edits.edits, &view.history.targets[it as usize].edits))
+        };
+        let marking = survey.window(passage).cells[passage.reach.clone()].iter().flat_map(|cell| cell.ops(view));
+        let named = view.history.choices(edits.run).iter().copied().filter(is_about_it);
+        let standing = marking
+            .filter(|&op| survey.scene.is_choice(op))
+            .chain(named)
+            .filter(|&op| view.standing(op) == Standing::InEffect);
+        Decision::releasing(view, standing.collect(), target)
+    }
+}

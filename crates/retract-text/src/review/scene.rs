@@ -1,0 +1,344 @@
+//! Some edits, the stretches that they wrote or deleted, and the lines around those that others have come near.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use retract_prose::is_line_end;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::lens::{Lens, Past, When};
+use crate::Size;
+use crate::checkout::{Form, MarkKind, MarkList, OpSet, Standing, Stretch, View};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Target};
+
+/// A line is followed this far from an edit, in characters.
+const LINE_REACH: u32 = 2_048;
+/// Edits this close share a zone, whatever lies between them.
+const NEAR: u32 = 160;
+
+/// The edits under review.
+#[derive(Default)]
+pub(super) struct Scope {
+    /// All that the targets name and that is not decided otherwise.
+    pub named: OpSet,
+    /// Those of them that their own author has not withdrawn.
+    pub edits: OpSet,
+    /// Each run, and whether all of it is named.
+    pub runs: FxHashMap<RunIx, bool>,
+    /// Each Ctrl-Z or redo of other edits, with those.
+    borrowed: Vec<(Op, OpSet)>,
+    /// All the edits that those took back, and all that they brought back.
+    undone: OpSet,
+    redone: OpSet,
+}
+
+impl Scope {
+    pub fn of(view: View, edits: impl IntoIterator<Item = Ops>) -> Self {
+        let edits = OpSet::new(view.history, edits);
+        Self { named: edits.clone(), edits, ..Self::default() }
+    }
+
+    /// The operations of some targets that have a standing, or any.
+    fn new(past: &Past, targets: &[Target], wanted: Option<Standing>) -> Self {
+        let (view, history, mut named) = (past.view, past.view.history, Vec::new());
+        let (mut runs, mut withdrawn) = (FxHashMap::default(), Vec::new());
+        for target in targets {
+            let mut whole = target.edits.is_empty();
+            for (standing, ops) in history.target_ops(target).into_iter().flat_map(|ops| view.standings_of(ops)) {
+                let is_named = standing == Standing::Withdrawn || wanted.is_none_or(|wanted| wanted == standing);
+                named.extend(is_named.then_some(ops));
+                withdrawn.extend((standing == Standing::Withdrawn).then_some(ops));
+                whole &= is_named;
+            }
+            runs.insert(target.run, whole);
+        }
+        let mut scope = Self { runs, ..Self::of(view, named) };
+        let (borrowed, [undone, redone]) = scope.withdrawals(past, &mut withdrawn);
+        scope.edits = OpSet::new(history, without(&scope.named.ops, &Ops::normalize(withdrawn)));
+        Self { borrowed, undone: OpSet::new(history, undone), redone: OpSet::new(history, redone), ..scope }
+    }
+
+    /// What the scope does by Ctrl-Z and redo while it is in effect. What it withdraws of itself goes in `own`.
+    fn withdrawals(&self, past: &Past, own: &mut Vec<Ops>) -> (Vec<(Op, OpSet)>, [Vec<Ops>; 2]) {
+        let (history, lens) = (past.view.history, Lens::new(past, When::With(self)));
+        let (mut borrowed, mut flipped) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let withdrawn_by = |op| {
+            history.effects(op).iter().find_map(|effect| match effect {
+                Effect::Target(Link::Withdraw, target) => Some(*target),
+                _ => None,
+            })
+        };
+        for &Ops { chain, start, end } in &self.named.ops {
+            history.chain(chain).each_effect(start..end, |seq, effect| {
+                let op = Op { chain, seq };
+                let (edits, redoes): (SmallVec<[Ops; 1]>, _) = match effect {
+                    Effect::Target(Link::Withdraw | Link::Restates, target) => {
+                        (history.targets[target as usize].edits.clone(), false)
+                    }
+                    Effect::Op(Link::Release, other) if self.named.holds(other) => ([other.into()].into(), false),
+                    Effect::Op(Link::Release, other) => match withdrawn_by(other) {
+                        Some(target) => (history.targets[target as usize].edits.clone(), true),
+                        None => return,
+                    },
+                    _ => return,
+                };
+                if !lens.withdraws(op) {
+                    return;
+                }
+                let outside = without(&edits, &self.named.ops);
+                own.extend(edits.into_iter().filter(|_| !redoes));
+                if !outside.is_empty() && !matches!(effect, Effect::Target(Link::Restates, _)) {
+                    flipped[usize::from(redoes)].extend(&outside);
+                    borrowed.push((op, OpSet::new(history, outside)));
+                }
+            });
+        }
+        (borrowed, flipped)
+    }
+
+    /// Everything that the edits wrote or deleted, in document order.
+    pub fn touched(&self, view: View) -> Vec<Touched> {
+        let (mut named, sets) = (self.named.written.to_vec(), [&self.edits, &self.undone, &self.redone]);
+        for set in sets {
+            named.extend(&set.written);
+            for &Ops { chain, start, end } in &set.ops {
+                view.history.chain(chain).each_effect(start..end, |_, effect| {
+                    if let Effect::Delete(slots) = effect {
+                        named.push(slots);
+                    }
+                });
+            }
+        }
+        let (mut touched, mut last) = (Vec::with_capacity(2 * named.len()), None);
+        for mut slots in Slots::normalize(named) {
+            while !slots.is_empty() {
+                let (cursor, before) = *last.insert(view.locate(slots.first(), last));
+                let mut stretch = view.stretch(cursor, slots, &self.edits);
+                let deletes = |stretch: &Stretch, set| view.marked_by(stretch, MarkKind::Delete, set);
+                let (mut wrote, mut deleted) = (stretch.written, deletes(&stretch, &self.edits));
+                if !self.borrowed.is_empty() {
+                    let undone = view.stretch(cursor, stretch.slots, &self.undone);
+                    let redone = view.stretch(cursor, undone.slots, &self.redone);
+                    stretch.slots = redone.slots;
+                    wrote |= redone.written || deletes(&stretch, &self.undone);
+                    deleted |= undone.written || deletes(&stretch, &self.redone);
+                }
+                // Text that its own writer withdrew still shows where someone else kept it meanwhile.
+                if !wrote && !deleted && stretch.visible {
+                    (wrote, deleted) = (true, true);
+                }
+                let fragment = view.fragment(cursor);
+                let shown = |chars| fragment.measure(if stretch.visible { chars } else { 0 });
+                let (at, len) = (before + shown(slots.start - fragment.slots.start), shown(stretch.slots.len()));
+                let one = Touched { stretch, wrote, deleted, at, len };
+                touched.extend((stretch.form == Form::Text && (wrote || deleted)).then_some(one));
+                slots.start = stretch.slots.end;
+            }
+        }
+        // They come in a few long rows that are in order already.
+        let place = |one: &Touched| view.order(one.stretch.start());
+        touched.sort_by(|a, b| a.at.chars.cmp(&b.at.chars).then_with(|| place(a).cmp(&place(b))));
+        touched
+    }
+
+    /// The edits that wrote or deleted a stretch.
+    pub fn edits_behind(&self, view: View, one: &Touched) -> SmallVec<[Ops; 2]> {
+        let (history, Stretch { slots, marks, .. }) = (view.history, one.stretch);
+        let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
+        let deleters =
+            view.marks().iter(marks).filter(|it| it.kind == MarkKind::Delete && self.edits.holds(it.op(slots.start)));
+        let mut edits: SmallVec<[Ops; 2]> =
+            deleters.map(|mark| between(mark.op(slots.start), mark.op(slots.end - 1))).collect();
+        if self.named.wrote(slots.first()) {
+            // Between the edits that wrote neighbouring characters, others may have deleted text elsewhere.
+            let chain = history.chain(slots.chain);
+            chain.each_stroke(chain.writer(slots.start)..chain.writer(slots.end - 1) + 1, |_, ops| {
+                let ops = Ops { chain: slots.chain, start: ops.start, end: ops.end };
+                if !history.written(ops).is_empty() && !edits.last_mut().is_some_and(|last| last.join(ops)) {
+                    edits.push(ops);
+                }
+            });
+        }
+        let reaches = |set: &OpSet| set.wrote(slots.first()) || view.marked_by(&one.stretch, MarkKind::Delete, set);
+        if reaches(&self.undone) || reaches(&self.redone) {
+            edits.extend(self.borrowed.iter().filter(|(_, set)| reaches(set)).map(|&(op, _)| Ops::from(op)));
+        }
+        edits
+    }
+
+    /// Whether an operation is in the scope, or in effect only as the scope has it.
+    pub fn owns(&self, op: Op) -> bool {
+        self.named.holds(op) || self.undone.holds(op) || self.redone.holds(op)
+    }
+}
+
+/// The parts of some operations that are not among others. Both are normalized.
+pub(super) fn without(all: &[Ops], others: &[Ops]) -> Vec<Ops> {
+    let mut left = Vec::new();
+    for &(mut ops) in all {
+        let from = others.partition_point(|other| (other.chain, other.end) <= (ops.chain, ops.start));
+        let whole = ops;
+        for other in others[from..].iter().take_while(|other| other.overlap(whole) > 0) {
+            left.push(Ops { end: other.start, ..ops });
+            ops.start = other.end;
+        }
+        left.push(ops);
+    }
+    left.retain(|ops| !ops.is_empty());
+    left
+}
+
+/// A stretch that the edits wrote, deleted, or both.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Touched {
+    pub stretch: Stretch,
+    pub wrote: bool,
+    pub deleted: bool,
+    /// Where it is in the present text, and how much of that it is.
+    pub at: Size,
+    pub len: Size,
+}
+
+impl Touched {
+    pub fn end(&self) -> u32 {
+        self.at.chars + self.len.chars
+    }
+}
+
+/// The lines around some of the touched stretches.
+pub(super) struct Zone {
+    pub touched: Range<usize>,
+    /// Offsets of the present text. The hidden text at both ends belongs to it.
+    pub text: Range<u32>,
+}
+
+pub(super) struct Scene<'v> {
+    pub view: View<'v>,
+    pub past: Past<'v>,
+    pub targets: Vec<Target>,
+    pub scope: Scope,
+    pub touched: Vec<Touched>,
+    /// The edits stand taken back.
+    pub taken: bool,
+    /// The reverts or undos by which they stand as they do.
+    pub deciders: Vec<Op>,
+    /// The first of the edits.
+    pub began: Option<Op>,
+    old: RefCell<FxHashMap<RunIx, bool>>,
+}
+
+impl<'v> Scene<'v> {
+    /// The edits of some targets that have a standing, or any.
+    pub fn new(view: View<'v>, targets: Vec<Target>, wanted: Option<Standing>) -> Self {
+        let (past, history) = (Past::new(view), view.history);
+        let scope = Scope::new(&past, &targets, wanted);
+        // An empty opening has no parents, so it saw nothing.
+        let is_empty_opening = |ops: &Ops| ops.start == 0 && history.chain(ops.chain).chars_before(1) == 0;
+        let first = |ops: &Ops| Some(ops.start + u32::from(is_empty_opening(ops))).filter(|&seq| seq < ops.end);
+        let firsts = scope.named.ops.iter().filter_map(|ops| Some(Op { chain: ops.chain, seq: first(ops)? }));
+        let (began, touched) = (firsts.min_by(|a, b| history.by_age(a, b)), scope.touched(view));
+        let taken = wanted == Some(Standing::Reverted);
+        Self { view, past, targets, scope, touched, taken, deciders: Vec::new(), began, old: RefCell::default() }
+    }
+
+    pub fn lens<'a>(&'a self, when: When<'a>) -> Lens<'a> {
+        Lens::new(&self.past, when)
+    }
+
+    /// The present as it would be if the edits stood the other way.
+    pub fn otherwise(&self) -> Lens<'_> {
+        self.lens(if self.taken { When::With(&self.scope) } else { When::Without(&self.scope) })
+    }
+
+    /// Whether an operation was written with the revert in view.
+    pub fn is_aware(&self, op: Op) -> bool {
+        self.deciders.iter().any(|&decider| self.past.saw(op, decider))
+    }
+
+    /// Whether an operation is a reviewer's choice about these edits.
+    pub fn is_choice(&self, op: Op) -> bool {
+        let history = self.view.history;
+        let is_ours = |effect: &Effect| matches!(*effect, Effect::Target(Link::While, target) if self.scope.runs.contains_key(&history.targets[target as usize].run));
+        !history.chain(op.chain).edits_text && history.effects(op).iter().any(is_ours)
+    }
+
+    /// Whether the first of the edits saw all of a chain's run, and all that has been decided about it.
+    pub fn is_old(&self, chain: ChainIx) -> bool {
+        let (history, run) = (self.view.history, self.view.history.chain(chain).run);
+        *self.old.borrow_mut().entry(run).or_insert_with(|| {
+            let last_edit = |&chain: &ChainIx| {
+                let last = Op { chain, seq: history.chain(chain).next_seq - 1 };
+                let closes = matches!(history.effects(last), [Effect::Close { .. }]);
+                history.prev(last).filter(|_| closes).unwrap_or(last)
+            };
+            let uses = history.run(run).targets.iter().chain(history.withdrawals(run)).map(|&it| history.uses(it));
+            let decisions = uses.flat_map(|uses| {
+                let links = uses.links.iter().flat_map(|&op| history.releasing(op).chain([op]));
+                uses.levels.iter().map(|&(op, _)| op).chain(links)
+            });
+            let mut ops = history.run(run).chains.iter().map(last_edit).chain(decisions);
+            history.chain(chain).edits_text && self.began.is_some_and(|began| ops.all(|op| self.past.saw(began, op)))
+        })
+    }
+
+    /// Whether only old runs, and runs that are wholly under review, wrote and marked some slots.
+    pub fn is_quiet(&self, writer: ChainIx, marks: MarkList) -> bool {
+        self.is_quiet_chain(writer) && self.view.marks().iter(marks).all(|mark| self.is_quiet_chain(mark.chain))
+    }
+
+    fn is_quiet_chain(&self, chain: ChainIx) -> bool {
+        self.scope.runs.get(&self.view.history.chain(chain).run).copied().unwrap_or_else(|| self.is_old(chain))
+    }
+
+    /// Whether anyone else has come near. It goes by whole fragments and runs, and reads no character.
+    pub fn is_noisy(&self, zone: &Zone) -> bool {
+        let mut quiet = [ChainIx::MAX; 2];
+        let mut chains = self.view.fragments_in(zone.text.clone()).flat_map(|(_, fragment)| {
+            self.view.marks().iter(fragment.marks()).map(|mark| mark.chain).chain([fragment.slots.chain])
+        });
+        chains.any(|chain| {
+            let is_known = quiet.contains(&chain);
+            quiet = if is_known { quiet } else { [chain, quiet[0]] };
+            !is_known && !self.is_quiet_chain(chain)
+        })
+    }
+
+    /// The touched stretches by the lines that they are on. `joined` says which belong with the one before.
+    pub fn zones(&self, joined: impl Fn(usize) -> bool) -> Vec<Zone> {
+        let mut zones: Vec<Zone> = Vec::new();
+        for (index, one) in self.touched.iter().enumerate() {
+            let mut start = None;
+            if let Some(last) = zones.last_mut() {
+                if one.at.chars - last.text.end > NEAR && !joined(index) {
+                    let (end, next) = (self.line_edge(last.text.end, true), self.line_edge(one.at.chars, false));
+                    start = (end < next).then_some(next);
+                    last.text.end = end;
+                }
+                if start.is_none() {
+                    (last.touched.end, last.text.end) = (index + 1, one.end());
+                    continue;
+                }
+            }
+            let start = start.unwrap_or_else(|| self.line_edge(one.at.chars, false));
+            zones.push(Zone { touched: index..index + 1, text: start..one.end() });
+        }
+        if let Some(last) = zones.last_mut() {
+            last.text.end = self.line_edge(last.text.end, true);
+        }
+        zones
+    }
+
+    /// The offset past the nearest line end, other than those directly at `from`.
+    fn line_edge(&self, from: u32, forward: bool) -> u32 {
+        let (mut passed, mut begun) = (0, false);
+        for c in self.view.chars_from(from, forward).take(LINE_REACH as usize) {
+            passed += 1;
+            if begun && is_line_end(c) {
+                break;
+            }
+            begun |= !is_line_end(c);
+        }
+        if forward { from + passed } else { from - passed }
+    }
+}

@@ -1,0 +1,205 @@
+//! Gathers marks into what a reviewer decides at once, and ranks that by what is at stake.
+
+use retract_prose::{holds_sentence, is_letter, values};
+
+use super::check::Mark;
+use super::choices::Rewrite;
+use super::kept::Entry;
+use super::lens::When;
+use super::report::{Findings, LONGEST_QUOTE, Named};
+use super::survey::Traced;
+use super::window::Cells;
+use crate::checkout::{OpSet, View};
+use crate::local::Op;
+use crate::{Action, Outcome, RunId, Size, Spot, Stake, Why};
+
+/// What is at stake is judged by this many characters.
+const JUDGED: usize = 1_200;
+/// In a long passage, a spot does not grow past this many cells.
+const LONGEST_SPOT: usize = 240;
+
+const NEGATIONS: [&str; 12] =
+    ["no", "not", "non", "nor", "never", "neither", "none", "nothing", "cannot", "without", "except", "unless"];
+
+/// A spot as it is being gathered.
+struct Gathered<'a> {
+    places: Vec<&'a Named<Entry>>,
+    passage: usize,
+    cells: Cells,
+    ids: Vec<String>,
+    by: Vec<Op>,
+    stake: Stake,
+    /// Where its marks are in the present text.
+    start: Size,
+    end: Size,
+}
+
+fn stake(text: &str) -> Stake {
+    let chars: Vec<char> = text.chars().take(JUDGED).flat_map(char::to_lowercase).collect();
+    let is_negation = |value: &[char]| {
+        let stem: String = value.iter().take_while(|&&c| is_letter(c)).collect();
+        NEGATIONS.contains(&stem.as_str()) || matches!(value, [.., 'n', '\'' | '’', 't'])
+    };
+    if chars.iter().any(|c| c.is_numeric()) {
+        Stake::Number
+    } else if values(&chars).any(|value| is_negation(&chars[value])) {
+        Stake::Negation
+    } else if holds_sentence(&text.chars().take(JUDGED).collect::<Vec<_>>()) {
+        Stake::Sentence
+    } else if chars.iter().any(|&c| is_letter(c)) {
+        Stake::Words
+    } else {
+        Stake::Form
+    }
+}
+
+impl View<'_> {
+    /// The spot of a mark that is in no passage.
+    pub(super) fn lone_spot(self, Named { id, mark, .. }: &Named<Mark>, revert: Option<RunId>) -> Spot {
+        let (text, by) = (self.quote(mark), self.authors(mark.by.iter().copied()));
+        let (ids, stake) = (vec![id.clone()], stake(&text).min(Stake::Words));
+        Spot {
+            ids,
+            stake,
+            at: mark.at,
+            len: mark.len,
+            by,
+            passage: None,
+            text,
+            revert,
+            actions: Vec::new(),
+            outcomes: Vec::new(),
+        }
+    }
+}
+
+impl Findings<'_> {
+    /// The spots of those of its marks that are not settled.
+    pub fn spots(&self, kept: &[&Named<Entry>], check: &[&Named<Mark>]) -> Vec<Spot> {
+        let (survey, view) = (&self.survey, self.survey.scene.view);
+        let (mut gathered, mut lone) = (Vec::<Gathered>::new(), Vec::new());
+        let mut cursor = (usize::MAX, 0);
+        for &place in kept.iter().filter(|it| it.settled_by.is_none()) {
+            let Named { id, mark, .. } = place;
+            let Some(passage) = survey.passage_of(mark.part) else { continue };
+            let (cells, mut text) = (self.cells_of(mark, &mut cursor), String::new());
+            mark.slots.iter().take(JUDGED).for_each(|&slots| view.history.spell(slots, &mut text));
+            let (start, end) = (mark.at, mark.at + mark.len);
+            let is_short = survey.passages[passage].is_short();
+            let is_near = |last: &Gathered| is_short || (last.end == start && cells.start <= last.cells.end + 1);
+            match gathered.last_mut().filter(|last| last.passage == passage && is_near(last)) {
+                Some(last) => {
+                    last.ids.push(id.clone());
+                    last.by.extend(&mark.by);
+                    (last.stake, last.end, last.cells.end) = (last.stake.min(stake(&text)), end, cells.end);
+                    last.places.push(place);
+                }
+                None => {
+                    let (ids, by, stake) = (vec![id.clone()], mark.by.clone(), stake(&text));
+                    gathered.push(Gathered { places: vec![place], passage, cells, ids, by, stake, start, end });
+                }
+            }
+        }
+        let with_places = gathered.len();
+        for named in check.iter().filter(|it| it.settled_by.is_none()) {
+            let Named { id, mark, .. } = named;
+            let (start, end) = (mark.at, mark.at + mark.len);
+            let next = gathered[..with_places].partition_point(|spot| spot.end < start);
+            let is_in =
+                |spot: &&mut Gathered| spot.start <= end && matches!(mark.why, Why::Unread | Why::Beside | Why::Merged);
+            if let Some(spot) = gathered[..with_places].get_mut(next).filter(is_in) {
+                spot.ids.push(id.clone());
+                spot.by.extend(&mark.by);
+            } else if let Some(passage) = self.passage_at(mark) {
+                let (cells, ids, by) = (survey.passages[passage].reach.clone(), vec![id.clone()], mark.by.clone());
+                gathered.push(Gathered {
+                    places: Vec::new(),
+                    passage,
+                    cells,
+                    ids,
+                    by,
+                    stake: Stake::Sentence,
+                    start,
+                    end,
+                });
+            } else {
+                lone.push(view.lone_spot(named, self.revert));
+            }
+        }
+        let (mut long, left) = (None, self.left());
+        gathered.into_iter().map(|spot| self.spot(spot, &left, &mut long)).chain(lone).collect()
+    }
+
+    /// The cells of an entry. Entries come in order, so the search goes on from the `cursor`'s window and cell.
+    pub fn cells_of(&self, entry: &Entry, cursor: &mut (usize, usize)) -> Cells {
+        let passage = &self.survey.passages[self.survey.passage_of(entry.part).expect("an entry's zone is traced")];
+        let (window, from) = (self.survey.window(passage), if cursor.0 == passage.window { cursor.1 } else { 0 });
+        let near = window.cells_at(entry.at.chars..(entry.at + entry.len).chars);
+        let find = |from: usize, slot| (from..near.end).find(|&index| window.cells[index].slot == slot);
+        let start = find(near.start.max(from), entry.slots[0].first()).unwrap_or(near.start);
+        *cursor = (passage.window, start);
+        start..find(start, entry.slots[entry.slots.len() - 1].last()).map_or(near.end, |last| last + 1)
+    }
+
+    /// The passage that a sentence's mark is about: the first in or against it that is contested, or else the first.
+    pub fn passage_at(&self, mark: &Mark) -> Option<usize> {
+        let (survey, all) = (&self.survey, &self.survey.passages);
+        let extent = |passage: &Traced| survey.window(passage).extent(&passage.reach);
+        let from = all.partition_point(|passage| (extent(passage).0 + extent(passage).1).chars < mark.at.chars);
+        let near = || (from..all.len()).take_while(|&index| extent(&all[index]).0 <= mark.at + mark.len);
+        let found = near().find(|&index| !all[index].rivals.is_empty()).or(near().next());
+        found.filter(|_| matches!(mark.why, Why::Unread | Why::Beside))
+    }
+
+    /// `long` remembers the last long passage's name, which all its spots share.
+    fn spot(&self, spot: Gathered, left: &OpSet, long: &mut Option<(usize, String)>) -> Spot {
+        let (survey, view) = (&self.survey, self.survey.scene.view);
+        let Gathered { places, passage: index, cells, ids, by, mut stake, mut start, mut end } = spot;
+        let (traced, mut outcomes, mut actions) = (&survey.passages[index], Vec::new(), Vec::new());
+        let passage = if traced.is_short() {
+            let (passage, window) = (survey.passage(traced), survey.window(traced));
+            let marked = if places.is_empty() { window.cells_at(start.chars..end.chars) } else { cells };
+            let cells = marked.start.min(traced.reach.start)..marked.end.max(traced.reach.end);
+            (start, end) = (start.min(passage.at), end.max(passage.at + passage.len));
+            if places.is_empty() {
+                stake = stake.min(self::stake(&passage.original)).min(self::stake(&passage.written));
+            }
+            outcomes
+                .extend(survey.scene.taken.then(|| self.outcomes(traced, &places, left, &cells)).into_iter().flatten());
+            actions.extend(outcomes.iter().map(|outcome| outcome.action));
+            passage
+        } else {
+            if long.as_ref().is_none_or(|(known, _)| *known != index) {
+                *long = Some((index, view.history.passage_id(&traced.edits)));
+            }
+            let id = long.as_ref().map_or_else(String::new, |(_, id)| id.clone());
+            let removes = places.iter().any(|it| it.mark.len.chars > 0).then_some(Action::Remove);
+            actions.extend(removes.into_iter().chain([Action::Restore, Action::Keep]).filter(|_| survey.scene.taken));
+            survey.excerpt(traced, id, &(cells.start..cells.end.min(cells.start + LONGEST_SPOT)))
+        };
+        let text = view.slice(start.chars as usize..end.chars.min(start.chars + 2 * LONGEST_QUOTE) as usize);
+        let (by, passage, revert) = (view.authors(by), Some(passage), self.revert);
+        Spot { ids, stake, at: start, len: end - start, by, passage, text, revert, actions, outcomes }
+    }
+
+    /// How some cells, which hold a short passage, would read after each settlement that changes them.
+    fn outcomes(&self, traced: &Traced, places: &[&Named<Entry>], left: &OpSet, cells: &Cells) -> Vec<Outcome> {
+        let (survey, sides, reach) = (&self.survey, self.survey.sides(traced), &traced.reach);
+        let now = survey.window(traced).read(cells, &survey.scene.lens(When::Now));
+        let amid =
+            |middle: String| now.spell(&(cells.start..reach.start)) + &middle + &now.spell(&(reach.end..cells.end));
+        let removal = (!places.is_empty()).then(|| self.removal(traced, places, left));
+        let restoring = survey.restoring(traced, &sides, &|cell| left.wrote(cell.slot));
+        let outcome = |action, text, rewrite: Option<&Rewrite>| Outcome {
+            action,
+            text,
+            removes: rewrite.map_or_else(Vec::new, |it| survey.removals(traced, it)),
+        };
+        let all = removal.iter().map(|it| outcome(Action::Remove, it.spell(cells), Some(it))).chain([
+            outcome(Action::Restore, amid(restoring.spell(reach)), Some(&restoring)),
+            outcome(Action::Keep, amid(sides.with.spell(reach)), None),
+        ]);
+        let present = now.spell(cells);
+        all.filter(|outcome| outcome.text != present).collect()
+    }
+}

@@ -1,0 +1,210 @@
+//! Traces passages in their windows: the words that their edits changed, and how far others' corrections reach.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::lens::{Edits, When};
+use super::passages::Group;
+use super::scene::{Scene, Touched, Zone};
+use super::window::{Cell, Cells, Reading, Window, whole_values};
+use crate::checkout::{MarkKind, Standing};
+use crate::local::{Op, Ops};
+
+/// How much of the present text is read on each side of a passage: enough for a word, or for others' corrections.
+const WORD_MARGIN: u32 = 48;
+const CORRECTION_MARGIN: u32 = 600;
+
+pub(super) struct Traced {
+    pub window: usize,
+    pub parts: Range<usize>,
+    pub edits: SmallVec<[Ops; 1]>,
+    /// The first and the last of them in each chain.
+    pub first: Edits,
+    pub last: Edits,
+    /// The whole values that the edits changed.
+    pub core: Cells,
+    /// With others' corrections against it. No two passages share a cell.
+    pub reach: Cells,
+    /// With the text that it was judged by.
+    pub margin: Cells,
+    /// The edits of others that contest it.
+    pub rivals: Vec<Op>,
+}
+
+impl Traced {
+    /// A longer one is not quoted whole at each of its places.
+    pub fn is_short(&self) -> bool {
+        self.reach.len() <= 1_200
+    }
+}
+
+/// A passage's margin in the three versions that choices are made from.
+pub(super) struct Sides {
+    pub base: Reading,
+    pub with: Reading,
+    pub without: Reading,
+    /// Others' whole sentences and lines, with the white space that they typed around them. In order.
+    pub spared: Vec<Cells>,
+}
+
+impl Sides {
+    pub fn spares(&self, cell: usize) -> bool {
+        self.spared
+            .get(self.spared.partition_point(|cells| cells.end <= cell))
+            .is_some_and(|cells| cells.contains(&cell))
+    }
+}
+
+pub(super) struct Survey<'v> {
+    pub scene: Scene<'v>,
+    /// In document order, each with its passages.
+    pub windows: Vec<(Window, Range<usize>)>,
+    pub passages: Vec<Traced>,
+}
+
+impl<'v> Survey<'v> {
+    /// Every passage.
+    pub fn whole(scene: Scene<'v>) -> Self {
+        Self::new(scene, |_, _| true)
+    }
+
+    /// The passages in the zones that others have come near, or that are `wanted`.
+    pub fn noisy(scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool) -> Self {
+        if scene.zones(|_| false).iter().any(|zone| wanted(&scene, zone) || scene.is_noisy(zone)) {
+            return Self::new(scene, wanted);
+        }
+        Self { scene, windows: Vec::new(), passages: Vec::new() }
+    }
+
+    fn new(mut scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool) -> Self {
+        let (groups, joined) = scene.group();
+        let (zones, mut groups) = (scene.zones(|part| joined[part]), groups.into_iter().peekable());
+        let mut survey = Self { scene, windows: Vec::new(), passages: Vec::new() };
+        for zone in zones {
+            let groups: Vec<Group> =
+                std::iter::from_fn(|| groups.next_if(|it| it.parts.end <= zone.touched.end)).collect();
+            let noisy = survey.scene.is_noisy(&zone);
+            if noisy || wanted(&survey.scene, &zone) {
+                survey.add(Window::of_zone(&survey.scene, &zone), groups, noisy);
+            }
+        }
+        survey
+    }
+
+    fn add(&mut self, window: Window, groups: Vec<Group>, noisy: bool) {
+        let (mut cores, mut next): (Vec<Cells>, _) = (Vec::new(), 0);
+        for Group { parts, .. } in &groups {
+            let find = |from: usize, slot| (from..window.cells.len()).find(|&index| window.cells[index].slot == slot);
+            let slots = |part: usize| self.scene.touched[part].stretch.slots;
+            let start = find(next, slots(parts.start).first()).expect("a zone holds its stretches");
+            next = find(start, slots(parts.end - 1).last()).expect("a zone holds its stretches") + 1;
+            cores.push(start..next);
+        }
+        let (index, from, mut free) = (self.windows.len(), self.passages.len(), 0);
+        self.windows.push((window, from..from + groups.len()));
+        for (number, Group { parts, edits }) in groups.into_iter().enumerate() {
+            let (window, core) = (&self.windows[index].0, cores[number].clone());
+            let room = free..cores.get(number + 1).map_or(window.cells.len(), |next| next.start);
+            let chains = || edits.chunk_by(|a, b| a.chain == b.chain);
+            let first = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[0].start }).collect();
+            let last = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[ops.len() - 1].end - 1 }).collect();
+            let (margin, reach) = (window.around(&core, WORD_MARGIN, &room), core.clone());
+            let mut traced =
+                Traced { window: index, parts, edits, first, last, core, reach, margin, rivals: Vec::new() };
+            let [before, after] = self.ends(&traced, &traced.margin);
+            traced.core = whole_values(traced.core, &[&before, &after]);
+            traced.reach = traced.core.clone();
+            let is_quiet = |cell: &Cell| self.scene.is_quiet(cell.slot.chain, cell.marks);
+            if noisy && !window.cells[window.around(&traced.core, 2, &room)].iter().all(is_quiet) {
+                traced.margin = window.around(&traced.core, CORRECTION_MARGIN, &room);
+                self.contest(&mut traced);
+            }
+            free = traced.reach.end;
+            self.passages.push(traced);
+        }
+    }
+
+    pub fn window(&self, passage: &Traced) -> &Window {
+        &self.windows[passage.window].0
+    }
+
+    pub fn touched(&self, cell: &Cell) -> Option<&Touched> {
+        cell.part().map(|part| &self.scene.touched[part])
+    }
+
+    /// The passage that holds a touched stretch, if it was traced.
+    pub fn passage_of(&self, part: usize) -> Option<usize> {
+        let index = self.passages.partition_point(|passage| passage.parts.end <= part);
+        self.passages.get(index).filter(|passage| passage.parts.contains(&part)).map(|_| index)
+    }
+
+    /// Some cells just before a passage's first edit, and just after its last.
+    pub fn ends(&self, passage: &Traced, cells: &Cells) -> [Reading; 2] {
+        [When::Before(passage.first.clone()), When::After(passage.last.clone())]
+            .map(|when| self.window(passage).read(cells, &self.scene.lens(when)))
+    }
+
+    /// Whether someone else wrote an operation that a passage's first edit had not seen.
+    pub fn is_later(&self, passage: &Traced, op: Op) -> bool {
+        !self.scene.scope.owns(op) && !passage.first.iter().all(|&first| self.scene.past.saw(first, op))
+    }
+
+    pub fn sides(&self, passage: &Traced) -> Sides {
+        let (scene, window) = (&self.scene, self.window(passage));
+        let [base, with, without] =
+            [When::Base(passage.first.clone(), &scene.scope), When::With(&scene.scope), When::Without(&scene.scope)]
+                .map(|when| window.read(&passage.margin, &scene.lens(when)));
+        let is_theirs = |cell: usize| !base.has(cell) && self.is_later(passage, window.cells[cell].writer);
+        let is_their_blank = |&at: &usize| with.chars[at].is_whitespace() && is_theirs(with.cells[at] as usize);
+        let mut spared = Vec::new();
+        for Range { start, end } in with.sentences().filter(|sentence| window.is_whole(&with, sentence, is_theirs)) {
+            let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
+            let end = (end..with.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
+            spared.push(with.cells_of(&(start..end)));
+        }
+        Sides { base, with, without, spared }
+    }
+
+    /// Finds how far others' corrections reach, and who made them.
+    fn contest(&self, passage: &mut Traced) {
+        let (sides, window, core) = (self.sides(passage), self.window(passage), passage.core.clone());
+        let Sides { base, with, without, .. } = &sides;
+        // What others deleted belongs to the passage only within its own sentence.
+        let own = base.chars_in(&core);
+        let sentence =
+            base.sentences().filter(|it| it.start < own.end && own.start < it.end).reduce(|a, b| a.start..b.end);
+        let sentence = sentence.map_or(0..0, |it| base.cells_of(&it));
+        let outwards = |cells: &mut dyn Iterator<Item = usize>| {
+            let (mut last, mut lost_words) = (None, false);
+            for cell in cells.filter(|&cell| !window.cells[cell].soft) {
+                let (was, is) = (base.has(cell), without.has(cell) || with.has(cell));
+                let is_lost_blank = lost_words && window.cells[cell].char.is_whitespace() && cell >= core.end;
+                if (was && (is || !(sentence.contains(&cell) || is_lost_blank))) || sides.spares(cell) {
+                    return (last, Some(cell));
+                }
+                (last, lost_words) = (if was || is { Some(cell) } else { last }, lost_words || was);
+            }
+            (last, None)
+        };
+        let (start, before) = outwards(&mut (passage.margin.start..core.start).rev());
+        let (end, after) = outwards(&mut (core.end..passage.margin.end));
+        let reach = start.unwrap_or(core.start)..end.map_or(core.end, |last| last + 1);
+        passage.reach = whole_values(reach, &[base, with, without]);
+
+        let view = self.scene.view;
+        let against = [before, after].into_iter().flatten().filter(|&cell| sides.spares(cell));
+        for index in passage.reach.clone().chain(against).filter(|&cell| !window.cells[cell].soft) {
+            let cell = &window.cells[index];
+            let mattered = base.has(index) || self.touched(cell).is_some_and(|it| it.wrote && !it.deleted);
+            let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).filter(|_| mattered);
+            let writer = (with.has(index) || without.has(index)).then_some(cell.writer);
+            let acts = |&op: &Op| view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text;
+            for op in deleters.chain(writer) {
+                if passage.rivals.last() != Some(&op) && self.is_later(passage, op) && acts(&op) {
+                    passage.rivals.push(op);
+                }
+            }
+        }
+    }
+}
