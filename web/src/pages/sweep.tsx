@@ -13,6 +13,8 @@ import { Frame } from "./frame";
 
 /** The peer answers after this long with its progress, and the work goes on. */
 const PROGRESS_MS = 500;
+/** Only an undo's own reply says why it left a document alone, so that is waited for. */
+const UNDO_MS = 60_000;
 
 interface Scope {
   author: string;
@@ -169,7 +171,7 @@ export function SweepPage({ account }: { account: Account }) {
     ask(() => client.write("/sweeps", { ...scope.value, previewed: shown!.preview, reason, wait_ms: PROGRESS_MS }));
   const act = (action: Action) => {
     if (!busy.value) last.value = action;
-    ask(() => client.post(path`/sweeps/${id!}/${action}`, {}));
+    ask(() => client.post(path`/sweeps/${id!}/${action}`, action === "undo" ? { wait_ms: UNDO_MS } : {}));
   };
   return (
     <Frame account={account} title="Take back an author">
@@ -180,6 +182,7 @@ export function SweepPage({ account }: { account: Account }) {
       </p>
       {!id && <ScopeForm preview={preview} changed={changed} />}
       <Problem text={problem.value} />
+      {busy.value && last.value === "undo" && <progress aria-label="Undoing" />}
       {shown &&
         (id ? (
           <Progress sweep={shown} undoing={last.value === "undo"} act={act} />
