@@ -45,12 +45,23 @@ impl Claim {
         self.effects.is_empty() && !self.inherits.is_empty()
     }
 
-    /// The first and the last slot that it keeps.
-    pub fn kept_ends(&self) -> impl Iterator<Item = Slot> {
-        let mut kept =
-            self.effects.iter().filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None });
-        let first = kept.next();
-        first.map(Slots::first).into_iter().chain(kept.next_back().or(first).map(Slots::last))
+    /// The first and the last slot that it keeps, and those that the claims which it replaces keep and cover.
+    pub fn ends(&self, sight: Sight) -> SmallVec<[Slot; 4]> {
+        fn ends(effects: &[Effect], of_covers: bool) -> impl Iterator<Item = Slot> {
+            let mut all = effects.iter().filter_map(move |effect| match (effect, of_covers) {
+                (Effect::Keep(slots), false) | (Effect::Cover(slots), true) => Some(*slots),
+                _ => None,
+            });
+            let first = all.next();
+            first.map(Slots::first).into_iter().chain(all.next_back().or(first).map(Slots::last))
+        }
+        let mut all: SmallVec<[Slot; 4]> = ends(&self.effects, false).collect();
+        for effects in self.replaces.iter().map(|&op| sight.view.history.effects(op)) {
+            for slot in ends(effects, false).chain(ends(effects, true)) {
+                all.extend((!all.contains(&slot)).then_some(slot));
+            }
+        }
+        all
     }
 
     pub fn cover(&mut self, slots: Slots) {

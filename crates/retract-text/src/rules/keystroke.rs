@@ -4,14 +4,12 @@ use retract_prose::{is_letter, is_line_end};
 
 use super::gaps::origins_after;
 use super::replacement::beside;
-use super::sight::{Sight, State};
+use super::sight::{LONGEST_WORD, Sight, State};
 use crate::Splice;
-use crate::checkout::{Form, View, would_touch};
+use crate::checkout::{Form, Stretch, View, would_touch};
 use crate::history::Path;
 use crate::local::{Effect, Operation, Slot};
 
-/// A word that is longer is followed no further.
-const LONGEST_WORD: usize = 40;
 /// Hidden text is taken to be typed back only while the typing is at most this much longer, or when a sentence ends.
 const TYPED_BACK_SLACK: u32 = 24;
 const LONGEST_TYPED_BACK: u32 = 200;
@@ -34,7 +32,7 @@ pub(crate) fn plain_keystroke<'a>(view: View, path: &Path, splice: &Splice<'a>) 
     }
     let mut before = sight.shown_from(at, false);
     let (left_char, left, stretch) = before.next()?;
-    let is_own = |slot: Slot, stretch: &crate::checkout::Stretch| {
+    let is_own = |slot: Slot, stretch: &Stretch| {
         sight.is_own(slot.chain) && stretch.form == Form::Text && sight.is_unmarked(stretch.marks, slot.n)
     };
     if !is_own(left, &stretch) || !is_plain(left_char) {
@@ -53,8 +51,10 @@ pub(crate) fn plain_keystroke<'a>(view: View, path: &Path, splice: &Splice<'a>) 
     }
     let (mut after, mut operation) =
         (sight.shown_from(at, true), Operation { continues: true, ..Operation::default() });
+    let mut parts = false;
     if splice.delete == 1 {
         let (c, slot, stretch) = after.next()?;
+        parts = !is_letter(c);
         (is_own(slot, &stretch) && is_plain(c)).then(|| operation.effects.push(Effect::Delete(slot.into())))?;
     }
     let mut right = None;
@@ -71,7 +71,7 @@ pub(crate) fn plain_keystroke<'a>(view: View, path: &Path, splice: &Splice<'a>) 
         would_touch(text.chars().next_back().unwrap_or(left_char), right) || would_touch(left_char, right)
     });
     let is_newest = left.n + 1 == path.n && left.chain == path.chain;
-    if !is_calm(sight, (at, splice.delete as u32), (left, is_newest), (text, touches)) {
+    if !is_calm(sight, (at, splice.delete as u32), (left, is_newest), (text, touches, parts)) {
         return None;
     }
     if !text.is_empty() {
@@ -86,21 +86,32 @@ fn is_calm(
     sight: Sight,
     (at, erased): (u32, u32),
     (left, is_newest): (Slot, bool),
-    (text, touches): (&str, bool),
+    (text, touches, parts): (&str, bool, bool),
 ) -> bool {
     const MOST_BREAKS: u32 = 16;
     let (history, mut hidden) = (sight.view.history, 0);
-    let mut passed = 0;
+    let (mut passed, mut past_space) = (0, false);
+    let mut hidden_at = None;
+    let mut count = |stretch: &Stretch| {
+        hidden += stretch.slots.len();
+        hidden_at = Some(hidden_at.unwrap_or(u32::MAX).min(sight.deleted_at(stretch).unwrap_or(0)));
+    };
     for (stretch, breaks) in sight.walk(sight.view.point_after(left), true) {
         passed += if stretch.visible { stretch.slots.len() } else { 0 };
         match sight.state(&stretch) {
+            // Words that were deleted with the space after them may be typed back before that space.
+            State::Returnable if past_space && breaks <= MOST_BREAKS => count(&stretch),
+            _ if past_space && (stretch.visible || breaks > MOST_BREAKS) => break,
+            _ if past_space => {}
+            _ if passed == erased + 1 && history.char(stretch.slots.last()) == ' ' => past_space = true,
             _ if passed > erased => break,
             _ if breaks > MOST_BREAKS && touches => return false,
             _ if breaks > MOST_BREAKS => break,
             _ if stretch.form == Form::Marker && !is_newest => return false,
             _ if stretch.form != Form::Text && touches => return false,
-            State::Returnable if !is_newest && erased == 0 => return false,
-            State::Returnable => hidden += stretch.slots.len(),
+            State::Taken if erased == 0 && sight.deleted_at(&stretch) > Some(sight.written_at(left)) => return false,
+            State::Returnable if (!is_newest && erased == 0) || parts => return false,
+            State::Returnable => count(&stretch),
             _ => {}
         }
     }
@@ -113,6 +124,11 @@ fn is_calm(
     let most_own = LONGEST_TYPED_BACK + TYPED_BACK_SLACK;
     for (stretch, state) in beside(sight, at, false, most_own) {
         match state {
+            // What it wrote before the text went is not that text typed back.
+            State::Own if Some(sight.written_at(stretch.slots.last())) < hidden_at => {
+                letters += 1;
+                break;
+            }
             State::Own => {
                 own += stretch.slots.len();
                 letters += sight.chars(stretch.slots).filter(|&c| is_letter(c)).take(2).count();

@@ -10,11 +10,11 @@ use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, join
 use super::gaps::origins_after;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
-use crate::checkout::{Form, MarkKind};
-use crate::local::{Aside, Operation, Origins, RunIx};
+use crate::checkout::{Form, MarkKind, Stretch};
+use crate::local::{Aside, Op, Operation, Origins, RunIx, Slot};
 
 /// So many characters can change sides, when a further key shows that they belong with the other one.
-const LONGEST_HOP: usize = 40;
+const LONGEST_HOP: usize = 400;
 
 /// A gap in a window, and the text that shows on its two sides.
 struct Gap<'a> {
@@ -25,6 +25,8 @@ struct Gap<'a> {
     after: Vec<char>,
     /// When this run wrote the character after the gap, if it did.
     right_written_at: Option<u32>,
+    /// When the text to place was begun, if it is in the gap already.
+    is_typed_at: Option<u32>,
 }
 
 /// The origins for `text` in the window's gap.
@@ -33,38 +35,107 @@ pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
     gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) })
 }
 
+/// The origins for text that replaces the slots up to `last`.
+///
+/// Keys cannot tell a person's replacement from an earlier cut after it, so a splice of theirs does not either.
+pub(super) fn replacing(sight: Sight, mut last: Slot) -> Origins {
+    const MOST_BREAKS: u32 = 64;
+    if !sight.is_agent(sight.run) {
+        let mut hidden_at = None;
+        for (stretch, breaks) in sight.walk(sight.view.point_after(last), true) {
+            match sight.state(&stretch) {
+                _ if breaks > MOST_BREAKS || stretch.form == Form::Marker => break,
+                State::Taken if sight.deleted_at(&stretch) > hidden_at => last = stretch.slots.last(),
+                State::Returnable => hidden_at = hidden_at.max(sight.deleted_at(&stretch).or(Some(u32::MAX))),
+                State::Dead => {}
+                _ => break,
+            }
+        }
+    }
+    origins_after(sight.view, Some(last), true)
+}
+
+/// How many characters before an offset this run has typed in a row, each after the one before it.
+pub(super) fn burst(sight: Sight, offset: u32) -> u32 {
+    let mut time = u32::MAX;
+    let goes_on = |&(_, slot, stretch): &(char, Slot, Stretch)| {
+        let later = std::mem::replace(&mut time, sight.written_at(slot));
+        sight.is_own(slot.chain)
+            && stretch.form == Form::Text
+            && sight.is_unmarked(stretch.marks, slot.n)
+            && time <= later
+    };
+    sight.shown_from(offset, false).take(LONGEST_HOP).take_while(goes_on).count() as u32
+}
+
 /// Writes the characters that this run has just typed again, if hidden text parts them from what they belong with.
 ///
 /// The `a` of `at most` first makes a value with the word after it, and only the space shows that it is a new word.
 pub(super) fn hop(sight: Sight, window: &Window) -> Option<Operation<'static>> {
-    let cells = &window.cells;
-    let is_typed =
-        |cell: &Cell| cell.state == State::Own && cell.form == Form::Text && sight.is_unmarked(cell.marks, cell.slot.n);
-    let passed = cells[..window.gap.start]
-        .iter()
-        .rev()
-        .take_while(|cell| is_typed(cell) || matches!(cell.state, State::Taken | State::Dead));
-    let first = (window.gap.start - passed.count()..window.gap.start).find(|&index| is_typed(&cells[index]))?;
+    let (cells, end) = (&window.cells, window.gap.start);
+    let mut typed = typed_cells(sight, window);
+    if !cells[..*typed.first()?].iter().any(|cell| cell.shows() && !cell.char.is_whitespace()) && !window.starts_text {
+        typed.drain(..=typed.iter().position(|&index| cells[index].char.is_whitespace())?);
+    }
+    let &first = typed.first()?;
     let start = window.shown_before(first).map(|left| left + 1).or(window.starts_text.then_some(0))?;
-    let gap = Gap::new(sight, window, start..window.gap.end);
-    let typed = || cells[first..window.gap.start].iter().filter(|cell| is_typed(cell));
-    let time = sight.written_at(cells[first].slot);
-    if cells.get(window.gap.end).is_some_and(|right| is_typed(right) && sight.written_at(right.slot) > time)
-        || typed().count() > LONGEST_HOP
-        || gap.last_hidden_at().is_none_or(|hidden| hidden > time)
-    {
+    let mut gap = Gap::new(sight, window, start..window.gap.end);
+    gap.is_typed_at = Some(sight.written_at(cells[first].slot));
+    gap.last_hidden_at()?;
+    let text: String = typed.iter().map(|&index| cells[index].char).collect();
+    let mut place = gap.place(&text);
+    let is_parted = |from: usize, to: usize| gap.returnable(from.min(to)..from.max(to)).next().is_some();
+    let mut stays = typed.iter().take_while(|&&index| !is_parted(index, place)).count();
+    if gap.joins(&text).1 {
+        // Only the last word has to be with the value that it is part of for now.
+        stays =
+            stays.max(typed.iter().rposition(|&index| cells[index].char.is_whitespace()).map_or(0, |blank| blank + 1));
+    }
+    let moved = &typed[stays..];
+    if !moved.iter().any(|&index| is_parted(index, place)) {
         return None;
     }
-    let text: String = typed().map(|cell| cell.char).collect();
-    let place = gap.place(&text);
-    let crossed = if place <= first { place..first } else { window.gap.start..place.max(window.gap.start) };
-    if !crossed.into_iter().any(|index| gap.is_returnable(index)) {
-        return None;
+    if let Some(&last) = typed[..stays].last() {
+        place = if is_parted(last, place) { place.max(end) } else { last + 1 };
     }
+    let text: String = moved.iter().map(|&index| cells[index].char).collect();
     let mut operation =
         Operation { text: text.into(), origins: gap.origins(place), ..Operation::with([Aside::Upkeep.effect()]) };
-    typed().for_each(|cell| operation.delete(cell.slot.into()));
+    moved.iter().for_each(|&index| operation.delete(cells[index].slot.into()));
     Some(operation)
+}
+
+/// The cells before the gap that this run has typed since anything else happened among them or beside them.
+fn typed_cells(sight: Sight, window: &Window) -> Vec<usize> {
+    let (cells, mut typed) = (&window.cells, Vec::new());
+    let last_event = |cell: &Cell| {
+        let touches = sight.touches(cell.slot, cell.marks).into_iter().map(|touch| touch.op);
+        let taken = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|_| cell.state == State::Taken);
+        touches.chain(taken).filter(|_| cell.form == Form::Text).map(|op| sight.clock(op)).max().unwrap_or(0)
+    };
+    let right = cells.get(window.gap.end).filter(|right| right.form == Form::Text);
+    let mut since = cells[window.gap.clone()]
+        .iter()
+        .map(last_event)
+        .chain(right.map(|right| sight.written_at(right.slot) + 1))
+        .max();
+    let mut time = u32::MAX;
+    for (index, cell) in cells[..window.gap.start].iter().enumerate().rev() {
+        if !cell.shows() {
+            since = since.max(Some(last_event(cell)));
+            continue;
+        }
+        let later = std::mem::replace(&mut time, sight.written_at(cell.slot));
+        let is_typed =
+            cell.state == State::Own && cell.form == Form::Text && sight.is_unmarked(cell.marks, cell.slot.n);
+        if !is_typed || time > later || Some(time) < since {
+            break;
+        }
+        typed.push(index);
+    }
+    typed.retain(|&index| Some(sight.written_at(cells[index].slot)) >= since);
+    typed.reverse();
+    typed
 }
 
 impl<'a> Gap<'a> {
@@ -77,6 +148,7 @@ impl<'a> Gap<'a> {
             sight,
             cells,
             right_written_at,
+            is_typed_at: None,
             before: shown(&cells[..range.start]),
             after: shown(&cells[range.end..]),
             range,
@@ -125,17 +197,45 @@ impl<'a> Gap<'a> {
             || touches.into_iter().flatten().any(|touch| touch.shows_it && Some(touch.run) == run)
     }
 
-    /// The cell that `text` goes before.
-    fn place(&self, text: &str) -> usize {
-        let Range { start, end } = self.range;
-        let head: Vec<char> = text.chars().chain(self.after.iter().copied()).take(VALUE_CONTEXT).collect();
+    fn head(&self, text: &str) -> Vec<char> {
+        text.chars().chain(self.after.iter().copied()).take(VALUE_CONTEXT).collect()
+    }
+
+    /// Whether `text` makes one value with what is before the gap, and with what is after it.
+    fn joins(&self, text: &str) -> (bool, bool) {
         let mut tail: Vec<char> =
             text.chars().rev().chain(self.before.iter().rev().copied()).take(VALUE_CONTEXT).collect();
         tail.reverse();
-        let (joins_left, joins_right) = (joins(&self.before, &head), joins(&tail, &self.after));
-        let taken = |range: Range<usize>| {
-            range.rev().find(|&index| self.cells[index].state == State::Taken && !self.is_returnable(index))
+        (joins(&self.before, &self.head(text)), joins(&tail, &self.after))
+    }
+
+    /// When this run deleted a cell whose place new text takes, which is after it typed what is before the gap.
+    fn replaced_at(&self, index: usize) -> Option<u32> {
+        let (sight, cell) = (self.sight, &self.cells[index]);
+        let left =
+            self.range.start.checked_sub(1).map(|left| &self.cells[left]).filter(|left| left.state == State::Own);
+        let deletes = |op: Op| {
+            let time = Some(sight.clock(op));
+            sight.is_own(op.chain)
+                && !sight.is_claim(op, Aside::Upkeep)
+                && time > left.map(|left| sight.written_at(left.slot))
+                && self.is_typed_at.is_none_or(|typed| time <= Some(typed))
         };
+        // The run's own letters count too, unless they were only there as part of the next word or the last.
+        let stood_alone = || {
+            let joined = self.joins(cell.char.encode_utf8(&mut [0; 4]));
+            cell.state == State::Dead && cell.form == Form::Text && is_letter(cell.char) && joined == (false, false)
+        };
+        let counts = (cell.state == State::Taken && !self.is_returnable(index)) || stood_alone();
+        let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|&op| counts && deletes(op));
+        deleters.map(|op| sight.clock(op)).max()
+    }
+
+    /// The cell that `text` goes before.
+    fn place(&self, text: &str) -> usize {
+        let Range { start, end } = self.range;
+        let (head, (joins_left, joins_right)) = (self.head(text), self.joins(text));
+        let taken = |range: Range<usize>| range.rev().find(|&index| self.replaced_at(index).is_some());
         // One backspace too many took the space before a hidden word, and now it is typed again.
         let first = (start..end).find(|&index| self.cells[index].state != State::Dead).map(|index| &self.cells[index]);
         let is_space_again = text == " " && first.is_some_and(|first| first.state == State::Taken && first.char == ' ');
@@ -150,20 +250,17 @@ impl<'a> Gap<'a> {
                 }
             }
             Some(hidden_at) => {
-                let deleted_since = |&index: &usize| {
-                    let mut deleters =
-                        self.sight.markers(self.cells[index].marks, self.cells[index].slot.n, MarkKind::Delete);
-                    deleters.any(|op| self.sight.is_own(op.chain) && self.sight.clock(op) > hidden_at)
-                };
                 let left = start.checked_sub(1).map(|left| &self.cells[left]);
                 let goes_on = left.is_some_and(|left| {
                     left.state == State::Own
                         && Some(self.sight.written_at(left.slot)) > self.right_written_at.max(Some(hidden_at))
                 });
-                match taken(start..end).filter(deleted_since) {
-                    Some(replaced) => replaced,
+                let replaced = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index)));
+                let replaced = replaced.filter(|&(time, _)| time > hidden_at);
+                match replaced.max_by_key(|&(time, _)| self.sight.is_agent(self.sight.run).then_some(time)) {
+                    Some((_, replaced)) => replaced,
                     None if goes_on => start,
-                    None if self.before.last().is_none_or(|c| c.is_whitespace()) => self.before_a_word(&head),
+                    None if self.before.last().is_none_or(|c| c.is_whitespace()) => self.before_a_word(&head, text),
                     None => self.after_a_word(&head),
                 }
             }
@@ -175,7 +272,7 @@ impl<'a> Gap<'a> {
     }
 
     /// New text before a word goes with that word: after whole hidden words and lines, but before what it replaced.
-    fn before_a_word(&self, head: &[char]) -> usize {
+    fn before_a_word(&self, head: &[char], new: &str) -> usize {
         let (start, mut place) = (self.range.start, self.range.end);
         let char_at = |index: usize| self.cells[index].char;
         while let Some(last) = self.returnable(start..place).next_back().filter(|&last| !char_at(last).is_whitespace())
@@ -186,7 +283,8 @@ impl<'a> Gap<'a> {
             place = self.returnable(start..last).rev().take_while(with_it).last().unwrap_or(last);
         }
         // At the start of a sentence or a line, hidden words that began it must not end up before the new ones.
-        let grain = grain_at(&self.before, head);
+        let grain =
+            grain_at(&self.before, head).min(if new.contains(is_line_end) { Grain::Line } else { Grain::Sentence });
         if grain == Grain::Word {
             return place;
         }

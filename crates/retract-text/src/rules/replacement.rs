@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use retract_prose::{holds_sentence, is_letter, is_line_end, values};
+use retract_prose::{holds_sentence, is_letter, is_line_end, sentences, values};
 
 use super::claim::{Claim, OpList, in_agreed_order};
 use super::sight::{NOBODY, Sight, State, Touch, in_order};
@@ -129,6 +129,12 @@ impl Site<'_> {
             Reach::Whole if self.parts.iter().any(Part::is_old) => self.judge(&mut claim),
             _ => {}
         }
+        // What was held stays held if the run has only written on since.
+        let last = self.new_parts().filter_map(|part| Some(sight.clock(part.touch?.op))).max();
+        let is_outgrown = |op: &Op| Some(sight.clock(*op)) < last;
+        if claim.is_empty() && claim.replaces.iter().any(is_outgrown) && self.is_changed(self.overwritten().is_some()) {
+            return None;
+        }
         (!claim.is_empty() || !claim.replaces.is_empty()).then_some(claim)
     }
 
@@ -144,14 +150,18 @@ impl Site<'_> {
         parts.flat_map(|part| self.sight.chars(part.stretch.slots)).take(most).collect()
     }
 
-    fn judge(&self, claim: &mut Claim) {
-        let sight = self.sight;
-        let standing = self.parts.iter().any(|part| self.stands(part));
+    /// Whether the editing run has overwritten or changed one of the run's values.
+    fn is_changed(&self, is_overwritten: bool) -> bool {
         let is_changed = |part: &Part| {
-            part.state.shows() && self.has_letters(part) && self.holders(part).any(|op| sight.is_own(op.chain))
+            part.state.shows() && self.has_letters(part) && self.holders(part).any(|op| self.sight.is_own(op.chain))
         };
+        is_overwritten || self.new_parts().any(is_changed)
+    }
+
+    fn judge(&self, claim: &mut Claim) {
+        let standing = self.parts.iter().any(|part| self.stands(part));
         let overwritten = self.overwritten();
-        if (overwritten.is_some() || self.new_parts().any(is_changed)) && (!standing || self.is_short()) {
+        if self.is_changed(overwritten.is_some()) && (!standing || self.is_short()) {
             return self.hold(claim, overwritten);
         }
         if standing {
@@ -160,8 +170,8 @@ impl Site<'_> {
         let mut helpers = Vec::new();
         if self.is_typed_back() || self.has_lost_its_sides(&mut helpers) {
             self.old_parts().for_each(|part| claim.cover(part.stretch.slots));
+            self.inherit(claim);
             if !helpers.is_empty() {
-                self.inherit(claim);
                 helpers.extend(self.helpers());
                 claim.needs = self.one_a_run(helpers);
             }
@@ -177,8 +187,12 @@ impl Site<'_> {
             return;
         }
         // A few words do not stand for a whole sentence, unless they are one.
-        let wrote_sentence =
-            || overwritten.is_some_and(|(offset, ..)| holds_sentence(&self.own_text_at(offset, LONGEST_SENTENCE)));
+        let wrote_sentence = || {
+            overwritten.is_some_and(|(offset, ..)| {
+                let (text, at) = self.own_text_at(offset, LONGEST_SENTENCE);
+                sentences(&text).any(|one| one.start <= at && at <= one.end && holds_sentence(&text[one]))
+            })
+        };
         let mut is_sentence = || {
             let before = self.side(false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
             chars.extend(
@@ -192,25 +206,46 @@ impl Site<'_> {
             let is_loose = |slot: &Slot| {
                 !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
             };
-            let hidden_by_writer = !part.state.shows() && part.stretch.writer != Standing::InEffect;
-            for slot in part.stretch.slots.each().filter(|slot| !hidden_by_writer && !is_loose(slot)) {
+            // A hidden word is held in case it returns, but not one that was written over, nor a piece of one.
+            let is_gone = || {
+                let mut claims = [MarkKind::Cover, MarkKind::Keep]
+                    .into_iter()
+                    .flat_map(|kind| sight.markers(part.stretch.marks, 0, kind).map(move |op| (kind, op)));
+                part.stretch.writer != Standing::InEffect
+                    || claims.any(|(kind, op)| {
+                        sight.is_claim(op, Aside::Value) || (kind == MarkKind::Cover && !sight.is_own(op.chain))
+                    })
+            };
+            if !part.state.shows() && is_gone() {
+                continue;
+            }
+            for slot in part.stretch.slots.each().filter(|slot| !is_loose(slot)) {
                 claim.keep(sight, slot, part.stretch.marks, part.state.shows());
+            }
+        }
+        // Where the run wrote only part of a value, that part does not stay alone.
+        let mut shown = self.new_parts().filter(|part| part.state.shows());
+        let (first, last) = (shown.next(), shown.last());
+        for (point, forward) in
+            [(first.map(|part| part.stretch.start()), false), (last.or(first).map(|part| part.stretch.end()), true)]
+        {
+            let rest =
+                point.into_iter().flat_map(|point| sight.rest_of_value(sight.view.offset_of(point).chars, forward));
+            for (_, slot, stretch) in rest.filter(|&(_, slot, _)| !sight.is_own(slot.chain)) {
+                claim.keep(sight, slot, stretch.marks, true);
             }
         }
         self.inherit(claim);
         // The run's own claims held words in place for it, and now they are held for this one.
         for op in claim.inherits.clone().into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)) {
-            let kept = sight
-                .view
-                .history
-                .effects(op)
-                .iter()
-                .filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None });
-            for stretch in
-                kept.flat_map(|slots| sight.view.stretches_in(slots, NOBODY)).filter(|stretch| stretch.visible)
-            {
+            let kept = sight.kept(op).flat_map(|slots| sight.view.stretches_in(slots, NOBODY));
+            for stretch in kept.filter(|stretch| stretch.visible) {
                 stretch.slots.each().for_each(|slot| claim.keep(sight, slot, stretch.marks, true));
             }
+        }
+        claim.inherits.retain(|_| stays_away);
+        if let Some((_, slot, part)) = overwritten.filter(|_| claim.lacks_subject()) {
+            claim.keep(sight, slot, part.stretch.marks, false);
         }
         let earlier_deletion = overwritten
             .into_iter()
@@ -226,8 +261,14 @@ impl Site<'_> {
         };
         let relevant: Vec<&Part> = self.parts.iter().filter(|part| part.touch.is_some() || part.bridges).collect();
         for spot in relevant.chunk_by(|a, b| !ends_spot(a, b)) {
-            let in_splice = |part: &&Part| part.touch.is_some_and(|touch| !history.written(touch.op.into()).is_empty());
             let old: Vec<&Part> = spot.iter().copied().filter(|part| part.is_old()).collect();
+            let time = |part: &&Part| part.touch.map(|touch| self.sight.clock(touch.op));
+            let written_at = spot.iter().filter(|part| part.is_new()).filter_map(time).min();
+            // A person's splice may as well have been keys, so there only the order of events counts.
+            let in_splice = |part: &&Part| match self.sight.is_agent(self.run) {
+                true => part.touch.is_some_and(|touch| !history.written(touch.op.into()).is_empty()),
+                false => time(part) <= written_at,
+            };
             let first = old.iter().position(in_splice).unwrap_or(0);
             let end = old.iter().rposition(in_splice).map_or(old.len(), |last| last + 1);
             // An original is whole words, also if some of their letters were erased one by one.
@@ -295,12 +336,16 @@ impl Site<'_> {
         deleted.find_map(|part| {
             let letter = part.stretch.slots.each().find(|&slot| is_letter(sight.view.history.char(slot)))?;
             let offset = sight.view.offset_of(part.stretch.start()).chars;
+            // Letters that only end or begin an older word are no word in its place.
             let has_word = |forward| {
-                let own = sight
-                    .shown_from(offset, forward)
-                    .take(LONGEST_SENTENCE)
-                    .take_while(|&(_, slot, _)| self.is_fresh(slot));
-                own.map(|(c, ..)| c).any(is_letter)
+                let mut side = sight.shown_from(offset, forward).take(LONGEST_SENTENCE).peekable();
+                let mut next_if = |wanted: &dyn Fn(char) -> bool| {
+                    side.next_if(|&(c, slot, _)| self.is_fresh(slot) && wanted(c)).is_some()
+                };
+                while next_if(&|c| !is_letter(c) && !is_stop(c)) {}
+                let has_letters = next_if(&is_letter);
+                while next_if(&is_letter) {}
+                has_letters && side.next().is_none_or(|(c, slot, _)| !is_letter(c) || !sight.is_own(slot.chain))
             };
             (tried.replace(offset) != Some(offset) && (has_word(true) || has_word(false)))
                 .then_some((offset, letter, part))
@@ -312,8 +357,8 @@ impl Site<'_> {
         self.sight.is_own(slot.chain) && self.sight.written_at(slot) > self.since
     }
 
-    /// This run's new text on both sides of an offset, with the spaces between its words.
-    fn own_text_at(&self, offset: u32, most: usize) -> Vec<char> {
+    /// This run's new text on both sides of an offset, with the spaces between its words, and the offset in it.
+    fn own_text_at(&self, offset: u32, most: usize) -> (Vec<char>, usize) {
         let side = |forward| {
             self.sight
                 .shown_from(offset, forward)
@@ -323,15 +368,16 @@ impl Site<'_> {
         };
         let mut text: Vec<char> = side(false).collect();
         text.reverse();
+        let at = text.len();
         text.extend(side(true));
-        text
+        (text, at)
     }
 
     fn is_typed_back(&self) -> bool {
         const SLACK: usize = 200;
         let len: usize = self.old_parts().map(|part| part.stretch.slots.len() as usize).sum();
         let Some(first) = self.old_parts().next() else { return false };
-        let typed = self.own_text_at(self.sight.view.offset_of(first.stretch.start()).chars, len + SLACK);
+        let (typed, _) = self.own_text_at(self.sight.view.offset_of(first.stretch.start()).chars, len + SLACK);
         let old = self.spell(self.old_parts(), 2 * typed.len() + SLACK);
         let [old_words, typed_words] =
             [&old, &typed].map(|text| values(text).map(|value| &text[value]).collect::<Vec<_>>());
@@ -387,20 +433,28 @@ impl Site<'_> {
             .into_iter()
             .flat_map(move |from| sight.walk(from, forward))
             .take_while(|&(_, breaks)| breaks <= SITE_BREAKS[0]);
-        let text = stretches
-            .map(|(stretch, _)| stretch)
-            .filter(move |stretch| stretch.form == Form::Text && sight.state(stretch) != State::Dead);
+        let text = stretches.map(|(stretch, _)| stretch).filter(move |stretch| self.may_be_flank(stretch));
         let slots = text.flat_map(move |stretch| {
             let touch =
                 sight.touches(stretch.slots.first(), stretch.marks).into_iter().find(|touch| touch.run == self.run);
             let stood = move |slot: &Slot| {
-                touch.map_or_else(|| self.was_there(*slot, &stretch, self.since), |touch| touch.shows_it)
+                touch.map_or_else(
+                    || self.was_there(*slot, &stretch, self.since),
+                    |touch| touch.shows_it && stretch.visible,
+                )
             };
             in_order(stretch.slots, forward)
                 .filter(stood)
                 .map(move |slot| (sight.view.history.char(slot), slot, stretch))
         });
-        slots.take(LONGEST_SENTENCE)
+        // A point within a value ends no sentence.
+        let (mut slots, mut last) = (slots.take(LONGEST_SENTENCE).peekable(), ' ');
+        std::iter::from_fn(move || {
+            let (c, slot, stretch) = slots.next()?;
+            let is_inside =
+                is_letter(std::mem::replace(&mut last, c)) && slots.peek().is_some_and(|next| is_letter(next.0));
+            Some((if c == '.' && is_inside { ',' } else { c }, slot, stretch))
+        })
     }
 }
 

@@ -1,11 +1,16 @@
 //! What slots mean to the run that is editing.
 
+use retract_prose::{VALUE_CONTEXT, joins};
 use smallvec::SmallVec;
 
+use crate::AuthorKind;
 use crate::checkout::{Form, Mark, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Aside, ChainIx, Effect, Link, Op, RunIx, Slot, Slots};
 
 pub(super) static NOBODY: &OpSet = &{ OpSet::EMPTY };
+
+/// A word that is longer is followed no further.
+pub(super) const LONGEST_WORD: usize = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
@@ -52,6 +57,10 @@ impl<'a> Sight<'a> {
     #[inline(always)]
     pub fn is_own(&self, chain: ChainIx) -> bool {
         self.run_of(chain) == self.run
+    }
+
+    pub fn is_agent(&self, run: RunIx) -> bool {
+        self.view.history.run(run).opening.signature.kind == AuthorKind::Agent
     }
 
     #[inline]
@@ -116,6 +125,12 @@ impl<'a> Sight<'a> {
         claims
             .map(|mark| mark.op(0))
             .filter(move |&op| self.is_own(op.chain) && self.view.standing(op) == Standing::InEffect)
+    }
+
+    /// The slots that a claim keeps.
+    pub fn kept(self, claim: Op) -> impl Iterator<Item = Slots> + 'a {
+        let effects = self.view.history.effects(claim).iter();
+        effects.filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None })
     }
 
     pub fn is_claim(&self, op: Op, kind: Aside) -> bool {
@@ -196,10 +211,35 @@ impl<'a> Sight<'a> {
         })
     }
 
+    /// The characters from an offset on that belong to the value on its other side, nearest first.
+    pub fn rest_of_value(self, offset: u32, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> + 'a {
+        let read = |forward, most| self.shown_from(offset, forward).take(most).map(|(c, ..)| c).collect::<Vec<_>>();
+        let len = joined_len(&read(!forward, VALUE_CONTEXT), &read(forward, LONGEST_WORD), forward);
+        self.shown_from(offset, forward).take(len)
+    }
+
+    /// When the latest deletion in effect of a stretch's first slot was made.
+    pub fn deleted_at(&self, stretch: &Stretch) -> Option<u32> {
+        self.markers(stretch.marks, stretch.slots.start, MarkKind::Delete).map(|op| self.clock(op)).max()
+    }
+
     pub fn chars(self, slots: Slots) -> impl DoubleEndedIterator<Item = char> + 'a {
         let chain = self.view.history.chain(slots.chain);
         (slots.start..slots.end).map(|n| chain.char(n))
     }
+}
+
+/// How many characters of `ahead` make one value with `behind`. Both are read outwards from the point between them.
+pub(super) fn joined_len(behind: &[char], ahead: &[char], forward: bool) -> usize {
+    let mut text: Vec<char> = behind.iter().rev().chain(ahead).copied().collect();
+    if !forward {
+        text.reverse();
+    }
+    let is_joined = |count: &usize| {
+        let (before, after) = text.split_at(if forward { behind.len() + count } else { ahead.len() - count });
+        joins(before, after)
+    };
+    (0..ahead.len()).take_while(is_joined).count()
 }
 
 #[inline]

@@ -130,8 +130,15 @@ impl<'a> Site<'a> {
                     .chain([touch])
                     .map(|one| sight.clock(one.op))
                     .fold(since, u32::min);
+                let stood = |part: &Part| self.was_there(part.stretch.slots.first(), &part.stretch, since);
+                let mut passed = self.parts.iter().rev().take_while(|part| part.touch.is_none());
+                if passed.any(|part| {
+                    !part.bridges && self.may_be_flank(&part.stretch) && stood(part) && self.has_letters(part)
+                }) {
+                    break;
+                }
                 (wrote, has_row, bridge, buried) = (touch.wrote, has_row || touch.wrote, 0, None);
-            } else if state != State::Dead && stretch.form == Form::Text {
+            } else if self.may_be_flank(&stretch) {
                 let is_flank = |slot: Slot| self.was_there(slot, &stretch, since);
                 if is_flank(slots.first()) || is_flank(slots.last()) {
                     let breaks_row = |c| is_letter(c) || is_line_end(c) || matches!(c, '.' | '!' | '?' | '|' | '\t');
@@ -160,6 +167,12 @@ impl<'a> Site<'a> {
             }
         }
         self.parts.truncate(sure);
+    }
+
+    /// Whether it is text that the run may have seen, leaving out the run's own slips.
+    pub fn may_be_flank(&self, stretch: &Stretch) -> bool {
+        let is_slip = || self.sight.run_of(stretch.slots.chain) == self.run && self.sight.state(stretch) == State::Dead;
+        stretch.form == Form::Text && stretch.writer != Standing::Withdrawn && !is_slip()
     }
 
     /// Whether a slot that the run left alone showed at Lamport time `time`.

@@ -8,7 +8,7 @@ use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, MarkList, Standing, takes_space_after, takes_space_before, would_touch};
-use crate::local::{Aside, Operation, Origins, Slot};
+use crate::local::{Aside, Op, Operation, Origins, Slot};
 
 /// A soft space to write after a slot.
 #[derive(Clone, Copy)]
@@ -31,13 +31,9 @@ fn could_show(sight: Sight, cell: &Cell) -> bool {
     cell.form == Form::Text && (cell.shows() || (cell.state == State::Returnable && !sight.covers_for_sure(cell.marks)))
 }
 
-fn is_covered(sight: Sight, cell: &Cell) -> bool {
-    sight.markers(cell.marks, 0, MarkKind::Cover).any(|op| sight.is_own(op.chain))
-}
-
-/// Whether a cell shows whichever other runs are taken back.
+/// Whether this run wrote or holds a cell, so that it can outlast the text beside it.
 fn is_ours(sight: Sight, cell: &Cell) -> bool {
-    cell.state == State::Own || (cell.shows() && sight.own_claims(cell.marks).next().is_some())
+    sight.is_own(cell.slot.chain) || sight.markers(cell.marks, 0, MarkKind::Keep).any(|op| sight.is_own(op.chain))
 }
 
 /// Only a revert of the import can hide such a cell without leaving a soft space, and that revert writes its own.
@@ -53,28 +49,36 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
     for (index, right) in cells.iter().enumerate().filter(|(_, cell)| could_show(sight, cell)) {
         let Some(before) = last.replace(index) else { continue };
         let (left, between) = (&cells[before], &cells[before + 1..index]);
-        if between.is_empty() && left.state == right.state && left.marks == right.marks {
+        if left.elides || (between.is_empty() && left.state == right.state && left.marks == right.marks) {
             continue;
         }
         let ours = [left, right].map(|cell| is_ours(sight, cell));
-        let is_removed_separator = |cell: &Cell| {
-            let removed = cell.state == State::Taken || (cell.form != Form::Marker && is_covered(sight, cell));
-            let deleted = || sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| sight.is_own(op.chain));
-            cell.elides || (!retract_prose::is_letter(cell.char) && (removed || (cell.is_soft() && deleted())))
+        let own_time = |op: Op| sight.is_own(op.chain).then(|| sight.clock(op));
+        let removed_at = |cell: &Cell| {
+            let is_separator = !retract_prose::is_letter(cell.char) && cell.form != Form::Marker;
+            let hiders = sight.view.marks().hiders(cell.marks, cell.slot.n);
+            let times =
+                hiders.filter(|&(kind, op)| is_separator && sight.view.acts(kind, op)).map(|(_, op)| own_time(op));
+            if cell.elides { Some(u32::MAX) } else { times.max().flatten() }
         };
+        let parted_at = || between.iter().filter_map(removed_at).max();
         // Whoever came to a seam later has set it apart, or has meant the two sides to be one word.
-        let came_later = |ours: &Cell, other: &Cell| {
-            let claims = sight.own_claims(ours.marks).map(|op| sight.clock(op));
-            let came = claims.chain((ours.state == State::Own).then(|| sight.written_at(ours.slot))).max();
-            sight.touches(other.slot, other.marks).iter().all(|touch| Some(sight.clock(touch.op)) < came)
+        let is_after = |time: Option<u32>, other: &Cell| {
+            sight.touches(other.slot, other.marks).iter().all(|touch| Some(sight.clock(touch.op)) < time)
         };
-        let has_parted = || between.iter().any(is_removed_separator);
+        let came_later = |ours: &Cell, other: &Cell| {
+            let claimed = sight.markers(ours.marks, 0, MarkKind::Keep).filter_map(own_time).max();
+            parted_at().is_some() || is_after(own_time(sight.view.history.writer(ours.slot)).max(claimed), other)
+        };
+        let never_met = |one: &Cell, other: &Cell| {
+            !other.shows() && is_after(Some(sight.written_at(one.slot) + 1).max(parted_at()), other)
+        };
         let needed = match ours {
             // The next key goes between this character and the space, so only the end of a line needs none.
-            [true, false] => !retract_prose::is_line_end(left.char) && (came_later(left, right) || has_parted()),
-            [false, true] => takes_space_before(right.char) && (came_later(right, left) || has_parted()),
-            [false, false] => has_parted(),
-            [true, true] => false,
+            [true, false] => !retract_prose::is_line_end(left.char) && came_later(left, right),
+            [false, true] => takes_space_before(right.char) && came_later(right, left),
+            [false, false] => parted_at().is_some(),
+            [true, true] => takes_space_after(left.char) && (never_met(left, right) || never_met(right, left)),
         };
         let firm = (!takes_space_after(left.char) && is_firm(sight, left))
             || (!takes_space_before(right.char) && is_firm(sight, right));
@@ -106,7 +110,7 @@ pub(super) fn pins(sight: Sight, window: &Window) -> Vec<Claim> {
     if !cells.iter().any(|cell| cell.is_soft() || cell.elides) {
         return Vec::new();
     }
-    let is_pin = |op: crate::local::Op| sight.is_own(op.chain) && sight.is_claim(op, Aside::Pin);
+    let is_pin = |op: Op| sight.is_own(op.chain) && sight.is_claim(op, Aside::Pin);
     let acts = |kind, op| view.acts(kind, op) && !is_pin(op);
     let is_kept = |marks: MarkList| view.marks().of_kind(marks, 0, MarkKind::Keep).any(|op| acts(MarkKind::Keep, op));
     let is_hard = |cell: &Cell| cell.shows() && (!cell.is_soft() || is_kept(cell.marks));

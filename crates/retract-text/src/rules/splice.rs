@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, is_line_end, joins};
+use retract_prose::{VALUE_CONTEXT, is_line_end};
 
 use super::claim::Claim;
-use super::gaps::origins_after;
+use super::sight::{LONGEST_WORD, joined_len};
 use super::window::{Cell, Window};
 use super::{place, replacement, spaces, value};
 use crate::Splice;
@@ -68,7 +68,6 @@ fn lines(text: &str, starts_line: bool) -> Vec<&str> {
 
 /// Leaves out the rest of a word that a replacement begins or ends in, if it is spelt as before.
 fn without_mended_letters<'a>(draft: &Draft, splice: &Splice<'a>) -> Splice<'a> {
-    const LONGEST_WORD: usize = 40;
     let Splice { mut at, mut delete, mut insert } = *splice;
     for forward in [true, false] {
         if delete == 0 || insert.is_empty() {
@@ -78,17 +77,7 @@ fn without_mended_letters<'a>(draft: &Draft, splice: &Splice<'a>) -> Splice<'a> 
         let (sight, edge) = (draft.sight(), if forward { at } else { at + delete } as u32);
         let inwards = |offset, forward, most| sight.shown_from(offset, forward).take(most).map(|(c, ..)| c);
         let outside: Vec<char> = inwards(edge, !forward, VALUE_CONTEXT).collect();
-        let rest_of_word = |inside: Vec<char>| {
-            let mut text: Vec<char> = outside.iter().rev().chain(&inside).copied().collect();
-            if !forward {
-                text.reverse();
-            }
-            let is_joined = |count: &usize| {
-                let (before, after) = text.split_at(if forward { outside.len() + count } else { inside.len() - count });
-                joins(before, after)
-            };
-            inside[..(0..inside.len()).take_while(is_joined).count()].to_vec()
-        };
+        let rest_of_word = |inside: Vec<char>| inside[..joined_len(&outside, &inside, forward)].to_vec();
         let old = rest_of_word(inwards(edge, forward, LONGEST_WORD).collect());
         if old.is_empty() || old.len() > delete {
             continue;
@@ -121,7 +110,7 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
     });
     if !splice.insert.is_empty() {
         operation.origins = match ends {
-            Some((_, last)) => origins_after(sight.view, Some(last), true),
+            Some((_, last)) => place::replacing(sight, last),
             None => place::origins(sight, &Window::new(sight, at, 0), splice.insert),
         };
     }
@@ -150,7 +139,7 @@ fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, deleted: Option<(Slot, 
     let cells = windows.iter().flatten().flat_map(|window| &window.cells);
     let claimed: Vec<Slot> = cells.filter(is_claimed).map(|cell| cell.slot).collect();
     let claims = replacement::claims(draft.sight(), range.clone(), deleted, &claimed);
-    let held: Vec<Slot> = claims.iter().flat_map(Claim::kept_ends).collect();
+    let mut held: Vec<Slot> = claims.iter().flat_map(|claim| claim.ends(draft.sight())).collect();
     let may_need_less = claims.len() > 1 && claims.iter().any(Claim::has_needs);
     if draft.claim(claims) {
         windows = [None, None];
@@ -158,7 +147,10 @@ fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, deleted: Option<(Slot, 
         if may_need_less {
             draft.claim(replacement::claims(draft.sight(), range, deleted, &claimed));
         }
+    } else {
+        held.clear();
     }
+    held.dedup();
     for (window, (offset, behind)) in windows.into_iter().zip(edges).filter_map(|(window, edge)| Some((window, edge?)))
     {
         if set_apart(draft, window, offset, behind) {
@@ -181,20 +173,25 @@ fn judge_values(draft: &mut Draft, edit: Op, offset: u32, behind: u32) -> Window
         first.unwrap_or(0)..=window.gap.end
     };
     let mut window = read(draft);
+    // A line that has just been ended may belong before hidden sentences that its first words did not.
+    let ends_line =
+        behind > 0 && window.shown_before(window.gap.start).is_some_and(|last| is_line_end(window.cells[last].char));
+    let whole_line = ends_line.then(|| Window::new(draft.sight(), offset, place::burst(draft.sight(), offset)));
     let spots = value::spots(draft.sight(), &window, edited(&window), edit);
     let (mending, mut claims) =
-        (spots.iter().find_map(value::Spot::mending), spots.iter().map(value::Spot::claim).collect::<Vec<_>>());
+        (spots.iter().find_map(value::Spot::mending), spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>());
     let correction = match mending {
         Some((edits, mut operation)) => {
             operation.effects.push(Effect::Target(Link::Restates, draft.intern(edits)));
             Some(operation)
         }
-        None => place::hop(draft.sight(), &window),
+        None => place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window)),
     };
     if let Some(operation) = correction {
         draft.write(&operation);
         window = read(draft);
-        claims = value::spots(draft.sight(), &window, edited(&window), edit).iter().map(value::Spot::claim).collect();
+        claims =
+            value::spots(draft.sight(), &window, edited(&window), edit).iter().flat_map(value::Spot::claims).collect();
     }
     if draft.claim(claims) { read(draft) } else { window }
 }

@@ -11,7 +11,7 @@ use super::claim::{Claim, OpList, in_agreed_order};
 use super::sight::{Sight, State};
 use super::window::{Cell, Reading, Window};
 use crate::checkout::{Form, MarkKind, Standing};
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Target};
 
 /// A longer string of letters is no word, and would not fit a window.
 const LONGEST_VALUE: usize = 64;
@@ -65,16 +65,24 @@ pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, ed
         if now.iter().chain(&before).filter(shown).any(|value| value.len() > LONGEST_VALUE) {
             continue;
         }
-        let Some(since) = window.cells[seed.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max() else {
-            continue;
+        let since =
+            |extent: &Extent| window.cells[extent.clone()].iter().filter_map(|cell| last_touch(sight, cell)).max();
+        let Some(first) = since(&seed) else { continue };
+        let mut spot = Spot { sight, window, extent: seed.clone(), since: first, was: Vec::new(), now: Vec::new() };
+        // What the value was may take in letters that were touched later, and then it is judged from that time.
+        let was = loop {
+            let was = window.read(|cell| spot.showed(cell));
+            spot.extent = seed.clone();
+            for _ in 0..2 {
+                widen(&mut spot.extent, was.values().iter());
+                widen(&mut spot.extent, now.iter());
+            }
+            match since(&spot.extent) {
+                Some(later) if later > spot.since => spot.since = later,
+                _ => break was,
+            }
         };
-        let mut spot = Spot { sight, window, extent: seed, since, was: Vec::new(), now: Vec::new() };
-        let was = window.read(|cell| spot.showed(cell));
         let was = was.values();
-        for _ in 0..2 {
-            widen(&mut spot.extent, was.iter());
-            widen(&mut spot.extent, now.iter());
-        }
         let here = |values: &[&[usize]]| {
             values.iter().filter(|value| meets(&extent(value), &spot.extent)).map(|value| value.to_vec()).collect()
         };
@@ -86,7 +94,7 @@ pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, ed
 
 /// When another run last wrote, deleted or held a cell.
 fn last_touch(sight: Sight, cell: &Cell) -> Option<u32> {
-    if cell.state == State::Dead || (cell.marks == 0 && cell.state == State::Own) {
+    if (cell.form != Form::Text && !cell.shows()) || (cell.marks == 0 && sight.is_own(cell.slot.chain)) {
         return None;
     }
     let holders = sight
@@ -108,9 +116,19 @@ impl Spot<'_> {
         self.sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|&op| self.is_recent(op))
     }
 
-    /// Whether a cell showed before this run's recent edits.
+    /// Whether a cell showed when the value was last touched by another run.
     fn showed(&self, cell: &Cell) -> bool {
-        (cell.shows() || self.recent_deleters(cell).next().is_some()) && !self.is_new(cell)
+        let (sight, view) = (self.sight, self.sight.view);
+        let went_later = || {
+            let mut deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).peekable();
+            let is_there = || {
+                view.standing(view.history.writer(cell.slot)) == Standing::InEffect
+                    || sight.markers(cell.marks, 0, MarkKind::Keep).next().is_some()
+            };
+            deleters.peek().is_some() && deleters.all(|op| sight.clock(op) > self.since) && is_there()
+        };
+        let is_old = cell.form == Form::Text && sight.written_at(cell.slot) <= self.since;
+        !self.is_new(cell) && (cell.shows() || self.recent_deleters(cell).next().is_some() || (is_old && went_later()))
     }
 
     fn cells<'b>(&'b self, value: &'b [usize]) -> impl Iterator<Item = &'b Cell> + Clone {
@@ -163,13 +181,38 @@ impl Spot<'_> {
         edits.iter().all(plain).then_some((target, operation))
     }
 
-    pub fn claim(&self) -> Claim {
+    /// One claim for each group of spellings that share letters, so that a later key finds all of what it must end.
+    pub fn claims(&self) -> Vec<Claim> {
+        let (sight, cells) = (self.sight, &self.window.cells);
+        let mut groups = Vec::<Vec<usize>>::new();
+        for value in self.changed().chain(self.was.iter().filter(|value| !self.now.contains(value))) {
+            let shares = |group: &mut Vec<usize>| group.iter().any(|index| value.contains(index));
+            let group = groups.extract_if(.., shares).flatten().chain(value.iter().copied()).collect();
+            groups.push(group);
+        }
+        let is_about_this = |op: &Op| {
+            let here = |slot| cells[self.extent.clone()].iter().any(|cell| cell.slot == slot);
+            self.is_recent(*op)
+                && sight.is_claim(*op, Aside::Value)
+                && sight.kept(*op).all(|slots| slots.each().all(here))
+        };
+        let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
+        in_agreed_order(sight, &mut own);
+        own.retain(|op| is_about_this(op));
+        let mut claims: Vec<Claim> = groups.into_iter().map(|group| self.claim(group)).collect();
+        claims.extend(claims.is_empty().then(|| Claim::new(Aside::Value)));
+        claims.iter_mut().for_each(|claim| claim.replaces = own.clone());
+        claims
+    }
+
+    /// The values that this run has made, and that have older letters.
+    fn changed(&self) -> impl Iterator<Item = &Vec<usize>> {
+        self.now.iter().filter(|value| !self.was.contains(value) && !self.cells(value).all(|cell| self.is_new(cell)))
+    }
+
+    fn claim(&self, mut pieces: Vec<usize>) -> Claim {
         let (sight, cells, mut claim) = (self.sight, &self.window.cells, Claim::new(Aside::Value));
-        let is_changed =
-            |value: &&Vec<usize>| !self.was.contains(value) && !self.cells(value).all(|cell| self.is_new(cell));
-        let changed: SmallVec<[&Vec<usize>; 2]> = self.now.iter().filter(is_changed).collect();
-        let gone = self.was.iter().filter(|value| !self.now.contains(value));
-        let mut pieces: Vec<usize> = changed.iter().copied().chain(gone).flatten().copied().collect();
+        let changed: SmallVec<[&Vec<usize>; 2]> = self.changed().filter(|value| pieces.contains(&value[0])).collect();
         pieces.retain(|&index| cells[index].form == Form::Text && !self.is_new(&cells[index]));
         pieces.sort_unstable();
         pieces.dedup();
@@ -189,19 +232,6 @@ impl Spot<'_> {
             let kept: Vec<&Cell> = self.cells(&pieces).filter(needs_keeping).collect();
             kept.into_iter().for_each(|cell| claim.keep(sight, cell.slot, cell.marks, cell.shows()));
         }
-        let is_about_this = |op: &Op| {
-            let here = |slot| cells[self.extent.clone()].iter().any(|cell| cell.slot == slot);
-            let mut keeps = sight
-                .view
-                .history
-                .effects(*op)
-                .iter()
-                .filter_map(|effect| if let Effect::Keep(slots) = effect { Some(*slots) } else { None });
-            self.is_recent(*op) && sight.is_claim(*op, Aside::Value) && keeps.all(|slots: Slots| slots.each().all(here))
-        };
-        let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
-        in_agreed_order(sight, &mut own);
-        claim.replaces.extend(own.into_iter().filter(is_about_this));
         claim
     }
 
@@ -232,9 +262,14 @@ impl Spot<'_> {
                 None => hiders.push((run, time)),
             }
         }
+        let stood_at = |cell: &Cell, time| {
+            let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete);
+            sight.written_at(cell.slot) < time && deleters.map(|op| sight.clock(op)).min() > Some(time)
+        };
         for (run, time) in hiders {
             // The text as that run found it or left it, as far as it still stands.
             let flipped: Reading = self.window.read(|cell| match cell.state {
+                State::Returnable if cell.char.is_whitespace() && stood_at(cell, time) => true,
                 State::Returnable => self.sole_hider(cell).is_some_and(|(hider, _)| hider == run),
                 _ if cell.is_soft() && sight.run_of(cell.slot.chain) == run => {
                     sight.view.standing(sight.view.history.writer(cell.slot)) == Standing::Reverted
@@ -251,11 +286,7 @@ impl Spot<'_> {
             }
         }
         let is_inside = |index: &usize| {
-            self.now.iter().any(|value| {
-                !self.was.contains(value)
-                    && extent(value).contains(index)
-                    && !self.cells(value).all(|cell| self.is_new(cell))
-            })
+            self.changed().any(|value| extent(value).contains(index) && value.iter().any(|cell| pieces.contains(cell)))
         };
         scraps.retain(|index| !is_inside(index));
         scraps.sort_unstable();

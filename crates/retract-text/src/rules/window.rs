@@ -10,7 +10,7 @@ use crate::local::Slot;
 const BLANKS: u32 = 3;
 const SHOWN: u32 = 80;
 /// Of a longer gap than twice this, the middle is left out.
-const HIDDEN: usize = 48;
+const HIDDEN: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cell {
@@ -76,9 +76,21 @@ impl Window {
     pub fn read(&self, mut shows: impl FnMut(&Cell) -> bool) -> Reading {
         let mut reading =
             Reading { chars: Vec::with_capacity(self.cells.len()), cells: Vec::with_capacity(self.cells.len()) };
-        for (index, cell) in self.cells.iter().enumerate().filter(|(_, cell)| shows(cell)) {
-            reading.chars.push(cell.char);
-            reading.cells.push(index);
+        // A hidden word that borders on what the window leaves out may be cut short, so it reads as a blank.
+        let (mut is_cut, mut blank) = (false, 0);
+        for (index, cell) in self.cells.iter().enumerate() {
+            if cell.shows() || (cell.form == Form::Text && cell.char.is_whitespace()) {
+                (is_cut, blank) = (false, index);
+            }
+            if shows(cell) {
+                reading.chars.push(if is_cut { ' ' } else { cell.char });
+                reading.cells.push(index);
+            }
+            if cell.elides {
+                let last = reading.chars.iter_mut().zip(&reading.cells).rev();
+                last.take_while(|&(_, &at)| at > blank).for_each(|(c, _)| *c = ' ');
+                is_cut = true;
+            }
         }
         reading
     }
