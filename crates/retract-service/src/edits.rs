@@ -101,13 +101,10 @@ pub fn apply_undo(node: &mut Node, now: Time, doc: DocId, writer: &Writer, undo:
 pub async fn write(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: u64) -> Result<Outcome> {
     let (doc, writer) = (handle.doc, handle.caller.writer());
     handle.await_named((edit.run, edit.base), wait).await?;
-    let draft = match edit.base {
-        Some(base) if handle.is_far_to_edit(edit.run, base).await? => write::draft(handle, edit).await?,
-        _ => None,
-    };
-    let commit = |node: &mut Node, now| {
-        observe(node, now, doc, |node| write::commit(node, now, doc, &writer, edit, draft.as_ref()))
-    };
+    if let Some(base) = edit.base {
+        handle.bring_near(base).await?;
+    }
+    let commit = |node: &mut Node, now| observe(node, now, doc, |node| write::commit(node, now, doc, &writer, edit));
     let splices = || edit.steps.iter().filter_map(Step::splice);
     let added: usize = splices().map(|splice| retract_text::Size::of(splice.insert).get(edit.unit) as usize).sum();
     let outcome = handle.write((edit.run, edit.base), wait, commit).await?;
@@ -131,9 +128,11 @@ fn observe(
 async fn reply(handle: &Handle, outcome: Outcome, key: Option<Key>, wait: u64) -> Result<Reply<EditReply>> {
     let Outcome { mut change, mut repeated, resized } = outcome;
     handle.note_written();
-    // Before the wait, while little else has happened to step back over.
-    let changes_text = move |document: &mut Document| Ok(document.changes_text(&change)?);
-    let changed = resized || handle.look_back(&change.into(), changes_text).await?;
+    // Before the wait, while a checkout is still near.
+    let changed = resized || {
+        handle.bring_near(&change.into()).await?;
+        handle.read(|document| Ok(document.changes_text(&change)?)).await?
+    };
     let mut saved = handle.saved(change, wait).await?;
     // Another peer may have taken the request at the same time, and then only one of the two copies stands.
     if let Some(standing) = handle.first_copy(key).await?.filter(|&standing| standing != change) {
@@ -159,6 +158,9 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
         return reply(&handle, Outcome::repeat(first), key, wait).await;
     }
     handle.await_version(&last.into(), wait).await?;
+    if let Some(base) = &base {
+        handle.bring_near(base).await?;
+    }
     let make = |node: &mut Node, now| {
         node.check_author(now, doc, &writer, first.run)?;
         let check = |document: &mut Document| document.check_undo(base.as_ref(), &first, &last);

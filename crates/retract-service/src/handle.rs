@@ -17,11 +17,6 @@ use super::{Api, relay, views};
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
 const SMALL_TEXT: usize = 16 << 10;
 
-/// Stepping back over fewer operations than this takes a millisecond or two.
-const MIN_FAR: u64 = 30_000;
-/// About how many times faster an operation is copied than stepped over.
-const COPY_SPEEDUP: u64 = 20;
-
 #[derive(Clone)]
 pub struct Handle {
     pub(super) api: Api,
@@ -139,13 +134,27 @@ impl Handle {
     }
 
     pub async fn is_far(&self, version: &Version) -> Result<bool> {
-        self.read(|document| Ok(is_far(document, version))).await
+        self.read(|document| Ok(document.is_far_back(version))).await
     }
 
-    /// The same for an edit, which a document that has just taken in a long backlog has a quicker way to make.
-    pub async fn is_far_to_edit(&self, run: Option<RunId>, base: &Version) -> Result<bool> {
-        let Some(run) = run else { return self.is_far(base).await };
-        self.read(|document| Ok(is_too_many(document, || document.operations_behind(run, base).ok()))).await
+    /// Makes an edit at `base` quick. If the way there is long, a copy goes it off the event loop, and is kept.
+    pub async fn bring_near(&self, base: &Version) -> Result<()> {
+        if !self.read(|document| Ok(document.is_far_to_edit(base))).await? {
+            return Ok(());
+        }
+        Box::pin(async {
+            let turn = self.api.pace.turn(&self.caller).await;
+            // Another request may have gone the same way meanwhile.
+            let prepare = |document: &mut Document| document.is_far_to_edit(base).then(|| document.errand(base));
+            let Some(errand) = self.read(|document| Ok(prepare(document).transpose()?)).await? else { return Ok(()) };
+            let spare = turn.off_loop(move || errand.run()).await;
+            self.read(|document| {
+                document.keep(spare);
+                Ok(())
+            })
+            .await
+        })
+        .await
     }
 
     /// Runs `work` off the event loop, on a copy that is made only when its turn has come.
@@ -157,16 +166,6 @@ impl Handle {
         let mut copy = self.read(|document| Ok(document.clone())).await?;
         turn.off_loop(move || work(&mut copy)).await
     }
-}
-
-/// Whether stepping back to a version would keep the event loop longer than copying the document does.
-pub fn is_far(document: &Document, version: &Version) -> bool {
-    is_too_many(document, || document.operations_since(version).ok())
-}
-
-fn is_too_many(document: &Document, steps: impl FnOnce() -> Option<u64>) -> bool {
-    let limit = MIN_FAR.max(document.operations() / COPY_SPEEDUP);
-    document.operations() > limit && steps().is_some_and(|count| count > limit)
 }
 
 pub fn check_access(node: &Node, doc: DocId, caller: &Caller) -> Result<()> {

@@ -1,34 +1,16 @@
-//! The path of a write: look up its key, wait for what it names, draft it, check the draft, and commit it.
+//! The path of a write: look up its key, wait for what it names, bring its base near, check it, and commit it.
 //!
 //! Nothing is written before the last step, which nothing interrupts. So a refusal leaves no trace, and neither does a
 //! client that hangs up. The receipt is read from the change afterwards, which makes a retry's the same as the first.
 
 use retract_api::{Code, limits};
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
-use retract_text::{Change, ChangeId, Document, Edit, Key, Received, RunId, Signature, Step, Unit, Version, Written};
+use retract_text::{ChangeId, Document, Edit, Key, RunId, Step, Unit, Version};
 
 use super::docs::check_size;
 use super::failure::Result;
-use super::handle::{Handle, is_far};
+use super::handle::Handle;
 use super::taken_back;
-
-/// An edit's change, worked out on a copy of the document. Since a change is a function of its request and base, it is
-/// the one that the document itself would make.
-pub enum Draft {
-    New {
-        /// That of an automatic run which has yet to begin.
-        opening: Option<Box<Signature>>,
-        change: Change,
-    },
-    /// The edit is a retry of this change.
-    Held(ChangeId),
-}
-
-impl Draft {
-    pub fn new(opening: Option<Signature>, written: Written) -> Self {
-        written.change.map_or(Self::Held(written.id), |change| Self::New { opening: opening.map(Box::new), change })
-    }
-}
 
 impl Handle {
     /// The change that has used this key. Ask before anything that the first copy could have made fail.
@@ -89,76 +71,30 @@ impl Handle {
     }
 }
 
-/// Drafts an edit at a very old base off the event loop. What it names must have arrived. `None` if its run has other
-/// rules, where only the document itself can tell what to answer.
-pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Draft>> {
-    let (doc, writer) = (handle.doc, handle.caller.writer());
-    let choose_run = |node: &mut Node, now| match edit.run {
-        Some(run) => node.check_author(now, doc, &writer, run).map(|()| Ok(run)),
-        None => Ok(node.automatic_run(now, doc, &writer).ok_or_else(|| node.sign_automatic(now, &writer))),
-    };
-    let run = handle.with(|node, now| Ok(choose_run(node, now)?)).await?;
-    let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
-    let owned: Vec<_> = edit.steps.iter().map(|step| (step.inserting(""), text(step))).collect();
-    let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
-    let make = move |copy: &mut Document| {
-        let (run, opening) = match run {
-            Ok(run) => (run, None),
-            Err(opening) => (copy.open_run(&opening, None)?.id.run, Some(opening)),
-        };
-        let steps: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
-        match copy.edit(&Edit { run, base: base.as_ref(), steps: &steps, unit, key }) {
-            Ok(written) => Ok(Some(Draft::new(opening, written))),
-            Err(retract_text::Error::OtherRules(_)) => Ok(None),
-            Err(error) => Err(taken_back::explain(copy, error)),
-        }
-    };
-    handle.on_copy(make).await
-}
-
-/// The last two steps for an edit, which the document drafts itself unless that has been done.
-pub fn commit(
-    node: &mut Node,
-    now: Time,
-    doc: DocId,
-    writer: &Writer,
-    edit: &EditRequest,
-    draft: Option<&Draft>,
-) -> Result<ChangeId> {
-    let first = |document: &mut Document| match draft {
-        Some(Draft::Held(id)) => Ok(Some(*id)),
-        Some(Draft::New { change, .. }) if document.holds(&change.id().into()) => Ok(Some(change.id())),
-        _ => edit.key.map_or(Ok(None), |key| document.written_with(key)),
-    };
-    if let Some(first) = node.read(now, doc, first)?? {
+/// The last steps for an edit.
+pub fn commit(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &EditRequest) -> Result<ChangeId> {
+    if let Some(first) =
+        node.read(now, doc, |document| edit.key.map_or(Ok(None), |key| document.written_with(key)))??
+    {
         return Ok(first);
     }
     if let Some(run) = edit.run {
         node.check_author(now, doc, writer, run)?;
     }
-    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, edit, draft.is_some()))?? {
+    if let Some(first) = node.read(now, doc, |document| check_limits(document, writer, edit))?? {
         return Ok(first);
     }
     if edit.run.is_none() {
         taken_back::check(node, now, doc, writer, edit.base, Some((edit.steps, edit.unit)))?;
     }
-    let written = match draft {
-        Some(Draft::New { opening, change }) => adopt(node, now, doc, opening.as_deref(), change),
-        _ => node.edit(now, doc, writer, edit),
-    };
-    written.map_err(|error| taken_back::explain_on(node, now, doc, error))
+    node.edit(now, doc, writer, edit).map_err(|error| taken_back::explain_on(node, now, doc, error))
 }
 
 /// An edit that the limits would refuse may be a retry, and then adds nothing. This gives its first copy.
-fn check_limits(
-    document: &mut Document,
-    writer: &Writer,
-    edit: &EditRequest,
-    is_new: bool,
-) -> Result<Option<ChangeId>> {
+fn check_limits(document: &mut Document, writer: &Writer, edit: &EditRequest) -> Result<Option<ChangeId>> {
     let checked = check_growth(document, edit).and_then(|()| Ok(document.check_quota(&writer.author, edit.steps)?));
     let (Err(refusal), EditRequest { run, base, steps, unit, key }) = (checked, *edit) else { return Ok(None) };
-    match run.filter(|_| !is_new) {
+    match run {
         Some(run) => document.first_copy_of(&Edit { run, base, steps, unit, key })?.map(Some).ok_or(refusal),
         None => Err(refusal),
     }
@@ -175,7 +111,7 @@ fn check_growth(document: &mut Document, edit: &EditRequest) -> Result<()> {
     let added: usize = splices().map(|splice| splice.insert.chars().count()).sum();
     let deleted = splices().fold(0, |sum: usize, splice| sum.saturating_add(splice.delete));
     let gone = match edit.base {
-        Some(base) if is_far(document, base) => deleted,
+        Some(base) if document.is_far_back(base) => deleted,
         Some(base) => document
             .rewrites_since(base)?
             .iter()
@@ -186,24 +122,4 @@ fn check_growth(document: &mut Document, edit: &EditRequest) -> Result<()> {
     let second_units = if edit.unit == Unit::Utf16 { (size.utf16 - size.chars) as usize } else { 0 };
     let units = deleted.saturating_sub(gone);
     check_size(chars, (chars + added).saturating_sub(units - second_units.min(units / 2)))
-}
-
-/// The draft's run may have ended meanwhile.
-fn adopt(
-    node: &mut Node,
-    now: Time,
-    doc: DocId,
-    opening: Option<&Signature>,
-    change: &Change,
-) -> Result<ChangeId, retract_sync::Error> {
-    if let Some(opening) = opening {
-        node.begin_automatic_run(now, doc, opening)?;
-    }
-    node.write(now, doc, |document| {
-        document.check_open(change.id().run)?;
-        Ok(match document.receive(change)? {
-            Received::Applied(patches) => Written { id: change.id(), change: Some(change.clone()), patches },
-            Received::Duplicate => Written { id: change.id(), change: None, patches: Default::default() },
-        })
-    })
 }

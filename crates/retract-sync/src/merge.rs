@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use retract_store::{Appends, Request};
-use retract_text::{ChangeId, Document, Error, Patches, RunId, Version};
+use retract_text::{ChangeId, Document, Error, Patches, RunId, Spare, Version};
 
 use crate::jobs::Work;
 use crate::wire::Mark;
@@ -29,6 +29,8 @@ pub(crate) struct Merged {
     document: Document,
     /// The document's version when it was copied.
     copied_at: Version,
+    /// Its text then. Every version that its writers know is near that, and far from the merged one.
+    before: Spare,
     summary: Summary,
     gained: Gained,
 }
@@ -41,14 +43,14 @@ struct Gained {
 
 /// The slow part. Gives the copy with its snapshot, or `None` if `theirs` is unsound.
 pub(crate) fn merge(mut document: Document, theirs: &[u8]) -> Option<(Box<Merged>, Vec<u8>)> {
-    let copied_at = document.version();
+    let (copied_at, before) = (document.version(), document.spare());
     let gained = {
         let theirs = Document::load(theirs).ok()?;
         let known = document.landmarks_shared_with(&theirs);
         take_changes(&mut document, &theirs, &known).ok()?
     };
     let (summary, bytes) = (Summary::of(&document), document.save());
-    Some((Box::new(Merged { document, copied_at, summary, gained }), bytes))
+    Some((Box::new(Merged { document, copied_at, before, summary, gained }), bytes))
 }
 
 /// Applies all that `from` holds beyond `known`.
@@ -109,12 +111,12 @@ impl Node {
 
     /// Puts the durable copy in the document's place, with the changes that the document has gained meanwhile.
     pub(crate) fn adopt_merged(&mut self, doc: DocId, merged: Merged) -> Option<()> {
-        let (Merged { mut document, copied_at, summary, gained }, altered) = (merged, self.mark());
+        let (Merged { mut document, copied_at, before, summary, gained }, altered) = (merged, self.mark());
         let (entry, live) = (self.docs.get_mut(&doc)?, self.live.get_mut(&doc)?);
         take_changes(&mut document, &live.document, copied_at.heads()).ok()?;
         let patches = if live.watchers > 0 { Some(document.patches_from(&live.document).ok()?) } else { None };
-        let old = std::mem::replace(&mut live.document, document);
-        live.document.succeed(old);
+        document.keep(before);
+        live.document = document;
 
         (entry.altered, live.summary_is_stored, live.touched_ms) = (altered, false, self.now.steady_ms);
         summary.authors.iter().for_each(|(author, time_ms)| entry.summary.note_author(author, *time_ms));

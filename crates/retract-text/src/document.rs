@@ -3,9 +3,10 @@
 use std::ops::{Bound, Range};
 
 use crate::checkout::{Checkout, View, Watch};
-use crate::history::{Cuts, History};
+use crate::history::{Cuts, History, add_cut};
+use crate::local::{Op, RunIx};
 use crate::pool::Pool;
-use crate::{Error, Hunk, RunId, Size, Version};
+use crate::{Error, Hunk, Patches, RunId, Size, Version};
 
 /// One replica of one document: its history, and the text that all of that adds up to.
 ///
@@ -45,10 +46,10 @@ impl Document {
         self.view().slice(range)
     }
 
-    /// Reads the text as it was at `version`. Costs in proportion to the changes since.
+    /// Reads the text as it was at `version`. Costs in proportion to the way there from the nearest checkout.
     pub(crate) fn at<T>(&mut self, version: &Version, read: impl FnOnce(View) -> T) -> Result<T, Error> {
-        self.present.look_at(&self.history, self.cuts_at(version)?, &mut Watch::Nothing);
-        let result = read(self.view());
+        let seat = self.show(&self.history.find_version(version)?, None);
+        let result = read(self.view_at(seat));
         self.look_at_present();
         Ok(result)
     }
@@ -71,6 +72,32 @@ impl Document {
         let hunks = self.present.rewrites_undone_by(|present, watch| _ = present.look_at(&self.history, cuts, watch));
         self.look_at_present();
         Ok(hunks)
+    }
+
+    /// The patches that lead from the text of `old`, all of which this document must hold, to the present one.
+    pub fn patches_from(&mut self, old: &Self) -> Result<Patches, Error> {
+        let cuts = self.cuts_by_length(old).map_or_else(|| self.cuts_at(&old.version()), Ok)?;
+        self.present.look_at(&self.history, cuts, &mut Watch::Nothing);
+        let mut patches = Patches::new();
+        self.present.look_at(&self.history, Cuts::new(), &mut Watch::patches(&mut patches));
+        Ok(patches)
+    }
+
+    /// What `old` lacks, without a walk over the backlog. `None` if it has only a part of a run that forked.
+    fn cuts_by_length(&self, old: &Self) -> Option<Cuts> {
+        let length = |document: &Self, run: RunIx| -> u32 {
+            let chains = document.history.run(run).chains.iter();
+            chains.map(|&chain| document.history.chain(chain).numbers::<true>().len() as u32).sum()
+        };
+        let mut cuts = Cuts::new();
+        for (index, run) in self.history.runs.iter().enumerate() {
+            let held = old.history.find_run(run.id).map_or(0, |run| length(old, run));
+            if held < length(self, index as RunIx) {
+                let [chain] = run.chains[..] else { return None };
+                add_cut(&mut cuts, Op { chain, seq: held });
+            }
+        }
+        Some(cuts)
     }
 
     /// How many operations this replica holds beyond `version`: the measure of what looking at it costs.
@@ -116,9 +143,8 @@ impl Document {
     pub fn assert_invariants(&self) {
         assert!(self.present.cuts().is_empty());
         self.history.assert_invariants();
-        std::iter::once(&self.present)
-            .chain(self.pool.checkouts())
-            .for_each(|one| one.assert_invariants(&self.history));
+        self.present.assert_invariants(&self.history);
+        self.assert_pool();
     }
 
     /// An estimate in constant time, for eviction.

@@ -9,15 +9,16 @@ use crate::draft::Draft;
 use crate::history::graph::Lvs;
 use crate::history::{Cuts, History, Namer, Path};
 use crate::local::{ChainIx, Effect, Link, Op, Operation, RunIx, Slot};
+use crate::pool::Seat;
 use crate::receive::Resolved;
 use crate::resend::spells;
 use crate::{AuthorKind, Change, Document, Edit, Error, Key, Patches, Step, Version, Written, rules};
 
-/// Where a change goes. While one is held, the present checkout or the spare shows `parents`.
+/// Where a change goes. While one is held, the checkout at `seat` shows `parents`.
 pub(crate) struct Footing {
     pub path: Path,
     pub parents: Lvs,
-    on_spare: bool,
+    seat: Seat,
 }
 
 impl Footing {
@@ -34,11 +35,6 @@ impl Document {
     pub fn edit(&mut self, edit: &Edit) -> Result<Written, Error> {
         self.once(edit.key, |document| {
             let run = document.find_edit_run(edit.run)?;
-            if document.pool.predecessor.is_some()
-                && let Some(written) = document.edit_on_predecessor(run, edit)
-            {
-                return Ok(written);
-            }
             document.edit_here(run, edit, document.takes_edits(run))
         })
     }
@@ -112,8 +108,8 @@ impl Document {
     fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit) -> Written {
         let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
         let splice = self.base(footing).only_splice(edit);
-        let checkout = self.pool.spare.as_deref_mut().filter(|_| footing.on_spare).unwrap_or(&mut self.present);
-        let mut at_present = checkout.cuts().is_empty() && !footing.on_spare;
+        let checkout = self.pool.checkout(footing.seat, &mut self.present);
+        let mut at_present = checkout.cuts().is_empty() && footing.seat.is_none();
         let watch = if at_present { Watch::patches(&mut patches) } else { Watch::Nothing };
         let mut draft = Draft::new(&mut self.history, checkout, footing, watch);
         for (index, &step) in edit.steps.iter().enumerate() {
@@ -124,8 +120,10 @@ impl Document {
             let is_plain = splice.is_some_and(|splice| spells(view.history, first, &splice));
             edit.key.or_else(|| (!is_plain).then(|| footing.fingerprint(view.history, edit)))
         });
-        if checkout.has_guessed() {
-            (self.present, self.pool.spare, at_present) = (Checkout::of(&self.history), None, false);
+        match footing.seat {
+            Some(spare) => self.pool.note_draft(spare, &self.history),
+            None if self.present.has_guessed() => (self.present, at_present) = (Checkout::of(&self.history), false),
+            None => {}
         }
         if !at_present {
             // The patches must fit the present text, so step to it without this change and then add the change.
@@ -179,38 +177,25 @@ impl Document {
     pub(crate) fn footing(&mut self, run: RunIx, base: Option<&Version>) -> Result<Footing, Error> {
         let heads = &self.history.graph.heads;
         let mut parents = base.map_or_else(|| Ok(Lvs::from_slice(heads)), |base| self.history.find_version(base))?;
-        let (leaves, on_spare) =
-            if base.is_some() && !parents.iter().eq(heads) { self.step_to_base(run, &mut parents) } else { (0, false) };
-        self.pool.charge(leaves, &self.history);
-        let tip = self.checkout(on_spare).view(&self.history).tip(run);
-        Ok(Footing { path: Path::after(&self.history, tip), parents, on_spare })
+        let is_old = base.is_some() && !parents.iter().eq(heads);
+        let seat = if is_old { self.step_to_base(run, &mut parents) } else { None };
+        Ok(Footing { path: Path::after(&self.history, self.view_at(seat).tip(run)), parents, seat })
     }
 
-    /// Adds the run's opening to `parents` if they lack it, and looks at them. Returns how many leaves that revised, and
-    /// whether it was on the spare.
-    fn step_to_base(&mut self, run: RunIx, parents: &mut Lvs) -> (usize, bool) {
-        let (history, pool) = (&self.history, &mut self.pool);
-        let (mut cuts, opening) = (history.cuts_after(parents, pool.outlooks.remove(&run)), history.opening(run));
-        if let Some(cut) = cuts.iter_mut().find(|cut| **cut == opening) {
-            cut.seq = 1;
-            parents.push(history.lv(opening));
-            cuts.retain(|cut| cut.seq < history.chain(cut.chain).next_seq);
+    /// Shows `parents`, and adds the run's opening to them if they lack it.
+    fn step_to_base(&mut self, run: RunIx, parents: &mut Lvs) -> Seat {
+        let (seat, opening) = (self.show(parents, Some(run)), self.history.opening(run));
+        if self.view_at(seat).standing(opening) == Standing::Absent {
+            self.show_too(seat, opening);
+            parents.push(self.history.lv(opening));
         }
-        pool.outlooks.extend(history.outlook(parents, &cuts).map(|outlook| (run, outlook)));
-        let on_spare = pool.prepare(history, &self.present);
-        let checkout = pool.spare.as_deref_mut().unwrap_or(&mut self.present);
-        (checkout.look_at(history, cuts, &mut Watch::Nothing), on_spare)
-    }
-
-    #[inline(always)]
-    fn checkout(&self, on_spare: bool) -> &Checkout {
-        self.pool.spare.as_deref().filter(|_| on_spare).unwrap_or(&self.present)
+        seat
     }
 
     /// The text as the writer saw it.
     #[inline(always)]
     pub(crate) fn base(&self, footing: &Footing) -> View<'_> {
-        self.checkout(footing.on_spare).view(&self.history)
+        self.view_at(footing.seat)
     }
 
     /// Writes a change of one operation, and returns to the present. `allowed` is ignored for a retry.
@@ -223,8 +208,8 @@ impl Document {
         allowed: Result<(), Error>,
     ) -> Result<Written, Error> {
         let (Footing { path, parents, .. }, history) = (footing, &self.history);
-        let (mut bytes, mut namer) =
-            (Bytes::new(), Namer::writing(history, path, self.checkout(footing.on_spare).cuts()));
+        let base = self.base(footing);
+        let (mut bytes, mut namer) = (Bytes::new(), Namer::writing(history, path, base.cuts()));
         footing.write_header(history, key, &mut bytes);
         let chain = history.chain(path.prev.expect("an edit follows its run's opening").chain);
         namer.operation(operation).write(chain.format, &mut bytes);

@@ -29,7 +29,6 @@
 //! ```
 
 mod anchor;
-mod branch;
 mod change;
 mod checkout;
 mod codec;
@@ -55,18 +54,17 @@ mod selection;
 mod snapshot;
 mod snug;
 mod steps;
-mod succession;
 #[cfg(test)]
 mod tests;
 mod views;
 
 pub use anchor::{Anchor, AnchorRange, Side};
-pub use branch::Branch;
 pub use change::{Change, Label};
 pub use document::Document;
 pub use error::Error;
 pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};
+pub use pool::{Errand, Spare};
 pub use requests::*;
 pub use review::{Clauses, Plan, Refusal};
 pub use views::*;

@@ -183,7 +183,7 @@ pub struct Patch {
 pub type Patches = SmallVec<[Patch; 1]>;
 
 /// The result of a write.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Written {
     /// As a [`Version`], this names the writer's base with the write applied.
     pub id: ChangeId,

@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use crate::checkout::View;
+use crate::checkout::{Standing, View};
 use crate::edit::Footing;
 use crate::history::History;
 use crate::local::{Effect, Op};
@@ -103,16 +103,25 @@ impl View<'_> {
         }
     }
 
-    /// Whether an operation that is absent here begins where a splice does.
+    /// Whether an operation that was written on this text begins where a splice does. Its own slots may not be here.
     fn starts_at(&self, op: Op, splice: &Splice) -> bool {
-        let (written, mut first) = (self.history.written(op.into()), None);
-        self.history.chain(op.chain).each_effect(op.seq..op.seq + 1, |_, effect| {
+        let (history, mut deleted) = (self.history, None);
+        history.chain(op.chain).each_effect(op.seq..op.seq + 1, |_, effect| {
             if let Effect::Delete(slots) = effect {
-                first.get_or_insert(slots.first());
+                deleted.get_or_insert(slots.first());
             }
         });
-        let first = first.or((!written.is_empty()).then(|| written.first()));
-        first.is_none_or(|slot| self.offset_of(self.point_before(slot)).chars as usize == splice.at)
+        let (written, is_here) =
+            (history.written(op.into()), |slot| self.standing(history.writer(slot)) != Standing::Absent);
+        let is_at = |point| self.offset_of(point).chars as usize == splice.at;
+        match deleted {
+            Some(slot) => is_here(slot) && is_at(self.point_before(slot)),
+            None if written.is_empty() => true,
+            None => match history.chain(op.chain).origins(op.chain, written.start).left {
+                Some(left) => is_here(left) && is_at(self.point_after(left)),
+                None => splice.at == 0,
+            },
+        }
     }
 }
 

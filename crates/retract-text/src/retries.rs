@@ -1,7 +1,7 @@
 //! What a retry needs beyond its first copy's name: the same receipt, and to show once if it became a second change.
 
 use crate::checkout::{Standing, Watch};
-use crate::local::{Effect, Link, Operation, Target};
+use crate::local::{Effect, Link, Op, Operation, Target};
 use crate::{ChangeId, Document, Edit, Error, Version, Written};
 
 impl Document {
@@ -14,12 +14,14 @@ impl Document {
         }
     }
 
-    /// Whether a change left the text other than its writer found it. Costs in proportion to the changes since.
+    /// Whether a change left the text other than its writer found it. Costs as much as another edit at its base.
     pub fn changes_text(&mut self, id: &ChangeId) -> Result<bool, Error> {
-        let (history, (_, change)) = (&self.history, self.history.find_change(id)?);
-        let (after, before) = (history.cuts(&[change]), history.cuts(&history.graph.parents(change)));
-        self.present.look_at(history, after, &mut Watch::Nothing);
-        let hunks = self.present.hunks_undone_by(|present, watch| _ = present.look_at(history, before, watch));
+        let (last, change) = self.history.find_change(id)?;
+        let (seat, history) = (self.show(&[change], None), &self.history);
+        let (first, checkout) =
+            (history.graph.op(history.graph.change_of(change).start), self.pool.checkout(seat, &mut self.present));
+        let hunks = checkout.hunks_undone_by(|checkout, watch| _ = checkout.shift(history, &[first], watch));
+        checkout.shift(history, &[Op { seq: last.seq + 1, ..last }], &mut Watch::Nothing);
         self.look_at_present();
         Ok(!hunks.is_empty())
     }

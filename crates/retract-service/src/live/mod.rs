@@ -3,7 +3,6 @@
 //! Each connection has a task, in which its [`session`] turns requests into changes. [`rooms`] turns each change that
 //! the node applies into one line for every [`outbox`] on the document, and the [`post`] writes those when they are due.
 
-mod chain;
 mod client;
 mod lines;
 mod outbox;

@@ -10,18 +10,16 @@ use retract_api::live::{
 };
 use retract_api::{Code, limits};
 use retract_sync::{EditRequest, Need, Node, Time, Writer};
-use retract_text::{ChangeId, Edit, OwnUndo, RunId, Version};
+use retract_text::{ChangeId, OwnUndo, RunId, Version};
 
-use super::chain::Chain;
 use super::client::{Answer, Client, Unsaved};
 use super::outbox::Outbox;
 use super::socket::{self, Frames};
 use super::{lines, with_pulse};
 use crate::extract::{parse_change, parse_run, parse_version, wait_ms};
 use crate::failure::{Failure, Result};
-use crate::handle::{Handle, check_access, is_far, saved};
-use crate::write::{self, Draft};
-use crate::{edits, runs, views};
+use crate::handle::{Handle, check_access, saved};
+use crate::{edits, runs, views, write};
 
 /// Confirmations that one connection may be waiting for. Past this its socket is not read.
 const MAX_UNSAVED: usize = 100_000;
@@ -46,9 +44,6 @@ pub struct Session {
     run: Option<RunId>,
     /// The last edit, unless it failed or was adjusted.
     previous: Option<ChangeId>,
-    /// Whether its base was far in the past. Then so is that of an edit which carries on from it.
-    previous_was_far: bool,
-    chain: Chain,
     /// The newest requests of this turn, whose saving nobody has asked for yet.
     written: Vec<(u64, ChangeId)>,
     /// When it came back with `since`, if just now. Its first requests may be ones that another peer has had.
@@ -70,7 +65,7 @@ impl Session {
             let (replicas, peer) = (views::replicas(node, doc), handle.api.core.profile().name.clone());
             let unsaved_ms = node.unsaved_ms(now, doc);
             let (version, welcome) = node.read(now, doc, |document| {
-                let since = since.filter(|since| !hello.write_only && !is_far(document, since));
+                let since = since.filter(|since| !hello.write_only && !document.is_far_back(since));
                 let hunks = since.and_then(|since| document.hunks_since(&since).ok());
                 let version = document.version();
                 let welcome = Welcome {
@@ -107,8 +102,6 @@ impl Session {
             shows_cursor: false,
             run: None,
             previous: None,
-            previous_was_far: false,
-            chain: Chain::default(),
             written: Vec::new(),
             returned,
         })
@@ -226,48 +219,19 @@ impl Session {
         let (doc, unit) = (self.handle.doc, self.handle.unit);
         let request = EditRequest { run: Some(run), base: Some(&base), steps: &splices, unit, key: None };
         let builds_on = previous.filter(|_| edit.base.is_none() || edit.merge);
-        let is_chained = previous.is_some_and(|previous| previous.run == run && base.heads() == [previous.head()]);
-        let drafted = if is_chained {
-            let edit = Edit { run, base: Some(&base), steps: &splices, unit, key: None };
-            self.chain.draft(&self.handle, &edit, self.previous_was_far).await?
-        } else {
-            self.chain = Chain::default();
-            None
-        };
-        let draft = match drafted {
-            Some(written) => {
-                // Should the branch be lost, the next edit has to be looked at.
-                self.previous_was_far = true;
-                Some(Draft::new(None, written))
-            }
-            None => self.draft_if_far(&request, is_chained || builds_on.is_some()).await?,
-        };
-        let make =
-            |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request, draft.as_ref());
-        self.write(edit.n, run, &base, builds_on, make).await
-    }
-
-    /// Makes the change off the event loop if its base is far in the past.
-    async fn draft_if_far(&mut self, request: &EditRequest<'_>, carries_on: bool) -> Result<Option<Draft>> {
-        let base = request.base.expect("a live edit has a base");
-        self.previous_was_far =
-            (self.previous_was_far || !carries_on) && self.handle.is_far_to_edit(request.run, base).await?;
-        if !self.previous_was_far {
-            return Ok(None);
+        // An editor that merges others' changes into its last edit stays near wherever that was made.
+        if !edit.merge {
+            self.handle.bring_near(&base).await?;
         }
-        Box::pin(async {
-            self.handle.await_named((request.run, None), wait_ms(None)).await?;
-            write::draft(&self.handle, request).await
-        })
-        .await
+        let make = |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request);
+        self.write(edit.n, run, &base, builds_on, make).await
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
         let previous = self.previous.take();
-        self.chain = Chain::default();
-        self.previous_was_far &= undo.base.is_none();
         let (run, base) = self.place(undo.run.as_deref(), undo.base.as_deref(), false, previous)?;
         let (first, last) = (parse_change("first", &undo.first)?, parse_change("last", &undo.last)?);
+        self.handle.bring_near(&base).await?;
         let (doc, request) =
             (self.handle.doc, OwnUndo { run, base: Some(&base), first, last, redo: undo.redo, key: None });
         self.write(undo.n, run, &base, None, |node, now, writer| edits::apply_undo(node, now, doc, writer, &request))

@@ -6,7 +6,7 @@ use super::rearrange::Flip;
 use super::standings::Standings;
 use super::{Checkout, Form, Fragment, Mark, MarkKind, Marks, Tree, Unsettled, Watch};
 use crate::Size;
-use crate::history::{History, add_cut};
+use crate::history::History;
 use crate::local::{Effect, Link, Op, Operation, Slots};
 use crate::snug::Snug;
 
@@ -14,7 +14,7 @@ impl Checkout {
     /// The present of a history, from a stored tree and marks. Which slots show is stored, so none is looked at.
     /// `linked` are the operations with levels, heirs or links.
     pub fn restore(history: &History, tree: Tree, marks: Marks, linked: &[Op]) -> Self {
-        let mut checkout = Self { tree, marks, applied: history.graph.len, ..Self::default() };
+        let mut checkout = Self { tree, marks, known: history.graph.len, ..Self::default() };
         checkout.standings.reserve_loaded(history.chains.len());
         checkout.standings.resize_with(history.chains.len(), Standings::default);
         let mut unsettled: Unsettled = linked.iter().map(|&op| op.into()).collect();
@@ -36,32 +36,17 @@ impl Checkout {
         self.arrangement.iter_mut().for_each(|arrangement| arrangement.add_move(history, &self.tree, op));
     }
 
-    /// Takes in the operations that the history has gained, and leaves them outside this version.
-    pub fn catch_up(&mut self, history: &History) {
-        while self.applied < history.graph.len {
-            let op = history.graph.op(self.applied);
-            let (chain, written) = (history.chain(op.chain), history.written(op.into()));
-            self.add_chains(history, op);
-            if add_cut(&mut self.cuts, op) {
-                let standings = &mut self.standings[op.chain as usize];
-                (standings.cut, standings.cut_char) = (op.seq, written.start);
-            }
-            let operation = chain.operation(op.chain, op.seq);
-            self.apply(history, (op, written), &operation, &mut Unsettled::new(), &mut Watch::Nothing);
-        }
-    }
-
     #[inline(always)]
-    fn add_chains(&mut self, history: &History, op: Op) {
-        if op.chain as usize == self.standings.len() {
+    pub(super) fn add_chains(&mut self, history: &History) {
+        while let Some(chain) = history.chains.get(self.standings.len()) {
             let mut standings = Standings::default();
-            standings.whole = history.chain(op.chain).parent.map_or(0, |parent| self.standings[parent as usize].whole);
+            standings.whole = chain.parent.map_or(0, |parent| self.standings[parent as usize].whole);
             self.standings.push_snug(standings);
             self.tree.add_chain();
         }
     }
 
-    /// Takes in the history's next operation. Call [`Self::finish`] before the text is read.
+    /// Takes in an operation of the history's newest change, or one that it lacks. Call [`Self::finish`] before the text is read.
     #[inline]
     pub fn apply(
         &mut self,
@@ -71,8 +56,8 @@ impl Checkout {
         unsettled: &mut Unsettled,
         watch: &mut Watch,
     ) {
-        self.add_chains(history, op);
-        self.applied += 1;
+        self.add_chains(history);
+        self.known = history.graph.len;
         let standings = &self.standings[op.chain as usize];
         let (present, mut forms) = (op.seq < standings.cut, Forms::default());
         let mut in_effect = present && standings.whole == 0;

@@ -16,6 +16,7 @@ mod spaces;
 mod standings;
 mod stretch;
 mod tree;
+mod version;
 mod view;
 mod watch;
 
@@ -50,8 +51,10 @@ pub(crate) struct Checkout {
     levels: Vec<u32>,
     /// What the history holds beyond this version.
     cuts: Cuts,
-    /// How many of the history's operations are in the tree, absent or not.
-    applied: Lv,
+    /// The part of that which is not even in the tree.
+    lacks: Cuts,
+    /// How many operations the history had when those two were last brought up to date.
+    known: Lv,
     /// The operations whose conditions do not hold, and those whose links on others are counted.
     unmet: FxHashSet<Op>,
     acting: FxHashSet<Op>,
@@ -131,12 +134,13 @@ impl Checkout {
         self.tree.assert_invariants();
         self.pieces().inspect(|pieces| pieces.assert_invariants(&self.tree));
         assert!(self.stirred.is_empty() && !self.guessed);
-        if self.applied == history.graph.len {
-            let mut fresh = Self::default();
-            fresh.catch_up(history);
-            fresh.look_at(history, self.cuts.clone(), &mut Watch::Nothing);
-            assert!(self.shows_as(&fresh) && self.unmet == fresh.unmet && self.acting == fresh.acting);
+        let (mut own, mut fresh) = (self.clone(), Self::default());
+        for checkout in [&mut own, &mut fresh] {
+            checkout.catch_up(history);
+            checkout.take_in_all(history);
         }
+        fresh.look_at(history, own.cuts.clone(), &mut Watch::Nothing);
+        assert!(own.shows_as(&fresh) && own.unmet == fresh.unmet && own.acting == fresh.acting);
     }
 }
 

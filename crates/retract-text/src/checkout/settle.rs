@@ -11,7 +11,7 @@ use super::standings::Hold;
 use super::tree::insert_fragment;
 use super::{Checkout, Form, Fragment, MarkKind, OpSet, Standing, View, Watch};
 use crate::Size;
-use crate::history::{Cuts, History, cut_of};
+use crate::history::History;
 use crate::local::{ChainIx, Effect, Op, Ops, RunIx, Slots, Target, count_step};
 
 /// Operations whose standing may have changed, and whose slots have not been looked at since.
@@ -105,36 +105,6 @@ impl Checkout {
         unsettled.push(ops);
     }
 
-    /// Shows the version that `cuts` describes. No cuts is the present. Returns how many leaves that revised.
-    #[inline(always)]
-    pub fn look_at(&mut self, history: &History, cuts: Cuts, watch: &mut Watch) -> usize {
-        if cuts.is_empty() && self.cuts.is_empty() { 0 } else { self.move_cuts(history, cuts, watch) }
-    }
-
-    fn move_cuts(&mut self, history: &History, cuts: Cuts, watch: &mut Watch) -> usize {
-        let old = std::mem::replace(&mut self.cuts, cuts);
-        let (mut unsettled, mut targets) = (Unsettled::new(), Vec::new());
-        for chain in old.iter().chain(&self.cuts).map(|op| op.chain) {
-            let (held, standings) = (history.chain(chain), &mut self.standings[chain as usize]);
-            let cut = cut_of(&self.cuts, chain);
-            let was = std::mem::replace(&mut standings.cut, cut);
-            if was != cut {
-                standings.cut_char = if cut == u32::MAX { cut } else { held.chars_before(cut) };
-                let ops = Ops { chain, start: was.min(cut), end: was.max(cut).min(held.next_seq) };
-                unsettled.push(ops);
-                held.each_effect(ops.start..ops.end, |_, effect| {
-                    if let Effect::Level { target, .. } = effect {
-                        targets.push(target);
-                    }
-                });
-            }
-        }
-        targets.sort_unstable();
-        targets.dedup();
-        targets.into_iter().for_each(|target| self.read_level(history, target, &mut unsettled));
-        self.settle(history, unsettled, watch)
-    }
-
     /// Brings the text up to date after the standing of some operations changed. Returns how many leaves it revised.
     pub(super) fn settle(&mut self, history: &History, unsettled: Unsettled, watch: &mut Watch) -> usize {
         let affected = self.affected(history, unsettled);
@@ -162,7 +132,7 @@ impl Checkout {
         let (mut affected, mut heirs, mut done) = (SmallVec::new(), Vec::new(), 0);
         // The runs in which a `keep` has come or gone. Their other choices are looked at once for all of those.
         let mut contested = SmallVec::<[RunIx; 2]>::new();
-        while let Some(&ops) = unsettled.get(done) {
+        while let Some(ops) = unsettled.get(done).map(|&ops| self.taken(ops)) {
             let mut bound: SmallVec<[Op; 4]> = history.needing(ops).collect();
             affected.push(history.written(ops));
             history.chain(ops.chain).each_effect(ops.start..ops.end, |seq, effect| match effect {

@@ -34,7 +34,7 @@ pub(crate) struct Segment {
 
 impl Segment {
     #[inline]
-    fn op(&self, lv: Lv) -> Op {
+    pub fn op(&self, lv: Lv) -> Op {
         Op { chain: self.chain, seq: self.seq + (lv - self.lv) }
     }
 }
@@ -195,8 +195,14 @@ impl Graph {
 
     /// Visits the operations that are not among `heads`, which has no repeats, and their ancestors. The newest come
     /// first, in ranges that each lie in one segment, with the first operation of each.
-    pub fn beyond(&self, heads: &[Lv], mut visit: impl FnMut(Op, Range<Lv>)) {
-        let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads, visit) };
+    pub fn beyond(&self, heads: &[Lv], visit: impl FnMut(Op, Range<Lv>)) {
+        self.beyond_within(heads, usize::MAX, visit);
+    }
+
+    /// `None`, perhaps after some visits, if that takes more than so many steps.
+    pub fn beyond_within(&self, heads: &[Lv], mut steps: usize, mut visit: impl FnMut(Op, Range<Lv>)) -> Option<()> {
+        let Some(floor) = self.prefix_in(heads) else { return self.difference(&self.heads, heads, &mut steps, visit) };
+        steps.checked_sub(self.segments.len() - self.segment_of(floor - 1) - 1)?;
         let mut reached = Walk::new(self.len);
         reached.add(heads.iter().filter(|&&lv| lv >= floor), true);
         let mut end = self.len;
@@ -216,6 +222,7 @@ impl Graph {
             }
             end = segment.lv;
         }
+        Some(())
     }
 
     /// How many operations this replica held when its heads were those among `heads`, if they ever were. A client's
@@ -235,9 +242,16 @@ impl Graph {
         [newest].into_iter().chain(second).find(is_prefix).map(|last| last + 1)
     }
 
-    /// The same for any heads. It walks both sets of ancestors until they meet.
-    fn difference(&self, outer: &[Lv], inner: &[Lv], mut visit: impl FnMut(Op, Range<Lv>)) {
-        let mut walk = Walk::new(self.len);
+    /// Visits in the same way what `outer` has and `inner` lacks, by walking both sets of ancestors until they meet.
+    /// Gives up when it has used up its `looks` at changes and their parents.
+    pub fn difference(
+        &self,
+        outer: &[Lv],
+        inner: &[Lv],
+        looks: &mut usize,
+        mut visit: impl FnMut(Op, Range<Lv>),
+    ) -> Option<()> {
+        let mut walk = Walk::new(outer.iter().chain(inner).max().map_or(0, |top| top + 1));
         walk.add(outer, false);
         walk.add(inner, true);
         let (mut newest_shared, mut steps) = (FxHashMap::default(), 0u32);
@@ -255,6 +269,7 @@ impl Graph {
             if low <= top {
                 visit(self.segments[index].op(low), low..top + 1);
             }
+            *looks = looks.checked_sub(self.segment_parents(index).len().max(1))?;
             walk.add(self.segment_parents(index), shared);
             if shared {
                 newest_shared.entry(self.segments[index].chain).or_insert(low - 1);
@@ -264,6 +279,7 @@ impl Graph {
                 self.share_by_chain(&mut walk, &mut newest_shared);
             }
         }
+        Some(())
     }
 
     /// Marks waiting changes as shared where a descendant is known to be, without walking down to them.

@@ -10,6 +10,7 @@ mod naming;
 mod outlook;
 pub(crate) mod strokes;
 mod walk;
+mod way;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -25,6 +26,7 @@ pub(crate) use hashes::Hashes;
 pub(crate) use index::TargetUses;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
+pub(crate) use way::Way;
 
 use crate::change::{Opening, Role};
 use crate::ids::tag_of;
@@ -353,19 +355,6 @@ impl History {
 
     pub fn operations_beyond(&self, cuts: &[Op]) -> u32 {
         cuts.iter().map(|cut| self.chain(cut.chain).next_seq - cut.seq).sum()
-    }
-
-    /// What this replica holds beyond `heads`. Costs in proportion to that.
-    pub fn cuts(&self, heads: &[Lv]) -> Cuts {
-        if heads == &self.graph.heads[..] {
-            return Cuts::new();
-        }
-        let mut cuts = Cuts::new();
-        self.graph.beyond(heads, |first, _| match cuts.binary_search_by_key(&first.chain, |cut| cut.chain) {
-            Ok(place) => cuts[place] = first,
-            Err(place) => cuts.insert(place, first),
-        });
-        cuts
     }
 }
 

@@ -20,9 +20,9 @@ pub(crate) struct Outlook {
 
 impl History {
     /// `None` for a version so recent that it costs less to work out again.
-    pub fn outlook(&self, heads: &Lvs, cuts: &Cuts) -> Option<Box<Outlook>> {
+    pub fn outlook(&self, heads: &[Lv], cuts: &Cuts) -> Option<Box<Outlook>> {
         let far = self.operations_beyond(cuts) > NEAR;
-        far.then(|| Box::new(Outlook { heads: heads.clone(), len: self.graph.len, cuts: cuts.clone() }))
+        far.then(|| Box::new(Outlook { heads: Lvs::from_slice(heads), len: self.graph.len, cuts: cuts.clone() }))
     }
 
     /// As [`History::cuts`]. If one of `heads` was written at `earlier`, this costs only what has happened since.
@@ -30,7 +30,10 @@ impl History {
     pub fn cuts_after(&self, heads: &[Lv], earlier: Option<Box<Outlook>>) -> Cuts {
         let helps = |earlier: &Outlook| {
             let next = (earlier.len < self.graph.len).then(|| self.graph.change_of(earlier.len).end - 1);
-            let written_there = |next: Lv| heads.contains(&next) && self.graph.parents(next) == earlier.heads;
+            let written_there = |next: Lv| {
+                let parents = self.graph.parents(next);
+                heads.contains(&next) && earlier.heads.iter().all(|head| parents.binary_search(head).is_ok())
+            };
             // Each change seen since costs its parents, and each beyond a prefix costs one step.
             let cost = (self.graph.len - earlier.len) as usize * heads.len();
             let cheaper = |floor: Lv| ((self.graph.len - floor) as usize) < cost;
@@ -45,12 +48,7 @@ impl History {
     /// `heads` include all of `earlier`.
     fn advance(&self, earlier: Outlook, heads: &[Lv]) -> Cuts {
         let (graph, mut unseen) = (&self.graph, earlier.cuts);
-        let mut arrived = earlier.len;
-        while arrived < graph.len {
-            count_step();
-            add_cut(&mut unseen, graph.op(arrived));
-            arrived = graph.segment_end(graph.segment_of(arrived));
-        }
+        self.cuts_since(earlier.len).into_iter().for_each(|op| _ = add_cut(&mut unseen, op));
         let floor = unseen.iter().map(|&cut| self.lv(cut)).min().unwrap_or(graph.len);
         let may_be_unseen = |lv: &&Lv| **lv >= floor;
         let (mut cuts, mut walk) = (unseen.clone(), Walk::new(graph.len));

@@ -2,9 +2,9 @@
 
 use fastrand::Rng;
 
-use super::replica::{created, typed};
+use super::replica::created;
 use super::{STEPS, steps};
-use crate::{Branch, ChangeId, Document, Edit, RunId, Splice, Unit, Version};
+use crate::{ChangeId, Document, RunId, Splice, Version};
 
 struct Writer {
     run: RunId,
@@ -28,7 +28,7 @@ fn type_behind(seed: u64, lag: usize, edits: usize, mut edit: impl FnMut(&mut Do
 }
 
 #[test]
-fn the_remembered_outlook_gives_the_same_changes_as_the_whole_walk() {
+fn outlooks_and_spares_give_the_same_changes_as_the_whole_walk() {
     for seed in 0..60 {
         let mut rng = Rng::with_seed(seed);
         type_behind(seed, [0, 2, 10, 40][seed as usize % 4], 150, |document, run, base| {
@@ -36,11 +36,14 @@ fn the_remembered_outlook_gives_the_same_changes_as_the_whole_walk() {
             let splices =
                 [Splice { at: rng.usize(..=len), delete: 0, insert: "ab" }, Splice { at: 0, delete: 1, insert: "" }];
             let splices = &splices[..rng.usize(1..=2)];
+            // A copy has no pool.
             let mut forgetful = document.clone();
-            forgetful.pool.outlooks.clear();
             let written = document.splices(run, Some(base), splices);
             assert_eq!(written.change, forgetful.splices(run, Some(base), splices).change, "seed {seed}");
             assert_eq!(document.text(), forgetful.text(), "seed {seed}");
+            if rng.u8(..16) == 0 {
+                document.assert_invariants();
+            }
             written.id
         });
     }
@@ -88,23 +91,87 @@ fn writers_that_all_lag_pay_for_the_distance_between_their_bases() {
 }
 
 #[test]
-fn a_branch_drafts_the_documents_own_changes_at_a_cost_that_does_not_grow() {
+fn writers_that_build_only_on_their_own_edits_pay_for_nobody_elses() {
     let (mut rng, mut document) = (Rng::with_seed(1), created(&"The fee is due now. ".repeat(200)));
-    let (others, run) = (document.start("lawyer"), document.start("agent"));
-    let mut base = document.version();
-    let mut branch = Branch::new(document.clone(), &base).unwrap();
+    let others = document.start("lawyer");
+    let mut writers = [(); 2].map(|()| (document.start("agent"), document.version()));
     let mut costs = Vec::new();
     for _ in 0..200 {
         (0..20).for_each(|_| _ = document.splice(others, rng.usize(..4_000), 1, "x"));
-        let splices = [(); 2].map(|()| Splice { at: rng.usize(..3_900), delete: rng.usize(..3), insert: "ab" });
-        let splices = &splices[..rng.usize(1..=2)];
-        let expected = document.clone().splices(run, Some(&base), splices).change;
-        let edit = Edit { run, base: Some(&base), steps: &typed(splices), unit: Unit::Scalar, key: None };
-        costs.push(steps(|| assert_eq!(branch.draft(&document, &edit).unwrap().change, expected)));
-        let change = expected.unwrap();
-        document.receive(&change).unwrap();
-        base = change.id().into();
+        let mut cost = 0;
+        for (run, base) in &mut writers {
+            let splices = [(); 2].map(|()| Splice { at: rng.usize(..3_500), delete: rng.usize(..3), insert: "ab" });
+            let splices = &splices[..rng.usize(1..=2)];
+            let expected = document.clone().splices(*run, Some(base), splices);
+            cost += steps(|| assert_eq!(document.splices(*run, Some(base), splices), expected));
+            *base = expected.id.into();
+        }
+        costs.push(cost);
     }
     let (early, late) = (costs[..20].iter().sum::<u64>(), costs[180..].iter().sum::<u64>());
     assert!(late < 2 * early, "{early} steps for the first edits, and {late} for those 4,000 changes behind");
+    document.assert_invariants();
+}
+
+/// A document that kept a spare and then took in a backlog of so many changes, with its version before that.
+fn after_a_backlog(changes: usize) -> (Document, Version) {
+    let mut document = created(&"The fee is due now. ".repeat(200));
+    let (mut other, mut rng, old) = (document.clone(), Rng::with_seed(1), document.version());
+    let runs = [(); 3].map(|()| other.start("lawyer"));
+    (0..changes).for_each(|turn| _ = other.splice(runs[turn % 3], rng.usize(100..4_000), 0, "x"));
+    let spare = document.spare();
+    document.pull(&other);
+    document.keep(spare);
+    (document, old)
+}
+
+#[test]
+fn edits_at_bases_from_before_a_backlog_step_over_none_of_it() {
+    let [short, long] = [200, 20_000].map(|changes| {
+        let (mut document, old) = after_a_backlog(changes);
+        let (mut plain, mut total) = (document.clone(), 0);
+        for writer in 0..3 {
+            let (run, mut base) = (document.start("lawyer"), old.clone());
+            plain.pull(&document);
+            for (at, insert) in [(3, " full"), (8, " yearly")] {
+                let splices = [Splice { at: at + 20 * writer, delete: 0, insert }];
+                let wanted = plain.splices(run, Some(&base), &splices);
+                total += steps(|| {
+                    assert!(!document.is_far_to_edit(&base));
+                    assert_eq!(document.splices(run, Some(&base), &splices), wanted);
+                    assert_eq!(document.splices(run, Some(&base), &splices).change, None, "a retry adds nothing");
+                });
+                base = wanted.id.into();
+            }
+        }
+        assert!(document.text().starts_with(&"The full yearly fee is due now. ".repeat(3)));
+        total
+    });
+    assert!(long < 2 * short, "{short} steps after a backlog of 200, and {long} after one of 20,000");
+}
+
+#[test]
+fn an_errand_makes_a_far_base_near_for_its_own_document_alone() {
+    let (document, old) = after_a_backlog(500);
+    let (mut document, mut copy) = (document.clone(), document.clone());
+    assert!(document.is_far_to_edit(&old) && document.is_far_back(&old));
+    let (errand, run) = (document.errand(&old).unwrap(), document.start("lawyer"));
+    document.splice(run, 0, 0, "Note: ");
+    let spare = errand.run();
+    copy.keep(spare.clone());
+    document.keep(spare);
+    assert!(copy.is_far_to_edit(&old) && !document.is_far_to_edit(&old));
+    document.splices(run, Some(&old), &[Splice { at: 4, delete: 3, insert: "tax" }]);
+    assert!(document.text().starts_with("Note: The tax is due"));
+    document.assert_invariants();
+}
+
+#[test]
+fn spares_are_few_and_go_when_nobody_needs_them() {
+    let (mut document, _) = after_a_backlog(100);
+    (0..20).for_each(|_| document.keep(document.spare()));
+    assert_eq!(document.pool.checkouts().count(), 3);
+    let run = document.start("lawyer");
+    (0..40).for_each(|at| _ = document.splice(run, at, 0, "x"));
+    assert_eq!(document.pool.memory_bytes(), 0);
 }
