@@ -19,7 +19,7 @@ const CHEAP_LEAVES: usize = if cfg!(test) { 1 } else { 8 };
 /// Copying this much costs about as much as revising one leaf there and back.
 const BYTES_PER_LEAF: usize = 4_096;
 /// A spare is dropped once so many operations have passed without a use for it.
-const PATIENCE: u32 = if cfg!(test) { 32 } else { 20_000 };
+const PATIENCE: u32 = if cfg!(test) { 128 } else { 20_000 };
 /// So few operations behind, the present serves whatever else is near.
 const NEAR: u32 = if cfg!(test) { 2 } else { 8 };
 /// Stepping over fewer operations than this takes a millisecond or two.
@@ -128,12 +128,15 @@ impl Pool {
     /// What the present has beyond a version takes as long to find as it is far. So where a spare is further behind
     /// than that search may yet cost, walks from it and from the present race each other.
     fn nearest(&mut self, history: &History, heads: &[Lv], run: Option<RunIx>) -> (Seat, Way) {
-        let (outlook, mut looks) = (run.and_then(|run| self.outlooks.remove(&run)), 8);
+        if let Some(cuts) = run.and_then(|run| history.cuts_after(heads, self.outlooks.remove(&run)?)) {
+            return self.nearest_by_cuts(history, cuts);
+        }
+        let mut looks = 8;
         let cuts = loop {
             let lag = |spare: &Spare| history.graph.len.saturating_sub(spare.shown);
             let is_far = |spare: &Spare| lag(spare) as usize > PASSED_PER_LOOK * (looks + heads.len());
             if !self.spares.iter().any(is_far) {
-                break history.cuts_after(heads, outlook);
+                break history.cuts(heads);
             }
             let ways =
                 self.spares.iter().enumerate().filter(|(_, spare)| is_far(spare)).filter_map(|(index, spare)| {
@@ -148,7 +151,6 @@ impl Pool {
             }
             looks *= 4;
         };
-        self.outlooks.extend(run.and_then(|run| Some((run, history.outlook(heads, &cuts)?))));
         self.nearest_by_cuts(history, cuts)
     }
 
@@ -205,6 +207,9 @@ impl Document {
         };
         let debt = self.debt(seat);
         *debt = (*debt + leaves).saturating_sub(CHEAP_LEAVES);
+        let lag = seat.map_or(way.lost, |index| self.history.graph.len.saturating_sub(self.pool.spares[index].shown));
+        let outlook = run.and_then(|run| Some((run, self.history.outlook(heads, self.view_at(seat).cuts(), lag)?)));
+        self.pool.outlooks.extend(outlook);
         seat
     }
 

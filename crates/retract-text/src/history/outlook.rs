@@ -9,6 +9,9 @@ use super::{Cuts, History, add_cut, cut_of};
 use crate::local::{Lv, Op, count_step};
 
 const NEAR: u32 = if cfg!(test) { 2 } else { 32 };
+const MOST_CUTS: usize = 512;
+/// A writer who has seen this much more than has arrived since has jumped, as over a merged backlog.
+const MOST_STEPS: u32 = 4_096;
 
 /// A version, with what the replica held beyond it when its history had `len` operations.
 #[derive(Clone, Debug)]
@@ -19,15 +22,15 @@ pub(crate) struct Outlook {
 }
 
 impl History {
-    /// `None` for a version so recent that it costs less to work out again.
-    pub fn outlook(&self, heads: &[Lv], cuts: &Cuts) -> Option<Box<Outlook>> {
-        let far = self.operations_beyond(cuts) > NEAR;
-        far.then(|| Box::new(Outlook { heads: Lvs::from_slice(heads), len: self.graph.len, cuts: cuts.clone() }))
+    /// For a version that lacks `lag` operations. `None` if it costs less to work out again than to remember.
+    pub fn outlook(&self, heads: &[Lv], cuts: &Cuts, lag: u32) -> Option<Box<Outlook>> {
+        let outlook = || Outlook { heads: Lvs::from_slice(heads), len: self.graph.len, cuts: cuts.clone() };
+        (lag > NEAR && cuts.len() <= MOST_CUTS).then(|| Box::new(outlook()))
     }
 
-    /// As [`History::cuts`]. If one of `heads` was written at `earlier`, this costs only what has happened since.
-    #[inline]
-    pub fn cuts_after(&self, heads: &[Lv], earlier: Option<Box<Outlook>>) -> Cuts {
+    /// As [`History::cuts`], at the cost of what has happened since. `None` unless one of `heads` was written at
+    /// `earlier`, or if there is a quicker way.
+    pub fn cuts_after(&self, heads: &[Lv], earlier: Box<Outlook>) -> Option<Cuts> {
         let helps = |earlier: &Outlook| {
             let next = (earlier.len < self.graph.len).then(|| self.graph.change_of(earlier.len).end - 1);
             let written_there = |next: Lv| {
@@ -39,22 +42,21 @@ impl History {
             let cheaper = |floor: Lv| ((self.graph.len - floor) as usize) < cost;
             next.is_some_and(written_there) && !self.graph.prefix_in(heads).is_some_and(cheaper)
         };
-        match earlier {
-            Some(earlier) if helps(&earlier) => self.advance(*earlier, heads),
-            _ => self.cuts(heads),
-        }
+        helps(&earlier).then(|| self.advance(*earlier, heads))?
     }
 
     /// `heads` include all of `earlier`.
-    fn advance(&self, earlier: Outlook, heads: &[Lv]) -> Cuts {
+    fn advance(&self, earlier: Outlook, heads: &[Lv]) -> Option<Cuts> {
         let (graph, mut unseen) = (&self.graph, earlier.cuts);
         self.cuts_since(earlier.len).into_iter().for_each(|op| _ = add_cut(&mut unseen, op));
         let floor = unseen.iter().map(|&cut| self.lv(cut)).min().unwrap_or(graph.len);
         let may_be_unseen = |lv: &&Lv| **lv >= floor;
         let (mut cuts, mut walk) = (unseen.clone(), Walk::new(graph.len));
         walk.add(heads.iter().filter(may_be_unseen), true);
+        let mut steps = MOST_STEPS + (graph.len - earlier.len);
         while let Some((top, _)) = walk.next_from(0) {
             count_step();
+            steps = steps.checked_sub(1)?;
             let (index, Op { chain, seq }) = (graph.segment_of(top), graph.op(top));
             walk.skip_from(graph.segments[index].lv);
             if seq >= cut_of(&unseen, chain) {
@@ -64,6 +66,6 @@ impl History {
             }
         }
         cuts.retain(|cut| cut.seq < self.chain(cut.chain).next_seq);
-        cuts
+        Some(cuts)
     }
 }

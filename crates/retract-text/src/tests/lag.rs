@@ -57,7 +57,7 @@ fn finding_a_writers_base_costs_the_same_however_far_behind_it_is() {
             let history = &document.history;
             let earlier = document.pool.outlooks.get(&history.find_run(run).unwrap()).cloned();
             let (heads, before) = (history.find_version(base).unwrap(), STEPS.get());
-            let cuts = history.cuts_after(&heads, earlier);
+            let cuts = earlier.and_then(|it| history.cuts_after(&heads, it)).unwrap_or_else(|| history.cuts(&heads));
             total += STEPS.get() - before;
             assert_eq!(cuts, history.cuts(&heads));
             document.splices(run, Some(base), &[Splice { at: 0, delete: 0, insert: "x" }]).id
@@ -172,6 +172,6 @@ fn spares_are_few_and_go_when_nobody_needs_them() {
     (0..20).for_each(|_| document.keep(document.spare()));
     assert_eq!(document.pool.checkouts().count(), 3);
     let run = document.start("lawyer");
-    (0..40).for_each(|at| _ = document.splice(run, at, 0, "x"));
+    (0..130).for_each(|at| _ = document.splice(run, at, 0, "x"));
     assert_eq!(document.pool.memory_bytes(), 0);
 }
