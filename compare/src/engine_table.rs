@@ -4,14 +4,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::cells::{Samples, name_of, print_header, print_row, report, round, timed};
 use crate::engines::{Engine, Name, Splice, Update};
 use crate::heap::held_megabytes;
-use crate::workload::{AGENT, RECENT, Recordings, Tangle, check, splices, tangle, text_of};
+use crate::workload::{AGENT, RECENT, Recordings, Tangle, check, shuffle, splices, tangle, text_of};
 
 const BIG: usize = 3_000_000;
+const MOVES: usize = 1_000;
 /// An engine that is slower than this at the typing rows is judged by the keys that it got through.
 const TYPING_TIME: Duration = Duration::from_secs(5);
 const SAMPLE_LIMIT: Duration = Duration::from_secs(120);
@@ -27,6 +28,8 @@ pub enum Part {
     Big,
     /// The revert after 300,000 and after 30 million keystrokes. Retract only.
     Growth,
+    /// The big document with 1,000 moves in it. Retract only.
+    Moves,
 }
 
 enum Target {
@@ -37,10 +40,12 @@ enum Target {
     NoMoreThanLoro,
     /// At most twice Retract's own figure in this row.
     Flat(&'static str),
+    /// At most 15% above it.
+    Near(&'static str),
     None,
 }
 
-const ROWS: [(&str, &str, Target); 13] = [
+const ROWS: [(&str, &str, Target); 18] = [
     ("revert own", "Revert the run on its author's replica, ms", Target::AtMost(0.5, &["revert own", "revert other"])),
     ("revert other", "Revert it on another replica, ms", Target::AtMost(0.5, &["revert own", "revert other"])),
     ("apply", "Apply that revert on another replica, ms", Target::AtMost(0.5, &["apply"])),
@@ -54,13 +59,20 @@ const ROWS: [(&str, &str, Target); 13] = [
     ("disk", "The first 3 million keystrokes on disk, MB", Target::NoMoreThanLoro),
     ("disk recent", "300,000 keystrokes, none repeated, on disk, MB", Target::NoMoreThanLoro),
     ("disk all", "The whole big document on disk, MB", Target::NoMoreThanLoro),
+    ("moved revert other", "With 1,000 moves in it: the revert, ms", Target::Near("revert other")),
+    ("moved apply", "With them, apply that revert, ms", Target::Near("apply")),
+    ("moved open", "With them, open from disk and make one edit, ms", Target::Near("open")),
+    ("moved memory", "With them, heap after that and the revert, MB", Target::Near("memory")),
+    ("moved each", "One of those moves, ms", Target::None),
 ];
 
 /// Measures the parts for each engine in turn and prints the table. Returns whether all of Retract's results were right.
 pub fn run(recordings: &Path, engines: &[Name], parts: &[Part], repeats: usize) -> Result<bool> {
     let mut columns: Vec<(String, Samples)> = engines.iter().map(|name| (name_of(name), Samples::default())).collect();
     for part in parts {
-        for (name, samples) in columns.iter_mut().filter(|(name, _)| *part != Part::Growth || name == "retract") {
+        for (name, samples) in
+            columns.iter_mut().filter(|(name, _)| !matches!(part, Part::Growth | Part::Moves) || name == "retract")
+        {
             eprintln!("measuring {name}: {}", name_of(part));
             let arguments = ["part", &recordings.to_string_lossy(), name, &name_of(part), &repeats.to_string()];
             samples.gather(&arguments, SAMPLE_LIMIT)?;
@@ -70,7 +82,8 @@ pub fn run(recordings: &Path, engines: &[Name], parts: &[Part], repeats: usize) 
     print_header(&["Work".to_owned()].into_iter().chain(names).chain(["Target".to_owned()]).collect::<Vec<_>>());
     for (figure, title, target) in &ROWS {
         if columns.iter().any(|(_, samples)| samples.median(figure).is_some()) {
-            let shown = |name: &str| name == "retract" || !["small", "huge"].contains(figure);
+            let shown =
+                |name: &str| name == "retract" || !(["small", "huge"].contains(figure) || figure.starts_with("moved"));
             let cells =
                 columns.iter().map(|(name, samples)| if shown(name) { samples.cell(figure) } else { String::new() });
             let verdict = verdict(&columns, figure, target).unwrap_or_default();
@@ -98,6 +111,7 @@ fn verdict(columns: &[(String, Samples)], figure: &str, target: &Target) -> Opti
         }
         Target::NoMoreThanLoro => (of("loro", figure)?, true),
         Target::Flat(other) => (2.0 * of("retract", other)?, true),
+        Target::Near(other) => (1.15 * of("retract", other)?, true),
         Target::None => return None,
     };
     let (sign, met) = if at_most { ('≤', own <= bound) } else { ('≥', own >= bound) };
@@ -111,6 +125,7 @@ pub fn measure<E: Engine>(recordings: &Recordings, part: Part, repeats: usize) -
         Part::Remote => remote::<E>(&splices(recordings.recent()?, 0), repeats),
         Part::Big => big::<E>(recordings, repeats),
         Part::Growth => growth::<E>(recordings, repeats),
+        Part::Moves => moves::<E>(recordings, repeats),
     }
 }
 
@@ -169,27 +184,46 @@ fn big<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
     report("disk recent", recordings.history::<E>(RECENT)?.0.size_on_disk() as f64 / 1e6);
     let (mut first, text) = recordings.history::<E>(BIG)?;
     report("disk", first.size_on_disk() as f64 / 1e6);
-    let history = first.save();
+    open_and_revert("", recordings, (first, &text), repeats)
+}
+
+fn moves<E: Engine>(recordings: &Recordings, repeats: usize) -> Result<()> {
+    let (mut first, mut text) = recordings.history::<E>(BIG)?;
+    let (moved, time) = timed(|| shuffle(&mut first, &mut text, MOVES));
+    moved.context("this engine knows no moves")?;
+    check(&first, &text)?;
+    report("moved each", time / MOVES as f64);
+    open_and_revert("moved ", recordings, (first, &text), repeats)
+}
+
+/// Adds the agent's run to a history. The figures' names start with `prefix`.
+fn open_and_revert<E: Engine>(
+    prefix: &str,
+    recordings: &Recordings,
+    (mut first, text): (E, &str),
+    repeats: usize,
+) -> Result<()> {
+    let (history, named) = (first.save(), |figure| format!("{prefix}{figure}"));
     drop(first);
-    let mut unreverted = tangle::<E>(recordings, &history, &text)?;
-    report("disk all", unreverted.replicas[0].size_on_disk() as f64 / 1e6);
-    open(&mut unreverted, repeats)?;
+    let mut unreverted = tangle::<E>(recordings, &history, text)?;
+    report(&named("disk all"), unreverted.replicas[0].size_on_disk() as f64 / 1e6);
+    open(prefix, &mut unreverted, repeats)?;
     drop(unreverted);
     for _ in 0..repeats {
-        let mut tangle = tangle::<E>(recordings, &history, &text)?;
-        revert("revert other", &mut tangle, 0..3)?;
-        let Some(updates) = revert("revert own", &mut tangle, AGENT..AGENT + 1)? else { break };
+        let mut tangle = tangle::<E>(recordings, &history, text)?;
+        revert(&named("revert other"), &mut tangle, 0..3)?;
+        let Some(updates) = revert(&named("revert own"), &mut tangle, AGENT..AGENT + 1)? else { break };
         for replica in &mut tangle.replicas[3..AGENT] {
             let ((), time) = timed(|| updates.iter().for_each(|update| replica.receive(update)));
             check(replica, &tangle.reverted)?;
-            report("apply", time);
+            report(&named("apply"), time);
         }
     }
     Ok(())
 }
 
 /// The file is in the page cache, so this measures the engine and not the disk.
-fn open<E: Engine>(tangle: &mut Tangle<E>, repeats: usize) -> Result<()> {
+fn open<E: Engine>(prefix: &str, tangle: &mut Tangle<E>, repeats: usize) -> Result<()> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, tangle.replicas[0].save())?;
     for _ in 0..repeats {
@@ -205,9 +239,9 @@ fn open<E: Engine>(tangle: &mut Tangle<E>, repeats: usize) -> Result<()> {
         replica.take_updates();
         let memory = held_megabytes() - before;
         check(&replica, &format!("x{}", if reverted.is_some() { &tangle.reverted } else { &tangle.text }))?;
-        report("open", opening);
-        report("memory", memory);
-        report("open revert", reverted.map_or(f64::NAN, |()| opening + reverting));
+        report(&format!("{prefix}open"), opening);
+        report(&format!("{prefix}memory"), memory);
+        report(&format!("{prefix}open revert"), reverted.map_or(f64::NAN, |()| opening + reverting));
     }
     Ok(())
 }

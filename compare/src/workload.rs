@@ -131,6 +131,27 @@ impl Recordings {
     }
 }
 
+/// Moves rows of up to 30 words to other places all over the text, ten in each run. `None` if the engine cannot.
+pub fn shuffle(replica: &mut impl Engine, text: &mut String, moves: usize) -> Option<()> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for index in 0..moves {
+        let mut word = |from: usize, within: usize| {
+            let near = from + rng.usize(..within);
+            near + text[near..].find(' ').map_or(0, |space| space + 1)
+        };
+        let (at, to) = (word(0, text.len() - 1_000), word(0, text.len() - 1_000));
+        let end = word(at, 180);
+        let to = if (at..=end).contains(&to) { 0 } else { to };
+        replica.move_text(at, end - at, to)?;
+        let moved: String = text.drain(at..end).collect();
+        text.insert_str(if to < at { to } else { to - moved.len() }, &moved);
+        if index % 10 == 9 {
+            replica.next_run();
+        }
+    }
+    Some(())
+}
+
 /// Edits that replace every other word of `text`, each as those before it left it.
 pub fn rewording(text: &str, edits: usize) -> Vec<Splice<'static>> {
     const WORDS: [&str; 7] = ["Vendor", "shall", "promptly", "remit", "60", "thereof", "Fees"];

@@ -47,6 +47,11 @@ pub trait Engine: Sized {
         None
     }
 
+    /// Moves some text to before an offset outside it. `None` if the engine knows no moves.
+    fn move_text(&mut self, _at: usize, _len: usize, _to: usize) -> Option<()> {
+        None
+    }
+
     /// From now on, changes are also encoded for other replicas.
     fn share(&mut self);
     /// One update for each change since the last call.

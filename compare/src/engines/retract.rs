@@ -83,8 +83,14 @@ impl Engine for Retract {
 
     fn rewrite(&mut self, new: &str) -> Option<()> {
         let diff = retract_prose::diff(&self.text(), new);
-        let splices: Vec<_> = diff.iter().map(|s| Step::Compared(Splice { at: s.at, delete: s.delete, insert: &s.insert })).collect();
+        let splices: Vec<_> =
+            diff.iter().map(|s| Step::Compared(Splice { at: s.at, delete: s.delete, insert: &s.insert })).collect();
         self.change(&splices);
+        Some(())
+    }
+
+    fn move_text(&mut self, at: usize, len: usize, to: usize) -> Option<()> {
+        self.change(&[Step::Move { at, len, to }]);
         Some(())
     }
 

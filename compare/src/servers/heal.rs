@@ -76,7 +76,13 @@ fn write(mut document: Document, authors: std::ops::Range<usize>, keys: &[Splice
         for (author, &run) in authors.clone().zip(&runs) {
             let (base, seen) = &views[0];
             let splices = [Splice { at: seen[..author].iter().sum::<usize>() + 1 + key.at, ..*key }];
-            document.edit(&Edit { run, base: Some(base), steps: &splices.map(retract_text::Step::Typed), unit: Unit::Scalar, key: None })?;
+            document.edit(&Edit {
+                run,
+                base: Some(base),
+                steps: &splices.map(retract_text::Step::Typed),
+                unit: Unit::Scalar,
+                key: None,
+            })?;
             lines[author] = lines[author] + key.insert.len() - key.delete;
             views.push_back((document.version(), lines));
             views.drain(..views.len().saturating_sub(lag + 1));
