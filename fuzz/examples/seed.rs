@@ -22,7 +22,8 @@ fn main() {
     write("change", changes.windows(1).chain(changes.windows(3)).map(join).chain(names));
 
     let columns = snapshot::to_columns(&sample.save());
-    Document::load(&snapshot::from_columns(columns.iter().map(Vec::as_slice))).expect("the outer layer is unchanged");
+    Document::load(&snapshot::from_columns(2, columns.iter().map(Vec::as_slice)))
+        .expect("the outer layer is unchanged");
     write("snapshot", [join(&columns), sample.save()]);
 
     let mut pair = Pair::new();

@@ -48,7 +48,14 @@ impl Pair {
         node.broadcast(DOC, b"cursor".into());
         node.revoke(now, "token").unwrap();
         self.ask(Need::CaughtUp { doc: DOC });
-        self.ask(Need::Revert { doc: DOC, target: Target::Run(run), choices: Default::default(), writer: writer(), reason: "no".into(), key: None });
+        self.ask(Need::Revert {
+            doc: DOC,
+            target: Target::Run(run),
+            choices: Default::default(),
+            writer: writer(),
+            reason: "no".into(),
+            key: None,
+        });
         self.ask(Need::Survey(Query::Status));
         self.ask(Need::Survey(Query::Documents(Filter { limit: 9, ..Filter::default() })));
         (0..4).for_each(|_| self.pass(1_000));

@@ -1,7 +1,7 @@
 //! A small document with every kind of change in it, and every way of looking at a document.
 
 use retract_text::{
-    AuthorKind, Document, Edit, Key, OwnUndo, RunId, Selection, Signature, Splice, Unit, Version, Written,
+    AuthorKind, Document, Edit, Key, OwnUndo, RunId, Selection, Signature, Splice, Step, Unit, Version, Written,
 };
 
 fn signature(author: &str, nonce: u64) -> Signature {
@@ -10,7 +10,8 @@ fn signature(author: &str, nonce: u64) -> Signature {
 }
 
 fn edit(document: &mut Document, run: RunId, base: Option<&Version>, splices: &[(usize, usize, &str)]) -> Written {
-    let splices: Vec<_> = splices.iter().map(|&(at, delete, insert)| retract_text::Step::Typed(Splice { at, delete, insert })).collect();
+    let splices: Vec<_> =
+        splices.iter().map(|&(at, delete, insert)| Step::Typed(Splice { at, delete, insert })).collect();
     document.edit(&Edit { run, base, steps: &splices, unit: Unit::Scalar, key: None }).unwrap()
 }
 
@@ -28,6 +29,8 @@ pub fn sample() -> Document {
     edit(it, lawyer, None, &[(14, 0, "u")]);
     edit(it, lawyer, None, &[(14, 1, "")]);
     edit(it, agent, Some(&early), &[(4, 2, "within")]);
+    let steps = &[Step::Move { at: 0, len: 7, to: it.size().chars as usize }];
+    it.edit(&Edit { run: lawyer, base: None, steps, unit: Unit::Scalar, key: None }).unwrap();
     it.undo_own(&OwnUndo { run: lawyer, base: None, first: typed, last: typed, redo: false, key: None }).unwrap();
     it.close_run(agent, 3).unwrap();
     it.revert(&Selection::Span { first, last }, &signature("rita", 4), None).unwrap();
@@ -53,14 +56,19 @@ pub fn exercise(document: &mut Document) {
     document.authorship();
     changes(document);
     for head in document.landmarks() {
-        let _ = document.hunks_since(&[head].into_iter().collect());
+        let version = [head].into_iter().collect();
+        let _ = document.hunks_since(&version);
+        // A spare takes in only what a version holds, which a faulty change can contradict.
+        let spare = document.errand(&version).unwrap().run();
+        document.keep(spare);
+        let _ = document.text_at(&version);
     }
     for revert in document.reverts().collect::<Vec<_>>() {
         let _ = (document.revert_info(revert), document.report(revert), document.effect(revert));
         let _ = document.undo(revert, &signature("rita", 8), None);
     }
     for run in document.runs().map(|(run, _)| run).collect::<Vec<_>>() {
-        let steps = &[retract_text::Step::Typed(Splice { at: 0, delete: document.size().chars as usize / 2, insert: "x" })];
+        let steps = &[Step::Typed(Splice { at: 0, delete: document.size().chars as usize / 2, insert: "x" })];
         let _ = document.edit(&Edit { run, base: None, steps, unit: Unit::Scalar, key: None });
         let _ = (document.run(run), document.redline(run), document.preview(&Selection::Runs(vec![run])));
         let _ = document.revert(&Selection::Runs(vec![run]), &signature("rita", 9), None);

@@ -1,6 +1,11 @@
-//! A snapshot's outer layer: five bytes of header, then each column's length and its zstd frame.
+//! A snapshot's outer layer: five bytes of header, then each column's name, its length and its zstd frame.
 
-const HEADER: &[u8; 5] = b"RTXT\x01";
+use std::sync::LazyLock;
+
+const HEADER: &[u8; 5] = b"RTXT\x02";
+
+static NAMES: LazyLock<Vec<Vec<u8>>> =
+    LazyLock::new(|| named_columns(&crate::history::sample().save()).into_iter().map(|(name, _)| name).collect());
 
 fn put_varint(out: &mut Vec<u8>, mut value: usize) {
     while value >= 0x80 {
@@ -15,10 +20,15 @@ fn take_varint(bytes: &mut &[u8]) -> usize {
     digits.iter().rev().fold(0, |value, &byte| value << 7 | usize::from(byte & 0x7f))
 }
 
-pub fn from_columns<'a>(columns: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+/// Format 1 has the same columns, without names.
+pub fn from_columns<'a>(format: u8, columns: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
     let mut compressor = zstd::bulk::Compressor::new(-9).unwrap();
-    let mut out = HEADER.to_vec();
-    for column in columns.take(40) {
+    let mut out = [&HEADER[..4], &[format]].concat();
+    for (name, column) in NAMES.iter().zip(columns) {
+        if format > 1 {
+            put_varint(&mut out, name.len());
+            out.extend(name);
+        }
         let frame = compressor.compress(column).unwrap();
         put_varint(&mut out, column.len());
         put_varint(&mut out, frame.len());
@@ -28,11 +38,17 @@ pub fn from_columns<'a>(columns: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
 }
 
 pub fn to_columns(snapshot: &[u8]) -> Vec<Vec<u8>> {
+    named_columns(snapshot).into_iter().map(|(_, column)| column).collect()
+}
+
+fn named_columns(snapshot: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     let mut rest = snapshot.strip_prefix(HEADER).unwrap();
     let mut columns = Vec::new();
     while !rest.is_empty() {
+        let name_len = take_varint(&mut rest);
+        let name = rest.split_off(..name_len).unwrap().to_vec();
         let (len, frame_len) = (take_varint(&mut rest), take_varint(&mut rest));
-        columns.push(zstd::bulk::decompress(rest.split_off(..frame_len).unwrap(), len).unwrap());
+        columns.push((name, zstd::bulk::decompress(rest.split_off(..frame_len).unwrap(), len).unwrap()));
     }
     columns
 }

@@ -7,7 +7,8 @@ use retract_fuzz::{history, snapshot};
 use retract_text::Document;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    for bytes in [input, &snapshot::from_columns(retract_fuzz::split(input))] {
+    let [old, new] = [1, 2].map(|format| snapshot::from_columns(format, retract_fuzz::split(input)));
+    for bytes in [input, &old, &new] {
         if let Ok(mut document) = Document::load(bytes)
             && document.verify().is_ok()
         {
