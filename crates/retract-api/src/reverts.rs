@@ -49,7 +49,8 @@ pub struct RevertRequest {
     /// Says what would happen, and changes nothing.
     #[serde(skip_serializing_if = "is_default")]
     pub dry_run: bool,
-    /// The `version` of the dry run that the reviewer saw. The reply's `moved` compares with it.
+    /// The `version` of the dry run that the reviewer saw. The reply's `moved` compares with it, and
+    /// `original` deletes nothing that was written since.
     #[serde(skip_serializing_if = "is_default")]
     pub previewed: Option<String>,
     /// Why. History shows it, and the run's writer is told.

@@ -44,8 +44,10 @@ fn describe(Outlined { version, text, outline }: Outlined, report: Report, unit:
 pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settle>) -> Result<Reply<Settled>> {
     handle.caller.require_writer()?;
     check_name("place", &place)?;
-    if matches!(request.action, Settlement::Restore | Settlement::Remove) {
-        rights::require_deleting_corrections(&handle.caller)?;
+    match request.action {
+        Settlement::Leave => {}
+        Settlement::Keep => rights::require_overruling(&handle.caller)?,
+        Settlement::Restore | Settlement::Remove => rights::require_deleting_corrections(&handle.caller)?,
     }
     let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action, request.whole_spot))?;
     let change = match handle.first_copy(key).await? {

@@ -18,14 +18,15 @@ use super::{rights, runs};
 pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
     check_name("reason", &request.reason)?;
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
+    let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
+    let deletes = request.choices.values().chain([&request.contested]).any(|choice| *choice == Choice::Original);
     if !request.dry_run {
         handle.caller.require_writer()?;
-        if request.choices.values().chain([&request.contested]).any(|choice| *choice == Choice::Original) {
-            rights::require_deleting_corrections(&handle.caller)?;
-        }
+        deletes.then(|| rights::require_deleting_corrections(&handle.caller)).transpose()?;
     }
     let named = request.choices.iter().map(|(id, choice)| (id.clone(), views::choice(*choice))).collect();
-    let choices = Choices { contested: views::choice(request.contested), named };
+    let seen = previewed.clone().filter(|_| deletes);
+    let choices = Choices { contested: views::choice(request.contested), named, seen };
     // Any other selection names its edits, and is refused if they are out of reach.
     let by_author = request.author.is_some();
     let unreachable = || {
@@ -36,7 +37,6 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
         let reply = preview(&handle, target(&handle, &request).await?, choices, unit, wait).await?;
         return Reply::ok(RevertReply { unreachable: unreachable(), ..reply });
     }
-    let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;

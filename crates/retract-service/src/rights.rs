@@ -48,3 +48,11 @@ pub fn require_deleting_corrections(caller: &Caller) -> Result<()> {
     }
     Err(Failure::new(Code::Forbidden, "an agent may not delete others' corrections to a run; ask a person"))
 }
+
+/// For settling a place with `keep`, which brings back part of what a revert took.
+pub fn require_overruling(caller: &Caller) -> Result<()> {
+    if is_reviewer(caller) {
+        return Ok(());
+    }
+    Err(Failure::new(Code::Forbidden, "an agent may not bring back what a revert took; ask a person"))
+}

@@ -159,6 +159,9 @@ impl Node {
             other => return Some(other),
         };
         require!(self.step_passages(doc, request, choices.named.iter().map(|(id, _)| id)));
+        if let Some(seen) = &choices.seen {
+            require!(self.step_version(doc, request, seen));
+        }
         let signature = self.sign(self.now, writer, reason);
         let Some(selection) = selection else {
             // The key alone is stored, or a retry would take back the runs begun since.

@@ -1,6 +1,6 @@
 //! What a document tells its readers about runs and reverts.
 
-use crate::{ChangeId, RunId, Signature, Size};
+use crate::{ChangeId, RunId, Signature, Size, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunInfo {
@@ -166,6 +166,8 @@ pub struct Choices {
     pub contested: Choice,
     /// By [`Passage::id`], for single passages.
     pub named: Vec<(String, Choice)>,
+    /// The version that the reviewer chose on. `original` deletes nothing that was written since.
+    pub seen: Option<Version>,
 }
 
 /// A way to settle a place.

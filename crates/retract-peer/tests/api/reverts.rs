@@ -128,7 +128,7 @@ fn kept_places_stay_marked_until_someone_settles_them() {
     let places = || ben.get(&format!("{doc}/places")).ok()["places"].take();
     let find = |kind: &str| list(&places()).iter().find(|place| place["kind"] == kind).unwrap().clone();
     let settle = |place: &Value, body| ben.post(&format!("{doc}/places/{}/settle", string(&place["id"])), body);
-    let (overwritten, stranded) = (find("not_restored"), find("stranded"));
+    let (overwritten, held) = (find("not_restored"), find("not_removed"));
     let passage = &overwritten["passage"];
     assert_eq!(
         (&passage["original"], &passage["written"], &passage["present"]),
@@ -139,9 +139,17 @@ fn kept_places_stay_marked_until_someone_settles_them() {
         settle(&overwritten, json!({"action": "restore", "key": "k"})).ok();
     }
     settle(&overwritten, json!({"action": "restore"})).refused(409, "conflict");
-    settle(&stranded, json!({"action": "remove"})).ok();
+    let settlement = settle(&held, json!({"action": "restore"})).ok()["revert"].take();
     assert_eq!(cluster.settled_text(&doc), CONTRACT);
     assert_eq!(places(), json!([]), "the other marks on the settled passage went with it");
+    let listed = ben.get(&format!("{doc}/reverts")).ok()["reverts"][0].take();
+    assert_eq!((&listed["revert"], &listed["settlement"]), (&settlement, &json!("restore")));
+    ben.post(&format!("{doc}/reverts/{}/undo", string(&settlement)), json!({})).ok();
+    assert_eq!(find("not_removed")["id"], held["id"]);
+    for action in ["remove", "restore", "keep"] {
+        let path = format!("{doc}/places/{}/settle", string(&held["id"]));
+        cluster.agent(1).post(&path, json!({"action": action})).refused(403, "forbidden");
+    }
     settle(&json!({"id": "none"}), json!({})).refused(404, "not_found");
 }
 
@@ -152,7 +160,7 @@ fn settling_spares_restored_words_and_raises_no_new_mark() {
     let cases = [
         ((11, 2, "45"), "not_restored", "remove", "Pay within  days, by post."),
         ((11, 2, ""), "already_removed", "remove", "Pay within 30 days, by post."),
-        ((13, 0, "5"), "stranded", "restore", "Pay within 30 days, by post."),
+        ((13, 0, "5"), "not_removed", "restore", "Pay within 30 days, by post."),
         ((11, 2, "45"), "not_restored", "restore", "Pay within 30 days, by post."),
     ];
     for ((at, delete, insert), kind, action, expected) in cases {
@@ -181,6 +189,7 @@ fn restores_of_one_place_on_two_peers_have_the_effect_of_one() {
         agent.replace(&doc, Some(&run), "30 days, by post", "60 days, by fax").ok();
         let typed = json!({"at": at, "delete": delete, "insert": insert});
         ada.post(&format!("{doc}/edits"), json!({"base": ada.version(&doc), "edits": [typed]})).ok();
+        let overwritten = cluster.settled_text(&doc);
         let revert = ada.revert(&doc, json!({"run": run})).ok();
         assert_ne!(cluster.settled_text(&doc), ORIGINAL);
         let settle = format!("{doc}/places/{}/settle", string(&revert["kept"][0]["id"]));
@@ -197,7 +206,7 @@ fn restores_of_one_place_on_two_peers_have_the_effect_of_one() {
         assert_eq!(cluster.settled_text(&doc), ORIGINAL, "{insert}");
         assert_eq!(ben.get(&format!("{doc}/places")).ok()["places"], json!([]), "{insert}");
         ada.post(&format!("{doc}/reverts/{}/undo", string(&revert["revert"])), json!({})).ok();
-        assert!(cluster.settled_text(&doc).starts_with("Pay within 30 days"), "an undo leaves what was settled");
+        assert_eq!(cluster.settled_text(&doc), overwritten, "an undo lifts what was settled");
     }
 }
 
@@ -264,4 +273,16 @@ fn the_retry_of_a_revert_that_selected_nothing_spares_runs_begun_since() {
         assert_eq!(ada.get(&format!("{doc}/reverts")).ok()["reverts"], json!([]));
     }
     assert_eq!(cluster.settled_text(&doc), redrafted());
+}
+
+#[test]
+fn a_clause_is_taken_back_alone_out_of_one_splice() {
+    let cluster = Cluster::start(3);
+    let (agent, ada, doc) =
+        (cluster.agent(0), cluster.person(0, "ada"), cluster.document("1. Fees.\n\n2. Term. Two years."));
+    let run = agent.open_run(&doc);
+    agent.replace(&doc, Some(&run), "Two years.", "Two years.\n\n3. Law. English law.\n\n4. Tax. None.").ok();
+    ada.revert(&doc, json!({"run": run, "clause": "2"})).refused(409, "no_match");
+    ada.revert(&doc, json!({"run": run, "clause": "3"})).ok();
+    assert_eq!(cluster.settled_text(&doc), "1. Fees.\n\n2. Term. Two years.\n\n4. Tax. None.");
 }

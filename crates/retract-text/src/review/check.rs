@@ -35,7 +35,11 @@ impl Mark {
 /// The versions in which some text surely stood: before the first and after the last of each run's operations on it.
 pub(super) fn witnesses<'a>(past: &'a Past<'a>, ops: &[Op]) -> impl Iterator<Item = Lens<'a>> {
     let (history, mut runs) = (past.view.history, FxHashMap::<_, [Op; 2]>::default());
-    for &op in ops.iter().filter(|op| history.run_of(op.chain).opening.role != Role::Revert) {
+    let is_edit = |op: Op| history.chain(op.chain).edits_text;
+    // Whoever settles a place has read the result, where a revert's result is what is in question.
+    let settles =
+        |op: Op| history.run_of(op.chain).opening.role == Role::Settle && past.view.standing(op) == Standing::InEffect;
+    for &op in ops.iter().filter(|&&op| is_edit(op) || settles(op)) {
         let [first, last] = runs.entry(history.chain(op.chain).run).or_insert([op; 2]);
         let order =
             |other: &Op| if other.chain == op.chain { op.seq.cmp(&other.seq) } else { history.by_age(&op, other) };
@@ -45,10 +49,9 @@ pub(super) fn witnesses<'a>(past: &'a Past<'a>, ops: &[Op]) -> impl Iterator<Ite
     let mut runs: Vec<[Op; 2]> = runs.into_values().collect();
     runs.sort_by(|a, b| history.by_age(&b[1], &a[1]));
     let one = |op| Edits::from_elem(op, 1);
-    let versions = runs
-        .into_iter()
-        .take(MOST_WITNESSES)
-        .flat_map(move |[first, last]| [When::After(one(last)), When::Before(one(first))]);
+    let versions = runs.into_iter().take(MOST_WITNESSES).flat_map(move |[first, last]| {
+        [When::After(one(last))].into_iter().chain(is_edit(first).then(|| When::Before(one(first))))
+    });
     versions.map(move |when| Lens::new(past, when))
 }
 

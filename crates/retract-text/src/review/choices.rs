@@ -7,7 +7,7 @@ use super::scene::{Scene, Zone};
 use super::survey::{Sides, Survey, Traced};
 use super::window::{Cell, Cells, Reading, Window, whole_values};
 use crate::checkout::{Standing, View, would_touch};
-use crate::history::History;
+use crate::history::{History, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
 use crate::{Choice, Choices, Error};
@@ -99,6 +99,9 @@ impl View<'_> {
             return Ok(decisions);
         }
         named.sort_by_key(|(ops, _)| *ops);
+        let unseen =
+            choices.seen.as_ref().map(|seen| history.find_version(seen)).transpose()?.map(|it| history.cuts(&it));
+        let is_unseen = |op: Op| unseen.as_ref().is_some_and(|cuts| op.seq >= cut_of(cuts, op.chain));
         let survey = Survey::noisy(Scene::new(self, raised, Some(Standing::InEffect)), |_, _: &Zone| !named.is_empty());
         for passage in &survey.passages {
             let choice_of = |ops: &Ops| {
@@ -108,8 +111,8 @@ impl View<'_> {
             let contested = !passage.rivals.is_empty();
             match passage.edits.iter().find_map(choice_of).or(contested.then_some(choices.contested)) {
                 Some(Choice::Keep) => decisions.extend(survey.keeping(passage)),
-                Some(Choice::Original) if contested => {
-                    let rewrite = survey.restoring(passage, &survey.sides(passage), &|_| false);
+                Some(Choice::Original) if !passage.rivals.iter().all(|&op| is_unseen(op)) => {
+                    let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell| is_unseen(cell.writer));
                     decisions.extend(survey.writing(passage, &rewrite, true));
                 }
                 _ => {}

@@ -89,12 +89,9 @@ fn judge(past: &Past, token: &Token, text: Range<u32>) -> Vec<Mark> {
     let mut ops: Vec<Op> =
         window.cells[cells.clone()].iter().filter(|cell| !cell.soft).flat_map(|cell| cell.ops(view)).collect();
     let stood: Vec<_> = witnesses(past, &ops).map(|lens| window.read(&window.all(), &lens)).collect();
-    let races = |op: &Op, others: &[Op]| others.iter().any(|&it| !past.includes(*op, it) && !past.includes(it, *op));
-    ops.retain(|&op| view.standing(op) == Standing::InEffect);
-    ops.sort_unstable_by(|a, b| b.cmp(a));
-    let mut newest = ops.clone();
-    newest.dedup_by_key(|op| op.chain);
-    let by = view.earliest(ops.into_iter().filter(|op| races(op, &newest)));
+    ops.retain(|&op| view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text);
+    let Some(newest) = ops.iter().copied().max_by(|a, b| view.history.by_age(a, b)) else { return Vec::new() };
+    let by = view.earliest(ops.into_iter().filter(|&op| !past.saw(newest, op)));
     let (chars, mark) =
         (now.chars_in(&cells), |why, chars| Mark::new(why, window.extent(&now.cells_of(&chars)), by.clone()));
     let overlaps = |other: &Range<usize>| other.start < chars.end && chars.start < other.end;

@@ -22,8 +22,6 @@ pub enum Refusal {
     NoSuchPlace,
     #[error("{0} has already settled this place")]
     Settled(String),
-    #[error("there is nothing to remove here but words that the text had before the run")]
-    NothingToRemove,
     #[error("this place can only be left as it is, or edited by hand")]
     OnlyLeave,
 }
@@ -193,10 +191,7 @@ impl Findings<'_> {
             Action::Remove | Action::Leave => {
                 let places: Vec<_> = self.kept.iter().filter(|it| plan.places.contains(&it.id)).collect();
                 let rewrite = self.removal(passage, &places, &left);
-                if rewrite.is_empty() {
-                    return Err(Refusal::NothingToRemove);
-                }
-                survey.writing(passage, &rewrite, false)
+                if rewrite.is_empty() { Vec::new() } else { survey.writing(passage, &rewrite, false) }
             }
         };
         Ok(())

@@ -10,7 +10,7 @@ use super::survey::Survey;
 use crate::anchor::short_digest;
 use crate::checkout::{Standing, View};
 use crate::local::{Link, Op, Ops, RunIx, Target};
-use crate::{Check, Choice, Document, Error, Kept, Outvoted, Report, RunId, Side, Why};
+use crate::{Check, Choice, Document, Error, Kept, KeptKind, Outvoted, Report, RunId, Side, Why};
 
 /// Followed by a run and a character's number, it names the attribute by which the first release settled a place.
 const SETTLED: &str = "settled/";
@@ -154,7 +154,15 @@ impl<'v> View<'v> {
     fn outvoted(self, revert: RunIx) -> Vec<Outvoted> {
         let (history, opening) = (self.history, self.history.opening(revert));
         let lost = |edits: u32, chosen, rival: Op| {
-            let stands = if chosen_edits(history, rival).is_some() { Choice::Keep } else { Choice::Exact };
+            let is_its_keep = |op: &Op| {
+                let keep =
+                    chosen_edits(history, *op).filter(|(link, _)| *link == Link::Spares && op.chain == rival.chain);
+                keep.is_some_and(|(_, it)| {
+                    overlaps(&history.targets[it as usize].edits, &history.targets[edits as usize].edits)
+                })
+            };
+            let keeps = history.choices(history.targets[edits as usize].run).iter().any(is_its_keep);
+            let stands = if keeps { Choice::Keep } else { Choice::Exact };
             let passage = history.passage_id(&history.targets[edits as usize].edits);
             Outvoted { passage, chosen, stands, by: history.run_of(rival.chain).id }
         };
@@ -207,6 +215,8 @@ impl<'v> Findings<'v> {
         let name = |mut entry: Entry| {
             let id = view.history.anchor(entry.slots[0].first(), Side::Before).to_string();
             let choice = survey.passage_of(entry.part).and_then(|passage| restored.get(&passage));
+            // Others' words that outlive `original` are still without their surroundings.
+            let choice = choice.filter(|_| entry.kind != KeptKind::Stranded);
             let decider = || survey.decider(&entry.by, choice.copied()).map(|op| view.author(op).to_owned());
             let settled_by = view.settler(&id).or_else(decider);
             entry.by = view.earliest(entry.by);

@@ -7,6 +7,7 @@ mod oracle;
 mod originals;
 mod random;
 mod replica;
+mod review;
 mod rules;
 mod spans;
 mod work;
