@@ -102,11 +102,11 @@ test("on a phone the kept places can be read before a revert, and a double tap s
 
   await ana.button("Take back 3 changes, keep 2").click();
   await ana.button("Put the original back").first().click();
-  await ana.shows(/Kept 1 place[^]*“two” does not come back/, ".receipt");
+  await ana.shows(/1 place kept[^]*“two” does not come back/, ".receipt");
   await ana.shows(/1 place to settle/i);
   await ana.button("Put the original back").dispatchEvent("click", { detail: 2 });
   await ana.button("Leave it").click();
-  await ana.shows("No kept places are left to settle", ".receipt");
+  await ana.shows("No places are left to settle", ".receipt");
   await world.agreeOn(CONTRACT.replace("two percent", "five percent"), doc, [ana]);
 });
 

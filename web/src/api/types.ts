@@ -9,8 +9,6 @@ export interface Splice {
   insert?: string;
 }
 
-export type Settlement = "leave" | "remove" | "restore";
-
 export interface Selection {
   run: string;
   passages?: string[];

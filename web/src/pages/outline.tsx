@@ -31,7 +31,7 @@ function rowsOf({ sections: signal, review }: Workspace): Row[] {
   const at = (item: { at: number }) => rowOf[sectionIndex(sections, item.at)] ?? { changes: 0, places: 0 };
   const study = review.study.value;
   for (const passage of study?.passages ?? []) if (!passage.reverted) at(passage).changes++;
-  const places = new Map([...review.places.value, ...(study?.spots ?? [])].map((place) => [place.kept.id, place]));
+  const places = new Map([...review.places.cards.value, ...(study?.cards ?? [])].map((card) => [card.ids[0], card]));
   for (const place of places.values()) at(place).places++;
   return rows;
 }
@@ -54,8 +54,8 @@ function Entry(props: { space: Workspace; row: Row; current: boolean; first: boo
       >
         {row.number && <span class="number">{row.number}</span>} <span class="title">{row.title}</span>
         {row.places > 0 && (
-          <span class="badge amber" title={count(row.places, "kept place")}>
-            {row.places} kept
+          <span class="badge amber" title={count(row.places, "marked place")}>
+            {row.places} to read
           </span>
         )}
         {row.changes > 0 && (

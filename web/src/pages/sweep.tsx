@@ -5,7 +5,7 @@ import { useEffect } from "preact/hooks";
 import type { Account } from "../account";
 import { messageOf, path } from "../api/client";
 import type { Sweep, SweptDoc } from "../api/types";
-import { spotsOf } from "../review/spots";
+import { placesIn } from "../review/spots";
 import { href, replace, route } from "../route";
 import { count } from "../ui/format";
 import { Problem, Table } from "../ui/parts";
@@ -77,7 +77,7 @@ function Documents({ docs }: { docs: SweptDoc[] }) {
           </th>
           <td>{doc.runs.length}</td>
           <td>{doc.edits.toLocaleString("en")}</td>
-          <td>{doc.kept.length ? <span class="badge amber">{spotsOf(doc.kept).length} kept</span> : "None"}</td>
+          <td>{doc.kept.length ? <span class="badge amber">{placesIn(doc.kept)} kept</span> : "None"}</td>
           <td>
             <span class={`badge ${STATES[doc.state][0]}`}>{STATES[doc.state][1]}</span>{" "}
             {doc.error && messageOf(doc.error)}
@@ -94,7 +94,7 @@ function Confirm({ docs, start }: { docs: SweptDoc[]; start: (reason: string) =>
   if (!docs.length) return <p class="empty">That author has nothing to take back in that time.</p>;
   const total = (figure: (doc: SweptDoc) => number) => docs.reduce((sum, doc) => sum + figure(doc), 0);
   const lifts = total((doc) => doc.lifts.length);
-  const kept = total((doc) => spotsOf(doc.kept).length);
+  const kept = total((doc) => placesIn(doc.kept));
   return (
     <div class="row">
       <label class="grow">

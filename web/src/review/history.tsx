@@ -1,13 +1,16 @@
-// Every revert and undo: who made it and why, what it did, and the document as it was.
+// Every revert, settlement and undo: who made it and why, what it did, and the document as it was.
 
 import { useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
 import { path } from "../api/client";
-import type { Effect, Hunk, Revert } from "../api/types";
+import type { Effect, Hunk, Outvoted, Report, Revert } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count, list, when } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { Avatar } from "../ui/parts";
 import { Difference } from "./cards";
+import { Lines, lostChoice } from "./receipt";
+import { SETTLED } from "./settling";
 
 const MOST_HUNKS = 200;
 
@@ -18,6 +21,7 @@ function subjectOf(revert: Revert): string {
 }
 
 function deedOf(revert: Revert): string {
+  if (revert.settlement) return `${revert.takes_back ? "" : "undid a settlement that "}${SETTLED[revert.settlement]}`;
   const subject = subjectOf(revert);
   if (!revert.redundant) return `${revert.takes_back ? "took back" : "restored"} ${subject}`;
   return `changed nothing: ${subject} was already ${revert.takes_back ? "taken back" : "restored"}`;
@@ -49,10 +53,33 @@ function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }
   );
 }
 
-function Entry({ space, revert }: { space: Workspace; revert: Revert }) {
+/** For a reviewer who has closed the tab before the race was known. `rivals` counts the reverts that could have won it. */
+function LostChoices({ space: { doc }, revert, rivals }: { space: Workspace; revert: Revert; rivals: number }) {
+  const lost = useSignal<Outvoted[]>([]);
+  useEffect(() => {
+    const report = doc.client.get<Report>(doc.route + path`/reverts/${revert.revert}`);
+    attempt(report.then(({ outvoted }) => (lost.value = outvoted)));
+  }, [rivals]);
+  if (!lost.value.length) return null;
+  return (
+    <div class="outvoted">
+      <Lines lines={lost.value.map((each) => lostChoice(each, revert.author))} />
+    </div>
+  );
+}
+
+function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: Revert[] }) {
+  const rivals = all.filter(
+    (other) =>
+      other.author !== revert.author && other.takes_back && other.runs.some((run) => revert.runs.includes(run)),
+  ).length;
   const [subject, reverting] = [subjectOf(revert), revert.takes_back];
   const standing = !revert.redundant && !revert.undone_by && reverting === (revert.state === "reverted");
-  const moment = `just after ${revert.author}'s ${revert.undoes ? "undo" : "revert"} (${when(revert.time_ms)})`;
+  const deed = revert.undoes ? "undo" : revert.settlement ? "settlement" : "revert";
+  const moment = `just after ${revert.author}'s ${deed} (${when(revert.time_ms)})`;
+  const { actions } = space.review;
+  const undo = () =>
+    revert.settlement ? actions.undoSettlement(revert.revert) : actions.undo(revert.revert, subject, !reverting);
   return (
     <li class="card stack">
       <div class="run">
@@ -67,12 +94,11 @@ function Entry({ space, revert }: { space: Workspace; revert: Revert }) {
           </span>
         </span>
       </div>
+      {rivals > 0 && reverting && revert.state === "reverted" && <LostChoices {...{ space, revert, rivals }} />}
       <Effect space={space} revert={revert} />
       <div class="row">
         <button onClick={() => space.showPast(revert.change, moment)}>Show as it was</button>
-        {standing && !space.doc.readOnly.value && (
-          <button onClick={() => space.review.undo(revert.revert, subject, !reverting)}>Undo</button>
-        )}
+        {standing && !space.doc.readOnly.value && <button onClick={undo}>Undo</button>}
       </div>
     </li>
   );
@@ -86,7 +112,7 @@ export function History({ space }: { space: Workspace }) {
       {all?.length === 0 && <p class="empty">Nothing has been taken back in this document.</p>}
       <ul class="stack">
         {all?.map((revert) => (
-          <Entry key={revert.revert} space={space} revert={revert} />
+          <Entry key={revert.revert} space={space} revert={revert} all={all} />
         ))}
       </ul>
       {feed.hasMore.value && <button onClick={() => feed.showMore()}>Show older</button>}

@@ -1,42 +1,17 @@
 // The right of the review screen. Places to settle come first, then the runs.
 
 import { useSignal } from "@preact/signals";
-import type { Run, Settlement } from "../api/types";
+import type { Run } from "../api/types";
 import type { Workspace } from "../pages/workspace";
-import { count } from "../ui/format";
 import { Switch } from "../ui/parts";
-import { ReceiptCard, RunSummary, SpotCard } from "./cards";
+import { RunSummary } from "./cards";
 import { History } from "./history";
+import { ReceiptCard } from "./receipt";
 import type { Feed } from "./runs";
-import type { Spot } from "./spots";
+import { PlaceList, SettlementCard } from "./settling";
 import { StudyPanel } from "./study";
 
-const MOST_PLACES = 50;
 const TABS = { runs: "Runs", history: "History" };
-
-function Places({ space: { review, doc } }: { space: Workspace }) {
-  const places = review.places.value;
-  if (!places.length) return null;
-  const settle = (place: Spot, action: Settlement) => () => review.settle(place, action);
-  return (
-    <section class="stack" aria-label="Places to settle">
-      <h3 class="label">{count(places.length, "place")} to settle</h3>
-      <ul class="stack">
-        {places.slice(0, MOST_PLACES).map((place) => (
-          <SpotCard key={place.kept.id} review={review} spot={place}>
-            {!doc.readOnly.value && (
-              <div class="row">
-                <button onClick={settle(place, "leave")}>Leave it</button>
-                {place.len > 0 && <button onClick={settle(place, "remove")}>Remove it</button>}
-                {place.passage && <button onClick={settle(place, "restore")}>Put the original back</button>}
-              </div>
-            )}
-          </SpotCard>
-        ))}
-      </ul>
-    </section>
-  );
-}
 
 function RunCards({ space, feed, name }: { space: Workspace; feed: Feed<Run>; name: string }) {
   if (!feed.entries.value?.length) return null;
@@ -61,7 +36,7 @@ function RunsTab({ space }: { space: Workspace }) {
   const { agents, people } = space.runs;
   return (
     <>
-      <Places space={space} />
+      <PlaceList space={space} />
       {[agents, people].every((feed) => feed.entries.value?.length === 0) && (
         <p class="empty">Each stretch of someone's work appears here, to review or take back.</p>
       )}
@@ -74,11 +49,18 @@ function RunsTab({ space }: { space: Workspace }) {
 export function ReviewPanel({ space }: { space: Workspace }) {
   const { review } = space;
   const tab = useSignal<keyof typeof TABS>("runs");
-  const [selected, receipt, refusal] = [review.selected.value, review.receipt.value, review.refusal.value];
+  const { actions } = review;
+  const selected = review.selected.value;
+  const [receipt, settled, refusal] = [actions.receipt.value, actions.settled.value, actions.refusal.value];
+  const press = ({ key, ctrlKey, metaKey, shiftKey }: KeyboardEvent) => {
+    if (key === "Escape") space.closeRun();
+    if (key === "z" && (ctrlKey || metaKey) && !shiftKey && settled && !settled.undone)
+      actions.undoSettlement(settled.revert);
+  };
   return (
-    <aside class="review" aria-label="Review" onKeyDown={({ key }) => key === "Escape" && space.closeRun()}>
+    <aside class="review" aria-label="Review" onKeyDown={press}>
       <h2 class="unseen">Review</h2>
-      {receipt && <ReceiptCard review={review} receipt={receipt} />}
+      {receipt && <ReceiptCard actions={actions} receipt={receipt} />}
       {selected ? (
         <StudyPanel key={selected} space={space} />
       ) : (
@@ -91,6 +73,7 @@ export function ReviewPanel({ space }: { space: Workspace }) {
           </div>
         </>
       )}
+      {settled && <SettlementCard actions={actions} settled={settled} />}
       {refusal && (
         <div class="refusal stack" role="alert">
           <p>{refusal.message}</p>

@@ -1,32 +1,20 @@
-// How a run, a preview and kept places are marked on the page.
+// How a run, a preview and spots are marked on the page.
 
-import { presentableDiff } from "@codemirror/merge";
 import type { Range } from "@codemirror/state";
 import { Decoration, type DecorationSet } from "@codemirror/view";
 import type { Hunk, Passage } from "../api/types";
 import { markSet, Words } from "../editor/marks";
 import { withoutMarkers } from "../editor/outline";
-import { type Spot, spotLabel } from "./spots";
+import { type Card, reasonsOf } from "./spots";
 
 const inserted = Decoration.mark({ tagName: "ins", class: "run-inserted" });
 const touched = Decoration.mark({ class: "run-touched" });
 const restored = Decoration.mark({ class: "run-restored" });
 const kept = Decoration.mark({ class: "kept" });
+const toCheck = Decoration.mark({ class: "to-check" });
 
 function plain(text: string): string {
   return withoutMarkers(text.replaceAll("\r", ""));
-}
-
-/** The stretches of a passage that still read as the run wrote them. What others typed inside stays unmarked. */
-function ownStretches({ at, len, written, present }: Passage): [number, number][] {
-  const stretches: [number, number][] = [];
-  let from = 0;
-  for (const { fromB, toB } of presentableDiff(written, present, { timeout: 50 })) {
-    stretches.push([at + from, at + fromB]);
-    from = toB;
-  }
-  stretches.push([at + from, at + len]);
-  return stretches.filter(([start, end]) => start < end);
 }
 
 /** A run as it stands now, or as a redline, with what it replaced struck out. */
@@ -43,7 +31,8 @@ export function runMarks(passages: readonly Passage[], redline: boolean): Decora
     if (redline && original) {
       ranges.push(Decoration.widget({ widget: new Words("del", "run-deleted", plain(original)), side: -1 }).range(at));
     }
-    for (const [from, to] of ownStretches(passage)) ranges.push((redline ? inserted : touched).range(from, to));
+    for (const own of passage.own)
+      if (own.len) ranges.push((redline ? inserted : touched).range(own.at, own.at + own.len));
   }
   return markSet(ranges);
 }
@@ -60,13 +49,12 @@ export function previewMarks(hunks: readonly Hunk[]): DecorationSet {
 }
 
 /** Amber, and labelled in words, so that colour is never the only sign. */
-export function spotMarks(spots: readonly Spot[]): DecorationSet {
+export function cardMarks(cards: readonly Card[]): DecorationSet {
   return markSet(
-    spots.flatMap((spot) => [
-      Decoration.widget({ widget: new Words("span", "kept-label", spotLabel(spot)), side: 1 }).range(
-        spot.at + spot.len,
-      ),
-      ...(spot.len ? [kept.range(spot.at, spot.at + spot.len)] : []),
-    ]),
+    cards.flatMap((card) => {
+      const widget = new Words("span", "kept-label", reasonsOf(card)[0]!.label);
+      const label = Decoration.widget({ widget, side: 1 }).range(card.at + card.len);
+      return card.len ? [label, (card.kept.length ? kept : toCheck).range(card.at, card.at + card.len)] : [label];
+    }),
   );
 }

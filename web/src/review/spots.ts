@@ -1,82 +1,105 @@
-// A report's entries, gathered into the spots that a reader sees. One overwritten word is two entries in a report, the
-// original that does not come back and the run's word that is already gone, but it is one thing to look at and settle.
+// The spots that the peer marks, in a lawyer's words. A spot is one card, and names its entries of `kept` and `check`.
 
 import type { ChangeDesc } from "@codemirror/state";
-import type { Hunk, Kept, Passage } from "../api/types";
+import type { Check, Extent, Kept, Spot, Why } from "../api/types";
 import { withoutMarkers } from "../editor/outline";
-import { changeSet } from "../sync/changes";
 import { list, shorten } from "../ui/format";
 
-/** A place with no text of its own is marked by its whole passage, up to this length. */
-const SHORT_PASSAGE = 80;
-
-export interface Stretch {
-  at: number;
-  len: number;
+/** A spot with its entries. */
+export interface Card extends Spot {
+  kept: Kept[];
+  check: Check[];
 }
 
-export interface Spot extends Stretch {
-  /** The entry that it is about, and that settling acts on. */
-  kept: Kept;
-  /** The run's words, if the same edit overwrote them. */
-  overwritten?: Kept;
-  passage?: Passage | null;
+export interface Reason {
+  label: string;
+  words: string;
 }
 
-export function onScreen<Item extends Stretch>(items: readonly Item[], way: ChangeDesc): Item[] {
+export function onScreen<Item extends Extent>(items: readonly Item[], way: ChangeDesc): Item[] {
   return items.map((item) => {
     const at = way.mapPos(item.at, item.len ? 1 : -1);
     return { ...item, at, len: Math.max(0, way.mapPos(item.at + item.len, -1) - at) };
   });
 }
 
-export function spotsOf<Entry extends Kept>(
-  entries: readonly Entry[],
-  passageOf?: (entry: Entry) => Passage | null | undefined,
-): Spot[] {
-  const near = (a: Kept, b: Kept) => a.at === b.at && a.by[0]?.author === b.by[0]?.author;
-  const pairs = (a?: Kept, b?: Kept) => a?.kind === "not_restored" && b?.kind === "already_removed" && near(a, b);
-  return entries.flatMap((kept, index) => {
-    const neighbours = [entries[index + 1], entries[index - 1]];
-    if (neighbours.some((other) => pairs(other, kept))) return [];
-    const passage = passageOf?.(kept);
-    const { at, len } = !kept.len && passage && passage.len <= SHORT_PASSAGE ? passage : kept;
-    return { kept, overwritten: neighbours.find((other) => pairs(kept, other)), passage, at, len };
-  });
+export function cardsOf(reply: { spots: Spot[]; kept: Kept[]; check: Check[] }): Card[] {
+  const byId = <Entry extends { id: string }>(entries: Entry[]) => new Map(entries.map((entry) => [entry.id, entry]));
+  const [kept, check] = [byId(reply.kept), byId(reply.check)];
+  return reply.spots.map((spot) => ({
+    ...spot,
+    kept: spot.ids.flatMap((id) => kept.get(id) ?? []),
+    check: spot.ids.flatMap((id) => check.get(id) ?? []),
+  }));
 }
 
-/** A preview gives its entries in the text as it would be. This gives them in the text as it is. */
-export function beforeHunks(entries: readonly Kept[], hunks: readonly Hunk[], length: number): Kept[] {
-  const edits = hunks.map(({ at, removed, inserted: insert }) => ({ from: at, to: at + removed.length, insert }));
-  return onScreen(entries, changeSet(edits, length).invertedDesc);
+/** How many cards keep something, and how many others are only to be read. */
+export function tally(cards: readonly Card[]): { kept: number; check: number } {
+  const kept = cards.filter((card) => card.kept.length).length;
+  return { kept, check: cards.length - kept };
 }
 
-export function touch(a: Stretch, b: Stretch): boolean {
-  return a.at <= b.at + b.len && b.at <= a.at + a.len;
+/** For a sweep, which has no spots. An overwritten word is two entries at one place. */
+export function placesIn(kept: readonly Kept[]): number {
+  return new Set(kept.map(({ at }) => at)).size;
 }
 
 export function quoted(text: string, most = 240): string {
   return shorten(withoutMarkers(text), most).replace(/\s*\n\s*/g, " ¶ ");
 }
 
-export function spotLabel({ kept, overwritten }: Spot): string {
-  const labels = {
-    not_restored: "Not restored",
-    already_removed: "Already removed",
-    not_removed: "Not removed",
-    stranded: "Stranded",
-  };
-  return overwritten ? "Overwritten" : labels[kept.kind];
+/** Pieces of text in quotation marks. Only the first few are spelt out. */
+export function cited(texts: readonly string[]): string {
+  const all = texts.map((text) => (text.trim() ? `“${quoted(text.trim(), 80)}”` : "a space"));
+  return list(all.length > 4 ? [...all.slice(0, 3), `${all.length - 3} more`] : all);
 }
 
-export function explanation({ kept: { kind, text, by }, overwritten }: Spot): string {
-  const who = list(by.map(({ author }) => author)) || "Someone";
-  const words = (text: string) => (text.trim() ? `“${quoted(text.trim(), 80)}”` : "a space");
-  if (overwritten) return `${who} wrote over ${words(overwritten.text)}, so ${words(text)} does not come back.`;
-  return {
-    not_restored: `${who} changed this place, so ${words(text)} does not come back.`,
-    already_removed: `${who} had already removed ${words(text)}.`,
-    not_removed: `${who} changed part of a word, so ${words(text)} stays.`,
-    stranded: `${who} wrote ${words(text)} inside the run's text. It stays.`,
-  }[kind];
+function who(entries: readonly (Kept | Check)[]): string {
+  return list(entries.flatMap(({ by }) => by.map(({ author }) => author))) || "Someone";
+}
+
+function what(entries: readonly (Kept | Check)[]): string {
+  return cited(entries.map(({ text }) => text));
+}
+
+function keptReasons({ kept, present }: Card): Reason[] {
+  const of = (kind: Kept["kind"]) => kept.filter((entry) => entry.kind === kind);
+  const [away, gone, held, stranded] = [of("not_restored"), of("already_removed"), of("not_removed"), of("stranded")];
+  const reasons: Reason[] = [];
+  const add = (entries: Kept[], label: string, words: string) =>
+    entries.length && reasons.push({ label, words: `${who(entries)} ${words}` });
+  add(held, "Value kept", `changed this value, so ${what(held)} stays.`);
+  if (!gone.length) add(away, "Not restored", `changed this place, so ${what(away)} does not come back.`);
+  else if (present.trim()) add(away, "Overwritten", `wrote over ${what(gone)}, so ${what(away)} does not come back.`);
+  else add(away, "Not restored", `deleted ${what(gone)}, so ${what(away)} does not come back.`);
+  add(stranded, "Stranded", `wrote ${what(stranded)} in text that is taken back. That stays.`);
+  if (!away.length) add(gone, "Already removed", `had already removed ${what(gone)}.`);
+  return reasons;
+}
+
+const CHECKS: Record<Why, [label: string, words: (entries: Check[]) => string]> = {
+  merged: ["Merged edits", (entries) => `Two edits made at the same time formed ${what(entries)}, which nobody wrote.`],
+  numbering: ["Numbering", (entries) => `The number ${what(entries)} is doubled or out of sequence.`],
+  reference: ["Cross-reference", (entries) => `${what(entries)} cites a clause whose number has changed or gone.`],
+  term: ["Defined term", (entries) => `${what(entries)} is no longer defined, or has been replaced everywhere else.`],
+  beside: ["May depend on it", (entries) => `${who(entries)} wrote ${what(entries)} beside text that is taken back.`],
+  copied: [
+    "Copied",
+    (entries) =>
+      entries.some(({ len }) => len)
+        ? `${who(entries)} copied the run's words here, and the copy stays.`
+        : `${who(entries)} deleted a sentence here that the run had repeated, so neither is left.`,
+  ],
+  markup: ["Formatting", () => "Bold or italic marks are left unpaired."],
+  unread: ["New wording", () => "Nobody has read this sentence in this form."],
+};
+
+/** Why a card is marked, the gravest first. A newer peer may give reasons that this editor has no words for. */
+export function reasonsOf(card: Card): Reason[] {
+  const reasons = keptReasons(card);
+  for (const [why, [label, words]] of Object.entries(CHECKS)) {
+    const entries = card.check.filter((entry) => entry.why === why);
+    if (entries.length) reasons.push({ label, words: words(entries) });
+  }
+  return reasons.length ? reasons : [{ label: "To check", words: "Someone should read this." }];
 }

@@ -6,11 +6,14 @@ import type { Passage, Run } from "../api/types";
 import { clauseAt, nameOf, type Section, sectionIndex } from "../editor/outline";
 import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
-import { count, when } from "../ui/format";
+import { count, shorten, when } from "../ui/format";
 import { Icon, IconButton, Switch } from "../ui/parts";
 import { Difference, RunSummary, SpotCard } from "./cards";
+import { type Choices, whoseWords } from "./choices";
+import { ContestedList } from "./contested";
 import { MODES, type Review, type Study } from "./review";
 import { isImport } from "./runs";
+import { tally } from "./spots";
 
 const FIRST_ROWS = 100;
 
@@ -19,18 +22,23 @@ interface Group {
   passages: Passage[];
 }
 
-/** By whole clause, or by its parts if the run stays within one. */
-function groupsOf(passages: Passage[], sections: Section[]): Group[] {
-  const by = (section: (at: number) => Section | undefined) => {
-    const groups = new Map<Section | undefined, Passage[]>();
-    for (const passage of passages) {
-      const key = section(passage.at);
-      if (!groups.get(key)?.push(passage)) groups.set(key, [passage]);
-    }
-    return [...groups].map(([key, members]) => ({ name: nameOf(key), passages: members }));
-  };
-  const clauses = by((at) => clauseAt(sections, at));
-  return clauses.length > 1 ? clauses : by((at) => sections[sectionIndex(sections, at)]);
+/** The peer names each passage's clauses. They are listed by the outermost, or by its parts if there is only one. */
+function byClause(passages: Passage[], sections: Section[]): Group[] {
+  const level = new Set(passages.map(({ section }) => section)).size > 1 ? "section" : "clause";
+  const groups: Group[] = [];
+  for (const [index, passage] of passages.entries()) {
+    const name = passage[level];
+    if (index && name === passages[index - 1]![level]) groups.at(-1)!.passages.push(passage);
+    else groups.push({ name: titled(name, passage.at, sections), passages: [passage] });
+  }
+  return groups;
+}
+
+/** "4 Liability" for "4". */
+function titled(name: string | null, at: number, sections: Section[]): string {
+  const own = sectionIndex(sections, at);
+  const section = [sections[own], clauseAt(sections, at)].find((each) => each?.number === name);
+  return name && !section ? name : nameOf(section);
 }
 
 function Changes({
@@ -80,8 +88,21 @@ function Changes({
   );
 }
 
+/** What the button would do, with the choices as they are. */
+function effectOf({ passages, contested, cards }: Study, choices: Choices) {
+  const unchanged = contested.filter((passage) => passage.readings[choices.of(passage)] === passage.present);
+  const marked = new Set(cards.filter((card) => card.kept.length).map((card) => card.passage));
+  const { kept, check } = tally(cards);
+  return {
+    changes: passages.filter((passage) => !passage.reverted).length - unchanged.length,
+    kept: kept + unchanged.filter(({ id }) => !marked.has(id)).length,
+    check,
+    removes: contested.flatMap((passage) => (choices.of(passage) === "original" ? passage.readings.removes : [])),
+  };
+}
+
 function Confirm({ review, study }: { review: Review; study: Study }) {
-  const { run, spots: kept } = study;
+  const { run } = study;
   const holder = run.reverted ? run.reverted_by.at(-1) : undefined;
   if (holder) {
     return (
@@ -90,13 +111,14 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
           {holder.author} took this run back. {when(holder.time_ms)}
           {holder.reason && `: “${holder.reason}”`}
         </p>
-        <button onClick={() => review.undo(holder.revert, `the run by ${run.author}`, false)}>
+        <button onClick={() => review.actions.undo(holder.revert, `the run by ${run.author}`, false)}>
           <Icon name="undo" /> Undo the revert
         </button>
       </div>
     );
   }
-  const changes = count(study.changes, "change");
+  const { changes: taken, kept, check, removes } = effectOf(study, review.choices);
+  const changes = count(taken, "change");
   const submit = (event: Event) => {
     event.preventDefault();
     review.takeBack({ run: run.run }, `${changes} by ${run.author}`);
@@ -106,6 +128,8 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
       {run.open && !run.automatic && (
         <p>{run.author} is still working. Taking the run back stops it, and tells it why.</p>
       )}
+      {removes.length > 0 && <p class="deletes">This also deletes {shorten(whoseWords(removes), 160)}.</p>}
+      {check > 0 && <p>{count(check, "place")} will be marked for someone to read.</p>}
       {isImport(run) && (
         <label class="choice caution">
           <input type="checkbox" required />
@@ -119,8 +143,8 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
         value={review.reason}
         onInput={(event) => (review.reason.value = event.currentTarget.value)}
       />
-      <button class="primary" aria-disabled={review.busy.value}>
-        {review.busy.value ? "Taking back…" : `Take back ${changes}${kept.length ? `, keep ${kept.length}` : ""}`}
+      <button class="primary" aria-disabled={review.actions.busy.value}>
+        {review.actions.busy.value ? "Taking back…" : `Take back ${changes}${kept ? `, keep ${kept}` : ""}`}
       </button>
     </form>
   );
@@ -150,19 +174,22 @@ function Details({ space, run }: { space: Workspace; run: Run }) {
 
 function Preview({ space, study }: { space: Workspace; study: Study }) {
   const { review, doc } = space;
-  const { run, passages, spots: kept } = study;
+  const { run, passages, contested } = study;
   const limit = useSignal(FIRST_ROWS);
+  const asked = new Set<string | null>(contested.map(({ id }) => id));
+  const others = study.cards.filter((card) => !asked.has(card.passage));
   let rows = limit.value;
   return (
     <>
-      {kept.length > 0 && <h3 class="label">A revert would keep {count(kept.length, "place")}</h3>}
+      <ContestedList review={review} study={study} rows={limit.value} />
+      {others.length > 0 && <h3 class="label">{count(others.length, "place")} to read afterwards</h3>}
       <ul class="stack">
-        {kept.slice(0, limit.value).map((spot) => (
-          <SpotCard key={spot.kept.id} review={review} spot={spot} />
+        {others.slice(0, limit.value).map((card) => (
+          <SpotCard key={card.ids[0]} review={review} card={card} present="Afterwards" />
         ))}
       </ul>
       <h3 class="label">{count(passages.length, "change")}</h3>
-      {groupsOf(passages, space.sections.value).map((group) => {
+      {byClause(passages, space.sections.value).map((group) => {
         const left = rows;
         rows -= group.passages.length;
         return (
@@ -178,7 +205,7 @@ function Preview({ space, study }: { space: Workspace; study: Study }) {
           )
         );
       })}
-      {Math.max(passages.length, kept.length) > limit.value && (
+      {Math.max(passages.length, others.length) > limit.value && (
         <button onClick={() => (limit.value *= 3)}>Show more</button>
       )}
       <Details space={space} run={run} />
@@ -209,7 +236,7 @@ export function StudyPanel({ space }: { space: Workspace }) {
         {study ? (
           <Preview space={space} study={study} />
         ) : (
-          !review.refusal.value && <p class="empty">Loading the preview…</p>
+          !review.actions.refusal.value && <p class="empty">Loading the preview…</p>
         )}
       </div>
       {study && !space.doc.readOnly.value && <Confirm review={review} study={study} />}

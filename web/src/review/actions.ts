@@ -1,0 +1,127 @@
+// What a reviewer does: taking back, settling and undoing, one at a time, each with its receipt or its refusal.
+
+import { signal } from "@preact/signals";
+import { ApiError, messageOf, path } from "../api/client";
+import type { PeerMessage } from "../api/live";
+import type { Passage, Report, RevertReply, Settled, Settlement } from "../api/types";
+import type { LiveDocument } from "../sync/document";
+import { Refresher } from "../ui/refresher";
+import type { Card } from "./spots";
+
+/** How many of this tab's reverts are watched for a choice that loses a race, which can be known much later. */
+const WATCHED = 5;
+
+export interface Receipt {
+  reply: RevertReply;
+  /** What was taken back, in words. */
+  subject: string;
+  /** Whether it was meant to leave the edits taken back. */
+  reverting: boolean;
+  /** It marked spots at the time. `reply` has those of now. */
+  markedAny: boolean;
+  /** The run's passages as they were previewed. */
+  passages?: Passage[];
+  /** The run was still being written, and the revert kept just what its preview did. */
+  outrun?: boolean;
+}
+
+export interface SettlementReceipt extends Settled {
+  card: Card;
+  action: Settlement;
+  undone: boolean;
+}
+
+/** Why the last request changed nothing, and how to insist if that is possible. */
+export interface Refusal {
+  message: string;
+  insist?: () => void;
+}
+
+export class Actions {
+  readonly receipt = signal<Receipt | undefined>(undefined);
+  readonly settled = signal<SettlementReceipt | undefined>(undefined);
+  readonly refusal = signal<Refusal | undefined>(undefined);
+  readonly busy = signal(false);
+  private watched: Receipt[] = [];
+  private readonly reporting = new Refresher(600, () => this.loadReports());
+
+  constructor(private readonly doc: LiveDocument) {
+    doc.onMessage.add((message) => this.hear(message));
+  }
+
+  stop(): void {
+    this.reporting.stop();
+  }
+
+  private hear({ welcome, revert, attributes }: PeerMessage): void {
+    if (welcome ?? revert ?? attributes) this.reporting.poke();
+  }
+
+  /** Keeps receipts true as others undo and settle. One whose choice has lost a race opens again. */
+  private async loadReports(): Promise<void> {
+    const { client, route } = this.doc;
+    const report = (revert: string) => client.get<Report>(route + path`/reverts/${revert}`);
+    const settled = this.settled.value;
+    const undone = settled && (await report(settled.revert)).state === "restored";
+    if (settled && settled === this.settled.value) this.settled.value = { ...settled, undone: undone! };
+    for (const receipt of this.watched) {
+      const { reply } = receipt;
+      const { state, kept, check, spots, outvoted, undone_by } = await report(reply.revert!);
+      receipt.reply = { ...reply, state, kept, check, spots, outvoted, undone_by: undone_by ?? undefined };
+      if (this.receipt.value?.reply.revert === reply.revert || outvoted.length > reply.outvoted.length)
+        this.receipt.value = { ...receipt };
+    }
+  }
+
+  show(receipt: Omit<Receipt, "markedAny">): void {
+    const shown = { ...receipt, markedAny: receipt.reply.spots.length > 0 };
+    [this.receipt.value, this.settled.value] = [shown, undefined];
+    const racing = this.watched.filter(({ passages }) => passages?.some(({ contested }) => contested));
+    this.watched = (shown.reply.revert ? [...racing, { ...shown }] : racing).slice(-WATCHED);
+    // The news of a rival may have come before this reply did.
+    this.reporting.poke();
+  }
+
+  private sendUndo(revert: string): Promise<RevertReply> {
+    return this.doc.client.write<RevertReply>(this.doc.route + path`/reverts/${revert}/undo`, {});
+  }
+
+  /** `reverting` says whether this undo takes the edits back again, as undoing an undo does. */
+  undo(revert: string, subject: string, reverting: boolean): void {
+    this.act(async () => this.show({ reply: await this.sendUndo(revert), subject, reverting }));
+  }
+
+  settle(card: Card, action: Settlement, done: () => void): void {
+    const { client, route } = this.doc;
+    this.act(async () => {
+      const reply = await client.write<Settled>(route + path`/places/${card.ids[0]!}/settle`, {
+        action,
+        whole_spot: true,
+      });
+      this.settled.value = { ...reply, card, action, undone: false };
+      done();
+      this.reporting.poke(true);
+    });
+  }
+
+  /** For a settlement, or for the undo of one. */
+  undoSettlement(revert: string): void {
+    this.act(async () => {
+      const { saved } = await this.sendUndo(revert);
+      const shown = this.settled.value;
+      this.settled.value = shown?.revert === revert ? { ...shown, saved, undone: true } : undefined;
+    });
+  }
+
+  act(work: () => Promise<void>, insist?: () => void): void {
+    if (this.busy.value) return;
+    [this.busy.value, this.refusal.value] = [true, undefined];
+    work()
+      .catch((error: unknown) => {
+        const waiting = error instanceof ApiError && error.code === "missing_changes";
+        const message = waiting ? `Nothing was changed. ${messageOf(error)}` : messageOf(error);
+        this.refusal.value = { message, insist: waiting ? insist : undefined };
+      })
+      .finally(() => (this.busy.value = false));
+  }
+}
