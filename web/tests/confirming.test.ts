@@ -36,6 +36,7 @@ test("the import is taken back only after a warning has been ticked", async () =
   await ana.button(/^Ines Import/).click();
   await ana.button("Take back 1 change").click();
   await ana.shows("Remove all the text that this document began with", ".confirm");
+  expect(await ana.button(/^Take back (clause|this change)/).count()).toBe(0);
   await world.agreeOn(PAY, doc, [ana]);
   await ana.page.getByRole("checkbox", { name: /^Remove all/ }).check();
   await ana.button("Take back 1 change").click();

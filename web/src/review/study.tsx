@@ -200,7 +200,7 @@ function Preview({ space, study }: { space: Workspace; study: Study }) {
               run={run}
               group={group}
               rows={left}
-              editable={!doc.readOnly.value}
+              editable={!doc.readOnly.value && !isImport(run)}
             />
           )
         );
