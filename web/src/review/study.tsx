@@ -22,23 +22,18 @@ interface Group {
   passages: Passage[];
 }
 
-/** The peer names each passage's clauses. They are listed by the outermost, or by its parts if there is only one. */
+/** By the rows of the outline beside the page, or by their parts if the run stays within one. */
 function byClause(passages: Passage[], sections: Section[]): Group[] {
-  const level = new Set(passages.map(({ section }) => section)).size > 1 ? "section" : "clause";
-  const groups: Group[] = [];
-  for (const [index, passage] of passages.entries()) {
-    const name = passage[level];
-    if (index && name === passages[index - 1]![level]) groups.at(-1)!.passages.push(passage);
-    else groups.push({ name: titled(name, passage.at, sections), passages: [passage] });
-  }
-  return groups;
-}
-
-/** "4 Liability" for "4". */
-function titled(name: string | null, at: number, sections: Section[]): string {
-  const own = sectionIndex(sections, at);
-  const section = [sections[own], clauseAt(sections, at)].find((each) => each?.number === name);
-  return name && !section ? name : nameOf(section);
+  const by = (section: (at: number) => Section | undefined) => {
+    const groups = new Map<Section | undefined, Passage[]>();
+    for (const passage of passages) {
+      const key = section(passage.at);
+      if (!groups.get(key)?.push(passage)) groups.set(key, [passage]);
+    }
+    return [...groups].map(([key, members]) => ({ name: nameOf(key), passages: members }));
+  };
+  const clauses = by((at) => clauseAt(sections, at));
+  return clauses.length > 1 ? clauses : by((at) => sections[sectionIndex(sections, at)]);
 }
 
 function Changes({
