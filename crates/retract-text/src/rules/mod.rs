@@ -8,6 +8,7 @@ mod claim;
 pub(crate) mod gaps;
 mod keystroke;
 mod moves;
+mod original;
 mod paste;
 mod place;
 mod replacement;

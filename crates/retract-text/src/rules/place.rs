@@ -35,26 +35,6 @@ pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
     gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) })
 }
 
-/// The origins for text that replaces the slots up to `last`.
-///
-/// Keys cannot tell a person's replacement from an earlier cut after it, so a splice of theirs does not either.
-pub(super) fn replacing(sight: Sight, mut last: Slot) -> Origins {
-    const MOST_BREAKS: u32 = 64;
-    if !sight.is_agent(sight.run) {
-        let mut hidden_at = None;
-        for (stretch, breaks) in sight.walk(sight.view.point_after(last), true) {
-            match sight.state(&stretch) {
-                _ if breaks > MOST_BREAKS || stretch.form == Form::Marker => break,
-                State::Taken if sight.deleted_at(&stretch) > hidden_at => last = stretch.slots.last(),
-                State::Returnable => hidden_at = hidden_at.max(sight.deleted_at(&stretch).or(Some(u32::MAX))),
-                State::Dead => {}
-                _ => break,
-            }
-        }
-    }
-    origins_after(sight.view, Some(last), true)
-}
-
 /// How many characters before an offset this run has typed in a row, each after the one before it.
 pub(super) fn burst(sight: Sight, offset: u32) -> u32 {
     let mut time = u32::MAX;
@@ -257,7 +237,7 @@ impl<'a> Gap<'a> {
                 });
                 let replaced = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index)));
                 let replaced = replaced.filter(|&(time, _)| time > hidden_at);
-                match replaced.max_by_key(|&(time, _)| self.sight.is_agent(self.sight.run).then_some(time)) {
+                match replaced.max_by_key(|&(time, _)| Some(time) == self.is_typed_at) {
                     Some((_, replaced)) => replaced,
                     None if goes_on => start,
                     None if self.before.last().is_none_or(|c| c.is_whitespace()) => self.before_a_word(&head, text),

@@ -253,42 +253,6 @@ impl Site<'_> {
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
     }
 
-    /// What the replacement stands for. Where it was written in splices, a separate cut beside it is no part of that.
-    fn original(&self) -> Vec<Slots> {
-        let (history, mut original) = (self.sight.view.history, Vec::new());
-        let ends_spot = |a: &Part, b: &Part| {
-            a.bridges || (a.touch.is_some_and(|touch| touch.wrote) && b.touch.is_some_and(|touch| !touch.wrote))
-        };
-        let relevant: Vec<&Part> = self.parts.iter().filter(|part| part.touch.is_some() || part.bridges).collect();
-        for spot in relevant.chunk_by(|a, b| !ends_spot(a, b)) {
-            let old: Vec<&Part> = spot.iter().copied().filter(|part| part.is_old()).collect();
-            let time = |part: &&Part| part.touch.map(|touch| self.sight.clock(touch.op));
-            let written_at = spot.iter().filter(|part| part.is_new()).filter_map(time).min();
-            // A person's splice may as well have been keys, so there only the order of events counts.
-            let in_splice = |part: &&Part| match self.sight.is_agent(self.run) {
-                true => part.touch.is_some_and(|touch| !history.written(touch.op.into()).is_empty()),
-                false => time(part) <= written_at,
-            };
-            let first = old.iter().position(in_splice).unwrap_or(0);
-            let end = old.iter().rposition(in_splice).map_or(old.len(), |last| last + 1);
-            // An original is whole words, also if some of their letters were erased one by one.
-            let is_word = |slot: &Slot| !history.char(*slot).is_whitespace();
-            let rest_of_word = |parts: &mut dyn Iterator<Item = &&Part>, forward| -> Vec<Slot> {
-                let mut slots = parts.flat_map(|part| in_order(part.stretch.slots, forward));
-                slots.by_ref().take_while(is_word).collect()
-            };
-            let starts_inside = old.get(first).is_some_and(|part| is_word(&part.stretch.slots.first()));
-            let ends_inside = end > 0 && is_word(&old[end - 1].stretch.slots.last());
-            let before = rest_of_word(&mut old[..first].iter().rev().filter(|_| starts_inside), false);
-            original.extend(before.into_iter().rev().map(Slots::from));
-            original.extend(old[first..end].iter().map(|part| part.stretch.slots));
-            original.extend(
-                rest_of_word(&mut old[end..].iter().filter(|_| ends_inside), true).into_iter().map(Slots::from),
-            );
-        }
-        original
-    }
-
     /// Shares the covers that the site's run has here.
     fn inherit(&self, claim: &mut Claim) {
         let (sight, mut ops) = (self.sight, OpList::new());

@@ -3,7 +3,6 @@
 use retract_prose::{VALUE_CONTEXT, joins};
 use smallvec::SmallVec;
 
-use crate::AuthorKind;
 use crate::checkout::{Form, Mark, MarkKind, MarkList, OpSet, Point, Standing, Stretch, View};
 use crate::local::{Aside, ChainIx, Effect, Link, Op, RunIx, Slot, Slots};
 
@@ -57,10 +56,6 @@ impl<'a> Sight<'a> {
     #[inline(always)]
     pub fn is_own(&self, chain: ChainIx) -> bool {
         self.run_of(chain) == self.run
-    }
-
-    pub fn is_agent(&self, run: RunIx) -> bool {
-        self.view.history.run(run).opening.signature.kind == AuthorKind::Agent
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use std::ops::Range;
 use retract_prose::{VALUE_CONTEXT, is_line_end};
 
 use super::claim::Claim;
+use super::gaps::origins_after;
 use super::sight::{LONGEST_WORD, joined_len};
 use super::window::{Cell, Window};
 use super::{place, replacement, spaces, value};
@@ -110,7 +111,7 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
     });
     if !splice.insert.is_empty() {
         operation.origins = match ends {
-            Some((_, last)) => place::replacing(sight, last),
+            Some((_, last)) => origins_after(sight.view, Some(last), true),
             None => place::origins(sight, &Window::new(sight, at, 0), splice.insert),
         };
     }

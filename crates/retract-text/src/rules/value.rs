@@ -144,6 +144,10 @@ impl Spot<'_> {
         };
         let (old, new) =
             self.now.iter().find_map(|new| Some((self.was.iter().find(|old| spelt_alike(old, new))?, new)))?;
+        let mut both = old[0].min(new[0])..=old[old.len() - 1].max(new[new.len() - 1]);
+        if both.any(|index| self.window.cells[index].shows() && !new.contains(&index)) {
+            return None;
+        }
         let (view, history) = (self.sight.view, self.sight.view.history);
         let (lost, typed) =
             (self.cells(old).filter(|cell| !cell.shows()), self.cells(new).filter(|cell| self.is_new(cell)));
