@@ -36,7 +36,7 @@ pub fn same_but_for_number(a: &str, b: &str) -> bool {
 }
 
 /// What a line has before its number, and after it if it has one.
-pub(crate) fn around_number(line: &str) -> (&str, Option<&str>) {
+pub fn around_number(line: &str) -> (&str, Option<&str>) {
     let (mut start, mut len) = ([' '; NUMBER_REACH], 0);
     for (slot, c) in start.iter_mut().zip(line.chars()) {
         (*slot, len) = (c, len + 1);

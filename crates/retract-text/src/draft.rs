@@ -67,6 +67,14 @@ impl<'a> Draft<'a> {
         patches.is_empty()
     }
 
+    /// The way to the text as it is from the text without some operations.
+    pub fn rewrites_without(&mut self, target: &Target) -> Vec<crate::Hunk> {
+        let (history, targets) = (&*self.history, std::slice::from_ref(target));
+        let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
+        self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
+        hunks
+    }
+
     /// Returns the operation's name and its slots.
     pub fn write(&mut self, operation: &Operation) -> (Op, Slots) {
         if self.is_empty() {

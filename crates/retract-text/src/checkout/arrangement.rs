@@ -15,10 +15,10 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::pieces::Pieces;
-use super::{Checkout, Form, Standing, Tree, View};
+use super::{Form, Tree};
 use crate::RunId;
 use crate::history::History;
-use crate::local::{Effect, Link, Op, Ops, Slot, count_step};
+use crate::local::{Effect, Link, Op, count_step};
 
 /// The owner of what no move holds. Other owners are named by the piece that their opening marker starts.
 pub(super) const NOBODY: u32 = 0;
@@ -34,38 +34,27 @@ pub(crate) enum Fate {
 
 /// A move, with each marker as the piece that it starts.
 #[derive(Clone, Debug)]
-struct Placed {
-    op: Op,
+pub(super) struct Placed {
+    pub op: Op,
     age: (u32, RunId, u32),
-    to: u32,
-    parts: SmallVec<[Range<u32>; 1]>,
-    fate: Fate,
+    pub to: u32,
+    pub parts: SmallVec<[Range<u32>; 1]>,
+    pub fate: Fate,
 }
 
 impl Placed {
-    fn markers(&self) -> impl Iterator<Item = u32> {
+    pub fn markers(&self) -> impl Iterator<Item = u32> {
         self.parts.iter().flat_map(|part| [part.start, part.end]).chain([self.to])
     }
-}
-
-/// A move as the rules and the reports see it.
-#[derive(Clone, Debug)]
-pub(crate) struct Move {
-    pub op: Op,
-    /// What it moved shows directly before this marker.
-    pub to: Slot,
-    /// The opening and the closing marker of each part, in the order in which they show.
-    pub parts: SmallVec<[(Slot, Slot); 1]>,
-    pub fate: Fate,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Arrangement {
     pub pieces: Pieces,
     /// In effect or not.
-    moves: Vec<Placed>,
+    pub moves: Vec<Placed>,
     /// By piece.
-    owners: Vec<u32>,
+    pub owners: Vec<u32>,
     /// By piece, the move that applies and has its marker, as an index. Only `arrange` brings this up to date.
     users: Vec<Option<u32>>,
     /// The standing of a move may have changed.
@@ -193,39 +182,5 @@ impl Arrangement {
 
     fn arriving(&self, piece: u32) -> Option<&Placed> {
         self.users[piece as usize].map(|index| &self.moves[index as usize]).filter(|one| one.to == piece)
-    }
-
-    fn describe(&self, one: &Placed) -> Move {
-        let marker = |piece| self.pieces.marker(piece);
-        let parts = one.parts.iter().map(|part| (marker(part.start), marker(part.end))).collect();
-        Move { op: one.op, to: marker(one.to), parts, fate: one.fate }
-    }
-}
-
-impl Checkout {
-    /// Whether there is any marker, at this version or beyond it.
-    #[inline(always)]
-    pub fn has_markers(&self) -> bool {
-        self.arrangement.is_some()
-    }
-}
-
-impl<'a> View<'a> {
-    fn moves_where(self, wanted: impl Fn(&Placed) -> bool) -> Vec<Move> {
-        let Some(arrangement) = &self.arrangement else { return Vec::new() };
-        let present = arrangement.moves.iter().filter(|one| wanted(one) && self.standing(one.op) != Standing::Absent);
-        let mut moves: Vec<Move> = present.map(|one| arrangement.describe(one)).collect();
-        moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
-        moves
-    }
-
-    /// The moves among some operations, oldest first.
-    pub fn moves_of(self, ops: Ops) -> Vec<Move> {
-        self.moves_where(|one| ops.overlap(one.op.into()) > 0)
-    }
-
-    /// The moves in effect that would put text inside itself, oldest first.
-    pub fn skipped_moves(self) -> Vec<Move> {
-        self.moves_where(|one| one.fate == Fate::Skipped)
     }
 }

@@ -93,7 +93,9 @@ impl Fragment {
 
     #[inline]
     pub fn joins(&self, next: &Self) -> bool {
+        // A slot that leans can follow the one written before it without descending from that.
         self.slots.end == next.slots.start
+            && self.has(Self::HAS_RIGHT)
             && self.slots.chain == next.slots.chain
             && (self.meta ^ next.meta) & !Self::HAS_RIGHT == 0
             && self.meta & Self::FORM == 0

@@ -221,6 +221,11 @@ impl Chain {
         if let Body::Insert { typing: true, .. } = stroke.body { stroke.seq + (n - stroke.n) } else { stroke.seq }
     }
 
+    /// The first character of the row in which character `n` was written, each the right child of the one before.
+    pub fn stroke_start(&self, n: u32) -> u32 {
+        self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)].n
+    }
+
     pub fn origins(&self, own: ChainIx, n: u32) -> Origins {
         let stroke = &self.strokes().list[self.last_stroke(|stroke| stroke.n <= n)];
         match stroke.body {

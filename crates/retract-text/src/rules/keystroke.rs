@@ -27,6 +27,7 @@ pub(crate) fn plain_keystroke<'a>(view: View, path: &Path, splice: &Splice<'a>) 
     let (sight, at, text) = (Sight { view, run: path.run }, splice.at as u32, splice.insert);
     if (splice.delete, text.is_empty()) != (0, false) && (splice.delete, text.is_empty()) != (1, true)
         || !text.chars().all(is_plain)
+        || super::cuts::can_move(text)
     {
         return None;
     }

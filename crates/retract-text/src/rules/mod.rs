@@ -5,10 +5,14 @@
 //! replica has to build the same bytes. Raise [`crate::change::RULES`] with any change to the result.
 
 mod claim;
+mod cuts;
 pub(crate) mod gaps;
+mod halves;
 mod keystroke;
+mod leans;
 mod moves;
 mod original;
+mod parts;
 mod paste;
 mod place;
 mod replacement;
@@ -31,7 +35,7 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
         Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32),
         Step::Typed(splice) | Step::Compared(splice) => {
             let is_typed = matches!(step, Step::Typed(_));
-            if !moves::complete(draft, &splice, is_last) && !(is_typed && paste::write(draft, &splice)) {
+            if !cuts::complete(draft, &splice, is_last) && !(is_typed && paste::write(draft, &splice)) {
                 splice::write(draft, &splice);
             }
         }

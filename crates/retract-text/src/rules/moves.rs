@@ -1,20 +1,90 @@
-//! Moves: those that a request asks for, and those that a cut and a paste add up to.
+//! Writes a move: its markers, the operation that names them, and the soft spaces that its seams need.
 
 use std::ops::Range;
 
-use super::splice;
-use crate::Splice;
+use retract_prose::{Grain, is_line_end};
+
+use super::gaps::{leaning_after, origins_after, slot_before};
+use super::window::Window;
+use super::{leans, parts, place, splice};
+use crate::change::Role;
+use crate::checkout::{View, takes_space_after, takes_space_before, would_touch};
 use crate::draft::Draft;
+use crate::local::{Aside, Effect, Link, Operation, Origins, Slot};
 
 /// Moves a range of the text to offset `to`, which is outside it.
 pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32) {
-    let (at, len, to) = (range.start as usize, range.len(), to as usize);
-    let text = draft.view().slice(at..at + len);
-    splice::write(draft, &Splice { at, delete: len, insert: "" });
-    splice::write(draft, &Splice { at: if to > at { to - len } else { to }, delete: 0, insert: &text });
+    Plan { range, to, destination: None, is_edit: true }.write(draft);
 }
 
-/// Writes a splice as a move, if it is the second half of one.
-pub(super) fn complete(_: &mut Draft, _: &Splice, _may_adjust: bool) -> bool {
-    false
+pub(super) struct Plan {
+    pub range: Range<u32>,
+    pub to: u32,
+    /// Where in the gap at `to`, if that is known.
+    pub destination: Option<Origins>,
+    /// Otherwise it belongs to the edit before it.
+    pub is_edit: bool,
+}
+
+/// A destination goes where its text would, and leans as that does.
+pub(super) fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
+    let origins = place::origins(draft.sight(), &Window::new(draft.sight(), to, 0), text);
+    Origins { replaces: origins.replaces && origins.lean == 0, ..origins }
+}
+
+impl Plan {
+    pub fn write(self, draft: &mut Draft) {
+        let Self { range, to, destination: chosen, mut is_edit } = self;
+        if range.is_empty() || (range.start..=range.end).contains(&to) {
+            return;
+        }
+        let (view, len) = (draft.view(), range.len() as u32);
+        let text = view.slice(range.start as usize..range.end as usize);
+        let starts_line = char_before(view, range.start).is_none_or(is_line_end);
+        let grain = if starts_line && text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
+        // Each goes into a gap of its own, so none disturbs the origins of another.
+        let mut markers = vec![(Link::Destination, chosen.unwrap_or_else(|| destination(draft, to, &text)))];
+        for (opening, closing) in parts::parts(draft.sight(), range.clone(), grain) {
+            markers.push((Link::Opens, leaning_after(view, opening, leans::opens(grain, len))));
+            markers.push((Link::Closes, leaning_after(view, closing, leans::CLOSES)));
+        }
+        let (arrives, left) = if to < range.start { (to, range.end) } else { (to - len, range.start) };
+        draft.holding_spaces(|draft| {
+            let (mut operation, mut slots) = (Operation::with([Aside::Upkeep.effect()]), Vec::new());
+            for (link, origins) in markers {
+                let aside = (!std::mem::take(&mut is_edit)).then(|| Aside::Upkeep.effect());
+                let effects = aside.into_iter().chain([Effect::Number(Link::Marker, 0)]);
+                let slot = draft.write(&Operation { text: "|".into(), origins, ..Operation::with(effects) }).1.first();
+                operation.effects.push(Effect::Slot(link, slot));
+                slots.push(slot);
+            }
+            let old_place = slot_before(draft.view(), slots[1]);
+            draft.write(&operation);
+            let before = slot_before(draft.view(), slots[1]);
+            for (offset, after) in [(left, old_place), (arrives, before), (arrives + len, Some(slots[0]))] {
+                guard_seam(draft, offset, after);
+            }
+            [left, arrives, arrives + len].into_iter().for_each(|seam| _ = splice::set_apart(draft, None, seam, 0));
+        });
+    }
+}
+
+fn char_before(view: View, offset: u32) -> Option<char> {
+    offset.checked_sub(1).map(|offset| view.history.char(view.slot_at(offset).0))
+}
+
+/// Puts a soft space after a slot at a seam, unless it would show now or no revert could make two words touch there.
+fn guard_seam(draft: &mut Draft, offset: u32, after: Option<Slot>) {
+    let view = draft.view();
+    if offset == 0 || offset == view.size().chars {
+        return;
+    }
+    let [left, right] = [offset - 1, offset].map(|offset| view.slot_at(offset).0);
+    let is_imported = |slot: Slot| view.history.run_of(slot.chain).opening.role == Role::Import;
+    let [left_char, right_char] = [left, right].map(|slot| view.history.char(slot));
+    let is_firm =
+        (!takes_space_after(left_char) && is_imported(left)) || (!takes_space_before(right_char) && is_imported(right));
+    if !is_firm && !would_touch(left_char, right_char) {
+        draft.write(&Operation::soft_space(Origins { lean: 1, ..origins_after(view, after, false) }));
+    }
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, joins};
 
 use super::gaps::origins_after;
+use super::leans::{Choice, Kind, among_markers};
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::checkout::{Form, MarkKind, Stretch};
@@ -32,7 +33,7 @@ struct Gap<'a> {
 /// The origins for `text` in the window's gap.
 pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
     let gap = Gap::new(sight, window, window.gap.clone());
-    gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) })
+    gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) }, text)
 }
 
 /// How many characters before an offset this run has typed in a row, each after the one before it.
@@ -61,7 +62,8 @@ pub(super) fn hop(sight: Sight, window: &Window) -> Option<Operation<'static>> {
     let start = window.shown_before(first).map(|left| left + 1).or(window.starts_text.then_some(0))?;
     let mut gap = Gap::new(sight, window, start..window.gap.end);
     gap.is_typed_at = Some(sight.written_at(cells[first].slot));
-    gap.last_hidden_at()?;
+    // Which side of a move the keys are on was decided when they were typed.
+    gap.last_hidden_at().filter(|_| cells[gap.range.clone()].iter().all(|cell| cell.form != Form::Marker))?;
     let text: String = typed.iter().map(|&index| cells[index].char).collect();
     let mut place = gap.place(&text);
     let is_parted = |from: usize, to: usize| gap.returnable(from.min(to)..from.max(to)).next().is_some();
@@ -79,8 +81,11 @@ pub(super) fn hop(sight: Sight, window: &Window) -> Option<Operation<'static>> {
         place = if is_parted(last, place) { place.max(end) } else { last + 1 };
     }
     let text: String = moved.iter().map(|&index| cells[index].char).collect();
-    let mut operation =
-        Operation { text: text.into(), origins: gap.origins(place), ..Operation::with([Aside::Upkeep.effect()]) };
+    let mut operation = Operation {
+        origins: gap.origins(place, &text),
+        text: text.into(),
+        ..Operation::with([Aside::Upkeep.effect()])
+    };
     moved.iter().for_each(|&index| operation.delete(cells[index].slot.into()));
     Some(operation)
 }
@@ -135,9 +140,16 @@ impl<'a> Gap<'a> {
         }
     }
 
-    fn origins(&self, place: usize) -> Origins {
+    fn origins(&self, place: usize, text: &str) -> Origins {
         let left = place.checked_sub(1).map(|left| &self.cells[left]);
-        origins_after(self.sight.view, left.map(|cell| cell.slot), left.is_some_and(|cell| cell.state == State::Taken))
+        let replaces = left.is_some_and(|cell| cell.state == State::Taken);
+        let origins = origins_after(self.sight.view, left.map(|cell| cell.slot), replaces);
+        let hidden =
+            self.cells[self.range.start..place].iter().filter(|cell| !cell.shows() && cell.state != State::Dead);
+        let before: Vec<char> = self.before.iter().copied().chain(hidden.map(|cell| cell.char)).collect();
+        let sides = [self.range.start.wrapping_sub(1), self.range.end].map(|index| Some(self.cells.get(index)?.slot));
+        let (kind, follows_hidden) = (Kind::of(&before, text), before.len() > self.before.len());
+        among_markers(self.sight.view, Choice { origins, kind, follows_hidden, sides })
     }
 
     /// What this run itself replaced by the words after the gap counts too.

@@ -50,7 +50,7 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) {
 }
 
 /// Each line with the blank lines after it, or if the text does not start a line, with those before it.
-fn lines(text: &str, starts_line: bool) -> Vec<&str> {
+pub(super) fn lines(text: &str, starts_line: bool) -> Vec<&str> {
     let (mut lines, mut start, mut words_end, mut line_start) = (Vec::new(), 0, None, None);
     for (at, c) in text.char_indices() {
         if is_line_end(c) {

@@ -7,7 +7,7 @@ use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
 use crate::{
     Action, Change, ChangeId, Choice, Choices, Document, Edit, Error, Hunk, OwnUndo, Patch, Received, RunId, Selection,
-    Signature, Size, Splice, Unit, Version, Written,
+    Signature, Size, Splice, Step, Unit, Version, Written,
 };
 
 const WORDS: [&str; 14] =
@@ -122,6 +122,40 @@ impl World {
         );
     }
 
+    /// Moves any range, or a line that it has first written, in one of the ways in which that can be asked for.
+    fn move_text(&mut self, peer: usize, index: usize) {
+        let (run, document) = (self.runs[index].0, &self.replicas[peer].document);
+        let (mut base, mut text) = (document.version(), document.text().chars().collect::<Vec<_>>());
+        if document.check_open(run).is_err() {
+            return;
+        }
+        let at = self.rng.usize(..=text.len());
+        let piece: String = text[at..].iter().take(self.rng.usize(1..30)).collect();
+        let len = piece.chars().count();
+        let to = Some(self.rng.usize(..=text.len() - len)).map(|to| if to > at { to + len } else { to }).unwrap();
+        let cut = |at| Step::Typed(Splice { at, delete: len, insert: "" });
+        let paste = |at| Step::Typed(Splice { at, delete: 0, insert: &piece });
+        let arrives = if to > at { to - len } else { to };
+        let steps = match self.rng.u8(..4) {
+            0 => vec![cut(at), paste(arrives)],
+            1 => vec![paste(to), cut(if to > at { at } else { at + len })],
+            _ => vec![Step::Move { at, len, to }],
+        };
+        for steps in steps.chunks(self.rng.usize(1..3)) {
+            let edit = Edit { run, base: Some(&base), steps, unit: Unit::Scalar, key: None };
+            let written = self.replicas[peer].document.edit(&edit).unwrap();
+            self.retry_elsewhere(&edit, written.id);
+            self.runs[index].2.push(written.id);
+            base = self.wrote(peer, written).into();
+            if self.replicas[peer].document.is_adjusted(self.runs[index].2.last().unwrap()) {
+                return;
+            }
+        }
+        text.drain(at..at + len);
+        text.splice(arrives..arrives, piece.chars());
+        assert_eq!(self.replicas[peer].document.text(), text.iter().collect::<String>(), "a move shows as asked");
+    }
+
     /// The same request gives the same change on a replica that got all changes in another order.
     fn retry_elsewhere(&mut self, edit: &Edit, id: ChangeId) {
         if self.rng.u8(..3) == 0 {
@@ -230,7 +264,8 @@ impl World {
                 self.runs.push((written.id.run, usize::MAX, Vec::new()));
                 Ok(written)
             }
-            (4..50, _) => return self.edit(peer, index),
+            (4..12, _) => return self.move_text(peer, index),
+            (12..50, _) => return self.edit(peer, index),
             (50..57, _) => return self.revert(peer, index),
             (57..65, _) if !self.reverts.is_empty() => {
                 let written = document.undo(self.reverts[self.rng.usize(..self.reverts.len())], &signature, None);
@@ -301,7 +336,9 @@ fn play(seed: u64) {
 fn random_histories_follow_the_rule() {
     let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
     let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
-    for seed in (from.parse().unwrap()..to.parse().unwrap()).chain(ONCE_FAILED) {
+    for seed in (from.parse().unwrap()..to.parse().unwrap())
+        .chain(ONCE_FAILED.into_iter().filter(|_| std::env::var("RETRACT_SEEDS").is_err()))
+    {
         assert!(std::panic::catch_unwind(|| play(seed)).is_ok(), "seed {seed} fails");
     }
 }

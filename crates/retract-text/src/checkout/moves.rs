@@ -1,0 +1,109 @@
+//! Moves and their markers, as the rules and the reports see them.
+
+use smallvec::SmallVec;
+
+use super::arrangement::{Fate, NOBODY, Placed};
+use super::{Standing, View};
+use crate::local::{Link, Op, Ops, Slot};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Move {
+    pub op: Op,
+    /// What it moved shows directly before this marker.
+    pub to: Slot,
+    /// The opening and the closing marker of each part, in the order in which they show.
+    pub parts: SmallVec<[(Slot, Slot); 1]>,
+    pub fate: Fate,
+}
+
+/// Names the part of a move that owns a slot, or that none does. It means nothing on another replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Owner(u32);
+
+/// One of some markers in shown order.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Marker {
+    pub slot: Slot,
+    pub owner: Owner,
+    /// What it is to its move, and that move's first opening marker.
+    pub role: Option<(Link, Slot)>,
+    pub bounds: Option<Bounds>,
+}
+
+/// A marker's place at one end of the text that a move has brought, or would take if it applied.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    pub opens: bool,
+    pub applies: bool,
+    /// The marker at the other end, if it is among these.
+    pub other: Option<usize>,
+}
+
+impl<'a> View<'a> {
+    fn moves_where(self, wanted: impl Fn(&Placed) -> bool) -> Vec<Move> {
+        let Some(arrangement) = &self.arrangement else { return Vec::new() };
+        let marker = |piece| arrangement.pieces.marker(piece);
+        let describe = |one: &Placed| {
+            let parts = one.parts.iter().map(|part| (marker(part.start), marker(part.end))).collect();
+            Move { op: one.op, to: marker(one.to), parts, fate: one.fate }
+        };
+        let present = arrangement.moves.iter().filter(|one| wanted(one) && self.standing(one.op) != Standing::Absent);
+        let mut moves: Vec<Move> = present.map(describe).collect();
+        moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
+        moves
+    }
+
+    /// The moves among some operations, oldest first.
+    pub fn moves_of(self, ops: Ops) -> Vec<Move> {
+        self.moves_where(|one| ops.overlap(one.op.into()) > 0)
+    }
+
+    /// The moves in effect that would put text inside itself, oldest first.
+    pub fn skipped_moves(self) -> Vec<Move> {
+        self.moves_where(|one| one.fate == Fate::Skipped)
+    }
+
+    /// The owner of a slot, or of the very start.
+    pub fn owner(&self, slot: Option<Slot>) -> Owner {
+        let owned = self.arrangement.as_ref().zip(slot);
+        Owner(owned.map_or(NOBODY, |(all, slot)| all.owners[self.tree.piece_of(self.tree.find(slot)) as usize]))
+    }
+
+    /// The markers that are not absent between two characters, or the ends of the text. If there are any, this costs a
+    /// pass over all moves.
+    #[inline]
+    pub fn markers_between(&self, left: Option<Slot>, right: Option<Slot>) -> Vec<Marker> {
+        let Some(arrangement) = &self.arrangement else { return Vec::new() };
+        let pieces = &arrangement.pieces;
+        let rank_of = |slot| pieces.rank(self.tree.piece_of(self.tree.find(slot)));
+        let ranks = left.map_or(0, rank_of) + 1..right.map_or(pieces.shown().len() as u32 - 1, rank_of) + 1;
+        let is_present = |slot: Slot| slot.n < self.standings[slot.chain as usize].cut_char;
+        let (mut markers, mut indices) = (Vec::new(), Vec::new());
+        for &piece in ranks.clone().map(|rank| &pieces.shown()[rank as usize]) {
+            let (slot, owner) = (pieces.marker(piece), Owner(arrangement.owners[piece as usize]));
+            indices.push(is_present(slot).then_some(markers.len()));
+            markers.extend(is_present(slot).then_some(Marker { slot, owner, role: None, bounds: None }));
+        }
+        let index = |piece| *indices.get(pieces.rank(piece).wrapping_sub(ranks.start) as usize)?;
+        let moves = if markers.is_empty() { &[] } else { &arrangement.moves[..] };
+        for one in moves.iter().filter(|one| one.markers().any(|marker| index(marker).is_some())) {
+            let Some(first) = one.parts.first().filter(|_| self.standing(one.op) != Standing::Absent) else { continue };
+            let parts = one.parts.iter().flat_map(|part| [(part.start, Link::Opens), (part.end, Link::Closes)]);
+            for (at, link) in
+                parts.chain([(one.to, Link::Destination)]).filter_map(|(at, link)| Some((index(at)?, link)))
+            {
+                markers[at].role = Some((link, pieces.marker(first.start)));
+            }
+            let (applies, brought) = (one.fate == Fate::Applied, [first.start..one.to]);
+            for span in if applies { &brought[..] } else { &one.parts[..] } {
+                let [start, end] = [span.start, span.end].map(index);
+                for (own, other, opens) in [(start, end, true), (end, start, false)] {
+                    let bounds =
+                        (pieces.rank(span.start) < pieces.rank(span.end)).then_some(Bounds { opens, applies, other });
+                    own.into_iter().for_each(|own| markers[own].bounds = bounds);
+                }
+            }
+        }
+        markers
+    }
+}

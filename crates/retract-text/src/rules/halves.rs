@@ -1,0 +1,153 @@
+//! Finds the earlier splices that can be the first half of a move: a cut, or a pasted copy.
+
+use super::sight::Sight;
+use crate::change::Role;
+use crate::checkout::{Standing, View};
+use crate::history::strokes::Body;
+use crate::local::{Effect, Link, Op, Ops, RunIx, Slots, Target};
+
+/// So many edits may come between the two halves.
+pub(super) const KEYSTROKES: u32 = 50;
+/// An author's last run, and others' open ones, are looked for among so many of the newest.
+const MOST_RUNS: usize = 256;
+
+/// Some lines of one splice that only deleted, or only inserted.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Half {
+    /// With their asides.
+    pub ops: Ops,
+    pub len: u32,
+    /// Its splice has lines before it.
+    pub goes_on: bool,
+}
+
+impl Half {
+    /// What it deleted or wrote, in the order in which that showed.
+    pub fn slots(self, view: View) -> Vec<Slots> {
+        let (history, Ops { chain, start, end }) = (view.history, self.ops);
+        let mut slots = Vec::new();
+        for op in (start..end).map(|seq| Op { chain, seq }).filter(|&op| !history.is_aside(op)) {
+            slots.extend(Some(history.written(op.into())).filter(|written| !written.is_empty()));
+            slots.extend(history.effects(op).iter().filter_map(deleted));
+        }
+        slots
+    }
+
+    pub fn text(self, view: View) -> String {
+        let mut text = String::new();
+        self.slots(view).into_iter().for_each(|slots| view.history.spell(slots, &mut text));
+        text
+    }
+
+    pub fn target(self, view: View) -> Target {
+        Target { run: view.history.chain(self.ops.chain).run, edits: [self.ops].into(), own: true }
+    }
+
+    /// Whether all its edits are in effect. Its asides may have been released.
+    pub fn stands(self, view: View) -> bool {
+        let is_aside = |ops: Ops| (ops.start..ops.end).all(|seq| view.history.is_aside(Op { chain: ops.chain, seq }));
+        view.standings_of(self.ops).all(|(standing, ops)| standing == Standing::InEffect || is_aside(ops))
+    }
+
+    /// Takes in the next lines of the same splice.
+    pub fn join(&mut self, next: Self) -> bool {
+        let joins = next.goes_on && self.ops.join(next.ops);
+        self.len += if joins { next.len } else { 0 };
+        joins
+    }
+}
+
+fn deleted(effect: &Effect) -> Option<Slots> {
+    if let Effect::Delete(slots) = *effect { Some(slots) } else { None }
+}
+
+/// The lines that a run has cut, or else pasted, in the last so many edits up to `last`, newest first. Takes the edits
+/// that it passes off `budget`.
+pub(super) fn lines(view: View, last: Op, cuts: bool, budget: &mut u32) -> Vec<Half> {
+    let (history, mut halves, mut next) = (view.history, Vec::new(), Some(last));
+    while let Some(Op { chain, seq }) = next.filter(|op| history.chain(op.chain).format > 1) {
+        let held = history.chain(chain);
+        let strokes = held.strokes();
+        // Where the stroke ends, and where the asides after it do.
+        let (mut end, mut edit_end, mut end_char) = (seq + 1, seq + 1, held.chars_before(seq + 1));
+        for stroke in strokes.list[..strokes.list.partition_point(|stroke| stroke.seq <= seq)].iter().rev() {
+            if *budget == 0 {
+                return halves;
+            }
+            let effects = match stroke.body {
+                Body::General { start, end, .. } => &strokes.effects[start as usize..end as usize],
+                _ => &[],
+            };
+            let has = |link| effects.iter().any(|effect| matches!(effect, Effect::Number(own, _) if *own == link));
+            let (count, written) = (end - stroke.seq, end_char - stroke.n);
+            (end, end_char) = (stroke.seq, stroke.n);
+            if has(Link::Aside) {
+                continue;
+            }
+            let erased: u32 = effects.iter().filter_map(deleted).map(Slots::len).sum();
+            let (len, other) = if cuts { (erased, written) } else { (written, erased) };
+            let ops = Ops { chain, start: stroke.seq, end: std::mem::replace(&mut edit_end, stroke.seq) };
+            if count == 1 && len > 1 && other == 0 {
+                halves.push(Half { ops, len, goes_on: has(Link::NextLine) });
+            }
+            let is_keystroke =
+                stroke.seq > 0 && !has(Link::NextLine) && effects.iter().all(|one| one.closing_time().is_none());
+            *budget = budget.saturating_sub(if is_keystroke { count } else { 0 });
+        }
+        next = history.prev(Op { chain, seq: held.first_seq });
+    }
+    halves
+}
+
+/// The newest of those lines' splices that stands and is exactly `text`.
+fn find(view: View, lines: Vec<Half>, text: &str) -> Option<Half> {
+    let (mut splices, len) = (lines, text.chars().count() as u32);
+    splices.reverse();
+    splices.dedup_by(|next, last| last.join(*next));
+    splices.into_iter().rfind(|half| half.len == len && !half.goes_on && half.stands(view) && half.text(view) == text)
+}
+
+/// The runs of edits in this version that began before some time, newest first.
+fn runs_before(view: View<'_>, limit: (u64, crate::RunId)) -> impl Iterator<Item = RunIx> {
+    let history = view.history;
+    let runs = history.edit_runs.range(..limit).rev().filter_map(|&(_, run)| history.find_run(run).ok());
+    let present = runs.filter(move |&run| view.standing(history.opening(run)) != Standing::Absent);
+    present.take(MOST_RUNS).filter(|&run| history.run(run).opening.role == Role::Edits)
+}
+
+/// This author's recent cut, or else paste, of exactly `text`. `last` is the run's last operation.
+pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half> {
+    let (view, mut budget) = (sight.view, KEYSTROKES + 1);
+    let run = view.history.run(sight.run);
+    let is_authors = |&other: &RunIx| view.history.run(other).opening.signature.author == run.opening.signature.author;
+    let earlier = runs_before(view, (run.opening.signature.time_ms, run.id)).filter(is_authors);
+    let mut ends = [last].into_iter().chain(earlier.map(|run| view.tip(run)));
+    while budget > 0 {
+        if let Some(half) = find(view, lines(view, ends.next()?, cuts, &mut budget), text) {
+            return Some(half);
+        }
+    }
+    None
+}
+
+/// A copy of exactly `text` that another person has just pasted, and may yet make a move of.
+pub(super) fn others_copy(sight: Sight, text: &str) -> Option<Half> {
+    let (view, history) = (sight.view, sight.view.history);
+    let is_open = |&run: &RunIx| {
+        let held = history.run(run);
+        // The first test spares unpacking the many runs that ended long ago.
+        let ended = held.closed_ms.is_some() && held.chains.iter().all(|&chain| view.cut(chain) == u32::MAX);
+        !ended
+            && !held.chains.iter().any(|&chain| {
+                let (numbers, cut) = (history.chain(chain).numbers::<true>(), view.cut(chain));
+                let last = numbers.end.min(cut).checked_sub(1).filter(|&seq| seq >= numbers.start);
+                last.is_some_and(|seq| {
+                    history.effects(Op { chain, seq }).iter().any(|effect| effect.closing_time().is_some())
+                })
+            })
+    };
+    let is_persons =
+        |&run: &RunIx| run != sight.run && history.run(run).opening.signature.kind != crate::AuthorKind::Agent;
+    let mut runs = runs_before(view, (u64::MAX, crate::RunId(u64::MAX))).filter(is_persons).filter(is_open);
+    runs.find_map(|run| find(view, lines(view, view.tip(run), false, &mut (KEYSTROKES + 1)), text))
+}

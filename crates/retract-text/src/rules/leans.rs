@@ -1,0 +1,135 @@
+//! Which side of a move's markers new text belongs on, whether its writer sees them or they are written meanwhile.
+//!
+//! Siblings sort by their *lean*. Lowest first: replacements and text that joins the left; soft spaces that trail it;
+//! closing markers; whole lines; openings of lines; whole sentences; openings of sentences; text that starts a sentence.
+
+use retract_prose::{Grain, grain_at, is_line_end};
+
+use super::gaps::{leaning_after, origins_of, slot_before};
+use super::sight::NOBODY;
+use crate::checkout::{Marker, View};
+use crate::local::{Link, Origins, Slot};
+
+pub(super) const CLOSES: u16 = 2;
+const LINE: u16 = 3;
+const SENTENCE: u16 = 8_000;
+pub(super) const STARTS: u16 = 16_000;
+
+/// So many characters before a place are enough to tell what ends there.
+pub(super) const CONTEXT: usize = 56;
+
+/// How some text stands to the sentences and lines around it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// It is in the middle of a sentence, or against its end.
+    Joins,
+    /// It goes between two sentences or lines, and is part of neither.
+    Whole(Grain),
+    Starts,
+}
+
+impl Kind {
+    pub fn of(before: &[char], text: &str) -> Self {
+        // The end of a sentence is judged as if a new one followed, since a first key says little.
+        let ends_sentence = |text: &[char]| grain_at(text, &[' ', 'A']) > Grain::Word;
+        let is_whole = || {
+            let mut tail: Vec<char> = text.chars().rev().take(CONTEXT).collect();
+            tail.reverse();
+            tail.len() > 1 && ends_sentence(&tail)
+        };
+        match grain_at(before, &['A']) {
+            Grain::Word if text.starts_with(char::is_whitespace) && ends_sentence(before) => {
+                Self::Whole(Grain::Sentence)
+            }
+            Grain::Word => Self::Joins,
+            Grain::Line if text.ends_with(is_line_end) => Self::Whole(Grain::Line),
+            _ if is_whole() => Self::Whole(Grain::Sentence),
+            _ => Self::Starts,
+        }
+    }
+
+    fn lean(self) -> u16 {
+        match self {
+            Self::Joins => 0,
+            Self::Whole(Grain::Line) => LINE,
+            Self::Whole(_) => SENTENCE,
+            Self::Starts => STARTS,
+        }
+    }
+}
+
+/// The lean of an opening marker. A longer range opens first.
+pub(super) fn opens(grain: Grain, len: u32) -> u16 {
+    let (after, before) = if grain == Grain::Line { (LINE, SENTENCE) } else { (SENTENCE, STARTS) };
+    before - len.clamp(1, u32::from(before - after - 1)) as u16
+}
+
+/// What a marker stands at the edge of.
+pub(super) fn grain_of(view: View, marker: &Marker) -> Grain {
+    let Some((link, opening)) = marker.role else { return Grain::Word };
+    match origins_of(view, if link == Link::Destination { marker.slot } else { opening }).lean {
+        LINE..SENTENCE => Grain::Line,
+        SENTENCE..STARTS => Grain::Sentence,
+        _ => Grain::Word,
+    }
+}
+
+/// A place that was chosen among hidden text without regard to markers.
+pub(super) struct Choice {
+    pub origins: Origins,
+    /// As if the hidden text before the place showed.
+    pub kind: Kind,
+    /// There is some, and it comes last.
+    pub follows_hidden: bool,
+    /// The characters on the two sides of the gap.
+    pub sides: [Option<Slot>; 2],
+}
+
+/// Takes a choice to the nearest place on the right side of the markers in its gap, and gives it its lean.
+pub(super) fn among_markers(view: View, choice: Choice) -> Origins {
+    let Choice { origins, kind, follows_hidden, sides } = choice;
+    let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
+    if !markers.is_empty() && !(kind == Kind::Joins && follows_hidden) {
+        let passed = match kind {
+            Kind::Joins => 0,
+            Kind::Whole(grain) => outside(view, &markers, grain),
+            Kind::Starts => markers.len(),
+        };
+        let order = |slot: Option<Slot>| slot.map(|slot| view.order(view.point_before(slot)));
+        let first = passed.checked_sub(1).map(|last| markers[last].slot);
+        if order(left) < order(first) {
+            left = first;
+        } else if let Some(next) = markers.get(passed).filter(|next| order(left) >= order(Some(next.slot))) {
+            left = slot_before(view, next.slot);
+        }
+    }
+    let leans = |next: Slot| origins_of(view, next).lean > 1;
+    if kind == Kind::Joins && left == origins.left && !origins.right.is_some_and(leans) {
+        return origins;
+    }
+    // Typing on from one's own last key stays one row.
+    if left == origins.left && origins.right.is_none() && left.is_some_and(|left| is_key(view, left)) {
+        return Origins { lean: kind.lean(), ..origins };
+    }
+    Origins { replaces: origins.replaces && kind == Kind::Joins, ..leaning_after(view, left, kind.lean()) }
+}
+
+/// Whether a slot is text that shows and was typed on its own.
+fn is_key(view: View, slot: Slot) -> bool {
+    view.history.written(view.history.writer(slot).into()).len() == 1
+        && view.stretch_after(view.point_before(slot), NOBODY).is_some_and(|stretch| stretch.visible)
+}
+
+/// How many of a gap's markers a whole sentence or line passes, to be outside as many ranges as it can. A sentence
+/// stays in the line that follows, and neither goes into the middle of another.
+fn outside(view: View, markers: &[Marker], grain: Grain) -> usize {
+    let (mut best, mut depth) = ((0, 0), 0);
+    for (passed, marker) in (1..).zip(markers) {
+        depth += marker.bounds.map_or(0, |bounds| if bounds.opens { 1 } else { -1 });
+        let (own, opens) = (grain_of(view, marker), marker.role.is_some_and(|(link, _)| link == Link::Opens));
+        if own > grain || (own == grain && !opens && depth <= best.1) {
+            best = (passed, depth);
+        }
+    }
+    best.0
+}

@@ -1,0 +1,117 @@
+//! Where the markers around a moving range go: which hidden text travels with it, and which earlier moves.
+
+use std::ops::Range;
+
+use retract_prose::{Grain, grain_at};
+
+use super::gaps::{origins_of, slot_before};
+use super::leans::{CONTEXT, grain_of};
+use super::sight::{NOBODY, Sight, State, in_order};
+use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
+use crate::local::{Ops, Slot};
+
+/// So many hidden slots before a range can travel with it.
+const MOST_HIDDEN: usize = 4_000;
+
+/// The slots after which a part's opening and closing markers go.
+pub(super) type Part = (Option<Slot>, Option<Slot>);
+
+/// One part for each stretch of the range that has one owner. An earlier move that the range encloses is gone around,
+/// so that only its destination travels, but one of exactly the same text is gone inside.
+pub(super) fn parts(sight: Sight, range: Range<u32>, grain: Grain) -> Vec<Part> {
+    let view = sight.view;
+    let char_at = |offset: u32| (offset < view.size().chars).then(|| view.slot_at(offset).0);
+    let [before, first, last, after] =
+        [range.start.wrapping_sub(1), range.start, range.end - 1, range.end].map(char_at);
+    let markers = view.markers_between(before, after);
+    // The markers among the range's own characters.
+    let inner = view.markers_between(before, first).len()..markers.len() - view.markers_between(last, after).len();
+    let mut enclosed = inner.clone();
+    for (start, end) in spans(&markers) {
+        if start < inner.end && end >= inner.start && (start >= inner.start || end < inner.end) {
+            enclosed = enclosed.start.min(start)..enclosed.end.max(end + 1);
+        }
+    }
+    let from = if enclosed.start < inner.start { Some(markers[enclosed.start].slot) } else { first };
+    let (opening, passed) =
+        start(sight, range.start, from.expect("a range is not empty"), &markers[..enclosed.start], grain);
+    let closing = if enclosed.end > inner.end { Some(markers[enclosed.end - 1].slot) } else { last };
+    let closing = closing.map(|last| with_replacement(view, last, |stretch| !stretch.visible));
+
+    let (mut parts, mut part) = (Vec::new(), (opening, view.owner(opening)));
+    let mut index = enclosed.start - passed;
+    while index < enclosed.end {
+        let marker = &markers[index];
+        let carried = marker.bounds.filter(|bounds| bounds.opens && bounds.applies).and_then(|bounds| bounds.other);
+        match carried.filter(|&end| end < enclosed.end) {
+            Some(end) => index = end,
+            None if marker.owner == part.1 => {}
+            None => {
+                parts.push((part.0, slot_before(view, marker.slot)));
+                part = (Some(marker.slot), marker.owner);
+            }
+        }
+        index += 1;
+    }
+    parts.push((part.0, closing));
+    parts.retain(|(opening, closing)| opening != closing);
+    parts
+}
+
+/// The earlier moves that have both their ends among some markers.
+fn spans(markers: &[Marker]) -> impl Iterator<Item = (usize, usize)> {
+    let span = |(start, marker): (usize, &Marker)| Some((start, marker.bounds.filter(|bounds| bounds.opens)?.other?));
+    markers.iter().enumerate().filter_map(span)
+}
+
+/// Goes back from a slot over the hidden text that belongs with it, to the last end of a sentence or line. Gives the
+/// slot before that place, and how many of the markers before `from` it has passed.
+fn start(sight: Sight, offset: u32, from: Slot, markers: &[Marker], grain: Grain) -> (Option<Slot>, usize) {
+    let (view, writer) = (sight.view, sight.view.history.writer(from));
+    // Nearest first: each slot, whether it is text that could show, and whether `from` took its place.
+    let hidden = view.stretches(view.point_before(from), false, NOBODY).take_while(|stretch| !stretch.visible);
+    let cells = hidden.flat_map(|stretch| {
+        let is_text = sight.state(&stretch) != State::Dead;
+        let is_replaced =
+            move |slot: Slot| view.marks().of_kind(stretch.marks, slot.n, MarkKind::Delete).any(|op| op == writer);
+        in_order(stretch.slots, false).map(move |slot| (slot, is_text, is_replaced(slot)))
+    });
+    let cells: Vec<(Slot, bool, bool)> = cells.take(MOST_HIDDEN).collect();
+    let at = offset as usize;
+    let mut text: Vec<char> = view.slice(at.saturating_sub(CONTEXT)..at).chars().collect();
+    text.extend(cells.iter().rev().filter(|cell| cell.1).map(|cell| view.history.char(cell.0)));
+    let (mut place, mut passed) = (text.len(), 0);
+    text.extend(view.slice(at..at + CONTEXT).chars());
+    let mut replaced = cells.iter().rposition(|cell| cell.2).map_or(0, |furthest| furthest + 1);
+    for &(slot, is_text, _) in &cells {
+        let marker = markers.iter().rev().nth(passed).filter(|marker| marker.slot == slot);
+        let ends_unit = || replaced == 0 && grain_at(&text[..place], &text[place..]) >= grain;
+        if marker.is_some_and(|marker| grain_of(view, marker) >= grain) || (marker.is_none() && ends_unit()) {
+            return (Some(slot), passed);
+        }
+        (place, passed) = (place - usize::from(is_text), passed + usize::from(marker.is_some()));
+        replaced = replaced.saturating_sub(1);
+    }
+    (slot_before(view, cells.last().map_or(from, |cell| cell.0)), passed)
+}
+
+/// The end of the text that was written in place of a slot and follows it, as far as `travels` accepts that.
+pub(super) fn with_replacement(view: View, mut last: Slot, travels: impl Fn(&Stretch) -> bool) -> Slot {
+    let history = view.history;
+    while let Some(own) = view.stretch_after(view.point_before(last), NOBODY)
+        && let Some(next) = view.stretch_after(view.point_after(last), NOBODY)
+        && next.form == Form::Text
+        && origins_of(view, next.slots.first()).replaces
+        && let writer = history.writer(next.slots.first())
+        && view.marks().of_kind(own.marks, last.n, MarkKind::Delete).any(|op| op == writer)
+    {
+        let written = history.written(Ops::from(writer));
+        let is_its = |stretch: &Stretch| stretch.form != Form::Marker && travels(stretch);
+        let mut stretches = view.stretches(view.point_after(last), true, NOBODY).take_while(is_its);
+        if !stretches.any(|stretch| stretch.slots.overlap(written.last().into()) > 0) {
+            break;
+        }
+        last = written.last();
+    }
+    last
+}
