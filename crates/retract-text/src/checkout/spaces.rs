@@ -5,7 +5,7 @@ use super::{Checkout, Cursor, Form, Fragment, View, Watch};
 use crate::history::History;
 use crate::local::Slots;
 
-/// Blanks, marks that sit tight on either side, and scripts that are written without spaces. These three tests are
+/// Blanks, marks that sit tight on either side, scripts without spaces, and the empty planes. These three tests are
 /// part of the format: replicas that differed on them would show different texts.
 #[inline(always)]
 fn touches_nothing(c: char) -> bool {
@@ -13,7 +13,7 @@ fn touches_nothing(c: char) -> bool {
         c,
         '\0'..=' ' | '"' | '\'' | '/' | '*' | '_' | '\u{85}' | '\u{a0}' | '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}'
             | '\u{1780}'..='\u{17ff}' | '\u{2000}'..='\u{200b}' | '–' | '—' | '\u{2028}' | '\u{2029}' | '\u{202f}'
-            | '\u{2e80}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{ff00}'..='\u{ff9f}' | '\u{20000}'..='\u{3ffff}'
+            | '\u{2e80}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{ff00}'..='\u{ff9f}' | '\u{20000}'..='\u{dffff}'
     )
 }
 

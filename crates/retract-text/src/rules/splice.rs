@@ -188,7 +188,9 @@ fn judge_values(draft: &mut Draft, edit: Op, offset: u32, behind: u32) -> Window
         }
         None => place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window)),
     };
-    if let Some(operation) = correction {
+    // Writing characters again outlives a racing deletion of them, which only keeping a word whole is worth.
+    let is_worth_it = |it: &Operation| it.text.is_empty() || it.text.chars().any(retract_prose::is_letter);
+    if let Some(operation) = correction.filter(is_worth_it) {
         draft.write(&operation);
         window = read(draft);
         claims =
