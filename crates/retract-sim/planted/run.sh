@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Shows that the simulator can fail: plants each bug of this folder in a scratch copy of HEAD, and expects the quick
-# set of seeds to catch it. Arguments name patches; the default is all of them.
+# Shows that the simulator can fail. It plants every bug of bugs.txt in a scratch copy of HEAD, each behind its own
+# switch so that one build serves all, and expects the first seeds to catch each. Arguments name bugs; the default is
+# all. With FAILURES=200 it counts the seeds that catch each, and does not stop at the first.
 set -euo pipefail
 cd "$(dirname "$0")"
-(($#)) || set -- *.patch
-patches=$PWD
+bugs=$PWD/bugs.txt
 root=$(git rev-parse --show-toplevel)
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -12,22 +12,31 @@ git -C "$root" archive HEAD | tar -x -m -C "$scratch"
 cd "$scratch"
 export CARGO_TARGET_DIR=$root/target/planted RUST_BACKTRACE=0
 
+names=()
+while read -r name file && read -r right && read -r wrong; do
+    source=$(<"crates/$file")
+    [[ $source == *"$right"* ]] || { echo "$name no longer fits $file" && exit 2; }
+    switch="std::env::var(\"PLANTED\").is_ok_and(|bug| bug == \"$name\")"
+    printf '%s\n' "${source/"$right"/"${wrong//PLANTED/"$switch"}"}" >"crates/$file"
+    names+=("$name")
+done < <(grep -v '^#\|^$' "$bugs")
+(($#)) || set -- "${names[@]}"
+cargo build --quiet --locked --profile sim -p retract-sim 2>build.log || { cat build.log >&2 && exit 2; }
+
 seeds() {
-    cargo build --quiet --locked --profile sim -p retract-sim 2>build.log || { cat build.log >&2 && exit 2; }
-    "$CARGO_TARGET_DIR/sim/retract-sim" seeds --count 200 --max-failures 200 --threads "${THREADS:-$(nproc)}" >seeds.log
+    PLANTED=$1 "$CARGO_TARGET_DIR/sim/retract-sim" seeds --count "${SEEDS:-600}" --max-failures "${FAILURES:-1}" \
+        --threads "${THREADS:-$(nproc)}" >seeds.log 2>&1
 }
 
-seeds || { echo "The seeds fail even without a planted bug." && exit 2; }
+seeds none || { echo "The seeds fail even without a planted bug:" && grep '^seed' seeds.log && exit 2; }
 missed=0
 for name; do
-    patch -s -p1 <"$patches/$name"
-    if seeds; then
+    if seeds "$name"; then
         echo "MISSED $name"
         missed=1
     else
         echo "caught $name: $(tail -n 1 seeds.log)"
-        echo "    $(head -n 1 seeds.log)"
+        echo "    $(grep -m 1 '^seed' seeds.log | cut -c 1-160)"
     fi
-    patch -s -p1 -R <"$patches/$name"
 done
 exit "$missed"

@@ -262,3 +262,21 @@ fn a_real_folder_is_locked_and_keeps_what_was_confirmed() {
     let (_, found) = Store::open(Folder::lock(&path).unwrap(), options()).unwrap();
     assert_eq!((found.docs[0].doc, &found.blobs["identity"][..]), (A, &b"me"[..]));
 }
+
+#[test]
+fn a_job_that_was_queued_behind_a_failed_one_changes_nothing() {
+    let mut peer = Peer::new();
+    peer.commit(&[(A, "one"), (B, "two")]);
+    for doc in [A, B] {
+        peer.store.submit(Request::Snapshot { doc, through: 2, bytes: "all".into(), summary: vec![] });
+    }
+    peer.store.commit();
+    let mut jobs: Vec<_> = std::iter::from_fn(|| peer.store.poll_job()).collect();
+    peer.disk.fail_after(Some(0));
+    jobs.remove(0).run(&peer.disk);
+    peer.disk.fail_after(None);
+    let before = peer.disk.list().unwrap();
+    assert!(!jobs.is_empty());
+    jobs.into_iter().for_each(|job| drop(job.run(&peer.disk)));
+    assert_eq!(peer.disk.list().unwrap(), before);
+}

@@ -1,9 +1,10 @@
 //! Bugs that the simulator found. Its seeds play out differently as the protocol changes, and these do not.
 
-use retract_store::{Disk, MemoryDisk};
+use retract_store::{Appends, Disk, MemoryDisk, Options, Request, Store};
 use retract_sync::*;
+use retract_text::{Document, Selection, Splice, Step, Unit};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, writer};
 
 fn impatient() -> Tuning {
     Tuning { grace_ms: 5_000, ..Tuning::default() }
@@ -151,4 +152,70 @@ fn damage_to_a_document_that_nobody_opens_is_mended() {
     cluster.pass(60_000);
     let verified = retract_store::verify(&disk).unwrap();
     assert_eq!((verified.documents, verified.problems), (1, vec![]));
+}
+
+#[test]
+fn a_laptop_gives_up_roster_news_that_every_server_has_lost() {
+    let (servers, (mut cluster, _)) = (["ada", "ben", "cyd"], crate::laptops::office());
+    let state = |cluster: &mut Cluster| {
+        let cyd = cluster.id("cyd");
+        cluster.node("laptop").member(cyd).unwrap().state
+    };
+    servers.into_iter().for_each(|name| cluster.peer(name).disk_stalled = true);
+    let (now, cyd) = (cluster.now(), cluster.id("cyd"));
+    cluster.node("ada").drain(now, cyd).unwrap();
+    cluster.pass(1_000);
+    assert_eq!(state(&mut cluster), MemberState::Draining);
+    servers.into_iter().for_each(|name| cluster.power_off(name));
+    for name in servers {
+        cluster.peer(name).disk_stalled = false;
+        cluster.start(name);
+    }
+    cluster.pass(10_000);
+    assert_eq!(state(&mut cluster), MemberState::Active);
+}
+
+#[test]
+fn a_stray_change_on_a_guest_does_not_go_on_counting_as_damage() {
+    let names = ["ada", "ben", "cyd", "dot"];
+    let (mut cluster, doc) = (Cluster::of(&names), DocId([7; 16]));
+    let guest = names.into_iter().find(|name| !cluster.node(name).route(doc).local).unwrap();
+    let now = cluster.now();
+    let signature = cluster.node(guest).sign(now, &writer("lou"), "");
+    let opening = Document::new().open_run(&signature, None).unwrap().change.unwrap();
+    cluster.power_off(guest);
+    let (mut store, _) = Store::open(cluster.peer(guest).disk.clone(), Options::default()).unwrap();
+    store.submit(Request::Append(Appends::of(doc.0, [opening.bytes()], 1)));
+    store.settle();
+    cluster.start(guest);
+    assert!(cluster.read(guest, doc).is_err());
+    cluster.pass(20_000);
+    assert_eq!(cluster.node(guest).status().damaged, 0);
+}
+
+#[test]
+fn a_catch_up_that_outruns_the_disk_goes_on_as_soon_as_it_can() {
+    let tuning = Tuning { unsynced_bytes: 2_000, slice_bytes: 4_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&["ada", "ben", "cyd"], tuning);
+    let doc = cluster.create("ada", "");
+    cluster.isolate("cyd");
+    (0..100).for_each(|_| cluster.append_saved("ada", doc, &"word ".repeat(100)));
+    cluster.heal();
+    cluster.pass(5_000);
+    assert_eq!(cluster.own_text("cyd", doc).len(), 50_000);
+}
+
+#[test]
+fn a_list_of_splices_is_refused_at_a_base_where_its_run_stands_taken_back() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ada", "Pay");
+    let run = cluster.open_run("ada", doc, "agent");
+    cluster.append("ada", doc, "agent", Some(run), " now");
+    let (now, node) = (cluster.now(), cluster.node("ada"));
+    let [taking, undoing] = [(); 2].map(|()| node.sign(now, &writer("reviewer"), ""));
+    let revert = node.write(now, doc, |document| document.revert(&Selection::Runs(vec![run]), &taking, None)).unwrap();
+    node.write(now, doc, |document| document.undo(revert.run, &undoing, None)).unwrap();
+    let steps = [3, 4].map(|at| Step::Typed(Splice { at, delete: 0, insert: "!" }));
+    let edit = EditRequest { run: Some(run), base: Some(&revert.into()), steps: &steps, unit: Unit::Scalar, key: None };
+    assert_eq!(node.edit(now, doc, &writer("agent"), &edit), Err(retract_text::Error::RunReverted(run).into()));
 }
