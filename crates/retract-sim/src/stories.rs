@@ -197,6 +197,30 @@ fn a_peer_that_has_not_found_its_cluster_calls_no_list_or_sweep_complete() {
 }
 
 #[test]
+fn resuming_a_sweep_takes_back_the_runs_that_its_first_replica_lacked() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "drafter", Kind::Agent));
+        let quote = |find: &str| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": "x"}]}));
+        agent.require::<EditReply>(0, &quote("30")).await.unwrap();
+        let cut = [(0, 1), (1, 0), (0, 2), (2, 0)];
+        sim.world().block(&cut, 1);
+        assert!(agent.require::<EditReply>(1, &quote("Pay")).await.unwrap().saved);
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "drafter"}));
+        let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
+        sim.world().block(&cut, -1);
+        for (step, text) in [("resume", TERMS), ("undo", "x in x days.")] {
+            pass(sim, 5).await;
+            let sweep: Sweep =
+                ada.require(2, &Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}))).await.unwrap();
+            pass(sim, 1).await;
+            assert_eq!((sweep.complete, sweep.docs[0].edits), (true, 2));
+            assert_eq!(texts(ada, doc).await, [text; 3]);
+        }
+    });
+}
+
+#[test]
 fn a_list_carries_no_access_lists_between_peers() {
     play(async |sim, ada| {
         let authors: Vec<String> = (0..4_000).map(|number| format!("lawyer{number}@ledgerline.example")).collect();

@@ -2,7 +2,7 @@
 
 use crate::checkout::{Standing, Watch};
 use crate::local::{Effect, Link, Op, Operation, Target};
-use crate::{ChangeId, Document, Edit, Error, Version, Written};
+use crate::{ChangeId, Document, Edit, Error, Key, Version, Written};
 
 impl Document {
     /// The change that an edit has made before, for a caller that would refuse a new one.
@@ -12,6 +12,15 @@ impl Document {
             Err(Error::KeyReused) => Err(Error::KeyReused),
             held => Ok(held.ok().map(|written| written.id)),
         }
+    }
+
+    /// Every change that carries a key, by name: peers that could not see each other may each have used it.
+    /// Costs in proportion to the keys.
+    pub fn all_written_with(&self, key: Key) -> Vec<ChangeId> {
+        let carriers = self.history.keys.iter().filter(|(_, carried)| *carried == key);
+        let mut all: Vec<ChangeId> = carriers.map(|&(change, _)| self.history.id(change)).collect();
+        all.sort();
+        all
     }
 
     /// Whether a change left the text other than its writer found it. Costs as much as another edit at its base.

@@ -1,10 +1,10 @@
 //! One document's part of a sweep, on one of its replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
 use retract_sync::{AuthorWork, DocId, Target, lifted_by, reverts_in_force};
-use retract_text::{ChangeId, Document, RevertInfo, RunId};
+use retract_text::{ChangeId, Document, RevertInfo, RunId, Version};
 
 use super::plan::{Bound, Plan};
 use crate::extract::{Body, Name, Reply, wait_ms};
@@ -42,26 +42,80 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
     reverts::select(handle, Target::Author(work.clone()), wait).await?;
     rights::require_good_token(&handle.api, &handle.caller)?;
     let written = handle.with(|node, now| {
-        let (earlier, is_idle) = node.read(now, handle.doc, |document| {
-            (
-                document.written_with(plan.key()),
-                runs_in_effect(document, &work).is_empty() && work.lifts(document).is_empty(),
-            )
-        })?;
-        match earlier? {
-            None if action == SweepAction::Revert && !is_idle => {
-                let signature = node.sign(now, &handle.caller.writer(), &plan.reason);
-                Ok(Some(node.take_back(now, handle.doc, (&work, &Default::default()), &signature, Some(plan.key()))?))
+        let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work))??;
+        match left {
+            Some(left) if action == SweepAction::Revert => {
+                let (signature, key) = (node.sign(now, &handle.caller.writer(), &plan.reason), plan.key(done.len()));
+                done.push(vec![node.take_back(
+                    now,
+                    handle.doc,
+                    (&left, &Default::default()),
+                    &signature,
+                    Some(key),
+                )?]);
+                Ok((done, false))
             }
-            earlier => Ok(earlier),
+            left => Ok((done, left.is_some())),
         }
     });
-    let Some(revert) = written.await? else { return handle.read(|document| unswept(handle, document, &work)).await };
-    if action == SweepAction::Undo {
-        return undo(handle, revert.run, wait).await;
+    let (done, has_more) = written.await?;
+    let mut whole: Option<SweptDoc> = None;
+    for revert in done.into_iter().flatten() {
+        let part = if action == SweepAction::Undo {
+            undo(handle, revert.run, wait).await?
+        } else {
+            let saved = handle.saved(revert, wait).await?;
+            handle.read(|document| swept(handle, document, revert.run, saved)).await?
+        };
+        whole = Some(whole.into_iter().fold(part, |part, earlier| join(earlier, part)));
     }
-    let saved = handle.saved(revert, wait).await?;
-    handle.read(|document| swept(handle, document, revert.run, saved)).await
+    match whole {
+        None => handle.read(|document| unswept(handle, document, &work)).await,
+        Some(whole) if has_more && action == SweepAction::Look => Ok(SweptDoc { state: SweptState::Pending, ..whole }),
+        Some(whole) if action == SweepAction::Undo => {
+            handle.read(|document| check_all_restored(document, plan, whole)).await
+        }
+        Some(whole) => Ok(whole),
+    }
+}
+
+/// The sweep's reverts in a document, by part, and the work that is left.
+///
+/// There is one, unless a replica made it while it lacked some of the runs. Those are then the next part.
+fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
+    let mut runs = runs_in_effect(document, work);
+    let Some(first) = document.written_with(plan.key(0))? else {
+        return Ok((Vec::new(), (!runs.is_empty() || !work.lifts(document).is_empty()).then(|| work.clone())));
+    };
+    let done = parts(document, plan);
+    let seen: Version = done.iter().flatten().map(ChangeId::head).collect();
+    let is_unseen = |edit: ChangeId| document.includes(&seen, &edit.into()) == Ok(false);
+    runs.retain(|&run| document.run(run).and_then(|info| info.first).is_some_and(is_unseen));
+    let goes_on = !runs.is_empty() && !last_toggle(document, first.run)?.1;
+    Ok((done, goes_on.then(|| AuthorWork { only: Some(runs.into_iter().collect()), ..work.clone() })))
+}
+
+fn parts(document: &Document, plan: &Plan) -> Vec<Vec<ChangeId>> {
+    (0..).map(|part| document.all_written_with(plan.key(part))).take_while(|reverts| !reverts.is_empty()).collect()
+}
+
+/// Reverts that were made at once on two replicas name many of the same runs.
+fn join(mut whole: SweptDoc, part: SweptDoc) -> SweptDoc {
+    let (runs, places): (BTreeSet<_>, BTreeSet<_>) =
+        (whole.runs.iter().cloned().collect(), whole.kept.iter().map(|kept| kept.id.clone()).collect());
+    let is_apart = part.runs.iter().all(|run| !runs.contains(run));
+    whole.edits = if is_apart { whole.edits + part.edits } else { whole.edits.max(part.edits) };
+    whole.runs.extend(part.runs.into_iter().filter(|run| !runs.contains(run)));
+    whole.kept.extend(part.kept.into_iter().filter(|kept| !places.contains(&kept.id)));
+    whole.saved &= part.saved;
+    if part.error.is_some() { SweptDoc { state: part.state, error: part.error, ..whole } } else { whole }
+}
+
+fn check_all_restored(document: &Document, plan: &Plan, whole: SweptDoc) -> Result<SweptDoc> {
+    Ok(match parts(document, plan).iter().flatten().try_for_each(|revert| check_restored(document, revert.run)) {
+        Err(failure) if whole.error.is_none() => failed(whole, failure),
+        _ => whole,
+    })
 }
 
 async fn undo(handle: &Handle, revert: RunId, wait: u64) -> Result<SweptDoc> {
@@ -73,8 +127,8 @@ async fn undo(handle: &Handle, revert: RunId, wait: u64) -> Result<SweptDoc> {
     };
     let describe = |document: &mut Document| {
         let swept = swept(handle, document, revert, saved)?;
-        Ok(match change.and_then(|_| check_restored(document, revert)) {
-            Ok(()) => swept,
+        Ok(match change {
+            Ok(_) => swept,
             Err(failure) => failed(swept, failure),
         })
     };

@@ -107,9 +107,10 @@ impl Plan {
         check_name("reason", &plan.reason).map(|()| plan)
     }
 
-    /// Of its revert in each document. Under no author's name, so that any reviewer's resumption finds the work done.
-    pub fn key(&self) -> Key {
-        let name = format!("sweep revert {}", URL_SAFE_NO_PAD.encode(self.nonce));
+    /// Of a part of its work in each document. Under no author's name, so that any reviewer's resumption finds it done.
+    pub fn key(&self, part: usize) -> Key {
+        let suffix = if part == 0 { String::new() } else { format!(" {part}") };
+        let name = format!("sweep revert {}{suffix}", URL_SAFE_NO_PAD.encode(self.nonce));
         Key::new("", &name, &to_json(&(&self.author, self.since_ms, self.until_ms)))
     }
 
