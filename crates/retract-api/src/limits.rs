@@ -24,3 +24,7 @@ pub const BYTES_IN_FLIGHT: usize = 256 << 20;
 pub const LIVE_BACKLOG_BYTES: usize = 4 << 20;
 /// The bytes in a live socket's first frame, which comes before its token has been checked.
 pub const HELLO_BYTES: usize = 256 << 10;
+/// The same as [`BYTES_IN_FLIGHT`] over all authors. It holds up only large requests, replies and messages.
+pub const PEER_BYTES_IN_FLIGHT: usize = 512 << 20;
+/// JSON values in one body or live message.
+pub const VALUES: usize = 1_000_000;

@@ -68,7 +68,7 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
     }
     let replicas = handle.with(|node, _| Ok(views::replicas(node, handle.doc))).await?;
     let doc = handle.read(|document| {
-        let text = past_text.unwrap_or_else(|| if query.brief { String::new() } else { handle.text(document) });
+        let text = past_text.map_or_else(|| if query.brief { Ok(String::new()) } else { handle.text(document) }, Ok)?;
         let version = at.unwrap_or_else(|| document.version()).to_string();
         let (title, authors) = (views::title(document), views::authors(document));
         Ok(Doc { id: handle.doc.to_string(), title, text, version, replicas, authors })

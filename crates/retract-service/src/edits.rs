@@ -104,7 +104,10 @@ pub async fn write(handle: &Handle, edit: &retract_sync::EditRequest<'_>, wait: 
     if let Some(base) = edit.base {
         handle.bring_near(base).await?;
     }
-    let commit = |node: &mut Node, now| observe(node, now, doc, |node| write::commit(node, now, doc, &writer, edit));
+    let draft = write::draft(handle, edit).await?;
+    let commit = |node: &mut Node, now| {
+        observe(node, now, doc, |node| write::commit(node, now, doc, &writer, edit, draft.as_deref()))
+    };
     let splices = || edit.steps.iter().filter_map(Step::splice);
     let added: usize = splices().map(|splice| retract_text::Size::of(splice.insert).get(edit.unit) as usize).sum();
     let outcome = handle.write((edit.run, edit.base), wait, commit).await?;

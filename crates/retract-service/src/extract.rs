@@ -140,6 +140,22 @@ fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     parsed.map_err(|error| Failure::bad(format!("the body is not valid: {error}")))
 }
 
+/// A value takes many times more memory once it is parsed, so their number is bounded before that.
+pub fn check_values(json: &[u8]) -> Result<()> {
+    if json.len() <= limits::VALUES {
+        return Ok(());
+    }
+    let (mut values, mut in_string, mut escaped) = (0, false, false);
+    for &byte in json {
+        values += usize::from(!in_string && matches!(byte, b',' | b'[' | b'{'));
+        (in_string, escaped) = (in_string != (byte == b'"' && !escaped), byte == b'\\' && !escaped);
+    }
+    if values > limits::VALUES {
+        return Err(Failure::new(Code::TooLarge, format!("a request may hold {} JSON values", limits::VALUES)));
+    }
+    Ok(())
+}
+
 /// The query string.
 pub struct Params<T>(pub T);
 

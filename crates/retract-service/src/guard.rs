@@ -9,7 +9,7 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
-use super::extract::{Caller, RawBody, check_query};
+use super::extract::{Caller, RawBody, check_query, check_values};
 use super::failure::{Failure, Result};
 use super::message::{Payload, Request, Response, payload};
 use super::pace::Held;
@@ -46,6 +46,7 @@ async fn serve(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -
     let bytes = body.size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
     let answer = async {
         let body = read_body(api, body, &mut held).await?;
+        check_values(&body)?;
         if let Some(response) = relay::pass_on(api, &parts, &body).await? {
             return Ok(response);
         }

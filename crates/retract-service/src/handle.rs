@@ -1,7 +1,7 @@
 //! One caller's way to one document. Nothing else in the API touches a document, so access is checked here alone.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use http::request::Parts;
 use retract_api::{Code, Read};
@@ -12,10 +12,16 @@ use super::access::Denied;
 use super::extract::{Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
 use super::message::FromRequestParts;
+use super::pace::Held;
 use super::{Api, relay, views};
 
 /// Work on a text shorter than this many bytes costs less than handing it to another thread.
 const SMALL_TEXT: usize = 16 << 10;
+
+/// No UTF-16 unit takes more.
+const TEXT_BYTES_PER_UNIT: usize = 3;
+/// So that a text which merges have pushed far past the limit can still be read.
+const MOST_TEXT_BYTES: usize = 60 << 20;
 
 #[derive(Clone)]
 pub struct Handle {
@@ -25,15 +31,22 @@ pub struct Handle {
     /// What offsets in the reply count, by the query.
     pub unit: Unit,
     pub(crate) stale: bool,
-    /// The request has had its effect.
-    has_written: Arc<AtomicBool>,
+    request: Arc<Request>,
+}
+
+/// What the handles of one request share.
+struct Request {
+    has_written: AtomicBool,
+    /// For the copies of the text that it has taken.
+    held: Mutex<Held>,
 }
 
 impl Handle {
     /// Loads the document, and refuses a caller who may not read it.
     pub(super) async fn open(api: Api, caller: Caller, doc: DocId, read: &Read) -> Result<Self> {
-        let handle =
-            Self { api, doc, caller, unit: views::unit(read.unit), stale: read.stale, has_written: Arc::default() };
+        let request =
+            Arc::new(Request { has_written: false.into(), held: api.pace.account(&caller).hold_nothing().into() });
+        let handle = Self { api, doc, caller, unit: views::unit(read.unit), stale: read.stale, request };
         if !handle.caller.covers(doc) {
             return Err(Failure::new(Code::Forbidden, "this token is limited to other documents"));
         }
@@ -47,7 +60,7 @@ impl Handle {
     /// Runs `work` with the document in memory. Access is checked each time, since it can change during a wait.
     pub async fn with<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
         let result = self.with_open(work).await;
-        if self.has_written.load(Ordering::Relaxed) { result.map_err(after_write) } else { result }
+        if self.request.has_written.load(Ordering::Relaxed) { result.map_err(after_write) } else { result }
     }
 
     async fn with_open<T>(&self, work: impl FnOnce(&mut Node, Time) -> Result<T>) -> Result<T> {
@@ -96,7 +109,7 @@ impl Handle {
 
     /// From now on, no failure of this request is a refusal.
     pub fn note_written(&self) {
-        self.has_written.store(true, Ordering::Relaxed);
+        self.request.has_written.store(true, Ordering::Relaxed);
     }
 
     /// Waits for the change that this request has made.
@@ -111,11 +124,19 @@ impl Handle {
     }
 
     /// The present text. `document` must be this handle's.
-    pub fn text(&self, document: &mut Document) -> String {
-        self.api.texts.present(self.doc, document)
+    pub fn text(&self, document: &mut Document) -> Result<String> {
+        self.hold_text(document)?;
+        Ok(self.api.texts.present(self.doc, document))
+    }
+
+    /// Counts a copy of the text, and what is made of it, against the caller's memory until the request ends.
+    fn hold_text(&self, document: &Document) -> Result<()> {
+        let bytes = TEXT_BYTES_PER_UNIT * document.size().utf16 as usize;
+        self.request.held.lock().expect("no holder of the lock panics").grow(bytes.min(MOST_TEXT_BYTES))
     }
 
     pub async fn text_at(&self, version: &Version) -> Result<String> {
+        self.read(|document| self.hold_text(document)).await?;
         if self.is_far(version).await? {
             let version = version.clone();
             return self.on_copy(move |copy| Ok(copy.text_at(&version)?)).await;

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::ready;
 use std::time::Duration;
@@ -39,6 +40,8 @@ const LARGE_BYTES: usize = 16 << 10;
 const TYPING: Duration = Duration::from_secs(2);
 /// What a request is taken to hold besides its body.
 const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
+/// What holds less is never refused for what other authors hold.
+const SMALL_HOLD_BYTES: usize = 1 << 20;
 /// Idle accounts are forgotten whenever their number has doubled, and not before this many.
 const MIN_SWEEP_AT: usize = 1_024;
 
@@ -48,14 +51,19 @@ type Instant = Duration;
 pub struct Pace {
     core: Core,
     accounts: Mutex<Accounts>,
-    typing: Arc<Typing>,
+    everyone: Arc<Everyone>,
     /// Work off the event loop still shares the peer's core. Agents queue apart, so that they never hold up a person.
     agents_lane: Arc<Lane>,
     peoples_lane: Arc<Lane>,
 }
 
-/// When a person last sent a live request to this peer.
-type Typing = Mutex<Option<Instant>>;
+/// What all accounts share.
+#[derive(Default)]
+struct Everyone {
+    /// When a person last sent a live request to this peer.
+    typed: Mutex<Option<Instant>>,
+    bytes_held: AtomicUsize,
+}
 
 #[derive(Default)]
 struct Accounts {
@@ -66,7 +74,7 @@ struct Accounts {
 impl Pace {
     pub fn new(core: Core) -> Self {
         let (agents_lane, peoples_lane) = (Lane::new(1), Lane::new(2));
-        Self { core, accounts: Mutex::default(), typing: Arc::default(), agents_lane, peoples_lane }
+        Self { core, accounts: Mutex::default(), everyone: Arc::default(), agents_lane, peoples_lane }
     }
 
     pub fn account(&self, caller: &Caller) -> Arc<Account> {
@@ -74,13 +82,13 @@ impl Pace {
         if let Some(account) = accounts.by_author.get(caller.author()) {
             return account.clone();
         }
-        let (clock, typing) = (self.core.clock(), self.typing.clone());
+        let (clock, everyone) = (self.core.clock(), self.everyone.clone());
         let now = clock.elapsed();
         if accounts.by_author.len() >= accounts.sweep_at {
             accounts.by_author.retain(|_, account| Arc::strong_count(account) > 1 || account.state().paid_until > now);
             accounts.sweep_at = MIN_SWEEP_AT.max(2 * accounts.by_author.len());
         }
-        let account = Arc::new(Account { typing, ..Account::new(caller.0.kind, clock) });
+        let account = Arc::new(Account { everyone, ..Account::new(caller.0.kind, clock) });
         accounts.by_author.insert(caller.author().to_owned(), account.clone());
         account
     }
@@ -112,7 +120,7 @@ pub struct Account {
     price: u32,
     takes_breaks: bool,
     clock: Arc<dyn Clock>,
-    typing: Arc<Typing>,
+    everyone: Arc<Everyone>,
     state: Mutex<AccountState>,
 }
 
@@ -132,7 +140,7 @@ impl Account {
             price,
             takes_breaks,
             clock: clock.clone(),
-            typing: Arc::default(),
+            everyone: Arc::default(),
             state: Mutex::new(AccountState { paid_until: now, rested_at: now, bytes_held: 0 }),
         }
     }
@@ -189,7 +197,7 @@ impl Account {
     }
 
     fn typing(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.typing.lock().expect("no holder of the lock panics")
+        self.everyone.typed.lock().expect("no holder of the lock panics")
     }
 
     /// Charges for time that a request will cost other peers.
@@ -199,8 +207,12 @@ impl Account {
 
     /// Counts a request or a socket against the author's memory until the result is dropped.
     pub fn hold(self: &Arc<Self>) -> Result<Held> {
-        let mut held = Held { account: self.clone(), bytes: 0 };
+        let mut held = self.hold_nothing();
         held.grow(REQUEST_OVERHEAD_BYTES).map(|()| held)
+    }
+
+    pub fn hold_nothing(self: &Arc<Self>) -> Held {
+        Held { account: self.clone(), bytes: 0 }
     }
 
     /// How long a new request must wait. Past `patience` it is not booked, so refusals add no debt.
@@ -241,15 +253,29 @@ impl Held {
         if state.bytes_held + bytes > limits::BYTES_IN_FLIGHT {
             return Err(too_much("this author has too many requests open on this peer", MAX_DELAY));
         }
+        let by_everyone = &self.account.everyone.bytes_held;
+        if self.bytes + bytes > SMALL_HOLD_BYTES
+            && by_everyone.load(Ordering::Relaxed) + bytes > limits::PEER_BYTES_IN_FLIGHT
+        {
+            return Err(too_much("this peer has too many large requests open", MAX_DELAY));
+        }
+        by_everyone.fetch_add(bytes, Ordering::Relaxed);
         state.bytes_held += bytes;
         self.bytes += bytes;
         Ok(())
+    }
+
+    pub fn release(&mut self) {
+        if self.bytes > 0 {
+            self.account.everyone.bytes_held.fetch_sub(self.bytes, Ordering::Relaxed);
+            self.account.state().bytes_held -= std::mem::take(&mut self.bytes);
+        }
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.account.state().bytes_held -= self.bytes;
+        self.release();
     }
 }
 
@@ -280,13 +306,25 @@ mod tests {
         for (bytes, someone_types, is_dear) in [(1 << 20, true, true), (1 << 20, false, false), (100, true, false)] {
             let (clock, busy) = (test_clock(), Duration::from_millis(12));
             let agent = Account::new(Kind::Agent, &clock);
-            let person = Account { typing: agent.typing.clone(), ..Account::new(Kind::Person, &clock) };
+            let person = Account { everyone: agent.everyone.clone(), ..Account::new(Kind::Person, &clock) };
             if someone_types {
                 person.wait_turn().now_or_never().unwrap();
             }
             agent.meter(bytes, clock.sleep(busy)).now_or_never().unwrap();
             assert_eq!(agent.state().paid_until > busy * agent.price, is_dear);
         }
+    }
+
+    #[test]
+    fn many_authors_together_cannot_fill_the_peer_nor_shut_out_small_requests() {
+        let (everyone, clock) = (Arc::<Everyone>::default(), test_clock());
+        let account = || Arc::new(Account { everyone: everyone.clone(), ..Account::new(Kind::Person, &clock) });
+        let large = || account().hold().and_then(|mut held| held.grow(limits::REQUEST_BYTES).map(|()| held)).ok();
+        let mut all: Vec<Held> = std::iter::from_fn(large).take(100).collect();
+        assert_eq!(all.len(), limits::PEER_BYTES_IN_FLIGHT / limits::REQUEST_BYTES - 1);
+        assert!((0..1_000).map(|_| account().hold()).collect::<Result<Vec<_>>>().is_ok());
+        all.pop();
+        assert!(large().is_some());
     }
 
     #[test]

@@ -31,7 +31,7 @@ impl Outlined {
         work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (more, version, text) =
-            handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)))).await?;
+            handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)?))).await?;
         handle.compute(text.len(), move || work(Self::new(version, text), more)).await
     }
 

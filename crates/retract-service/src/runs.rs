@@ -86,7 +86,7 @@ pub fn page(
 pub async fn list(handle: Handle, Params(query): Params<Page>) -> Result<Reply<RunList>> {
     let list = handle.read(|document| {
         let (runs, next) = page(document, document.runs().rev().map(|(run, _)| run), &query)?;
-        Ok(RunList { runs: runs.into_iter().map(|run| views::run(document, run)).collect::<Result<_>>()?, next })
+        Ok(RunList { runs: views::runs(document, runs)?, next })
     });
     Reply::ok(list.await?)
 }

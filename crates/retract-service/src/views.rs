@@ -48,7 +48,19 @@ pub fn authors(document: &Document) -> Option<Vec<String>> {
     Access::of(document).authors()
 }
 
+/// Which reverts have been found to stand. Finding that out costs in proportion to the runs that a revert names.
+type Standing = rustc_hash::FxHashMap<RunId, bool>;
+
 pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
+    describe_run(document, run, &mut Standing::default())
+}
+
+pub fn runs(document: &Document, runs: impl IntoIterator<Item = RunId>) -> Result<Vec<api::Run>> {
+    let mut known = Standing::default();
+    runs.into_iter().map(|run| describe_run(document, run, &mut known)).collect()
+}
+
+fn describe_run(document: &Document, run: RunId, known: &mut Standing) -> Result<api::Run> {
     let info = document.run(run).ok_or(retract_text::Error::UnknownRun(run))?;
     Ok(api::Run {
         run: run.to_string(),
@@ -62,7 +74,7 @@ pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
         deleted: info.deleted,
         open: info.closed_ms.is_none(),
         reverted: info.reverted,
-        reverted_by: standing(document, &info.reverts),
+        reverted_by: standing(document, &info.reverts, known),
         automatic: info.signature.automatic,
         // The run that creates a document has no time of its own, so that a retry builds the same change.
         started_ms: if info.signature.time_ms == 0 { info.closed_ms.unwrap_or(0) } else { info.signature.time_ms },
@@ -72,11 +84,13 @@ pub fn run(document: &Document, run: RunId) -> Result<api::Run> {
 
 /// The reverts that hold some or all of a run now.
 pub fn reverted_by(document: &Document, run: RunId) -> Vec<api::Signed> {
-    standing(document, &document.reverts_of(run))
+    standing(document, &document.reverts_of(run), &mut Standing::default())
 }
 
-fn standing(document: &Document, reverts: &[RunId]) -> Vec<api::Signed> {
-    let stands = |revert: &&RunId| document.revert_info(**revert).is_some_and(|info| is_standing(&info));
+fn standing(document: &Document, reverts: &[RunId], known: &mut Standing) -> Vec<api::Signed> {
+    let stands = |&&revert: &&RunId| {
+        *known.entry(revert).or_insert_with(|| document.revert_info(revert).is_some_and(|info| is_standing(&info)))
+    };
     reverts[reverts.len().saturating_sub(LATEST_REVERTS)..]
         .iter()
         .filter(stands)

@@ -71,7 +71,7 @@ impl Wording<'_> {
     async fn place(&self, base: Option<Version>) -> Result<(Version, Resolved)> {
         let (text, base) = match base {
             Some(base) => (self.handle.text_at(&base).await?, base),
-            None => self.handle.read(|document| Ok((self.handle.text(document), document.version()))).await?,
+            None => self.handle.read(|document| Ok((self.handle.text(document)?, document.version()))).await?,
         };
         let new_bytes = |edit: &Edit| match edit {
             Edit::Splice(splice) => splice.insert.len(),

@@ -5,12 +5,25 @@
 
 use retract_api::{Code, limits};
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
-use retract_text::{ChangeId, Document, Edit, Key, RunId, Step, Unit, Version};
+use retract_text::{Change, ChangeId, Document, Edit, Key, Received, RunId, Signature, Step, Unit, Version, Written};
 
 use super::docs::check_size;
+use super::extract::wait_ms;
 use super::failure::Result;
 use super::handle::Handle;
 use super::taken_back;
+
+/// Planning more than this takes longer than copying a document does. A paste is compared with what it replaces.
+const MANY_STEPS: usize = 2_000;
+const LONG_REPLACEMENT: usize = 64 << 10;
+
+/// An edit's change, worked out on a copy of the document. Since a change is a function of its request and base, it is
+/// the one that the document itself would make.
+pub struct Draft {
+    /// That of an automatic run which has yet to begin.
+    opening: Option<Signature>,
+    change: Change,
+}
 
 impl Handle {
     /// The change that has used this key. Ask before anything that the first copy could have made fail.
@@ -71,8 +84,48 @@ impl Handle {
     }
 }
 
+/// Drafts an edit off the event loop if that is much work. Otherwise the document drafts it as it commits, and so it
+/// does for a retry or a refusal, which take no planning.
+pub async fn draft(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box<Draft>>> {
+    let replacing = edit.steps.iter().filter_map(Step::splice).filter(|it| it.delete > 0 && !it.insert.is_empty());
+    let replaced: usize = replacing.map(|splice| splice.insert.len() + splice.delete).sum();
+    let is_heavy = edit.steps.len() > MANY_STEPS || replaced > LONG_REPLACEMENT;
+    if is_heavy { Box::pin(draft_on_copy(handle, edit)).await } else { Ok(None) }
+}
+
+async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option<Box<Draft>>> {
+    handle.caller.require_writer()?;
+    handle.await_named((edit.run, edit.base), wait_ms(None)).await?;
+    let (doc, writer) = (handle.doc, handle.caller.writer());
+    let choose_run = |node: &mut Node, now| {
+        let run = edit.run.or_else(|| node.automatic_run(now, doc, &writer));
+        Ok(run.ok_or_else(|| node.sign_automatic(now, &writer)))
+    };
+    let run = handle.with(choose_run).await?;
+    let text = |step: &Step| step.splice().map_or("", |splice| splice.insert).to_owned();
+    let owned: Vec<_> = edit.steps.iter().map(|step| (step.inserting(""), text(step))).collect();
+    let (base, unit, key) = (edit.base.cloned(), edit.unit, edit.key);
+    let make = move |copy: &mut Document| {
+        let (run, opening) = match run {
+            Ok(run) => (run, None),
+            Err(opening) => (copy.open_run(&opening, None)?.id.run, Some(opening)),
+        };
+        let steps: Vec<_> = owned.iter().map(|(step, insert)| step.inserting(insert)).collect();
+        let written = copy.edit(&Edit { run, base: base.as_ref(), steps: &steps, unit, key });
+        Ok(written.ok().and_then(|written| written.change).map(|change| Box::new(Draft { opening, change })))
+    };
+    handle.on_copy(make).await
+}
+
 /// The last steps for an edit.
-pub fn commit(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &EditRequest) -> Result<ChangeId> {
+pub fn commit(
+    node: &mut Node,
+    now: Time,
+    doc: DocId,
+    writer: &Writer,
+    edit: &EditRequest,
+    draft: Option<&Draft>,
+) -> Result<ChangeId> {
     if let Some(first) =
         node.read(now, doc, |document| edit.key.map_or(Ok(None), |key| document.written_with(key)))??
     {
@@ -87,7 +140,28 @@ pub fn commit(node: &mut Node, now: Time, doc: DocId, writer: &Writer, edit: &Ed
     if edit.run.is_none() {
         taken_back::check(node, now, doc, writer, edit.base, Some((edit.steps, edit.unit)))?;
     }
-    node.edit(now, doc, writer, edit).map_err(|error| taken_back::explain_on(node, now, doc, error))
+    let written = match draft {
+        Some(draft) => adopt(node, now, doc, draft),
+        None => node.edit(now, doc, writer, edit),
+    };
+    written.map_err(|error| taken_back::explain_on(node, now, doc, error))
+}
+
+/// Meanwhile a copy of the request may have got here, or the draft's run may have ended.
+fn adopt(node: &mut Node, now: Time, doc: DocId, draft: &Draft) -> Result<ChangeId, retract_sync::Error> {
+    let (Draft { opening, change }, id) = (draft, draft.change.id());
+    if let Some(opening) = opening {
+        node.begin_automatic_run(now, doc, opening)?;
+    }
+    node.write(now, doc, |document| {
+        if !document.holds(&id.into()) {
+            document.check_open(id.run)?;
+        }
+        Ok(match document.receive(change)? {
+            Received::Applied(patches) => Written { id, change: Some(change.clone()), patches },
+            Received::Duplicate => Written { id, change: None, patches: Default::default() },
+        })
+    })
 }
 
 /// An edit that the limits would refuse may be a retry, and then adds nothing. This gives its first copy.

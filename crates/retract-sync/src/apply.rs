@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use retract_text::{Change, ChangeId, Document, Head, Patches, Received, Written};
+use retract_text::{Change, ChangeId, Document, Head, Patches, Received, RunId, Signature, Written};
 use serde_bytes::Bytes;
 
 use crate::wire::{self, DocMessage, Mark, Urgency};
-use crate::{Action, Changed, DocId, Error, Node, PeerId, Time};
+use crate::{Action, Changed, DocId, Error, Node, PeerId, Time, Writer};
 
 /// By then a pull has fetched an orphan's parents, or will fetch the orphan with them.
 const ORPHAN_MS: u64 = 10_000;
 /// What a waiting change costs besides its own bytes.
 const ORPHAN_OVERHEAD_BYTES: usize = 200;
+
+/// More than the writers who type in one document at the same moment leave.
+const MOST_LOOSE_ENDS: usize = 64;
 
 /// Changes came live from their origin, which awaits an answer.
 #[derive(Clone, Copy)]
@@ -84,8 +87,24 @@ impl Node {
     ) -> Result<ChangeId, Error> {
         self.enter(now);
         self.check_writable()?;
-        let written = make(self.document(doc)?)?;
-        Ok(self.publish(doc, written))
+        let document = self.document(doc)?;
+        let written = make(document)?;
+        let is_frayed = written.change.is_some() && document.loose_ends() > MOST_LOOSE_ENDS;
+        let id = self.publish(doc, written);
+        if is_frayed {
+            self.join_loose_ends(doc, id.run);
+        }
+        Ok(id)
+    }
+
+    /// Writes an empty change that builds on all the others, in the name of the run's author. Edits that all name one
+    /// base would otherwise make the version longer with each.
+    #[cold]
+    fn join_loose_ends(&mut self, doc: DocId, run: RunId) -> Option<ChangeId> {
+        let Signature { author, kind, .. } = self.document(doc).ok()?.signature(run)?.clone();
+        let signature = self.sign(self.now, &Writer { author, kind }, "");
+        let written = self.document(doc).ok()?.set_attributes(&[], &signature, None).ok()?;
+        Some(self.publish(doc, written))
     }
 
     /// Keeps an open document in memory, and reports its changes, until as many calls of `unwatch`.

@@ -130,6 +130,29 @@ fn one_author_cannot_use_up_a_documents_history() {
     edit(&ada, &doc, json!({"base": base, "edits": [{"at": 0, "insert": "Terms\n"}], "wait_ms": 0})).status(202);
 }
 
+#[test]
+fn edits_that_share_a_base_leave_a_short_version() {
+    let cluster = Cluster::start(3);
+    let (doc, agent) = (cluster.document(TERMS), cluster.agent(0));
+    let (run, base) = (agent.open_run(&doc), agent.version(&doc));
+    for number in 0..200 {
+        edit(&agent, &doc, json!({"run": run, "base": base, "edits": [{"at": 0, "insert": format!("{number} ")}]}))
+            .ok();
+        assert!(agent.version(&doc).len() < 1_600);
+    }
+    agent.revert(&doc, json!({"run": run})).ok();
+    assert_eq!(cluster.settled_text(&doc), TERMS);
+}
+
+#[test]
+fn a_body_of_too_many_values_is_refused_before_it_is_parsed() {
+    let cluster = Cluster::start(3);
+    let (doc, ada) = (cluster.document(TERMS), cluster.person(0, "ada"));
+    ada.revert(&doc, json!({"author": "ada", "since": vec![[0]; 600_000]})).refused(413, "too_large");
+    let commas = json!({"title": "Commas \\", "text": "\\\",[{".repeat(500_000)});
+    ada.post("/v1/docs", commas).status(201);
+}
+
 /// The forms in which an agent that names no run can add the next word of a sentence.
 #[derive(Clone, Copy, Debug)]
 enum Streaming {

@@ -15,6 +15,7 @@ use super::lines;
 use super::post::{Post, Urgency, Written};
 use super::socket::Writing;
 use crate::failure::Failure;
+use crate::pace::{Account, Held};
 
 /// A buffer that a large frame has grown past this is given back.
 const KEPT_BYTES: usize = 16 << 10;
@@ -38,6 +39,8 @@ struct State {
     booked: Option<(Urgency, u64)>,
     written: Written,
     closed: bool,
+    /// For the messages over [`KEPT_BYTES`], until all is written.
+    held: Option<Held>,
     task: Option<Waker>,
 }
 
@@ -88,6 +91,7 @@ impl State {
                 self.seal();
             }
             if self.sending.is_empty() {
+                self.held.iter_mut().for_each(Held::release);
                 return Poll::Ready(Ok(()));
             }
             while self.sent < self.sending.len() {
@@ -132,14 +136,20 @@ impl Outbox {
             booked: None,
             written: Written { any_ms: post.now_ms(), answer_ms: 0 },
             closed: false,
+            held: None,
             task: None,
         };
         Arc::new(Self { post, state: Mutex::new(state) })
     }
 
-    /// Adds a message. One of any size is taken unless the client is already too far behind.
+    /// Large messages count against this author's memory from now on.
+    pub(super) fn charge_to(&self, account: &Arc<Account>) {
+        self.state().held = Some(account.hold_nothing());
+    }
+
+    /// Adds a message. One of any size is taken unless the client is too far behind, or there is no memory for it.
     pub(super) fn push(self: &Arc<Self>, urgency: Urgency, line: &str) {
-        self.add(urgency, |state| {
+        self.add(urgency, &[line], |state| {
             state.next.settle();
             state.next.add(&[line]);
         });
@@ -151,7 +161,7 @@ impl Outbox {
 
     /// Adds a change, given in pieces.
     pub(super) fn change(self: &Arc<Self>, urgency: Urgency, pieces: &[&str]) {
-        self.add(urgency, |state| {
+        self.add(urgency, pieces, |state| {
             state.next.end_row();
             state.next.add(pieces);
         });
@@ -159,7 +169,7 @@ impl Outbox {
 
     /// Adds a change that gets its version only if it ends a row of them. `fields` follow [`lines::CHANGE`].
     pub(super) fn sparse_change(self: &Arc<Self>, urgency: Urgency, fields: [&str; 2], version: &Arc<str>) {
-        self.add(urgency, |State { next, .. }| {
+        self.add(urgency, &fields, |State { next, .. }| {
             next.add(&[lines::CHANGE]);
             (next.version_at, next.version) = (Some(next.lines.len()), Some(version.clone()));
             next.lines.extend(fields);
@@ -167,7 +177,7 @@ impl Outbox {
     }
 
     pub(super) fn saved(self: &Arc<Self>, n: u64) {
-        self.add(Urgency::Answer, |state| state.next.saved = Some(n));
+        self.add(Urgency::Answer, &[], |state| state.next.saved = Some(n));
     }
 
     /// Sends a `pong` if nothing has been written for so long. Returns how long nothing had been.
@@ -190,12 +200,14 @@ impl Outbox {
         Ok(())
     }
 
-    fn add(self: &Arc<Self>, urgency: Urgency, write: impl FnOnce(&mut State)) {
+    fn add(self: &Arc<Self>, urgency: Urgency, pieces: &[&str], write: impl FnOnce(&mut State)) {
         let mut state = self.state();
         if state.closed {
             return;
         }
-        if state.next.lines.len() > limits::LIVE_BACKLOG_BYTES {
+        let bytes = pieces.iter().map(|piece| piece.len()).sum();
+        let is_behind = state.next.lines.len() > limits::LIVE_BACKLOG_BYTES;
+        if is_behind || (bytes > KEPT_BYTES && state.held.as_mut().is_some_and(|held| held.grow(bytes).is_err())) {
             state.next = Frame::default();
             drop(state);
             return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));

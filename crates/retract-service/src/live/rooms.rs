@@ -300,7 +300,8 @@ fn notices(document: &Document, run: RunId, without_patches: bool) -> Vec<String
     let run_notice = |run| views::run(document, run).ok().map(|run| PeerMessage::Run(Box::new(run)));
     let messages = if let Some(info) = document.revert_info(run) {
         let revert = views::revert(document, run).ok().map(|revert| PeerMessage::Revert(Box::new(revert)));
-        revert.into_iter().chain(info.runs.into_iter().filter_map(run_notice)).collect()
+        let runs = views::runs(document, info.runs.into_iter().take(limits::PAGE as usize)).into_iter().flatten();
+        revert.into_iter().chain(runs.map(|run| PeerMessage::Run(Box::new(run)))).collect()
     } else if without_patches {
         let attributes = || Attributes { title: views::title(document), authors: views::authors(document) };
         vec![run_notice(run).unwrap_or_else(|| PeerMessage::Attributes(attributes()))]

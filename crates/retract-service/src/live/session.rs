@@ -16,7 +16,7 @@ use super::client::{Answer, Client, Unsaved};
 use super::outbox::Outbox;
 use super::socket::{self, Frames};
 use super::{lines, with_pulse};
-use crate::extract::{parse_change, parse_run, parse_version, wait_ms};
+use crate::extract::{check_values, parse_change, parse_run, parse_version, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::{Handle, check_access, saved};
 use crate::{edits, runs, views, write};
@@ -58,6 +58,7 @@ impl Session {
             // The client's last peer was probably only a moment ahead of this one. If not, it gets the whole text.
             handle.await_version(since, SINCE_WAIT_MS).await.ok();
         }
+        outbox.charge_to(&handle.api.pace.account(&handle.caller));
         let returned = since.is_some().then(|| handle.api.core.clock().elapsed());
         let (doc, unit) = (handle.doc, handle.unit);
         let enter = |node: &mut Node, now| {
@@ -70,7 +71,7 @@ impl Session {
                 let version = document.version();
                 let welcome = Welcome {
                     version: version.to_string(),
-                    text: (hunks.is_none() && !hello.write_only).then(|| handle.text(document)),
+                    text: (hunks.is_none() && !hello.write_only).then(|| handle.api.texts.present(doc, document)),
                     patches: lines::patches(hunks.unwrap_or_default(), unit),
                     title: views::title(document),
                     authors: views::authors(document),
@@ -145,6 +146,7 @@ impl Session {
             if line.trim().is_empty() {
                 continue;
             }
+            check_values(line.as_bytes())?;
             let message =
                 serde_json::from_str(line).map_err(|error| Failure::bad(format!("a message is not valid: {error}")));
             self.take(message?).await?;
@@ -223,7 +225,9 @@ impl Session {
         if !edit.merge {
             self.handle.bring_near(&base).await?;
         }
-        let make = |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request);
+        let draft = write::draft(&self.handle, &request).await?;
+        let make =
+            |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request, draft.as_deref());
         self.write(edit.n, run, &base, builds_on, make).await
     }
 

@@ -32,6 +32,11 @@ impl Document {
         history.graph.heads.iter().map(|&head| history.id_with(head, |head| history.hash(head)).head()).collect()
     }
 
+    /// How many changes nothing builds on yet. The version names each.
+    pub fn loose_ends(&self) -> usize {
+        self.history.graph.heads.len()
+    }
+
     pub fn holds(&self, version: &Version) -> bool {
         version.heads().iter().all(|head| self.history.find_head(head).is_ok())
     }
