@@ -8,8 +8,8 @@ give a few runs an hour and cannot replay any of them.
 ## Decisions
 
 **Our own event loop over the sans-IO node, not a simulated tokio.** The node and the store take events and return
-actions, so the simulator is a priority queue. The price is that `retract-peer` (TLS, HTTP, forwarding, the threads) is
-not covered, and that `calls.rs` repeats the few steps in which the HTTP layer serves a request. We did not try turmoil.
+actions, so the simulator is a priority queue. At first it imitated the HTTP layer. It now runs [the real handlers](service.md), and only
+TLS, framing and threads are left out. We did not try turmoil.
 
 **Clients and faults are `async` functions** on an executor of about 100 lines. "Stop the machine, wait, start it" and
 "try, time out, retry elsewhere while the first attempt lingers" read as written. As hand-written state machines they
@@ -21,7 +21,7 @@ down, and little gets far enough to go wrong.
 **Two judges.** The checker sees only what clients saw, and needs a loss to happen before it can complain. The audit
 rebuilds documents from the bytes that are sure to survive a power loss, at the moment of a confirmation or a drop, and
 so needs no crash to follow. With every answer audited, a seed took 380 ms on a loaded machine, and a profile put 42%
-in the audit. It now takes a quarter of the answers, chosen by hash, and every drop.
+in the audit. It now takes a quarter of the answers, and every drop.
 
 **How much may be destroyed.** One lost machine per run would have been easy and weak. Instead a fault that destroys
 data is allowed whenever every saved change is on some other machine's disk, even just after another loss. Most of the
@@ -48,8 +48,26 @@ next few hundred thousand. Seed numbers refer to the commit before each fix.
 | 94051 | Node | A catch-up that outran the disk backed off as if the sender were slow, and missed the five seconds. It needs a far smaller backlog limit than the default. |
 | 51540 | Store | After a passing error, a queued job removed a segment and left the one before it. |
 
-A seed stops reproducing its bug as soon as the protocol or the simulator changes. All of them stay in
-`tests/seeds.rs`, and the worst also have direct tests, most of them in `retract-sync/tests/stories/regressions.rs`.
+A seed stops reproducing its bug as soon as the protocol or the simulator changes. We kept 104 of them as a net for a
+while, and then replaced them by stories, most in `retract-sync/tests/stories/regressions.rs`. The bug of 20775 went with
+the code that had it, and that of 146765 shares a story with 3711.
+
+With the real handlers, the documents of marks passed 2,000 seeds as they were. With words, sharing and sweeps, and the
+engine's new rules, a few thousand seeds found these:
+
+| Where | Bug |
+| --- | --- |
+| Engine | A passage of a run that had forked had another ID on each replica. |
+| Survey | A peer with an empty disk and no roster yet called an empty list, and a sweep of nothing, complete. |
+| Survey | The listing of the replica with the latest change won, though another had the author's latest run. |
+| Sweep | A replica that was cut off made the sweep's revert without some runs, and each later pass found its key and said complete. |
+| Engine | A new rule wrote typed characters again beyond hidden text, which undid a racing deletion of them. It now does so only for letters. |
+
+Reading the code for those also showed that a summary which a crash had left old counted as a full answer.
+
+Two of our checks were wrong. A tunnel whose acceptance was lost left a socket with another peer than the one that the audit
+blamed. And a sweep that begins while servers are silent can part earlier runs from later only by the clocks, so the check
+now leaves out the runs within their error.
 
 **One is open.** In seed 136924 (at `ecfb41d`) every `--join` address is on one machine, which loses its disk and is cut
 off. New machines then join through it, and together they deny a document of the old cluster. Nothing is lost, and the

@@ -20,10 +20,6 @@ CAP_BYTES = 2 << 30
 PEERS = 3
 
 
-def _cap() -> None:
-    resource.setrlimit(resource.RLIMIT_DATA, (CAP_BYTES, CAP_BYTES))
-
-
 def _free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return int(probe.getsockname()[1])
@@ -54,7 +50,7 @@ class Client:
     def call(self, path: str, body: Any = None, refusal: int | None = None) -> Any:
         status, reply = self.send(path, body)
         if (status != refusal) if refusal else (status >= 300):
-            raise AssertionError(f"{path:.80}: {status} {str(reply):.200}")
+            raise AssertionError(f"{path:.80}: {status} {reply!s:.200}")
         return reply
 
     def create(self, text: str, **more: Any) -> tuple[str, str]:
@@ -90,13 +86,15 @@ class Live:
     def messages(self) -> Iterator[dict[str, Any]]:
         with contextlib.suppress(ConnectionError):
             while len(head := self._incoming.read(2)) == 2 and head[0] == 0x81:
-                size = head[1] if head[1] < 126 else int.from_bytes(self._incoming.read(2 if head[1] == 126 else 8), "big")
+                size = (
+                    head[1] if head[1] < 126 else int.from_bytes(self._incoming.read(2 if head[1] == 126 else 8), "big")
+                )
                 yield from map(json.loads, self._incoming.read(size).splitlines())
 
     def expect(self, *kinds: str) -> Any:
         found = next((message for message in self.messages() if message.keys() & {*kinds, "error"}), {})
         if not found.keys() & set(kinds):
-            raise AssertionError(f"expected {kinds}, not {str(found):.200}")
+            raise AssertionError(f"expected {kinds}, not {found!s:.200}")
         return next(iter(found.values()))
 
 
@@ -111,8 +109,19 @@ class Cluster:
         self._peers: list[subprocess.Popen[bytes]] = []
         for index, port in enumerate(self.ports):
             where = ["--dir", str(folder / str(index)), "--machine", f"m{index}", "--join", links[0]]
-            command = [binary, "peer", "--key", self._key, *where, "--listen", links[index], "--http", f"127.0.0.1:{port}"]
-            self._peers.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, preexec_fn=_cap))
+            command = [
+                binary,
+                "peer",
+                "--key",
+                self._key,
+                *where,
+                "--listen",
+                links[index],
+                "--http",
+                f"127.0.0.1:{port}",
+            ]
+            self._peers.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+            resource.prlimit(self._peers[-1].pid, resource.RLIMIT_DATA, (CAP_BYTES, CAP_BYTES))
         while not all(self._is_ready(port) for port in self.ports):
             time.sleep(0.1)
         self.ada, self.ben, self.agent = self.client("ada"), self.client("ben"), self.client("drafter", "agent")
@@ -131,7 +140,9 @@ class Cluster:
     def watch(self) -> None:
         """The asking is done by other processes, which this one's own work cannot hold up."""
         self._watchers = [
-            subprocess.Popen(["python3", __file__, str(port)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            subprocess.Popen(
+                [sys.executable, __file__, str(port)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            )
             for port in self.ports
         ]
 

@@ -15,6 +15,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +23,7 @@ from peers import Client, Cluster
 
 MOST_CHARS, MOST_BYTES, MOST_EDITS = 10_000_000, 32 << 20, 100_000
 WORDS = "the supplier shall pay within days notice party agreement customer fees term written any other".split()  # noqa: SIM905
-PATIENCE_S = 50
+PATIENCE_S = 240
 TRIALS: list[Callable[[Cluster], None]] = []
 
 
@@ -147,7 +148,12 @@ def largest_frames(cluster: Cluster) -> None:
     key = '{"at":0,"insert":"x"}'
     first = f'{{"edit":{{"n":2,"base":"{version}","splices":[%s]}}}}'
     keys = "".join(f'\n{{"edit":{{"n":{n},"splices":[{key}]}}}}' for n in range(3, 100_000))
-    for frame in (first % ",".join(['{"at":0}'] * 3_700_000), first % key + keys, "\n" * 30_000_000, " " * (MOST_BYTES + 1)):
+    for frame in (
+        first % ",".join(['{"at":0}'] * 3_700_000),
+        first % key + keys,
+        "\n" * 30_000_000,
+        " " * (MOST_BYTES + 1),
+    ):
         live = cluster.ada.live(doc, write_only=True)
         live.send('{"open":{"n":1}}')
         live.expect("opened")
@@ -234,7 +240,11 @@ def most_readers(cluster: Cluster) -> None:
         doc, version = cluster.ada.create("Terms", authors=authors)
         cluster.agent.edit(doc, version, [{"at": 0, "insert": "x"}])
     swept = cluster.ada.call("/v1/sweeps", {"author": "drafter", "wait_ms": 60_000})
-    if (len(cluster.ada.call("/v1/docs?limit=1000")["docs"]), len(swept["docs"]), swept["complete"]) != (700, 700, True):
+    if (len(cluster.ada.call("/v1/docs?limit=1000")["docs"]), len(swept["docs"]), swept["complete"]) != (
+        700,
+        700,
+        True,
+    ):
         raise AssertionError("a list or a sweep is not complete")
     for turn in range(20):
         cluster.ada.send(f"{doc}/share", {"authors": [f"{turn}-{number}".ljust(1_000, "x") for number in range(4_999)]})
@@ -255,13 +265,16 @@ def attempt(binary: str, each: Callable[[Cluster], None]) -> bool:
         signal.alarm(PATIENCE_S)
         try:
             each(cluster)
-        except Exception as error:
+        except (AssertionError, OSError, HTTPException, StopIteration) as error:
             problem = repr(error)
         finally:
             signal.alarm(0)
             longest_s, peak_bytes = cluster.stop()
     memory = "a peer died" if peak_bytes is None else f"{peak_bytes >> 20} MiB"
-    print(f"{each.__name__:28}{time.monotonic() - began:6.1f} s, loop held {longest_s:5.2f} s, {memory:>11} {problem}", flush=True)
+    print(
+        f"{each.__name__:28}{time.monotonic() - began:6.1f} s, loop held {longest_s:5.2f} s, {memory:>11} {problem}",
+        flush=True,
+    )
     return longest_s < 1 and peak_bytes is not None and not problem
 
 

@@ -41,7 +41,7 @@ export type AccessAction = "restrict" | "amend" | "open";
  */
 export type AuthorKind = "person" | "agent" | "admin";
 /**
- * Why a call failed. After a 4xx the text is unchanged. After a 5xx a write may have taken effect: retry by key.
+ * Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
  */
 export type Code =
   | "bad_request"

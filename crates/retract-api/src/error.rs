@@ -40,7 +40,7 @@ pub struct Error {
     pub retry_after_ms: Option<u32>,
 }
 
-/// Why a call failed. After a 4xx the text is unchanged. After a 5xx a write may have taken effect: retry by key.
+/// Why a call failed. After a 4xx nothing was written. After a 5xx a write may have taken effect: retry by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {

@@ -35,7 +35,7 @@ pub(crate) struct Editor {
     unsaved: VecDeque<Unsaved>,
     /// How attempts at edits have ended, by `n`, for the caller to take.
     pub ended: Vec<(u64, check::Call, Outcome)>,
-    /// An edit was refused, so the next would have nothing to build on.
+    /// An edit was refused or adjusted, so the next would have nothing to build on.
     pub is_broken: bool,
 }
 
@@ -250,12 +250,15 @@ impl Editor {
                     edit.first_id.as_ref().is_none_or(|first| *first == id),
                     "an edit became a second change, {id}"
                 );
-                self.check_text(
-                    peer,
-                    &retract_text::Version::from(name::<ChangeId>(&id)).to_string(),
-                    &edit.expected,
-                    "an edit",
-                );
+                self.is_broken |= change.adjusted;
+                if !change.adjusted {
+                    self.check_text(
+                        peer,
+                        &retract_text::Version::from(name::<ChangeId>(&id)).to_string(),
+                        &edit.expected,
+                        "an edit",
+                    );
+                }
                 self.unsaved[index].id = Some(id);
             }
             PeerMessage::Saved(saved) => {
