@@ -51,7 +51,8 @@ impl Document {
             }
         }
         let base = self.base(footing);
-        match base.only_splice(edit).and_then(|splice| rules::plain_keystroke(base, &footing.path, &splice)) {
+        let is_next = footing.path.prev.is_some_and(|prev| footing.parents[..] == [base.history.lv(prev)]);
+        match base.only_splice(edit).and_then(|splice| rules::plain_keystroke(base, &footing.path, is_next, &splice)) {
             Some(operation) => self.write_one(footing, &operation, edit.key, Ok(())),
             None => Ok(self.write_by_the_rules(footing, edit)),
         }

@@ -98,6 +98,12 @@ impl<'a> Sight<'a> {
         marks == 0 || self.view.marks().iter(marks).all(is_absent)
     }
 
+    /// Whether this run wrote a slot, and no other has marked it.
+    #[inline]
+    pub fn is_private(&self, chain: ChainIx, marks: MarkList) -> bool {
+        self.is_own(chain) && (marks == 0 || self.view.marks().iter(marks).all(|mark| self.is_own(mark.op(0).chain)))
+    }
+
     /// Whether this run covers a slot, by itself or as an heir, whichever other runs are taken back.
     pub fn covers_for_sure(&self, marks: MarkList) -> bool {
         let is_sure = |op: Op| {
@@ -135,6 +141,9 @@ impl<'a> Sight<'a> {
     /// Each other run's last word on a slot: that it deleted it, or else that it wrote it.
     pub fn touches(&self, slot: Slot, marks: MarkList) -> SmallVec<[Touch; 2]> {
         let mut touches = SmallVec::<[Touch; 2]>::new();
+        if self.is_private(slot.chain, marks) {
+            return touches;
+        }
         let deleters = self.view.marks().of_kind(marks, slot.n, MarkKind::Delete).map(|op| (op, false));
         for (op, wrote) in deleters.chain([(self.view.history.writer(slot), true)]) {
             let (run, standing) = (self.run_of(op.chain), self.view.standing(op));
@@ -186,23 +195,34 @@ impl<'a> Sight<'a> {
         })
     }
 
-    /// The characters that show from an offset on, nearest first, each with its slot and the stretch that holds it.
-    pub fn shown_from(self, mut offset: u32, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> + 'a {
-        let (view, mut point) = (self.view, None::<Point>);
-        let stretches = std::iter::from_fn(move || {
+    /// The stretches that show from an offset on, nearest first. A `point` in the gap there saves a search.
+    #[inline(always)]
+    pub fn shown_stretches(
+        self,
+        mut point: Option<Point>,
+        mut offset: u32,
+        forward: bool,
+    ) -> impl Iterator<Item = Stretch> + 'a {
+        const NEAR: usize = 4;
+        let view = self.view;
+        std::iter::from_fn(move || {
             if offset == if forward { view.size().chars } else { 0 } {
                 return None;
             }
-            let next =
-                |point| if forward { view.stretch_after(point, NOBODY) } else { view.stretch_before(point, NOBODY) };
-            let jump = || next(if forward { self.gap_end(offset) } else { self.gap_start(offset) }?);
-            let stretch = point.and_then(next).filter(|stretch| stretch.visible).or_else(jump)?;
+            let from = |point| view.stretches(point, forward, NOBODY);
+            let jump = || from(if forward { self.gap_end(offset) } else { self.gap_start(offset) }?).next();
+            let stretch =
+                point.and_then(|point| from(point).take(NEAR).find(|stretch| stretch.visible)).or_else(jump)?;
             offset = if forward { offset + stretch.slots.len() } else { offset - stretch.slots.len() };
             point = Some(if forward { stretch.end() } else { stretch.start() });
             Some(stretch)
-        });
-        stretches.flat_map(move |stretch| {
-            in_order(stretch.slots, forward).map(move |slot| (view.history.char(slot), slot, stretch))
+        })
+    }
+
+    /// The characters that show from an offset on, nearest first, each with its slot and the stretch that holds it.
+    pub fn shown_from(self, offset: u32, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> + 'a {
+        self.shown_stretches(None, offset, forward).flat_map(move |stretch| {
+            in_order(stretch.slots, forward).map(move |slot| (self.view.history.char(slot), slot, stretch))
         })
     }
 

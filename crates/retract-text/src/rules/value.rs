@@ -94,7 +94,7 @@ pub(super) fn spots<'a>(sight: Sight<'a>, window: &'a Window, edited: Extent, ed
 
 /// When another run last wrote, deleted or held a cell.
 fn last_touch(sight: Sight, cell: &Cell) -> Option<u32> {
-    if (cell.form != Form::Text && !cell.shows()) || (cell.marks == 0 && sight.is_own(cell.slot.chain)) {
+    if (cell.form != Form::Text && !cell.shows()) || sight.is_private(cell.slot.chain, cell.marks) {
         return None;
     }
     let holders = sight
