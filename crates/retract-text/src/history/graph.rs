@@ -137,6 +137,16 @@ impl Graph {
         self.last_list
     }
 
+    /// The chains with a change that had not seen all that came before it here, maybe more than once each. Of any two
+    /// concurrent edits, one is in such a chain.
+    pub fn racing_chains(&self) -> impl Iterator<Item = ChainIx> {
+        let only_opens =
+            |index: usize| self.segments[index].seq == 0 && self.segment_end(index) == self.segments[index].lv + 1;
+        let wide =
+            self.segments.iter().enumerate().filter(move |(index, segment)| segment.width > 1 && !only_opens(*index));
+        wide.map(|(_, segment)| segment.chain)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         // Its chain lists each segment too.
         self.segments.len() * (size_of::<Segment>() + 4) + size_of_val(&self.lists[..])

@@ -9,7 +9,7 @@ use super::lens::{Edits, Lens, Past, When};
 use super::survey::Survey;
 use super::window::{Cells, Reading, Window};
 use crate::change::Role;
-use crate::checkout::Standing;
+use crate::checkout::{Standing, would_touch};
 use crate::local::Op;
 use crate::{Size, Why};
 
@@ -55,12 +55,30 @@ pub(super) fn witnesses<'a>(past: &'a Past<'a>, ops: &[Op]) -> impl Iterator<Ite
     versions.map(move |when| Lens::new(past, when))
 }
 
-/// The values of `now` in `chars` that none of some readings has.
+/// The values of `now` in `chars` that none of some readings has, and the values that stand against something new with
+/// no space between, as in `5%Failure`.
 pub(super) fn formed(now: &Reading, chars: &Range<usize>, stood: &[Reading]) -> Vec<Range<usize>> {
-    let known: FxHashSet<&[char]> = stood.iter().flat_map(|it| it.values().map(|value| &it.chars[value])).collect();
-    let values =
-        retract_prose::values(&now.chars[chars.clone()]).map(|it| chars.start + it.start..chars.start + it.end);
-    values.filter(|value| !known.contains(&now.chars[value.clone()])).collect()
+    let is_blank = |c: &char| c.is_whitespace();
+    let known: FxHashSet<&[char]> =
+        stood.iter().flat_map(|it| it.values().map(|value| &it.chars[value]).chain(it.chars.split(is_blank))).collect();
+    let is_seam = |at: usize| {
+        would_touch(now.chars[at - 1], now.chars[at]) && !stood.iter().any(|it| it.has_pair(&now.cells[at - 1..=at]))
+    };
+    let shifted = |it: Range<usize>| chars.start + it.start..chars.start + it.end;
+    let values: Vec<_> = retract_prose::values(&now.chars[chars.clone()]).map(shifted).collect();
+    let mut formed: Vec<_> = values.iter().filter(|&it| !known.contains(&now.chars[it.clone()])).cloned().collect();
+    let mut start = chars.start;
+    for token in now.chars[chars.clone()].split(is_blank) {
+        let own =
+            values.partition_point(|it| it.start < start)..values.partition_point(|it| it.start < start + token.len());
+        let mut edges =
+            values[own].iter().flat_map(|it| [it.start, it.end]).filter(|&at| start < at && at < start + token.len());
+        formed.extend((!known.contains(token) && edges.any(is_seam)).then_some(start..start + token.len()));
+        start += token.len() + 1;
+    }
+    formed.sort_by_key(|it| (it.start, usize::MAX - it.end));
+    formed.dedup_by(|next, last| next.end <= last.end);
+    formed
 }
 
 /// Whether a reading has a sentence, whatever the white space in it.

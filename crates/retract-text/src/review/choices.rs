@@ -266,9 +266,7 @@ fn finish(
         Ok(_) => Some(true),
         Err(_) => shown(index, cell).filter(|_| hides.binary_search(&index).is_err()),
     });
-    let were_neighbours = |pair: &[u32]| {
-        stood.iter().any(|it| it.cells.binary_search(&pair[0]).is_ok_and(|at| it.cells.get(at + 1) == Some(&pair[1])))
-    };
+    let were_neighbours = |pair: &[u32]| stood.iter().any(|it| it.has_pair(pair));
     let pairs = result.chars.windows(2).zip(result.cells.windows(2));
     let seams = pairs.filter(|(chars, cells)| would_touch(chars[0], chars[1]) && !were_neighbours(cells));
     let spaces = seams.map(|(_, cells)| cells[0] as usize).collect();

@@ -7,21 +7,28 @@ use retract_prose::distance::{self, Aftermath, Edit, Hunk};
 use retract_prose::is_line_end;
 
 use super::check::Mark;
+use super::cues::Cues;
 use super::scene::{Scene, Scope, Touched, without};
 use super::window::size_at;
 use crate::Why;
-use crate::checkout::{MarkKind, Standing, Stretch};
+use crate::checkout::{Form, MarkKind, Standing, Stretch};
 use crate::local::{Op, Ops};
 
 /// Edits this much later than a revert, in Lamport time, are not compared with it. Otherwise every standing revert
 /// would cost all later history.
 const HORIZON: u32 = 50_000;
 
+/// Of more edits than this, only those with a cue are compared with the revert.
+const FEW_EDITS: u32 = if cfg!(test) { 24 } else { 1_000 };
+
 struct Since<'a> {
     scene: &'a Scene<'a>,
-    /// With the oldest operation of each chain in each.
-    edits: OnceCell<Vec<(Edit, Vec<Op>)>>,
+    revert: &'a [Hunk],
+    others: OnceCell<Scope>,
 }
+
+/// An edit with the oldest operation of each chain in it.
+type Made = (Edit, Vec<Op>);
 
 /// Adds a stretch to the hunk that ends at its offset, or else returns a new one.
 fn extend(scene: &Scene, last: Option<&mut Hunk>, one: &Touched) -> Option<Hunk> {
@@ -48,7 +55,7 @@ impl Scene<'_> {
             let new = extend(self, hunks.last_mut(), one);
             hunks.extend(new);
         }
-        let since = Since { scene: self, edits: OnceCell::new() };
+        let since = Since { scene: self, revert: &hunks, others: OnceCell::new() };
         let mark = |distance::Mark { why, range }| {
             let why = match why {
                 distance::Why::Copied => Why::Copied,
@@ -58,7 +65,7 @@ impl Scene<'_> {
                 distance::Why::Markup => Why::Markup,
             };
             let [start, end] = [range.start, range.end].map(|offset| size_at(self.view, offset as u32));
-            let by = since.near(range).iter().flat_map(|(_, ops)| ops).copied().collect();
+            let by = since.within([start.chars..end.chars]).into_iter().flat_map(|(_, ops)| ops).collect();
             Mark::new(why, (start, end - start), by)
         };
         distance::breaks(&hunks, &since).into_iter().map(mark).collect()
@@ -84,16 +91,57 @@ impl Scene<'_> {
 }
 
 impl Since<'_> {
-    fn near(&self, range: Range<usize>) -> &[(Edit, Vec<Op>)] {
-        let edits = self.edits.get_or_init(|| self.gather());
-        let from = edits.partition_point(|(edit, _)| edit.hunk.range.end < range.start);
-        &edits[from..edits.partition_point(|(edit, _)| edit.hunk.range.start <= range.end).max(from)]
+    fn scope(&self) -> &Scope {
+        self.others.get_or_init(|| self.scene.others())
     }
 
-    fn gather(&self) -> Vec<(Edit, Vec<Op>)> {
-        let (scene, view, others) = (self.scene, self.scene.view, self.scene.others());
-        let mut edits: Vec<(Edit, Vec<Op>)> = Vec::new();
-        for one in others.touched(view) {
+    fn all(&self) -> Vec<Made> {
+        let (view, others) = (self.scene.view, self.scope());
+        if others.edits.ops.iter().map(|ops| ops.len()).sum::<u32>() <= FEW_EDITS {
+            return self.gather(others.touched(view));
+        }
+        let cues = Cues::of(self.revert).find(view.history, &others.edits);
+        let mut offsets: Vec<u32> =
+            cues.into_iter().map(|slot| view.offset_of(view.point_before(slot)).chars).collect();
+        offsets.sort_unstable();
+        self.within(offsets.into_iter().map(|offset| offset..offset))
+    }
+
+    /// The whole edits in or against some ranges, which are in order.
+    fn within(&self, ranges: impl IntoIterator<Item = Range<u32>>) -> Vec<Made> {
+        let (view, edits) = (self.scene.view, &self.scope().edits);
+        let row = |from: u32, forward: bool| {
+            let point = if from < view.size().chars { Some(view.slot_at(from).1) } else { view.end() };
+            let shown =
+                point.into_iter().flat_map(|point| view.stretches(point, forward, edits)).filter(|it| it.visible);
+            shown.take_while(|it| it.written).map(|it| it.slots.len()).sum::<u32>()
+        };
+        let (mut touched, mut done) = (Vec::new(), None);
+        for Range { start, end } in ranges {
+            if done >= Some(end) {
+                continue;
+            }
+            let text = start - row(start, false)..*done.insert(end + row(end, true));
+            let mut at = size_at(view, text.start);
+            for (cursor, fragment) in view.fragments_in(text) {
+                let mut slots = fragment.slots;
+                while !slots.is_empty() {
+                    let stretch = view.stretch(cursor, slots, edits);
+                    let (wrote, deleted) = (stretch.written, view.marked_by(&stretch, MarkKind::Delete, edits));
+                    let len = fragment.measure(if stretch.visible { stretch.slots.len() } else { 0 });
+                    let one = Touched { stretch, wrote, deleted, at, len };
+                    touched.extend((stretch.form == Form::Text && (wrote || deleted)).then_some(one));
+                    (slots.start, at) = (stretch.slots.end, at + len);
+                }
+            }
+        }
+        self.gather(touched)
+    }
+
+    fn gather(&self, touched: Vec<Touched>) -> Vec<Made> {
+        let (scene, view, others) = (self.scene, self.scene.view, self.scope());
+        let mut edits: Vec<Made> = Vec::new();
+        for one in touched {
             // What counts is what they wrote and still shows, and what they deleted of the text before the scope.
             let counts = one.stretch.visible == one.wrote;
             for slots in scene.scope.named.others(one.stretch.slots).filter(|_| counts) {
@@ -127,6 +175,8 @@ impl Aftermath for Since<'_> {
     }
 
     fn others(&self, range: Range<usize>) -> Vec<Edit> {
-        self.near(range).iter().map(|(edit, _)| edit.clone()).collect()
+        let is_all = range.len() == self.length();
+        let edits = if is_all { self.all() } else { self.within([range.start as u32..range.end as u32]) };
+        edits.into_iter().map(|(edit, _)| edit).collect()
     }
 }

@@ -23,11 +23,19 @@ struct Token {
 }
 
 impl View<'_> {
-    /// Costs in proportion to the document's fragments.
+    /// Costs in proportion to the document's fragments, if any edits were concurrent.
     pub(super) fn merged(self) -> Vec<Mark> {
         let (past, mut marks, mut token, mut at) = (Past::new(self), Vec::new(), Token::default(), 0);
+        let mut racing = vec![false; self.history.chains.len()];
+        self.history.graph.racing_chains().for_each(|chain| racing[chain as usize] = true);
+        if !racing.contains(&true) {
+            return marks;
+        }
+        let may_race = |part: &Fragment| {
+            racing[part.slots.chain as usize] || self.marks().iter(part.marks()).any(|mark| racing[mark.chain as usize])
+        };
         let mut finish = |token: &mut Token, end: u32| {
-            if token.parts.len() > 1 && token.start < end {
+            if token.parts.len() > 1 && token.start < end && token.parts.iter().any(may_race) {
                 marks.extend(judge(&past, token, token.start..end));
             }
             token.parts.clear();

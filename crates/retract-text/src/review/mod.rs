@@ -11,6 +11,7 @@ mod blame;
 mod check;
 mod choices;
 mod clauses;
+mod cues;
 mod distance;
 mod kept;
 mod lens;

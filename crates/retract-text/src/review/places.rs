@@ -14,6 +14,8 @@ use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, Ru
 
 /// Reading this many characters or operations takes a few milliseconds.
 const HEAVY: u32 = 200_000;
+/// Later edits are only sifted, which takes less.
+const SIFTED_PER_READ: u32 = 2;
 
 /// Why a place cannot be settled in some way.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,7 +64,7 @@ impl Document {
     pub fn has_heavy_places(&self) -> bool {
         const FEW_REVERTS: usize = 256;
         let view = self.view();
-        self.history.graph.len > HEAVY
+        (self.history.graph.len > HEAVY && self.history.graph.racing_chains().next().is_some())
             || self.history.revert_runs.len() > FEW_REVERTS
             || view.standing_reverts().map(|revert| view.weight(revert)).sum::<u64>() > HEAVY.into()
     }
@@ -141,7 +143,7 @@ impl View<'_> {
         let named = self.selected_levels(run).into_iter().map(|(target, _)| history.targets[target as usize].run);
         let runs: Vec<RunIx> = if history.run(run).opening.role.edits_text() { vec![run] } else { named.collect() };
         let began = runs.iter().map(|&run| history.lv(history.opening(run))).min();
-        let mut weight = u64::from(began.map_or(0, |began| history.graph.len - began));
+        let mut weight = u64::from(began.map_or(0, |began| history.graph.len - began) / SIFTED_PER_READ);
         for chain in runs.iter().flat_map(|&run| &history.run(run).chains).map(|&chain| history.chain(chain)) {
             weight += chain.numbers::<false>().len() as u64;
             chain.each_effect(chain.numbers::<true>(), |_, effect| {

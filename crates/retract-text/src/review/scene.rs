@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::lens::{Lens, Past, When};
 use crate::Size;
 use crate::checkout::{Form, MarkKind, MarkList, OpSet, Standing, Stretch, View};
-use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Target};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Span, Target};
 
 /// A line is followed this far from an edit, in characters.
 const LINE_REACH: u32 = 2_048;
@@ -173,14 +173,14 @@ impl Scope {
     }
 }
 
-/// The parts of some operations that are not among others. Both are normalized.
-pub(super) fn without(all: &[Ops], others: &[Ops]) -> Vec<Ops> {
+/// The parts of some spans that are not among others. Both are normalized.
+pub(super) fn without<const OF_OPS: bool>(all: &[Span<OF_OPS>], others: &[Span<OF_OPS>]) -> Vec<Span<OF_OPS>> {
     let mut left = Vec::new();
     for &(mut ops) in all {
         let from = others.partition_point(|other| (other.chain, other.end) <= (ops.chain, ops.start));
         let whole = ops;
         for other in others[from..].iter().take_while(|other| other.overlap(whole) > 0) {
-            left.push(Ops { end: other.start, ..ops });
+            left.push(Span { end: other.start, ..ops });
             ops.start = other.end;
         }
         left.push(ops);

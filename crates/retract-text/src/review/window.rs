@@ -175,6 +175,11 @@ impl Reading {
         self.cells.binary_search(&(cell as u32)).is_ok()
     }
 
+    /// Whether two cells are neighbours in it.
+    pub fn has_pair(&self, pair: &[u32]) -> bool {
+        self.cells.binary_search(&pair[0]).is_ok_and(|at| self.cells.get(at + 1) == Some(&pair[1]))
+    }
+
     /// The characters that lie in some cells.
     pub fn chars_in(&self, cells: &Cells) -> Range<usize> {
         let index = |cell: usize| self.cells.partition_point(|&own| (own as usize) < cell);

@@ -309,6 +309,41 @@ fn a_word_that_concurrent_edits_formed_is_marked_until_someone_leaves_it() {
 }
 
 #[test]
+fn among_many_later_edits_those_that_lean_on_the_run_are_found_and_the_others_are_not_looked_up() {
+    let text = "1. Acme (“Provider”) hosts it. Provider is liable.\n2. Term.\nNotes: \nEnd: \nMore: ";
+    let by_agent = [
+        "“[Provider|Vendor]",
+        "[Provider|Vendor] is",
+        "liable.[| Either side may audit the other.]",
+        "[2|3]. Term",
+        "[|2. Tax.\n]3.",
+    ];
+    let cost = |filler: usize| {
+        let (mut document, agent, lawyer) = story(text, &by_agent, &[]);
+        for (after, words) in [("Notes: ", "ask Vendor as in Section 3 now"), ("End: ", "we may audit the other too")] {
+            let at = document.text().split(after).next().unwrap().chars().count() + after.len();
+            words
+                .chars()
+                .enumerate()
+                .for_each(|(index, key)| _ = document.splice(lawyer, at + index, 0, &key.to_string()));
+        }
+        document.change(lawyer, "we [|each side ]may");
+        let end = document.size().chars as usize;
+        (0..filler).for_each(|_| _ = document.splice(lawyer, end, 0, "and so "));
+        let revert = document.take_back(agent);
+        steps(|| {
+            let marks: Vec<_> =
+                document.report(revert).unwrap().check.into_iter().map(|it| (it.why, it.text)).collect();
+            let wanted =
+                [(Why::Term, "Vendor"), (Why::Reference, "Section 3"), (Why::Copied, "side may audit the other")];
+            assert_eq!(marks, wanted.map(|(why, text)| (why, text.to_owned())));
+        })
+    };
+    let (few, many) = (cost(0), cost(2_000));
+    assert!(many < few + 2_000 * 4, "{few} steps, then {many}");
+}
+
+#[test]
 fn many_places_in_one_long_passage_cost_in_proportion_and_each_counts() {
     let cost = |lines: usize| {
         let line = "The supplier keeps full records of it\n";
