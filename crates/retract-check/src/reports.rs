@@ -74,7 +74,9 @@ fn check_marks(history: &History, standing: &Standing, run: &str, report: &Repor
         } else if inserted == deleted {
             kind.is_none() || (kind == Some(KeptKind::Stranded) && inserted == Answer::No)
         } else if (deleted == Answer::Yes) == report.reverted {
+            // What someone wrote inside the run's text, and the run then deleted, comes back without its surroundings.
             kind == (!shows).then_some(KeptKind::NotRestored)
+                || (shows && report.reverted && kind == Some(KeptKind::Stranded))
         } else {
             match others.unwrap_or(Answer::No) {
                 Answer::Yes => kind == Some(KeptKind::AlreadyRemoved),

@@ -73,7 +73,10 @@ pub(super) fn formed(now: &Reading, chars: &Range<usize>, stood: &[Reading]) -> 
             values.partition_point(|it| it.start < start)..values.partition_point(|it| it.start < start + token.len());
         let mut edges =
             values[own].iter().flat_map(|it| [it.start, it.end]).filter(|&at| start < at && at < start + token.len());
-        formed.extend((!known.contains(token) && edges.any(is_seam)).then_some(start..start + token.len()));
+        formed.extend(
+            (!known.contains(token) && (edges.any(is_seam) || matches!(token, ['-', _, ..] | [_, .., '-'])))
+                .then_some(start..start + token.len()),
+        );
         start += token.len() + 1;
     }
     formed.sort_by_key(|it| (it.start, usize::MAX - it.end));

@@ -124,7 +124,7 @@ impl Survey<'_> {
                 Some((same, is_later)) if *same == key => *is_later,
                 _ => known.insert((key, passages[near].iter().any(|it| self.is_later(it, cell.writer)))).1,
             };
-            later.push(is_later && cell.part().is_none());
+            later.push(is_later && self.touched(cell).is_none_or(|one| cell.visible && !one.wrote && self.scene.taken));
             if let Some(one) = self.touched(cell) {
                 // Whatever is inside the text of one edit came later, if only by a move.
                 if let Some(last) = last_written.filter(|&last| one.wrote && window.cells[last].writer == cell.writer) {

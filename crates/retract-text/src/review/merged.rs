@@ -64,29 +64,34 @@ impl View<'_> {
     }
 }
 
-/// Whether none of the operations in effect that wrote or deleted a token saw all the others.
-fn is_raced(past: &Past, token: &Token) -> bool {
-    let (view, history) = (past.view, past.view.history);
-    let chain = token.parts[0].slots.chain;
+/// Whether some rows of operations, each given by its ends, are not each in view of the next.
+fn are_unordered(past: &Past, mut rows: Vec<[Op; 2]>) -> bool {
+    let history = past.view.history;
+    rows.sort_by_cached_key(|row| row.map(|op| history.clock(op)));
+    rows.dedup();
+    rows.windows(2).any(|pair| !past.includes(pair[1][0], pair[0][1]))
+}
+
+/// A quick test by whole fragments, which lets some through that [`judge`] finds in order.
+fn may_be_raced(past: &Past, token: &Token) -> bool {
+    let (view, chain) = (past.view, token.parts[0].slots.chain);
     let is_alone =
         |part: &Fragment| part.slots.chain == chain && view.marks().iter(part.marks()).all(|it| it.chain == chain);
     if token.parts.iter().all(is_alone) {
         return false;
     }
-    let mut ops = Vec::new();
+    let mut rows = Vec::new();
     for part in &token.parts {
-        for slot in [part.slots.first(), part.slots.last()] {
-            ops.extend(view.marks().of_kind(part.marks(), slot.n, MarkKind::Delete));
-            ops.extend(part.visible().then(|| history.writer(slot)));
-        }
+        let ends = [part.slots.first(), part.slots.last()];
+        let deletions = view.marks().iter(part.marks()).filter(|mark| mark.kind == MarkKind::Delete);
+        rows.extend(deletions.map(|mark| ends.map(|slot| mark.op(slot.n))).map(|[a, b]| [a.min(b), a.max(b)]));
+        rows.extend(part.visible().then(|| ends.map(|slot| view.history.writer(slot))));
     }
-    ops.retain(|&op| view.standing(op) == Standing::InEffect && history.chain(op.chain).edits_text);
-    let newest = ops.iter().copied().max_by_key(|&op| history.clock(op));
-    newest.is_some_and(|newest| ops.iter().any(|&op| !past.includes(newest, op)))
+    are_unordered(past, rows)
 }
 
 fn judge(past: &Past, token: &Token, text: Range<u32>) -> Vec<Mark> {
-    if !is_raced(past, token) {
+    if !may_be_raced(past, token) {
         return Vec::new();
     }
     let (view, context) = (past.view, if token.has_soft_space { SENTENCE_CONTEXT } else { CONTEXT });
@@ -94,12 +99,21 @@ fn judge(past: &Past, token: &Token, text: Range<u32>) -> Vec<Mark> {
     let window = Window::new(view, around, |_| false);
     let (now, cells) = (window.read(&window.all(), &Lens::new(past, When::Now)), window.cells_at(text));
 
-    let mut ops: Vec<Op> =
-        window.cells[cells.clone()].iter().filter(|cell| !cell.soft).flat_map(|cell| cell.ops(view)).collect();
+    let (text, mut edits) = (window.cells[cells.clone()].iter().filter(|cell| !cell.soft), Vec::new());
+    for cell in text.clone() {
+        edits.extend(
+            view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).chain(cell.visible.then_some(cell.writer)),
+        );
+    }
+    edits.retain(|&op| view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text);
+    edits.sort_by(|a, b| view.history.by_age(a, b));
+    let races = edits.windows(2).filter(|pair| !past.includes(pair[1], pair[0]));
+    let by = view.earliest(races.flatten().copied());
+    if by.is_empty() {
+        return Vec::new();
+    }
+    let ops: Vec<Op> = text.flat_map(|cell| cell.ops(view)).collect();
     let stood: Vec<_> = witnesses(past, &ops).map(|lens| window.read(&window.all(), &lens)).collect();
-    ops.retain(|&op| view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text);
-    let Some(newest) = ops.iter().copied().max_by(|a, b| view.history.by_age(a, b)) else { return Vec::new() };
-    let by = view.earliest(ops.into_iter().filter(|&op| !past.saw(newest, op)));
     let (chars, mark) =
         (now.chars_in(&cells), |why, chars| Mark::new(why, window.extent(&now.cells_of(&chars)), by.clone()));
     let overlaps = |other: &Range<usize>| other.start < chars.end && chars.start < other.end;
