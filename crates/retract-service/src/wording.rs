@@ -29,6 +29,10 @@ impl Wording<'_> {
         if let Some(earlier) = self.earlier_copy().await? {
             return Ok(earlier);
         }
+        if let Some(run) = self.handle.await_old_run(self.run, self.wait).await? {
+            let earlier = self.earlier_copy().await?;
+            return earlier.map_or(self.check_run().await.and(Err(retract_text::Error::RunClosed(run).into())), Ok);
+        }
         self.check_run().await?;
         let placed = match base.clone() {
             Some(base) => self.place_at_base(base).await,

@@ -9,7 +9,7 @@ use retract_text::{Change, ChangeId, Document, Edit, Key, Received, RunId, Signa
 
 use super::docs::check_size;
 use super::extract::wait_ms;
-use super::failure::Result;
+use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::taken_back;
 
@@ -40,16 +40,19 @@ impl Handle {
         mut make: impl FnMut(&mut Node, Time) -> Result<T>,
     ) -> Result<T> {
         self.caller.require_writer()?;
+        let is_lacking = |failure: &Failure| matches!(failure.code(), Code::MissingChanges | Code::NotFound);
         match self.with(&mut make).await {
-            Err(failure) if matches!(failure.code(), Code::MissingChanges | Code::NotFound) => {}
+            Err(failure) if is_lacking(&failure) => {}
             result => return result,
         }
         self.await_named(needs, wait_ms).await?;
-        let Some(run) = needs.0 else { return self.with(make).await };
-        if self.read(|document| Ok(document.has_other_rules(run))).await? {
-            return Box::pin(self.find_in_old_run(run, wait_ms, make)).await;
+        let old_run = Box::pin(self.await_old_run(needs.0, wait_ms)).await?;
+        match (self.with(make).await, old_run) {
+            (Err(failure), Some(run)) if failure.code() == Code::MissingChanges => {
+                Err(retract_text::Error::RunClosed(run).into())
+            }
+            (result, _) => result,
         }
-        self.with(make).await
     }
 
     pub async fn await_named(&self, (run, version): (Option<RunId>, Option<&Version>), wait_ms: u64) -> Result<()> {
@@ -63,24 +66,22 @@ impl Handle {
     }
 
     /// A run that another release began takes no new edit. But a writer who is told that it is closed sends the edit
-    /// again in a new run, so that has to wait until no replica can hold a first copy.
-    async fn find_in_old_run<T>(
-        &self,
-        run: RunId,
-        wait_ms: u64,
-        mut make: impl FnMut(&mut Node, Time) -> Result<T>,
-    ) -> Result<T> {
-        self.request(Need::CaughtUp { doc: self.doc }, wait_ms).await?;
-        let find = |node: &mut Node, now| match make(node, now) {
-            Err(failure)
-                if failure.code() == Code::MissingChanges
-                    && node.replicas(self.doc).iter().all(|replica| replica.in_touch) =>
-            {
-                Err(retract_text::Error::RunClosed(run).into())
-            }
-            result => result,
+    /// again in a new run, so that has to wait until this peer holds any first copy. Gives the run if it is such a one.
+    pub async fn await_old_run(&self, run: Option<RunId>, wait_ms: u64) -> Result<Option<RunId>> {
+        let Some(run) = self.read(|document| Ok(run.filter(|&run| document.has_other_rules(run)))).await? else {
+            return Ok(None);
         };
-        self.with(find).await
+        match self.request(Need::WholeRun { doc: self.doc, run }, wait_ms).await {
+            // Not `missing_changes`, which lets an editor conclude that no peer has the edit.
+            Err(Failure(error)) if error.code == Code::MissingChanges => {
+                let message = format!(
+                    "run {run} was begun before an upgrade, and this edit may be in it already: {}; send it again unchanged",
+                    error.message
+                );
+                Err(Failure::new(Code::Unavailable, message))
+            }
+            heard => heard.map(|_| Some(run)),
+        }
     }
 }
 

@@ -55,6 +55,9 @@ pub enum Need {
     Run { doc: DocId, run: RunId },
     /// This peer has what every reachable replica had when asked. Ends in `Ready`.
     CaughtUp { doc: DocId },
+    /// This peer has all of a run that any replica had when asked. Ends in `Ready`, or in `MissingChanges` with the
+    /// replicas that have not answered.
+    WholeRun { doc: DocId, run: RunId },
     /// A change that this peer holds is saved. Ends in `Saved`; with `false` if the wait ran out, and then only
     /// once the change is durable here.
     Saved { doc: DocId, change: ChangeId },

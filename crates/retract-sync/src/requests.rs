@@ -56,6 +56,7 @@ impl Need {
             | Need::Version { doc, .. }
             | Need::Run { doc, .. }
             | Need::CaughtUp { doc }
+            | Need::WholeRun { doc, .. }
             | Need::Saved { doc, .. }
             | Need::Select { doc, .. }
             | Need::Revert { doc, .. }
@@ -185,6 +186,7 @@ impl Node {
                 let waiting = self.poll_replicas(doc, request).waiting;
                 (!waiting || self.is_overdue(request)).then_some(Ok(Outcome::Ready))
             }
+            Need::WholeRun { run, .. } => self.step_whole_run(doc, request, *run),
             Need::Select { target, .. } => self.step_select(doc, request, target),
             Need::Revert { target, choices, writer, reason, key, .. } => {
                 self.step_revert(doc, request, (target, choices), (writer, reason), *key)

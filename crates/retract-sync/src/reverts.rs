@@ -55,6 +55,27 @@ impl Node {
         self.missing(request, || format!("run {run} has not reached this peer, and a replica is out of reach"))
     }
 
+    /// Others' laptops are not waited for, since they can be away for weeks and the run's writer did not use them.
+    pub(crate) fn step_whole_run(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
+        let (entry, begun) = (&self.docs[&doc], self.live[&doc].document.signature(run));
+        let is_writers = |peer: &PeerId| {
+            let owner = self.member(*peer).and_then(|member| member.profile.owner.as_ref());
+            begun.is_some_and(|begun| owner == Some(&begun.author) || begun.origin.parse().ok() == Some(*peer))
+        };
+        let counts =
+            |peer: &PeerId| entry.homes().contains(peer) || self.links.open.contains_key(peer) || is_writers(peer);
+        let mut silent: Vec<PeerId> = entry.others.iter().copied().filter(counts).collect();
+        silent.retain(|&peer| !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_)));
+        if silent.is_empty() {
+            return READY;
+        }
+        self.missing(request, || {
+            let name =
+                |&peer: &PeerId| self.member(peer).map_or(peer.to_string(), |member| member.profile.name.clone());
+            format!("peer {} has not answered", silent.iter().map(name).collect::<Vec<_>>().join(" and peer "))
+        })
+    }
+
     fn step_change(&mut self, doc: DocId, request: &Request, change: ChangeId) -> Step {
         self.step_version(doc, request, &change.into())
     }

@@ -73,13 +73,14 @@ impl Document {
         if base.is_reverted(base.history, run) {
             return Err(Error::RunReverted(edit.run));
         }
+        let opening = &base.history.run(run).opening;
+        let is_format_1 = opening.format == 1;
+        let allowed = if opening.rules == RULES { allowed } else { by_other_rules(allowed, edit.run) };
         // Only a change that forks its run can be here already.
         let may_be_held = footing.path.forks() && edit.key.is_none();
         allowed.clone().or_else(|refusal| if may_be_held { Ok(()) } else { Err(refusal) })?;
         base.check_steps(edit.steps, edit.unit)?;
         let goes_on = stopped_at.is_some_and(|slot| goes_on_from(base, slot, edit));
-        let opening = &base.history.run(run).opening;
-        let (is_format_1, has_other_rules) = (opening.format == 1, opening.rules != RULES);
         let first = match (may_be_held, is_format_1) {
             (false, _) => None,
             (true, false) => footing.first_copy(base, edit)?,
@@ -88,7 +89,7 @@ impl Document {
         match first {
             Some(first) => Ok(Some(first)),
             None if goes_on => Err(Error::RunReverted(edit.run)),
-            None => allowed.and(if has_other_rules { Err(Error::OtherRules(edit.run)) } else { Ok(None) }),
+            None => allowed.map(|()| None),
         }
     }
 
@@ -225,6 +226,14 @@ impl Document {
         self.commit(&Resolved { id: &id, path: *path, parents, key, operations, verbatim }, &mut patches);
         Ok(Written { id, change: Some(Change { id, bytes }), patches })
     }
+}
+
+/// The refusal of a new change in a run that another release began. Its peer closes an automatic run on restarting,
+/// perhaps before the run's last edit has spread, so that it is closed says nothing yet.
+#[cold]
+pub(crate) fn by_other_rules(allowed: Result<(), Error>, run: crate::RunId) -> Result<(), Error> {
+    allowed.or_else(|refusal| if refusal == Error::RunClosed(run) { Ok(()) } else { Err(refusal) })?;
+    Err(Error::OtherRules(run))
 }
 
 /// Whether an edit begins by inserting directly after a slot, as the rest of a streamed sentence does.

@@ -42,7 +42,7 @@ impl Document {
             let mut operation =
                 Operation::with((is_format_1 || base.level(target) % 2 == 1).then(|| set(target, !undo.redo)));
             if is_format_1 {
-                allowed = allowed.and(Err(Error::OtherRules(undo.run)));
+                allowed = crate::edit::by_other_rules(allowed, undo.run);
             } else if undo.redo {
                 operation.effects.extend(withdrawals(base, target).into_iter().map(|op| Effect::Op(Link::Release, op)));
             } else {

@@ -37,8 +37,8 @@ impl Document {
 
     /// Takes back one of two edits that carry the same key, as Ctrl-Z would. Call it until it gives `None`.
     ///
-    /// Two peers that each took the request made two changes of it, unless it named its run and base. The one with the
-    /// greater name goes, by a change that is a function of the two, so every replica may write it.
+    /// Two peers that each took the request made two changes of it, unless it named its run and base. The newer format
+    /// or the greater name goes, by a change that is a function of the two, so every replica may write it.
     pub fn withdraw_second_copy(&mut self) -> Option<Written> {
         loop {
             let (kept, second) = self.history.next_copies()?;

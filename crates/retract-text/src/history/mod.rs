@@ -182,20 +182,21 @@ impl History {
         self.keys.push_snug((change, key));
     }
 
-    /// The next two edits that carry the same key, with the lesser name first. The key stands for that one from now on.
+    /// The next two edits that carry the same key. The first is of the older format or else has the lesser name, and
+    /// the key stands for it from now on.
     pub fn next_copies(&mut self) -> Option<(ChangeId, ChangeId)> {
         while let Some(&(change, key)) = self.keys.get(self.keys_compared) {
             let (index, (first, used)) = (self.keys_compared as u32, self.keys[self.key_index[&key.name] as usize]);
             self.keys_compared += 1;
-            let Some((first, later)) = (first != change && used == key).then(|| (self.id(first), self.id(change)))
-            else {
+            let rank = |change: Lv| (self.chain(self.graph.op(change).chain).format, self.id(change));
+            let Some((first, later)) = (first != change && used == key).then(|| (rank(first), rank(change))) else {
                 continue;
             };
-            if first.seq > 0 && later.seq > 0 {
+            if first.1.seq > 0 && later.1.seq > 0 {
                 if later < first {
                     self.key_index.insert(key.name, index);
                 }
-                return Some((first.min(later), first.max(later)));
+                return Some((first.min(later).1, first.max(later).1));
             }
         }
         None

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use super::replica::created;
+use super::replica::{created, fresh};
 use super::{STEPS, steps};
 use crate::{ChangeId, Document, RunId, Splice, Version};
 
@@ -174,4 +174,31 @@ fn spares_are_few_and_go_when_nobody_needs_them() {
     let run = document.start("lawyer");
     (0..130).for_each(|at| _ = document.splice(run, at, 0, "x"));
     assert_eq!(document.pool.memory_bytes(), 0);
+}
+
+#[test]
+fn edits_that_all_name_one_base_cost_the_same_however_many_there_are() {
+    for edits_per_run in [1, 2_000] {
+        let mut document = created(&"The fee is due now. ".repeat(2_000));
+        let (mut run, base) = (document.start("agent"), document.version());
+        let mut costs = Vec::new();
+        for index in 0..2_000 {
+            if index % edits_per_run == 0 {
+                run = document.start("agent");
+            }
+            let splices = [Splice { at: index * 20 + 4, delete: 3, insert: "tax" }];
+            costs.push(steps(|| {
+                let id = document.splices(run, Some(&base), &splices).id;
+                assert_eq!(document.changes_text(&id), Ok(true));
+            }));
+            // As a peer does.
+            if document.loose_ends() > 64 {
+                document.set_attributes(&[], &fresh("agent"), None).unwrap();
+            }
+        }
+        assert_eq!(document.text(), "The tax is due now. ".repeat(2_000));
+        let (early, late) = (costs[200..400].iter().sum::<u64>(), costs[1_800..].iter().sum::<u64>());
+        assert!(late < early + early / 2, "{early} steps for early edits, and {late} for the last");
+        document.verify().unwrap();
+    }
 }

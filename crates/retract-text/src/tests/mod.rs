@@ -5,6 +5,7 @@ mod heal;
 mod lag;
 mod oracle;
 mod originals;
+mod pairs;
 mod random;
 mod replica;
 mod review;

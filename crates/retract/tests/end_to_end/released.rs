@@ -210,3 +210,67 @@ async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new() {
     cluster.ready(0).await;
     each_request_shows_once(&cluster, &record).await;
 }
+
+/// The answer to a request's splices on a new live connection: an `error`, or the `change` that they made.
+fn send_live(url: &str, token: &str, InFlight { doc, request, .. }: &InFlight) -> Value {
+    let (mut socket, _) =
+        tungstenite::connect(format!("{}/v1/docs/{doc}/live", url.replacen("http", "ws", 1))).unwrap();
+    let hello = json!({"hello": {"token": token, "unit": "scalar", "write_only": true}});
+    let edit = json!({"edit": {"n": 1, "run": request["run"], "base": request["base"], "splices": request["edits"]}});
+    socket.send(format!("{hello}\n{edit}").into()).unwrap();
+    loop {
+        let frame = socket.read().unwrap();
+        let mut messages = frame.to_text().unwrap().lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        if let Some(answer) = messages.find(|message| !message["error"].is_null() || message["change"]["n"] == 1) {
+            return answer;
+        }
+    }
+}
+
+/// The answers to a request over HTTP, and on the live socket if it can go there.
+async fn answers(cluster: &Cluster, peer: usize, sent: &InFlight) -> Vec<Value> {
+    let (url, token) = (&cluster.peers[peer].url, cluster.token(&sent.by));
+    let mut answers = vec![attempt(url, &token, &format!("/docs/{}/edits", sent.doc), Some(&sent.request)).await];
+    if sent.request["key"].is_null() && sent.request["edits"][0]["find"].is_null() {
+        answers.push(tokio::task::block_in_place(|| send_live(url, &token, sent)));
+    }
+    answers
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_run_is_called_closed_only_when_no_replica_can_hold_the_edit() {
+    let (mut cluster, mut record) = unpacked().await;
+    (1..3).for_each(|peer| cluster.spawn(peer));
+    cluster.ready(1).await;
+    cluster.ready(2).await;
+    record.in_flight.iter_mut().for_each(|sent| sent.request["wait_ms"] = json!(100));
+    let put_off = record.in_flight.iter().map(|sent| answers(&cluster, 1, sent));
+    for answer in futures_util::future::join_all(put_off).await.concat() {
+        let names_it = answer["error"]["message"].as_str().is_some_and(|message| message.contains("peer0 has not"));
+        assert!(answer["error"]["code"] == "unavailable" && names_it, "{answer}");
+    }
+
+    cluster.spawn(0);
+    cluster.ready(0).await;
+    for sent in &mut record.in_flight {
+        sent.request["wait_ms"] = json!(5_000);
+        for answer in answers(&cluster, 1, sent).await {
+            assert!(answer["error"].is_null(), "{}: {answer}", sent.request);
+        }
+    }
+    each_request_shows_once(&cluster, &record).await;
+
+    for sent in &mut record.in_flight {
+        let old_run = sent.request["run"].clone();
+        sent.request =
+            json!({"run": old_run, "base": sent.request["base"], "edits": [{"at": 0, "delete": 0, "insert": "New: "}]});
+        for answer in answers(&cluster, 2, sent).await {
+            assert_eq!(answer["error"]["code"], "run_closed", "{answer}");
+        }
+        sent.request["run"].take();
+        let (path, token) = (format!("/docs/{}/edits", sent.doc), cluster.token(&sent.by));
+        assert_ne!(call(&cluster.peers[0].url, &token, &path, Some(&sent.request)).await["run"], old_run);
+        sent.text.insert_str(0, "New: ");
+    }
+    each_request_shows_once(&cluster, &record).await;
+}
