@@ -16,6 +16,9 @@ use crate::{Document, Error, Version};
 
 /// Steps that revise no more leaves than this cost less than keeping a copy up to date.
 const CHEAP_LEAVES: usize = if cfg!(test) { 1 } else { 8 };
+/// The same for a spare's steps, for each spare that there is. Where writers' bases move on, every spare has to take in
+/// every change, so a second one seldom pays.
+const CHEAP_LEAVES_A_SPARE: usize = if cfg!(test) { 4 } else { 64 };
 /// Copying this much costs about as much as revising one leaf there and back.
 const BYTES_PER_LEAF: usize = 4_096;
 /// A spare is dropped once so many operations have passed without a use for it.
@@ -205,8 +208,9 @@ impl Document {
             Some(index) => self.pool.spares[index].step(&self.history, &way, heads),
             None => self.present.shift(&self.history, &way.cuts, &mut Watch::Nothing),
         };
+        let cheap = if seat.is_some() { CHEAP_LEAVES_A_SPARE * self.pool.spares.len() } else { CHEAP_LEAVES };
         let debt = self.debt(seat);
-        *debt = (*debt + leaves).saturating_sub(CHEAP_LEAVES);
+        *debt = (*debt + leaves).saturating_sub(cheap);
         let lag = seat.map_or(way.lost, |index| self.history.graph.len.saturating_sub(self.pool.spares[index].shown));
         let outlook = run.and_then(|run| Some((run, self.history.outlook(heads, self.view_at(seat).cuts(), lag)?)));
         self.pool.outlooks.extend(outlook);

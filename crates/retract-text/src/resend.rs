@@ -3,12 +3,15 @@
 //! So a retry shows once whatever rules planned its first copy. A change whose first operation is its one splice is
 //! known by that. Any other carries a key: its writer's, or else a fingerprint of the request.
 
+use std::ops::RangeInclusive;
+
 use smallvec::SmallVec;
 
-use crate::checkout::{Standing, View};
+use crate::checkout::{OpSet, View};
 use crate::edit::Footing;
 use crate::history::History;
-use crate::local::{Effect, Op};
+use crate::history::strokes::NO_SLOT;
+use crate::local::{Effect, Op, Slot};
 use crate::{ChangeId, Document, Edit, Error, Hash, Key, Splice, Step, Unit};
 
 impl Footing {
@@ -36,12 +39,9 @@ impl Footing {
         Key { name: *name, content: *rest.first_chunk().expect("a hash has 32 bytes") }
     }
 
-    /// The first operations of the changes without a key that are held already, and have this very footing.
-    fn rivals<'a>(&'a self, history: &'a History) -> impl Iterator<Item = Op> + 'a {
-        let firsts = history.run(self.path.run).chains.iter().map(|&chain| Op { chain, seq: self.path.seq });
-        firsts.filter(move |op| {
-            history.chain(op.chain).numbers::<true>().contains(&op.seq) && history.prev(*op) == self.path.prev
-        })
+    /// The first operations of the held changes that follow the same one in its run, with sites in a range.
+    fn rivals<'a>(&self, history: &'a History, sites: RangeInclusive<Slot>) -> impl Iterator<Item = Op> + use<'a> {
+        history.followers(self.path.prev.expect("an edit follows its run's opening"), sites)
     }
 
     fn is_footing_of(&self, history: &History, op: Op) -> bool {
@@ -59,9 +59,9 @@ impl Footing {
             return Ok(Some(id));
         }
         let Some(splice) = view.only_splice(edit) else { return Ok(None) };
-        let is_it =
-            |&op: &Op| spells(history, op, &splice) && view.starts_at(op, &splice) && self.is_footing_of(history, op);
-        Ok(self.rivals(history).find(is_it).map(|op| history.id(history.lv(op))))
+        let mut rivals = view.sites_of(&splice).into_iter().flat_map(|sites| self.rivals(history, sites));
+        let first = rivals.find(|&op| spells(history, op, &splice) && self.is_footing_of(history, op));
+        Ok(first.map(|op| history.id(history.lv(op))))
     }
 }
 
@@ -103,25 +103,16 @@ impl View<'_> {
         }
     }
 
-    /// Whether an operation that was written on this text begins where a splice does. Its own slots may not be here.
-    fn starts_at(&self, op: Op, splice: &Splice) -> bool {
-        let (history, mut deleted) = (self.history, None);
-        history.chain(op.chain).each_effect(op.seq..op.seq + 1, |_, effect| {
-            if let Effect::Delete(slots) = effect {
-                deleted.get_or_insert(slots.first());
-            }
-        });
-        let (written, is_here) =
-            (history.written(op.into()), |slot| self.standing(history.writer(slot)) != Standing::Absent);
-        let is_at = |point| self.offset_of(point).chars as usize == splice.at;
-        match deleted {
-            Some(slot) => is_here(slot) && is_at(self.point_before(slot)),
-            None if written.is_empty() => true,
-            None => match history.chain(op.chain).origins(op.chain, written.start).left {
-                Some(left) => is_here(left) && is_at(self.point_after(left)),
-                None => splice.at == 0,
-            },
+    /// Every [`History::site`] that an operation could have which spells a splice of this text, by any rules.
+    fn sites_of(&self, splice: &Splice) -> Vec<RangeInclusive<Slot>> {
+        let (at, only) = (splice.at as u32, |slot: Slot| slot..=slot);
+        if splice.delete > 0 || splice.insert.is_empty() {
+            return vec![only(if splice.delete > 0 { self.slot_at(at).0 } else { NO_SLOT })];
         }
+        let left = at.checked_sub(1).map(|before| self.slot_at(before).0);
+        let (gap, none) = (left.map_or_else(|| self.start(), |left| Some(self.point_after(left))), OpSet::EMPTY);
+        let hidden = gap.into_iter().flat_map(|gap| self.stretches(gap, true, &none)).take_while(|one| !one.visible);
+        hidden.map(|one| one.slots.first()..=one.slots.last()).chain([only(left.unwrap_or(NO_SLOT))]).collect()
     }
 }
 
@@ -130,7 +121,8 @@ impl Document {
     #[cold]
     pub(crate) fn first_copy_by_text(&mut self, footing: &Footing, edit: &Edit) -> Result<Option<ChangeId>, Error> {
         let history = &self.history;
-        let rivals = footing.rivals(history).filter(|&op| footing.is_footing_of(history, op));
+        let rivals =
+            footing.rivals(history, Slot { chain: 0, n: 0 }..=NO_SLOT).filter(|&op| footing.is_footing_of(history, op));
         let rivals: Vec<ChangeId> = rivals.map(|op| history.id(history.lv(op))).collect();
         let units = |text: &str| -> Vec<u32> {
             match edit.unit {

@@ -183,6 +183,9 @@ impl History {
             // A listing names each run's first edit.
             self.pin(lv);
         }
+        if path.forks() {
+            self.index_fork(path.chain);
+        }
         if let Some(key) = key {
             self.add_key(lv, key);
         }

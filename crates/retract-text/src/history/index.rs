@@ -1,9 +1,12 @@
 //! Appends operations, and keeps the tables that lead from what they name back to them.
 
+use std::ops::RangeInclusive;
+
 use smallvec::SmallVec;
 
 use super::History;
-use crate::local::{Aside, ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slots};
+use super::strokes::NO_SLOT;
+use crate::local::{Aside, ChainIx, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots};
 use crate::snug::Snug;
 
 /// What has been written about one target.
@@ -71,6 +74,34 @@ impl History {
             }
             _ => {}
         }
+    }
+
+    /// Where an operation edits: the first slot that it deletes, or else the one that it writes after.
+    pub fn site(&self, op: Op) -> Slot {
+        let (chain, written, mut deleted) = (self.chain(op.chain), self.written(op.into()), None);
+        chain.each_effect(op.seq..op.seq + 1, |_, effect| {
+            if let Effect::Delete(slots) = effect {
+                deleted.get_or_insert(slots.first());
+            }
+        });
+        deleted
+            .or_else(|| (!written.is_empty()).then(|| chain.origins(op.chain, written.start).left)?)
+            .unwrap_or(NO_SLOT)
+    }
+
+    /// Lists a chain that has its first operation, if it forks its run.
+    pub fn index_fork(&mut self, chain: ChainIx) {
+        let first = Op { chain, seq: self.chain(chain).first_seq };
+        self.forks.extend(self.prev(first).map(|prev| (prev, self.site(first), chain)));
+    }
+
+    /// The operations that directly follow `prev` in its run, and whose sites lie in a range.
+    pub fn followers(&self, prev: Op, sites: RangeInclusive<Slot>) -> impl Iterator<Item = Op> {
+        let next = Op { seq: prev.seq + 1, ..prev };
+        let is_held = next.seq < self.chain(next.chain).next_seq;
+        let forks = self.forks.range((prev, *sites.start(), 0)..=(prev, *sites.end(), ChainIx::MAX));
+        let forks = forks.map(move |&(.., chain)| Op { chain, ..next });
+        (is_held && sites.contains(&self.site(next))).then_some(next).into_iter().chain(forks)
     }
 
     pub fn uses(&self, target: u32) -> &TargetUses {

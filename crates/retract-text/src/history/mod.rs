@@ -72,6 +72,8 @@ pub(crate) struct History {
     released: BTreeSet<(Op, Op)>,
     /// The targets that their own authors have ever withdrawn, by run.
     withdrawals: FxHashMap<RunIx, Vec<u32>>,
+    /// The chains that fork a run, by the operation that they follow and the [`History::site`] of their first.
+    forks: BTreeSet<(Op, Slot, ChainIx)>,
     /// The reviewers' choices, by the run whose edits they name.
     choices: FxHashMap<RunIx, Vec<Op>>,
     /// The operations that settled each place.
@@ -316,6 +318,9 @@ impl History {
     fn find_in(&self, chains: &[ChainIx], seq: u32, is_it: impl Fn(&crate::Hash) -> bool) -> Option<(Op, Lv)> {
         let mut claims = chains.iter().rev().filter(|&&chain| self.chain(chain).numbers::<true>().contains(&seq));
         claims.find_map(|&chain| {
+            if let Some(tip) = self.chain(chain).tip.as_ref().filter(|tip| tip.seq == seq) {
+                return is_it(&tip.hash).then_some((Op { chain, seq }, tip.lv));
+            }
             let segment = self.segment(Op { chain, seq });
             let lv = segment.lv + (seq - segment.seq);
             let ends_change = !segment.batch || self.graph.change_of(lv).end == lv + 1;

@@ -266,6 +266,7 @@ fn index(history: &mut History) -> Result<Vec<Op>, Error> {
             let is_linked = effect.binds() || matches!(effect, Effect::Inherit(_) | Effect::Slot(..));
             linked.extend((is_linked && linked.last() != Some(&op)).then_some(op));
         }
+        history.index_fork(own);
         if linked.len() == known {
             history.chains[own as usize].rest();
         }

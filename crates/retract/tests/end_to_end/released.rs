@@ -212,7 +212,7 @@ async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new() {
 }
 
 /// The answer to a request's splices on a new live connection: an `error`, or the `change` that they made.
-fn send_live(url: &str, token: &str, InFlight { doc, request, .. }: &InFlight) -> Value {
+fn send_live(url: &str, token: &str, doc: &str, request: &Value) -> Value {
     let (mut socket, _) =
         tungstenite::connect(format!("{}/v1/docs/{doc}/live", url.replacen("http", "ws", 1))).unwrap();
     let hello = json!({"hello": {"token": token, "unit": "scalar", "write_only": true}});
@@ -232,7 +232,8 @@ async fn answers(cluster: &Cluster, peer: usize, sent: &InFlight) -> Vec<Value> 
     let (url, token) = (&cluster.peers[peer].url, cluster.token(&sent.by));
     let mut answers = vec![attempt(url, &token, &format!("/docs/{}/edits", sent.doc), Some(&sent.request)).await];
     if sent.request["key"].is_null() && sent.request["edits"][0]["find"].is_null() {
-        answers.push(tokio::task::block_in_place(|| send_live(url, &token, sent)));
+        let (url, doc, request) = (url.clone(), sent.doc.clone(), sent.request.clone());
+        answers.push(tokio::task::spawn_blocking(move || send_live(&url, &token, &doc, &request)).await.unwrap());
     }
     answers
 }
@@ -246,7 +247,7 @@ async fn an_old_run_is_called_closed_only_when_no_replica_can_hold_the_edit() {
     record.in_flight.iter_mut().for_each(|sent| sent.request["wait_ms"] = json!(100));
     let put_off = record.in_flight.iter().map(|sent| answers(&cluster, 1, sent));
     for answer in futures_util::future::join_all(put_off).await.concat() {
-        let names_it = answer["error"]["message"].as_str().is_some_and(|message| message.contains("peer0 has not"));
+        let names_it = answer["error"]["message"].as_str().is_some_and(|message| message.contains("peer m0-"));
         assert!(answer["error"]["code"] == "unavailable" && names_it, "{answer}");
     }
 
