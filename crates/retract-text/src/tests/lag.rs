@@ -116,9 +116,12 @@ fn writers_that_build_only_on_their_own_edits_pay_for_nobody_elses() {
 /// A document that kept a spare and then took in a backlog of so many changes, with its version before that.
 fn after_a_backlog(changes: usize) -> (Document, Version) {
     let mut document = created(&"The fee is due now. ".repeat(200));
-    let (mut other, mut rng, old) = (document.clone(), Rng::with_seed(1), document.version());
+    let (mut other, old) = (document.clone(), document.version());
     let runs = [(); 3].map(|()| other.start("lawyer"));
-    (0..changes).for_each(|turn| _ = other.splice(runs[turn % 3], rng.usize(100..4_000), 0, "x"));
+    for turn in 0..changes {
+        let (writer, typed) = (turn % 3, turn / 3);
+        other.splice(runs[writer], (writer + 1) * (1_000 + typed + 1) - 2, 0, [" ", "s", "o"][typed % 3]);
+    }
     let spare = document.spare();
     document.pull(&other);
     document.keep(spare);
