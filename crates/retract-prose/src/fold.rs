@@ -89,20 +89,22 @@ fn lower(c: char) -> impl Iterator<Item = char> {
 impl Folded {
     /// Straightens quotes and dashes, drops what is invisible, decomposes letters, and joins wrapped lines.
     pub fn new(original: &str) -> Self {
-        Self::with(original, false)
+        Self::with(original, false, &[])
     }
 
     /// Also ignores case.
     pub fn caseless(original: &str) -> Self {
-        Self::with(original, true)
+        Self::with(original, true, &[])
     }
 
-    fn with(original: &str, caseless: bool) -> Self {
+    /// Also drops the `hidden` parts, which are in order and begin with a mark.
+    pub fn with(original: &str, caseless: bool, hidden: &[Range<usize>]) -> Self {
         let mut folded = Self { text: String::with_capacity(original.len()), pieces: Vec::new() };
-        let mut at = 0;
+        let (mut at, mut hidden) = (0, hidden.iter().peekable());
         while let Some(c) = original[at..].chars().next() {
             let start = folded.text.len();
-            let len = folded.push(original, at, c, caseless);
+            let part = hidden.next_if(|part| part.start == at);
+            let len = part.map_or_else(|| folded.push(original, at, c, caseless), ExactSizeIterator::len);
             let added = &folded.text[start..];
             if added.len() != len || len > 1 && (len > c.len_utf8() || added.chars().nth(1).is_some()) {
                 folded.pieces.push((start..folded.text.len(), at..at + len));

@@ -17,6 +17,7 @@ mod compare;
 mod diff;
 pub mod distance;
 mod fold;
+mod links;
 mod lookup;
 mod matching;
 mod numbers;

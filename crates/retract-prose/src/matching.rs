@@ -5,6 +5,7 @@ use std::ops::Range;
 use unicode_normalization::char::is_combining_mark;
 
 use crate::fold::Folded;
+use crate::links::{links_near, marks_in};
 use crate::words::{VALUE_CONTEXT, is_letter, is_line_end, joins};
 
 const CHINESE_NUMERALS: &str = "〇零一二三四五六七八九十百千万萬億亿";
@@ -13,21 +14,40 @@ const CHINESE_NUMERALS: &str = "〇零一二三四五六七八九十百千万萬
 pub(crate) struct Haystack<'a> {
     original: &'a str,
     folded: Folded,
+    /// The same without the marks of its links, if it has any. An address can be quoted too, so both are searched.
+    unlinked: Option<Box<Self>>,
     /// A search ignores case and finds "exclusive" in "non-exclusive". A quote, which is about to be replaced, does not.
     searching: bool,
 }
 
 impl<'a> Haystack<'a> {
     pub fn for_quotes(original: &'a str) -> Self {
-        Self { original, folded: Folded::new(original), searching: false }
+        Self::new(original, false)
     }
 
     pub fn for_search(original: &'a str) -> Self {
-        Self { original, folded: Folded::caseless(original), searching: true }
+        Self::new(original, true)
+    }
+
+    fn new(original: &'a str, searching: bool) -> Self {
+        let without =
+            |hidden| Self { original, folded: Folded::with(original, searching, hidden), unlinked: None, searching };
+        let marks = marks_in(&links_near(original, &(0..original.len())), &(0..original.len()));
+        Self { unlinked: (!marks.is_empty()).then(|| Box::new(without(&marks))), ..without(&[]) }
     }
 
     /// Each place, those that overlap too, in the original's bytes.
     pub fn find<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
+        let mut written = self.find_folded(words).peekable();
+        let mut seen = self.unlinked.iter().flat_map(|unlinked| unlinked.find_folded(words)).peekable();
+        std::iter::from_fn(move || {
+            let first = written.peek().into_iter().chain(seen.peek()).map(|place| place.start).min()?;
+            let is_first = |place: &Range<usize>| place.start == first;
+            written.next_if(is_first).or(seen.next_if(is_first))
+        })
+    }
+
+    fn find_folded<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
         let wanted = if self.searching { Folded::caseless(words) } else { Folded::new(words) };
         let core = wanted.text.trim_matches([' ', '\n']).to_owned();
         let skipped = wanted.text.len() - wanted.text.trim_start_matches([' ', '\n']).len();

@@ -1,29 +1,12 @@
-//! The number that a clause or list item starts with.
+//! The number that a clause or list item starts with, for those who cannot look at the lines around it.
 
 use std::ops::Range;
 
-use crate::words::{is_blank, is_letter, is_line_end, spells};
+use crate::outline::Marker;
+use crate::words::{is_blank, is_line_end};
 
 /// A line's number is looked for in this many of its characters.
 pub(crate) const NUMBER_REACH: usize = 48;
-
-/// Words that stand before a clause's number, in its heading or in a citation.
-pub(crate) const LABELS: [&str; 11] = [
-    "section",
-    "clause",
-    "article",
-    "paragraph",
-    "part",
-    "schedule",
-    "exhibit",
-    "annex",
-    "appendix",
-    "attachment",
-    "chapter",
-];
-
-/// The labels of parts that are numbered apart from the clauses.
-pub(crate) const ATTACHMENTS: [&str; 5] = ["schedule", "exhibit", "annex", "appendix", "attachment"];
 
 /// Whether two whole lines are equal but for their clause numbers. Their line ends do not count.
 ///
@@ -37,43 +20,36 @@ pub fn same_but_for_number(a: &str, b: &str) -> bool {
 
 /// What a line has before its number, and after it if it has one.
 pub fn around_number(line: &str) -> (&str, Option<&str>) {
-    let (mut start, mut len) = ([' '; NUMBER_REACH], 0);
-    for (slot, c) in start.iter_mut().zip(line.chars()) {
-        (*slot, len) = (c, len + 1);
-    }
-    let bytes = |chars: usize| start[..chars].iter().map(|c| c.len_utf8()).sum::<usize>();
-    clause_number(&start[..len]).map_or((line, None), |at| (&line[..bytes(at.start)], Some(&line[bytes(at.end)..])))
+    let reach = line.char_indices().nth(NUMBER_REACH).map_or(line.len(), |(at, _)| at);
+    number_in(&line[..reach]).map_or((line, None), |at| (&line[..at.start], Some(&line[at.end..])))
 }
 
-/// Where the number is in a line that starts with one, with its brackets or stop: `14.`, `2.1`, `(a)`, `iv)`. It may
+/// Where the number is in a line that starts with one, with its brackets or stop: `14.`, `2.1`, `(a)`, `第2条`. It may
 /// follow Markdown marks and a label, as in `## Section 3`.
 pub fn clause_number(line: &[char]) -> Option<Range<usize>> {
-    let line = &line[..line.len().min(NUMBER_REACH)];
-    let skip = |from: usize, test: fn(char) -> bool| from + line[from..].iter().take_while(|&&c| test(c)).count();
-    let marks = skip(0, |c| is_blank(c) || matches!(c, '#' | '*' | '_' | '>' | '§'));
-    let label = &line[marks..skip(marks, is_letter)];
-    let labelled = LABELS.iter().any(|word| spells(label, word));
-    let start = if labelled { skip(marks + label.len(), is_blank) } else { marks };
+    let (mut bytes, mut len) = ([0; 4 * NUMBER_REACH], 0);
+    for c in line.iter().take(NUMBER_REACH) {
+        len += c.encode_utf8(&mut bytes[len..]).len();
+    }
+    let start = str::from_utf8(&bytes[..len]).expect("it was just encoded");
+    number_in(start).map(|at| start[..at.start].chars().count()..start[..at.end].chars().count())
+}
 
-    let bracketed = line.get(start) == Some(&'(');
-    let first = start + usize::from(bracketed);
-    let mut end = skip(first, is_letter);
-    if !is_numeral(&line[first..end]) {
-        return None;
-    }
-    while line.get(end) == Some(&'.') && line.get(end + 1).is_some_and(char::is_ascii_digit) {
-        end = skip(end + 1, is_letter);
-    }
-    let closed = line.get(end).is_some_and(|&c| c == ')' || c == '.' && !bracketed);
-    let next = line.get(end + usize::from(closed)).copied().unwrap_or('\n');
-    if bracketed && !closed || !(next.is_whitespace() || matches!(next, '*' | '_' | ':')) {
-        return None;
-    }
+/// Of the numbers that an outline would weigh, those that need no sequence to be believed.
+fn number_in(line: &str) -> Option<Range<usize>> {
+    let text = line.trim_start_matches(|c| is_blank(c) || matches!(c, '#' | '*' | '_' | '>'));
+    let marker = Marker::parse(text, true)?;
+    let stop = marker.rest.chars().next().filter(|c| !marker.is_bracketed() && ".)）．、".contains(*c));
+    let after = &marker.rest[stop.map_or(0, char::len_utf8)..];
+    let is_wide = !marker.number().is_ascii() || stop.is_some_and(|c| !c.is_ascii());
+    let ends = is_wide || after.chars().next().is_none_or(|c| c.is_whitespace() || "*_:".contains(c));
+    let is_year = marker.label.bytes().take_while(u8::is_ascii_digit).count() > 3;
     // Without a bracket or stop, `30 days` and `1.5 times` start like clauses.
-    let titled = || !line.get(skip(end, is_blank)).is_some_and(|c| c.is_lowercase());
-    let set_apart = || line[..marks].iter().any(|c| matches!(c, '#' | '§')) || next == '\t';
-    let bare = || labelled || line[first..end].contains(&'.') || line[first].is_ascii_digit() && set_apart();
-    (closed || bare() && titled()).then_some(start..end + usize::from(closed))
+    let titled = !after.trim_start_matches(is_blank).starts_with(char::is_lowercase);
+    let set_apart = line[..line.len() - text.len()].contains('#') || after.starts_with(['\t', '\u{3000}']);
+    let bare = titled && (marker.has_word() || marker.number().contains('.') || set_apart);
+    let start = line.len() - marker.rest.len() - marker.number().len();
+    (ends && !is_year && (stop.is_some() || marker.is_bracketed() || bare)).then_some(start..line.len() - after.len())
 }
 
 /// `7`, `12A`, `b`, `aa` or `xiv`.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::compare::{Hunk, hunks};
 use crate::fold::{Folded, mark_len};
+use crate::links::{Link, links_near, marks_in};
 use crate::matching::Haystack;
 use crate::search::similar;
 use crate::span::{CONTEXT, Ruler, with_context};
@@ -74,7 +75,13 @@ pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) ->
     if found == quote {
         return compare_in(text, span, replacement, Styles::Keep);
     }
-    let (quoted, own) = (Folded::new(quote), Folded::new(found));
+    let (quoted, mut own, mut links) = (Folded::new(quote), Folded::new(found), Vec::new());
+    if own.text.trim() != quoted.text.trim() {
+        // The quote has only the words of the links.
+        links = links_near(text, &span.bytes);
+        own = Folded::with(found, false, &marks_in(&links, &span.bytes));
+    }
+    let hidden = marks_in(&links, &span.bytes);
     let lead = |folded: &Folded| folded.text.len() - folded.text.trim_start_matches([' ', '\n']).len();
     let (quoted_lead, own_lead) = (lead(&quoted), lead(&own));
     // Between two visible characters may stand marks. Those that the quote lacks stay outside what is replaced.
@@ -90,10 +97,11 @@ pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) ->
         let start = in_found(hunk.old.start, !hunk.old.is_empty() || after_word).max(copied);
         let end = in_found(hunk.old.end, false).max(start);
         let unseen = !quote[hunk.old.clone()].contains(['*', '_', '`']);
-        let (opening, closing) = if unseen { unpaired_marks(found, start..end) } else { Default::default() };
+        let (opening, closing) = if unseen { unpaired_marks(found, start..end, &hidden) } else { Default::default() };
         let words = &replacement[hunk.new];
         let (opening, closing) = if words.is_empty() { (closing, opening) } else { (opening, closing) };
-        new.extend([&found[copied..start], &opening, words, &closing]);
+        let (before, after) = cut_links(text, &links, span.bytes.start + start..span.bytes.start + end);
+        new.extend([&found[copied..start], before, &opening, words, &closing, &after]);
         copied = end;
     }
     compare_in(text, span, &(new + &found[copied..]), Styles::Keep)
@@ -113,10 +121,11 @@ fn word_by_word(hunk: Hunk, old: &str, new: &str) -> Vec<Hunk> {
     before.into_iter().zip(after).map(|(old, new)| Hunk { old, new, ..hunk }).collect()
 }
 
-/// The marks in `part` that open or close an emphasis whose other end is outside it.
-fn unpaired_marks(text: &str, part: Range<usize>) -> (String, String) {
+/// The marks in `part` that open or close an emphasis whose other end is outside it. A link's address has none.
+fn unpaired_marks(text: &str, part: Range<usize>, hidden: &[Range<usize>]) -> (String, String) {
+    let is_hidden = |at| hidden.get(hidden.partition_point(|mark| mark.end <= at)).is_some_and(|mark| mark.start <= at);
     let (mut opening, mut closing) = (Vec::new(), String::new());
-    for at in part.clone().filter(|&at| b"*_`".contains(&text.as_bytes()[at])) {
+    for at in part.clone().filter(|&at| b"*_`".contains(&text.as_bytes()[at]) && !is_hidden(at)) {
         let mark = &text[at..(at + mark_len(text, at)).min(part.end)];
         let opens = !text[..at].ends_with(|c: char| !c.is_whitespace() && !"([\"“‘*_".contains(c));
         match opening.last() {
@@ -127,6 +136,19 @@ fn unpaired_marks(text: &str, part: Range<usize>) -> (String, String) {
         }
     }
     (opening.concat(), closing)
+}
+
+/// The marks to put before and after what replaces `part`, so that a link which it cuts stays one.
+fn cut_links<'a>(text: &'a str, links: &[Link], part: Range<usize>) -> (&'a str, String) {
+    let around = |at: usize| {
+        let link = links[..links.partition_point(|link| link.opening < at)].last();
+        link.filter(|link| at <= link.closing.start)
+    };
+    match (around(part.start), around(part.end)) {
+        (Some(first), Some(last)) if first.opening == last.opening => ("", String::new()),
+        (Some(first), last) => ("", text[first.closing.clone()].to_owned() + last.map_or("", |_| "[")),
+        (None, last) => (last.map_or("", |_| "["), String::new()),
+    }
 }
 
 /// How many places there are, and the first few.

@@ -146,3 +146,11 @@ fn no_rewrite_reaches_outside_its_clause() {
         }
     }
 }
+
+#[test]
+fn an_underlined_caption_does_not_make_its_whole_line_a_heading() {
+    let text = "     1.  Loans.  Subject to these terms the\n         -----\nBank lends.\n\n     2.  Law.  English.\n";
+    let clauses = retract_prose::outline(text);
+    let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], "Nobody lends.").unwrap();
+    assert_eq!(retract_prose::apply(text, &steps), "     1.  Loans.  Nobody lends.\n\n     2.  Law.  English.\n");
+}

@@ -65,7 +65,8 @@ fn splices_are_whole_values_and_leave_unchanged_words_alone() {
             "The Buyer [|**]pays all fees[|**] in [**New York**|*Texas*].",
             "The licence is [exclusive|non-exclusive].",
             "Pay the fees[ |\n]and the tax[\n| ]at once.",
-            "Zoë [👩|👨]‍⚖️ 契[約|機]",
+            "Zoë [👩‍⚖️|👨‍⚖️] 契[約|機]",
+            "Made in [🇬🇧|🇬🇷] today.",
         ],
     );
 }

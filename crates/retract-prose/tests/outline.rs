@@ -58,7 +58,7 @@ Supply Terms
     2.1(a)(ii) abroad; or
    2.1(b) in cash
   2.2 Late Fees
-EXHIBIT A
+EXHIBIT A EXHIBIT A
  1 DELIVERY
   1.1 Place
  2 PACKING
@@ -70,8 +70,7 @@ Signatures
         [CONTRACT.to_owned(), CONTRACT.replace('\n', "\r"), format!("\u{feff}{}", CONTRACT.replace('\n', "\r\n"))]
     {
         let lines = outline(&text).into_iter().map(|clause| {
-            let number =
-                clause.number.filter(|number| *number != clause.title).map(|number| number + " ").unwrap_or_default();
+            let number = clause.number.map(|number| number + " ").unwrap_or_default();
             format!("{}{number}{}\n", " ".repeat(clause.depth), clause.title)
         });
         assert_eq!(lines.collect::<String>(), wanted);

@@ -78,3 +78,33 @@ fn two_places_that_look_the_same_are_ambiguous() {
 fn titles_are_compared_without_case_accents_or_styles_of_quote() {
     assert_eq!(title_key("Société Hirer’s STRAẞE"), title_key("societe hirer's straße"));
 }
+
+#[test]
+fn words_match_across_a_link_and_the_link_stays_whole() {
+    let text = "See the [Service Terms](https://example.com/a_(b) \"T\") and [fees](f) now.";
+    let link = "](https://example.com/a_(b) \"T\")";
+    for (quote, replacement, wanted) in [
+        ("the Service Terms and", "the Support Terms or", format!("See the [Support Terms{link} or [fees](f) now.")),
+        ("Terms and", "Rules", format!("See the [Service Rules{link} [fees](f) now.")),
+        ("See the Service", "Obey", format!("[Obey Terms{link} and [fees](f) now.")),
+        ("See the Service Terms and", "Pay", "Pay [fees](f) now.".into()),
+        ("Terms and fees now", "Terms and taxes today", format!("See the [Service Terms{link} and [taxes](f) today.")),
+        ("example.com", "example.org", text.replace(".com", ".org")),
+        ("[fees](f) now", "fees now", text.replace("[fees](f)", "fees")),
+    ] {
+        assert_eq!(replaced(text, quote, replacement), wanted);
+        assert_eq!(search(text, &quote.to_uppercase(), 1).total, 1, "{quote}");
+    }
+    assert_eq!(replaced("[Fees](a) or [late tax](b).", "Fees or late", "Due"), "[Due](a)[ tax](b).");
+    let twice = find_quote("See the [Terms](a), and the Terms.", "the Terms", None);
+    assert!(matches!(twice, Err(QuoteError::Ambiguous { count: 2, .. })));
+    // A reader sees the brackets of a blank to fill in, and a quote with an address means that address.
+    for (text, quote) in [
+        ("Pay [the sum] now", "Pay the sum"),
+        ("Pay [30][60] days", "Pay 30 days"),
+        ("the [Terms](a) apply", "[Terms](b) apply"),
+        ("Pay \\[it](a) now", "Pay it now"),
+    ] {
+        assert!(matches!(find_quote(text, quote, None), Err(QuoteError::NoMatch { .. })), "{quote}");
+    }
+}

@@ -84,12 +84,28 @@ fn the_grain_of_a_place_is_the_largest_unit_that_ends_there() {
 
 #[test]
 fn lines_can_be_the_same_but_for_their_numbers() {
-    for (a, b) in
-        [("(a) fees;", "(iv) fees;"), ("## 2 Term", "## 3 Term"), ("**Section 9.** Law", "**Section 10.** Law")]
-    {
+    for (a, b) in [
+        ("(a) fees;", "(iv) fees;"),
+        ("## 2 Term", "## 3 Term"),
+        ("**Section 9.** Law", "**Section 10.** Law"),
+        ("第2条（目的）", "第十二条（目的）"),
+        ("제2조 목적", "제3조 목적"),
+        ("（１）料金", "（２）料金"),
+        ("Artikel 2 Preis", "Artikel 3 Preis"),
+        ("ARTICLE TWO", "ARTICLE THREE"),
+    ] {
         assert!(same_but_for_number(a, b), "{a}");
     }
-    for (a, b) in [("1. Fees", "2. Term"), ("1.5 times", "2.5 times"), ("A fee", "I fee"), ("1. Fees", "Fees")] {
+    for (a, b) in [
+        ("1. Fees", "2. Term"),
+        ("1.5 times", "2.5 times"),
+        ("A fee", "I fee"),
+        ("1. Fees", "Fees"),
+        ("30 Business Days", "60 Business Days"),
+        ("2026. It ends", "2027. It ends"),
+        ("Section 2 applies", "Section 3 applies"),
+        ("第2条に定める", "第3条に定める"),
+    ] {
         assert!(!same_but_for_number(a, b), "{a}");
     }
 }

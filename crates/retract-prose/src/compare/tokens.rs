@@ -3,9 +3,14 @@
 use std::ops::Range;
 
 use super::style::plain;
+use unicode_segmentation::UnicodeSegmentation;
+
 use crate::numbers::clause_number;
 use crate::sentences::{Grain, grain_at, is_closer, is_stop};
 use crate::words::{is_letter, is_line_end, token_end};
+
+/// In characters. A family of four is seven.
+const LONGEST_SYMBOL: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -90,6 +95,12 @@ impl<'a> Tokens<'a> {
     }
 }
 
+/// A flag or an emoji is several characters, and a part of it is another symbol.
+fn symbol_end(line: &[char], start: usize) -> usize {
+    let near = String::from_iter(line[start..].iter().take(LONGEST_SYMBOL).take_while(|c| !c.is_ascii()));
+    token_end(line, start + near.graphemes(true).next().map_or(1, |symbol| symbol.chars().count()) - 1)
+}
+
 /// Adds the tokens of a line whose styles are folded. `byte` turns an offset into it into one into the text.
 fn push_line(line: &[char], byte: impl Fn(usize) -> u32, tokens: &mut Vec<Token>) {
     // A number takes the marks that close it, as in `**5.1.**`. Alone on its line it is all that the line says.
@@ -104,6 +115,8 @@ fn push_line(line: &[char], byte: impl Fn(usize) -> u32, tokens: &mut Vec<Token>
         let is_value = end > start + 1 || is_letter(line[start]);
         if matches!(line[start], '*' | '#' | '_' | '`' | '~' | '=') {
             end += line[end..].iter().take_while(|&&c| c == line[start]).count();
+        } else if !is_value && !line[start].is_ascii() {
+            end = symbol_end(line, start);
         }
         let opens = match line[..last_end].last() {
             None => Grain::Line,

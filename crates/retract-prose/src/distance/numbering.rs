@@ -6,6 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Scene, Window, shifted, without};
 use crate::numbers::{clause_number, is_numeral};
+use crate::outline::is_digit;
 use crate::words::{is_letter, is_line_end};
 
 /// A numbered line is told from others by this many characters after its number.
@@ -29,7 +30,8 @@ pub(super) fn may_number(text: &str) -> bool {
         chars.iter_mut().zip(word.chars()).for_each(|(slot, c)| *slot = c);
         word.len() <= chars.len() && is_numeral(&chars[..word.len()])
     };
-    text.contains(is_line_end) || text.split(|c| !is_letter(c)).any(is_short_numeral)
+    text.contains(|c: char| is_line_end(c) || !c.is_ascii() && is_digit(c))
+        || text.split(|c| !is_letter(c)).any(is_short_numeral)
 }
 
 /// The numbers of the lines that start in a text, which stands at `start`.

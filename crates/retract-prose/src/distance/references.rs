@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 
 use super::numbering::{self, Changes, Number};
 use super::{Scene, Window, overlap, shifted};
-use crate::numbers::{ATTACHMENTS, LABELS, is_numeral};
+use crate::numbers::is_numeral;
+use crate::outline::{ATTACHMENTS, level_words};
 use crate::sentences::trim_start;
 use crate::words::{is_blank, is_letter, spells};
 
@@ -92,7 +93,7 @@ fn citations(text: &[char]) -> Vec<Citation> {
         let (mut start, first) = (at, word(at));
         at += first.len();
         let singular = first.strip_suffix(&['s']).unwrap_or(first);
-        let label = LABELS.into_iter().find(|label| spells(singular, label)).or((first == ['§']).then_some("section"));
+        let label = level_words().find(|label| spells(singular, label)).or((first == ['§']).then_some("section"));
         let Some(label) = label else { continue };
         let mut next = after_blanks(at);
         while let Some((clause, items, len)) = cited(&text[next..]) {

@@ -6,6 +6,9 @@ use super::marker::{EMPHASIS, Marker};
 
 /// A line longer than this was not wrapped by hand, so it is a whole paragraph.
 pub(super) const WRAP_WIDTH: usize = 120;
+/// Indents, in columns.
+const DEEPEST_RULE: usize = 3;
+const CENTRED: usize = 24;
 const LONGEST_CAPTION: usize = 12;
 /// In bytes. A line that was wrapped by hand is longer.
 pub(super) const LONGEST_PLAIN_CAPTION: usize = 50;
@@ -150,6 +153,18 @@ fn is_rule(text: &str, marks: &[char]) -> bool {
     text.len() >= 3 && text.trim_start_matches(marks).is_empty()
 }
 
+/// 0 if `below` makes `text` a heading of the first level, 1 if of the second.
+fn underline_level(text: &str, below: &str) -> Option<usize> {
+    let (indent, rule) = unindent(below.trim_end());
+    let covers = || indent <= DEEPEST_RULE || text.chars().nth(rule.len() + 1).is_none();
+    ['=', '-'].iter().position(|mark| is_rule(rule, &[*mark])).filter(|_| covers())
+}
+
+/// The front pages of a filing end in `(ii)`, alone in the middle of a line.
+fn is_page_number(marker: &Marker, indent: usize) -> bool {
+    indent >= CENTRED && marker.is_bracketed() && marker.rest.is_empty()
+}
+
 fn split_heading(text: &str) -> (Option<usize>, &str) {
     let rest = text.trim_start_matches('#');
     match text.len() - rest.len() {
@@ -216,13 +231,16 @@ pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
             let mut bytes = next - raw.len()..next - raw.len() + raw.trim_end().len();
             let (indent, text) = unindent(raw.trim_end());
             let fenced = !text.is_empty() && scanner.is_fenced(text, indent);
+            // A typewriter underlines words with dashes on the next line. Markdown would not indent a rule so far.
+            if !after_break && !fenced && indent > DEEPEST_RULE && is_rule(text, &['-', ' ']) {
+                continue;
+            }
             if text.is_empty() || !fenced && is_rule(text, &['-', '*', '=', ' ']) || text == "___" {
                 after_break = true;
                 continue;
             }
             let (mut heading, text) = if fenced { (None, text) } else { split_heading(text) };
-            let level =
-                |below: &&str| ['=', '-'].iter().position(|mark| is_rule(unindent(below.trim_end()).1, &[*mark]));
+            let level = |below: &&str| underline_level(text, below);
             let may_be_underlined = after_break && !fenced && heading.is_none() && !text.ends_with(['.', ';']);
             if let Some(below) = lines.next_if(|below| may_be_underlined && level(below).is_some()) {
                 (heading, bytes.end) = (level(&below).map(|level| level + 1), next + below.trim_end().len());
@@ -231,6 +249,7 @@ pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
             let bulleted = text.strip_prefix(['-', '*', '+', '•']).filter(|rest| rest.starts_with([' ', '\t']));
             let text = bulleted.map_or(text, str::trim_start);
             let marker = if fenced { None } else { Marker::parse(text, heading.is_some()).map(Box::new) };
+            let marker = marker.filter(|marker| !is_page_number(marker, indent));
             let apart =
                 std::mem::replace(&mut after_break, heading.is_some()) || heading.is_some() || bulleted.is_some();
             let below = lines.peek().map_or("", |below| below.trim_start());

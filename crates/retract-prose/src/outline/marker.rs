@@ -20,11 +20,35 @@ const WORDS: [&[&str]; 5] = [
     &["article", "art.", "artikel", "artículo", "articolo", "artigo", "статья"],
     &["section", "sec.", "clause", "paragraph", "§", "cláusula"],
 ];
+/// What stands before the numeral of `第2条`.
+const COUNTED: [char; 2] = ['第', '제'];
 /// What follows the numeral of `第2条`, and its rank.
 const COUNTERS: [(&str, usize); 9] =
     [("編", 1), ("编", 1), ("章", 1), ("장", 1), ("節", 2), ("节", 2), ("条", 3), ("條", 3), ("조", 3)];
-const SPELLED: &str = "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen \
-                       seventeen eighteen nineteen twenty";
+/// The words of parts that are numbered apart from the clauses.
+pub(crate) const ATTACHMENTS: &[&str] = WORDS[0];
+const SPELLED: [&str; 20] = [
+    "one",
+    "two",
+    "three",
+    "four",
+    "five",
+    "six",
+    "seven",
+    "eight",
+    "nine",
+    "ten",
+    "eleven",
+    "twelve",
+    "thirteen",
+    "fourteen",
+    "fifteen",
+    "sixteen",
+    "seventeen",
+    "eighteen",
+    "nineteen",
+    "twenty",
+];
 pub(super) const EMPHASIS: [char; 2] = ['*', '_'];
 /// Ranks below this gather clauses, which often count from one again in each.
 const FIRST_CLAUSE_RANK: usize = 3;
@@ -43,7 +67,7 @@ pub(super) enum Counting {
 /// What the members of one list have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Style<'a> {
-    /// `exhibit` or `section`, else `.` for `1.` and `a.`, or `)` for `(a)` and `a)`. Empty for `14.2`.
+    /// `exhibit` or `section`, else `.` for `1.` and `a.`, or `)` for `(a)` and `a)`. It is `n.n` for `14.2`.
     pub form: &'static str,
     /// The `14` of `14.2`.
     pub stem: &'a str,
@@ -78,10 +102,20 @@ impl<'a> Marker<'a> {
         self.rank < BARE
     }
 
+    /// As it is written, without a word before it: `III`, `(a)`, `第2条`.
+    pub fn number(&self) -> &'a str {
+        let spaced = self.has_word() && !self.cited.starts_with(COUNTED);
+        &self.cited[if spaced { self.cited.len() - self.label.len() } else { 0 }..]
+    }
+
+    pub fn is_bracketed(&self) -> bool {
+        self.cited.starts_with(['(', '（'])
+    }
+
     /// It has no word, bracket or stop.
     pub(super) fn is_unmarked(&self) -> bool {
         let stopped = self.rest.trim_start_matches(['*', '_', '\\']).starts_with(['.', ')', '）', '．', '、']);
-        !(self.has_word() || stopped || self.cited.ends_with([')', '）']))
+        !(self.has_word() || stopped || self.is_bracketed())
     }
 
     pub fn is_attachment(&self) -> bool {
@@ -122,7 +156,8 @@ impl<'a> Marker<'a> {
 }
 
 fn marker<'a>(line: &'a str, label: &'a str, rest: &'a str, form: &'static str, rank: usize) -> Option<Marker<'a>> {
-    let (stem, last) = label.rsplit_once(['.', '-']).unwrap_or(("", label));
+    // Not `""`: its address is no memory, which makes each comparison of two styles many times slower with AVX-512.
+    let (stem, last) = label.rsplit_once(['.', '-']).unwrap_or((&label[..0], label));
     // `Annex D1` is the first annex of D.
     let lettered = rank < BARE && stem.is_empty() && last.len() > 1 && last.as_bytes()[0].is_ascii_uppercase();
     let (stem, last) = if lettered && last.as_bytes()[1].is_ascii_digit() { last.split_at(1) } else { (stem, last) };
@@ -130,10 +165,10 @@ fn marker<'a>(line: &'a str, label: &'a str, rest: &'a str, form: &'static str, 
         return None;
     }
     // "Ten." is a word, but `ARTICLE TEN` a number.
-    if rank == BARE && SPELLED.split(' ').any(|word| word.eq_ignore_ascii_case(last)) {
+    if rank == BARE && SPELLED.iter().any(|word| word.eq_ignore_ascii_case(last)) {
         return None;
     }
-    let form = if stem.is_empty() || rank < FIRST_CLAUSE_RANK { form } else { "" };
+    let form = if stem.is_empty() || rank < FIRST_CLAUSE_RANK { form } else { "n.n" };
     let readings: Vec<_> =
         places(last).into_iter().map(|(counting, place)| (Style { form, stem, counting }, place)).collect();
     (!readings.is_empty()).then(|| Marker { rank, label, cited: &line[..line.len() - rest.len()], readings, rest })
@@ -154,7 +189,7 @@ fn split_label(text: &str) -> (&str, &str) {
 fn worded(line: &str) -> Option<Marker<'_>> {
     let letters = line.find(|c: char| !c.is_alphabetic()).unwrap_or(line.len());
     let end = letters + line[letters..].chars().next().filter(|c| matches!(c, '.' | '§')).map_or(0, char::len_utf8);
-    let word = line.get(..end).filter(|word| word.len() <= 16)?.to_lowercase();
+    let word = line.get(..end).filter(|word| (2..=16).contains(&word.len()))?.to_lowercase();
     let known = |(rank, words): (usize, &&[&'static str])| Some((rank, *words.iter().find(|known| **known == word)?));
     let (rank, form) = WORDS.iter().enumerate().find_map(known)?;
     let (label, rest) = split_label(line[end..].trim_start());
@@ -164,8 +199,8 @@ fn worded(line: &str) -> Option<Marker<'_>> {
 
 /// `第2条`, `第十二章` or `제2조`.
 fn counted(line: &str) -> Option<Marker<'_>> {
-    let body = line.strip_prefix(['第', '제'])?.trim_start();
-    let numeral = |text: &str| text.find(|c| digit(c).is_none() && !"十百".contains(c)).unwrap_or(text.len());
+    let body = line.strip_prefix(COUNTED)?.trim_start();
+    let numeral = |text: &str| text.find(|c| !is_digit(c)).unwrap_or(text.len());
     let (label, after) = body.split_at(numeral(body));
     let (form, rank) = COUNTERS.into_iter().find(|(counter, _)| after.trim_start().starts_with(counter))?;
     let rest = &after.trim_start()[form.len()..];
@@ -196,10 +231,19 @@ fn bare(line: &str, loose: bool) -> Option<Marker<'_>> {
     // Word processors lose the tab after a number, and some scripts have no spaces. `U.S.` and `e.g.` are no numbers.
     let tight = digits && stopped.is_some() && next.starts_with(|c: char| c.is_alphabetic() && !c.is_lowercase());
     let ends = tight || next.chars().next().is_none_or(char::is_whitespace);
-    let captioned = super::line::is_caption(next) || next.starts_with(['\t', '\u{3000}']);
-    let marked = stopped.is_some() || digits && (loose || label.contains('.') || captioned);
+    let captioned = || super::line::is_caption(next) || next.starts_with(['\t', '\u{3000}']);
+    let marked = stopped.is_some() || digits && (loose || label.contains('.') || captioned());
     let label = label.strip_suffix(".0").unwrap_or(label);
     if ends && marked && !label.contains('-') { marker(line, label, rest, form, BARE) } else { None }
+}
+
+pub(crate) fn level_words() -> impl Iterator<Item = &'static str> {
+    WORDS.into_iter().flatten().copied()
+}
+
+/// In any script that clauses are numbered in.
+pub(crate) fn is_digit(c: char) -> bool {
+    digit(c).is_some() || "十百".contains(c)
 }
 
 fn digit(c: char) -> Option<u32> {
@@ -231,7 +275,7 @@ fn roman(label: &str) -> Option<u32> {
 pub(super) fn places(label: &str) -> Vec<(Counting, u32)> {
     let lower = label.to_ascii_lowercase();
     let digits = lower.strip_suffix(|c: char| c.is_ascii_lowercase()).unwrap_or(&lower);
-    let spelled = || SPELLED.split(' ').position(|word| word == lower).map(|place| place as u32 + 1);
+    let spelled = || SPELLED.iter().position(|word| *word == lower).map(|place| place as u32 + 1);
     if let Some(place) = (1..=5).contains(&digits.chars().count()).then(|| number(digits)).flatten() {
         return vec![(Counting::Digits, place)];
     }

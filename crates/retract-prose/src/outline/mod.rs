@@ -11,7 +11,7 @@ mod sequence;
 
 pub(crate) use line::{Line, is_caption, lines};
 use marker::Counting;
-pub(crate) use marker::Marker;
+pub(crate) use marker::{ATTACHMENTS, Marker, is_digit, level_words};
 use nesting::{Candidate, Open};
 use sequence::Reading;
 
@@ -169,7 +169,7 @@ fn is_item(line: &Line, marker: &Marker, reading: &Reading, parent: Option<&Open
     };
     !marker.has_word()
         && reading.style.stem.is_empty()
-        && (listed || reading.style.form == ")" && (parent.is_some() || marker.cited.starts_with(['(', '（'])))
+        && (listed || reading.style.form == ")" && (parent.is_some() || marker.is_bracketed()))
 }
 
 /// Without the marks that set a title off from its number.

@@ -1,6 +1,6 @@
 //! Whether a number begins a clause, and inside which, judged by the lists that are open where it stands.
 
-use super::line::Line;
+use super::line::{Line, WRAP_WIDTH};
 use super::marker::{BARE, Counting, Marker, places};
 use super::sequence::Reading;
 
@@ -105,6 +105,9 @@ impl<'a> Candidate<'a, '_> {
             .or_else(|| self.readings.iter().find(|own| own.place <= 26 && sibling(own).is_some()))
             .or(self.readings.first())?;
         let sibling = sibling(&reading);
+        if let Some(depth) = self.list_begun_inline(&reading).filter(|_| sibling.is_none()) {
+            return Some((reading, depth + 1));
+        }
         let before = sibling.and_then(|depth| self.open[depth].reading).filter(|_| reading.place > 1);
         let believed = self.line.heading.is_some()
             || if reading.place <= 1 { self.believes_first(&reading) } else { self.believes_stray(&reading, before) };
@@ -122,6 +125,20 @@ impl<'a> Candidate<'a, '_> {
         };
         believed
             .then(|| (reading, sibling.filter(|depth| !nested(depth)).unwrap_or_else(|| self.depth_of_list(&reading))))
+    }
+
+    /// For a second item that begins a paragraph, the open clause that has the first on its own line: `1. Fees. (a)`.
+    fn list_begun_inline(&self, reading: &Reading) -> Option<usize> {
+        let first = match reading.style.counting {
+            _ if reading.place != 2 || !self.marker.is_bracketed() || self.joined().is_some() => return None,
+            Counting::Digits => " (1) ",
+            Counting::Letters => " (a) ",
+            Counting::Capitals => " (A) ",
+            Counting::Roman => " (i) ",
+            Counting::CapitalRoman => " (I) ",
+        };
+        let begins = |marker: &Marker| marker.rest[..marker.rest.floor_char_boundary(WRAP_WIDTH)].contains(first);
+        self.open.iter().rposition(|open| open.marker().is_some_and(begins))
     }
 
     fn believes_first(&self, reading: &Reading) -> bool {

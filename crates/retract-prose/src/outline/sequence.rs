@@ -76,6 +76,16 @@ fn page_reference(text: &str) -> Option<bool> {
     (paged && (before.ends_with('\t') || before.ends_with("  "))).then_some(false)
 }
 
+/// Whether a line that follows an entry of a table is one too, although it has no page number: it wraps before its
+/// number, or it is in the table's closing list of attachments.
+fn is_further_entry(lines: &[Line], index: usize) -> bool {
+    let mut wrapped = lines[index + 1..].iter().take(2).take_while(|line| !line.apart && line.marker.is_none());
+    let is_attachment = |line: &Line| line.marker.as_deref().is_some_and(Marker::is_attachment);
+    let near = &lines[index.saturating_sub(1)..lines.len().min(index + 2)];
+    !lines[index].is_stopped() && wrapped.any(|line| page_reference(line.text) == Some(true))
+        || near.windows(2).any(|pair| !pair[1].apart && pair.iter().all(is_attachment))
+}
+
 /// Which lines are entries of a table of contents. One runs from its caption, or its first page number, until its
 /// first number comes again or prose begins.
 fn contents(lines: &[Line]) -> Vec<bool> {
@@ -85,11 +95,15 @@ fn contents(lines: &[Line]) -> Vec<bool> {
     recurring.reverse();
     let (mut announced, mut first) = (false, None::<(&str, usize)>);
     let mut listed = Vec::with_capacity(lines.len());
-    for (line, recurs) in lines.iter().zip(recurring) {
-        let page = page_reference(line.text);
+    let mut after_entry = false;
+    for (index, (line, recurs)) in lines.iter().zip(recurring).enumerate() {
+        let goes_on = after_entry && line.marker.is_some() && line.heading.is_none() && is_further_entry(lines, index);
+        let page = if goes_on { Some(true) } else { page_reference(line.text) };
         let repeats =
             |(label, indent)| line.marker.as_deref().is_some_and(|own| own.label == label) && line.indent <= indent;
-        if page.is_none() && (line.is_long() || line.heading.is_some() || first.is_some_and(repeats)) {
+        let is_prose =
+            line.is_long() || line.marker.is_none() && line.is_stopped() && !line.is_caption() && first.is_some();
+        if page.is_none() && (is_prose || line.heading.is_some() || first.is_some_and(repeats)) {
             (announced, first) = (false, None);
         }
         let caption = line.text.trim_matches(|c: char| !c.is_alphabetic());
@@ -102,6 +116,7 @@ fn contents(lines: &[Line]) -> Vec<bool> {
             None => (announced, first),
         };
         listed.push(page == Some(true) || first.is_some() && (recurs || page.is_some()));
+        after_entry = if line.marker.is_some() { listed[index] } else { after_entry };
     }
     listed
 }

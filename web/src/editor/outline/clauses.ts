@@ -2,7 +2,7 @@
 // the rules. The cases in that crate's tests/outlines.txt hold both to one answer.
 
 import { type Line, linesOf } from "./line";
-import { hasWord, isCaption, isDivision, type Marker } from "./marker";
+import { hasWord, isBracketed, isCaption, isDivision, type Marker } from "./marker";
 import { Candidate, gathers, type Open } from "./nesting";
 import { type Reading, readingsOf } from "./sequence";
 
@@ -34,7 +34,7 @@ function isItem(line: Line, marker: Marker, reading: Reading, parent?: Open): bo
   if (hasWord(marker) || reading.stem) return false;
   const digits = reading.counting === "digits";
   const listed = parent ? !digits || parent.item || parent.reading?.counting === "digits" : !digits && !line.isCaption;
-  return listed || (reading.form === ")" && (parent !== undefined || /^[(（]/.test(marker.cited)));
+  return listed || (reading.form === ")" && (parent !== undefined || isBracketed(marker)));
 }
 
 class Builder {

@@ -1,8 +1,10 @@
 // The lines of a text that have words, each with what its looks say. The twin of retract-prose's outline/line.rs.
 
-import { isCaption, type Marker, markerOf } from "./marker";
+import { isBracketed, isCaption, type Marker, markerOf } from "./marker";
 
-const WRAP_WIDTH = 120;
+export const WRAP_WIDTH = 120;
+const DEEPEST_RULE = 3;
+const CENTRED = 24;
 const CLOSINGS = new RegExp(
   "^(in witness|as witness|witness the|signed (by|for|as|on|and|at)|signed,|signature page|executed (as|by|on|and)|" +
     "agreed (and|to|by)|accepted (and|by)|acknowledged and|for and on behalf|/s/|end of terms|remainder of page|" +
@@ -27,7 +29,9 @@ export class Line {
     readonly fenced: boolean,
     private readonly continued: boolean,
   ) {
-    if (!fenced) this.marker = markerOf(text, heading !== undefined);
+    const marker = fenced ? undefined : markerOf(text, heading !== undefined);
+    const isPageNumber = marker && indent >= CENTRED && isBracketed(marker) && !marker.rest;
+    if (!isPageNumber) this.marker = marker;
   }
 
   get isLong(): boolean {
@@ -87,6 +91,8 @@ function unframed(line: string): string {
   return text.length > 3 && text.startsWith("* ") && text.endsWith(" *") ? text.slice(2, -2).trim() : text;
 }
 
+const indentOf = (line: string): number => /^[\uFEFF\f]*(\s*)/.exec(line)![1]!.replaceAll("\t", "    ").length;
+
 export function linesOf(whole: string): Line[] {
   const lines: Line[] = [];
   const fences = new Fences();
@@ -97,8 +103,9 @@ export function linesOf(whole: string): Line[] {
     next += raw.length + (raws[index + 1]?.length ?? 0);
     let text = underline ? "" : unframed(raw);
     underline = false;
-    const indent = text ? /^[\uFEFF\f]*(\s*)/.exec(raw)![1]!.replaceAll("\t", "    ").length : 0;
+    const indent = text ? indentOf(raw) : 0;
     const fenced = Boolean(text) && fences.holds(text, indent);
+    if (!afterBreak && !fenced && indent > DEEPEST_RULE && /^[- ]{3,}$/.test(text)) continue;
     if (!text || (!fenced && /^[-*= ]{3,}$/.test(text)) || text === "___") {
       afterBreak = true;
       continue;
@@ -107,7 +114,8 @@ export function linesOf(whole: string): Line[] {
     if (heading) text = text.slice(heading).replace(/ #+$/, "").trim();
     else if (afterBreak && !fenced && !/[.;]$/.test(text)) {
       const below = unframed(raws[index + 2] ?? "");
-      underline = /^(={3,}|-{3,})$/.test(below);
+      const covers = indentOf(raws[index + 2] ?? "") <= DEEPEST_RULE || text.length <= below.length + 1;
+      underline = covers && /^(={3,}|-{3,})$/.test(below);
       if (underline) heading = below.startsWith("=") ? 1 : 2;
     }
     const bullet = /^[-*+•][ \t]\s*/.exec(text)?.[0].length;

@@ -39,8 +39,9 @@ export interface Marker {
 
 export const isDivision = (marker: Marker): boolean => marker.rank < FIRST_CLAUSE_RANK;
 export const hasWord = (marker: Marker): boolean => marker.rank < BARE;
+export const isBracketed = (marker: Marker): boolean => /^[(（]/.test(marker.cited);
 export const isUnmarked = (marker: Marker): boolean =>
-  !hasWord(marker) && !/[)）]$/.test(marker.cited) && !/^[*_\\]*[.)）．、]/.test(marker.rest);
+  !hasWord(marker) && !isBracketed(marker) && !/^[*_\\]*[.)）．、]/.test(marker.rest);
 export const isInserted = (marker: Marker): boolean => /^\d.*[a-z]$|[の의]/i.test(marker.label);
 
 /** A few words in capitals or title case, with no sentence after them. */

@@ -1,11 +1,12 @@
 // Whether a number begins a clause, and inside which. The twin of retract-prose's outline/nesting.rs.
 
-import type { Line } from "./line";
-import { BARE, hasWord, isDivision, isInserted, isUnmarked, type Marker, places } from "./marker";
+import { type Line, WRAP_WIDTH } from "./line";
+import { BARE, hasWord, isBracketed, isDivision, isInserted, isUnmarked, type Marker, places } from "./marker";
 import type { Reading } from "./sequence";
 
 const DEEPEST = 24;
 const LONGEST_GAP = 3;
+const FIRST_LABELS = { digits: "1", letters: "a", capitals: "A", roman: "i", "capital roman": "I" };
 
 /** A clause that encloses the present line. A heading without a number has no marker or reading. */
 export interface Open {
@@ -78,9 +79,17 @@ export class Candidate {
     const reading = first ? lowest : (this.readings.find((own) => own.place <= 26 && siblingOf(own) >= 0) ?? lowest);
     const depth = siblingOf(reading);
     const sibling = this.open[depth];
+    const parent = sibling ? -1 : this.listBegunInline(reading);
+    if (parent >= 0) return [reading, parent + 1];
     const believed = first ? this.believesFirst(reading) : this.believesStray(reading, sibling?.reading);
     if (!believed && !this.line.heading) return undefined;
     return [reading, sibling && !this.nestsIn(sibling, reading) ? depth : this.depthOfList(reading)];
+  }
+
+  private listBegunInline({ place, counting }: Reading): number {
+    if (place !== 2 || !isBracketed(this.marker) || this.joined) return -1;
+    const first = ` (${FIRST_LABELS[counting]}) `;
+    return this.open.findLastIndex((open) => open.marker?.rest.slice(0, WRAP_WIDTH).includes(first));
   }
 
   private get introduced(): boolean {

@@ -29,21 +29,37 @@ function pageReference(text: string): "led" | "bare" | undefined {
   return /(\t| {2})\d+$/.test(end) ? "bare" : undefined;
 }
 
+/** An entry that wraps before its page number, or one of a table's closing list of attachments. */
+function isFurtherEntry(lines: Line[], index: number): boolean {
+  for (const line of lines[index]!.isStopped ? [] : lines.slice(index + 1, index + 3)) {
+    if (line.apart || line.marker) break;
+    if (pageReference(line.text) === "led") return true;
+  }
+  const isAttachment = (at: number) => lines[at]?.marker?.rank === 0;
+  return [index, index + 1].some((at) => isAttachment(at - 1) && isAttachment(at) && !lines[at]!.apart);
+}
+
 /** Which lines are entries of a table of contents. */
 function contents(lines: Line[]): boolean[] {
   const last = new Map<string | undefined, Line>();
   for (const line of lines) last.set(line.marker?.label, line);
   let announced = false;
+  let afterEntry = false;
   let first: Line | undefined;
-  return lines.map((line) => {
+  return lines.map((line, index) => {
     const { marker } = line;
-    const [page, recurs] = [pageReference(line.text), marker !== undefined && last.get(marker.label) !== line];
+    const goesOn = afterEntry && marker && !line.heading && isFurtherEntry(lines, index);
+    const page = goesOn ? "led" : pageReference(line.text);
+    const recurs = marker !== undefined && last.get(marker.label) !== line;
     const repeats = first && marker?.label === first.marker!.label && line.indent <= first.indent;
-    if (!page && (line.isLong || line.heading || repeats)) [announced, first] = [false, undefined];
+    const isProse = line.isLong || (first && !marker && line.isStopped && !line.isCaption);
+    if (!page && (isProse || line.heading || repeats)) [announced, first] = [false, undefined];
     announced ||= CONTENTS.test(line.text);
     if (recurs && (announced || page)) first ??= line;
     if (marker) announced = false;
-    return page === "led" || Boolean(first && (recurs || page));
+    const listed = page === "led" || Boolean(first && (recurs || page));
+    if (marker) afterEntry = listed;
+    return listed;
   });
 }
 
