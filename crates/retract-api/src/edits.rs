@@ -34,6 +34,29 @@ pub struct MoveEdit {
     pub moved: Move,
 }
 
+/// A clause with its sub-clauses, or a quote that matches once, or with both a quote in that clause.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Named {
+    #[serde(skip_serializing_if = "is_default")]
+    pub clause: Option<String>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub find: Option<String>,
+}
+
+/// A move without offsets, to either `before` or `after` some text. The blank space that sets the moved text apart
+/// goes with it. No clause is renumbered. Like a quote, it needs no `base`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Relocate {
+    #[serde(rename = "move")]
+    pub moved: Named,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub before: Option<Named>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub after: Option<Named>,
+}
+
 /// Replaces a quoted passage. Styles of quotation marks and spaces may differ; words and digits may not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -60,13 +83,15 @@ pub struct Rewrite {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(
     untagged,
-    expecting = "an edit is {at, delete, insert}, {move: {at, len, to}}, {find, replace, clause?} or {text, clause?}"
+    expecting = "an edit is {at, delete, insert}, {find, replace, clause?}, {text, clause?}, {move: {at, len, to}} \
+                 or {move: {clause?, find?}, before or after: {clause?, find?}}"
 )]
 pub enum Edit {
     Splice(Splice),
     Quote(Quote),
     Rewrite(Rewrite),
     Move(MoveEdit),
+    Relocate(Relocate),
 }
 
 /// Edits that become one change, all or nothing. With `run` and `base`, it is safe to send again to any peer.

@@ -52,7 +52,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let splices = request.edits.iter().map(|edit| match edit {
         Edit::Splice(each) => Some(splice(each)),
         Edit::Move(each) => Some(moved(each)),
-        Edit::Quote(_) | Edit::Rewrite(_) => None,
+        Edit::Quote(_) | Edit::Rewrite(_) | Edit::Relocate(_) => None,
     });
     let outcome = match splices.collect::<Option<Vec<_>>>() {
         Some(splices) => {
@@ -69,8 +69,9 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     reply(&handle, outcome, key, wait).await
 }
 
+/// A move by clause or quote counts as one.
 pub fn only_quotes(edits: &[Edit]) -> bool {
-    edits.iter().all(|edit| matches!(edit, Edit::Quote(_)))
+    edits.iter().all(|edit| matches!(edit, Edit::Quote(_) | Edit::Relocate(_)))
 }
 
 pub fn check_count(edits: usize) -> Result<()> {

@@ -23,6 +23,7 @@ mod pace;
 mod places;
 mod reading;
 mod relay;
+mod relocate;
 mod resolve;
 mod reverts;
 mod rights;

@@ -91,6 +91,7 @@ pub fn resolve(mut text: String, edits: &[Edit], unit: Unit) -> Result<Resolved>
         let placed = match edit {
             Edit::Splice(splice) => scalar_splice(&text, splice, unit, index).map(|splice| (vec![splice], None)),
             Edit::Move(edit) => scalar_move(&text, edit.moved, unit, index).map(|moved| (vec![moved], None)),
+            Edit::Relocate(edit) => super::relocate::place(&text, edit, unit),
             Edit::Quote(quote) => replace_quote(&text, quote, unit),
             Edit::Rewrite(rewrite) => replace_whole(&text, rewrite, unit),
         };
@@ -108,7 +109,7 @@ pub fn resolve(mut text: String, edits: &[Edit], unit: Unit) -> Result<Resolved>
 }
 
 /// What an edit comes to, and the passage that it relies on.
-type Placed = (Vec<Difference>, Option<Span>);
+pub type Placed = (Vec<Difference>, Option<Span>);
 
 fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
     let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
@@ -133,7 +134,7 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
     Ok((splices, Some(clause.span.clone())))
 }
 
-fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
+pub fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
     let (code, advice, excerpts) = match &error {
         QuoteError::Empty => return Failure::bad("`find` is empty"),
         QuoteError::NoMatch { nearest } if nearest.is_empty() => (Code::NoMatch, "nothing there is like it", nearest),

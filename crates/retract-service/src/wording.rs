@@ -81,7 +81,7 @@ impl Wording<'_> {
             Edit::Splice(splice) => splice.insert.len(),
             Edit::Quote(quote) => quote.replace.len(),
             Edit::Rewrite(rewrite) => rewrite.text.len(),
-            Edit::Move(_) => 0,
+            Edit::Move(_) | Edit::Relocate(_) => 0,
         };
         let (edits, unit) = (self.edits.clone(), self.unit);
         let work = (text.len() + edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(edits.len());
@@ -138,7 +138,7 @@ impl Wording<'_> {
     async fn stale(&self, edit: usize) -> Result<Failure> {
         let clause = match &self.edits[edit] {
             Edit::Rewrite(rewrite) => rewrite.clause.clone(),
-            Edit::Quote(_) | Edit::Splice(_) | Edit::Move(_) => None,
+            Edit::Quote(_) | Edit::Splice(_) | Edit::Move(_) | Edit::Relocate(_) => None,
         };
         let unit = self.unit;
         let describe = move |Outlined { version, text, outline }, ()| {

@@ -1,0 +1,188 @@
+//! Puts a clause or a quoted passage beside another, with the blank space that sets it apart.
+//!
+//! No character is added or lost: one of the two gaps around the passage travels with it, and the other closes the hole.
+
+use std::ops::Range;
+
+use crate::span::Ruler;
+use crate::{Clause, Difference, Span, is_line_end};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Before,
+    After,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RelocateError {
+    #[error("that place is inside the text that is to move")]
+    IntoItself,
+    #[error("a part of a line cannot go before a clause's number or heading; quote the words that it should precede")]
+    BeforeHeading,
+}
+
+type Bytes = Range<usize>;
+
+/// The moves that put `passage` on one side of `target`. Whole lines go beside the lines that hold the target.
+/// Empty if it is there already.
+pub fn relocate(
+    text: &str,
+    clauses: &[Clause],
+    passage: &Span,
+    (side, target): (Side, &Span),
+) -> Result<Vec<Difference>, RelocateError> {
+    let (mut passage, mut target) = (trimmed(text, &passage.bytes), trimmed(text, &target.bytes));
+    let is_lines = trimmed(text, &lines_of(text, &passage)) == passage;
+    if is_lines {
+        (passage, target) = (lines_of(text, &passage), lines_of(text, &target));
+    }
+    let place = if side == Side::Before { target.start } else { target.end };
+    if passage.start < place && place < passage.end {
+        return Err(RelocateError::IntoItself);
+    }
+    let between = &text[place.min(passage.end)..place.max(passage.end)];
+    let between = if place <= passage.start { &text[place..passage.start] } else { between };
+    if between.trim().is_empty() && (is_lines || !between.contains(is_line_end)) {
+        return Ok(Vec::new());
+    }
+    if !is_lines && side == Side::Before && clauses.iter().any(|it| trimmed(text, &it.span.bytes).start == place) {
+        return Err(RelocateError::BeforeHeading);
+    }
+    let gap = if is_lines { gap_of_lines(text, clauses, &passage) } else { gap_in_line(text, &passage) };
+    Ok(moves(text, passage, gap, side, place))
+}
+
+/// One move wherever the blank space at both places allows it. Otherwise a second takes the gap to the other side.
+fn moves(text: &str, passage: Bytes, gap: &str, side: Side, place: usize) -> Vec<Difference> {
+    let mut ruler = Ruler::new(text);
+    let mut step = |range: Bytes, to: usize| {
+        let range = ruler.span(range).chars;
+        (range.start, range.len(), ruler.chars_before(to))
+    };
+    let trailing = text[passage.end..].starts_with(gap).then(|| passage.start..passage.end + gap.len());
+    let leading = text[..passage.start].ends_with(gap).then(|| passage.start - gap.len()..passage.end);
+    let (for_trailing, for_leading) = match side {
+        Side::Before => (Some(place), text[..place].ends_with(gap).then(|| place - gap.len())),
+        Side::After => (text[place..].starts_with(gap).then(|| place + gap.len()), Some(place)),
+    };
+    if let Some((range, to)) = trailing.clone().zip(for_trailing).or(leading.clone().zip(for_leading)) {
+        let (at, len, to) = step(range, to);
+        return vec![Difference::Move { at, len, to }];
+    }
+    let (at, len, to) = step(trailing.or(leading).expect("the gap is on one side"), place);
+    let (now, gap) = (if to > at { to - len } else { to }, gap.chars().count());
+    let turn = match side {
+        Side::Before => Difference::Move { at: now, len: gap, to: now + len },
+        Side::After => Difference::Move { at: now + len - gap, len: gap, to: now },
+    };
+    vec![Difference::Move { at, len, to }, turn]
+}
+
+fn trimmed(text: &str, range: &Bytes) -> Bytes {
+    let start = range.end - text[range.clone()].trim_start().len();
+    start..start + text[start..range.end].trim_end().len()
+}
+
+/// Without the last line's end. A byte-order mark belongs to no line.
+fn lines_of(text: &str, range: &Bytes) -> Bytes {
+    let start = text[..range.start].trim_end_matches(|c| !is_line_end(c)).len();
+    let start = if start == 0 && text.starts_with('\u{feff}') { '\u{feff}'.len_utf8() } else { start };
+    start..text[range.end..].find(is_line_end).map_or(text.len(), |more| range.end + more)
+}
+
+/// The gap between these lines and their neighbour in the same list, or else the narrower one.
+fn gap_of_lines<'a>(text: &'a str, clauses: &[Clause], lines: &Bytes) -> &'a str {
+    let above = text[..lines.start].trim_end().len();
+    let below = text.len() - text[lines.end..].trim_start().len();
+    let before = &text[lines_of(text, &(above..above)).end.min(lines.start)..lines.start];
+    let after = &text[lines.end..lines_of(text, &(below..below)).start.max(lines.end)];
+    let depth_at = |start: usize| clauses.iter().find(|it| it.span.bytes.start == start).map(|it| it.depth);
+    let prefers_after = match depth_at(lines.start) {
+        Some(depth) => depth_at(lines.end + after.len()) == Some(depth),
+        None => after.len() <= before.len(),
+    };
+    let (is_first, is_last) = (above == 0 || before.is_empty(), below == text.len());
+    if is_first || prefers_after && !is_last { after } else { before }
+}
+
+/// The spaces after it, unless only those before it set it apart from other words of its line.
+fn gap_in_line<'a>(text: &'a str, passage: &Bytes) -> &'a str {
+    let line = trimmed(text, &lines_of(text, passage));
+    let (before, after) = (&text[line.start..passage.start], &text[passage.end..line.end]);
+    let spaces = &after[..after.len() - after.trim_start().len()];
+    if spaces.is_empty() { &before[before.trim_end().len()..] } else { spaces }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Side::{After, Before};
+    use super::*;
+    use crate::{apply, find_clause, find_quote, outline};
+
+    /// A name that starts with `#` is a clause's, and any other is a quote.
+    fn steps(text: &str, passage: &str, side: Side, target: &str) -> Result<Vec<Difference>, RelocateError> {
+        let clauses = outline(text);
+        let span = |name: &str| match name.strip_prefix('#') {
+            Some(clause) => find_clause(&clauses, clause).unwrap().span.clone(),
+            None => find_quote(text, name, None).unwrap(),
+        };
+        relocate(text, &clauses, &span(passage), (side, &span(target)))
+    }
+
+    fn moved(text: &str, passage: &str, side: Side, target: &str) -> String {
+        apply(text, &steps(text, passage, side, target).unwrap())
+    }
+
+    #[test]
+    fn any_clause_goes_anywhere_and_the_layout_stays() {
+        let clauses = ["1. Fées. Pay.", "2. Tax. Add it.  ", "3. Law. Ohio’s.", "4. Term. One year."];
+        let layouts = ["", "\u{feff}", "# Terms\n\n"].into_iter().flat_map(|head| {
+            ["\n", "\n\n", "\r\n\r\n"].into_iter().flat_map(move |gap| ["", "\n", "\n\n\n"].map(|end| (head, gap, end)))
+        });
+        for (head, gap, end) in layouts {
+            let laid_out = |order: &[&str]| format!("{head}{}{end}", order.join(gap));
+            for (from, beside) in (0..4).flat_map(|from| (0..4).map(move |beside| (from, beside))) {
+                for side in [Before, After] {
+                    let (mut order, to) = (clauses.to_vec(), beside + usize::from(side == After));
+                    order.remove(from);
+                    order.insert(to - usize::from(to > from), clauses[from]);
+                    let [from, beside] = [from, beside].map(|index| format!("#{}", index + 1));
+                    assert_eq!(
+                        moved(&laid_out(&clauses), &from, side, &beside),
+                        laid_out(&order),
+                        "{from} {side:?} {beside}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn an_item_keeps_to_the_spacing_of_its_list() {
+        let text = "1. Fees:\n\n  (a) one;\n  (b) two.\n\n2. Tax:\n\n  (a) three.\n\n3. Law.\n";
+        let swapped = text.replace("(a) one;\n  (b) two.", "(b) two.\n  (a) one;");
+        assert_eq!(moved(text, "#1(b)", Before, "#1(a)"), swapped);
+        assert_eq!(moved(text, "#1(a)", After, "#1"), swapped);
+        let across = "1. Fees:\n\n  (a) one;\n\n2. Tax:\n\n  (a) three.\n  (b) two.\n\n3. Law.\n";
+        assert_eq!(moved(text, "#1(b)", After, "three"), across);
+        assert_eq!(steps(text, "#1", After, "#2").unwrap().len(), 1);
+    }
+
+    #[test]
+    fn a_sentence_takes_one_space_along() {
+        let text = "1. Fees. Pay now. Pay in full.\n2. Tax. Add it.\n";
+        assert_eq!(
+            moved(text, "Pay in full.", Before, "Pay now."),
+            "1. Fees. Pay in full. Pay now.\n2. Tax. Add it.\n"
+        );
+        assert_eq!(moved(text, "Pay now. ", After, "#2"), "1. Fees. Pay in full.\n2. Tax. Add it. Pay now.\n");
+        assert_eq!(moved("甲は支払う。乙は納める。", "乙は納める。", Before, "甲は"), "乙は納める。甲は支払う。");
+    }
+
+    #[test]
+    fn a_place_that_makes_no_sense_is_refused() {
+        let text = "1. Fees. Pay now.\n(a) one;\n(b) two.\n2. Tax.\n";
+        assert_eq!(steps(text, "#1", After, "#1(a)"), Err(RelocateError::IntoItself));
+        assert_eq!(steps(text, "Pay now.", Before, "#2"), Err(RelocateError::BeforeHeading));
+    }
+}
