@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 import urllib3
 from conftest import Cluster
-from retract import Client, Refused, Splice, Unreachable, Unsaved, replies
+from retract import Client, Move, Named, Refused, Splice, Unreachable, Unsaved, replies
 from retract.decoding import decode
 
 TEXT = "1. Fees. Pay 💶 within 30 days.\n2. Notices. Give 30 days by post.\n"
@@ -167,6 +167,102 @@ def test_a_span_and_an_author_are_taken_back_in_a_renamed_and_restricted_documen
     assert seen.text == TEXT.replace("post", "hand")
     doc.revert_author("ann")
     assert doc.read().text == TEXT
+
+
+def test_a_reviewer_chooses_from_the_readings_and_settles_what_is_left(cluster: Cluster) -> None:
+    doc = agent(cluster).create("Terms", TEXT)
+    with doc.run("Lengthen") as run:
+        run.replace("30", "60", clause="1")
+        run.replace("post", "fax")
+    theirs = Client(cluster.urls[0], cluster.token("ann", "person")).document(doc.id)
+    with theirs.run("Correct") as correction:
+        correction.replace("60", "45")
+        correction.replace("fax", "telex")
+    tangled = theirs.read().text
+
+    preview = theirs.revert(run.id, dry_run=True)
+    days, means = preview.contested
+    assert days.readings and (days.at, days.readings.keep, days.readings.original) == (TEXT.index("30"), "45", "30")
+    with pytest.raises(Refused, match="ask a person"):
+        doc.revert(run.id, contested="original")
+    revert = theirs.revert(run.id, contested="original", choices={means.id: "exact"}, previewed=preview.version)
+    assert (theirs.read().text, revert.moved) == (TEXT.replace("post", "telex"), False)
+
+    (spot,) = theirs.places().spots
+    settled = theirs.settle(spot, "restore")
+    assert (theirs.read().text, theirs.places().spots) == (TEXT, [])
+    assert [each.settlement for each in theirs.reverts()] == ["restore", None]
+    theirs.undo(settled.revert)
+    assert theirs.places().spots == [spot]
+    assert revert.revert and theirs.undo(revert.revert) and theirs.read().text == tangled
+
+
+def test_a_sentence_that_nobody_has_read_is_marked_until_it_is_settled(cluster: Cluster) -> None:
+    doc = lawyer(cluster).create("Terms", "Late sums bear 1.5% per month.")
+    with agent(cluster).document(doc.id).run("Soften") as run:
+        run.replace("month", "year")
+    doc.read(at=run.version)
+    with doc.run("Correct") as correction:
+        correction.replace("1.5", "8")
+    (entry,) = doc.revert(run.id).check
+    assert (entry.why, entry.text) == ("unread", "Late sums bear 8% per month.")
+    doc.settle(entry.id)
+    assert doc.places().check == []
+
+
+def test_text_moves_by_clause_by_quote_and_by_offsets(cluster: Cluster) -> None:
+    fees, notices = TEXT.splitlines(keepends=True)
+    doc = agent(cluster).create("Terms", TEXT)
+    with doc.run("Reorder") as run:
+        run.move("Notices", before="1")
+        assert doc.read().text == notices + fees
+        run.edit([Move(len(notices), len(fees), 0)])
+        assert doc.read().text == TEXT
+        run.move(Named(find="Give 30 days by post."), after="1")
+    assert doc.read().text == "1. Fees. Pay 💶 within 30 days. Give 30 days by post.\n2. Notices.\n"
+    doc.revert(run.id)
+    assert doc.read().text == TEXT
+
+
+def test_after_an_adjusted_paste_offsets_need_a_text_that_was_read(cluster: Cluster) -> None:
+    fees, notices = TEXT.splitlines(keepends=True)
+    doc = Client(cluster.urls[0], cluster.token("ann", "person")).create("Terms", TEXT)
+    with agent(cluster).document(doc.id).run("Lengthen") as agents:
+        agents.replace("30", "120", clause="1")
+    cut = fees.replace("30", "120")
+    with doc.run("Reorder") as run:
+        run.edit([Splice(0, len(cut))])
+        assert run.edit([Splice(len(notices), insert=cut)], base=doc.revert(agents.id).version).adjusted
+        run.replace("post", "hand")
+        with pytest.raises(Refused, match="read the text again"):
+            run.edit([Splice(len(notices + cut), insert="End")])
+        seen = doc.read()
+        run.edit([Splice(len(seen.text), insert="En")], base=seen.version)
+        run.edit([Splice(len(seen.text) + 2, insert="d")])
+    assert doc.read().text == notices.replace("post", "hand") + fees + "End"
+
+
+def test_a_share_from_an_old_list_is_refused(cluster: Cluster) -> None:
+    doc = lawyer(cluster).create("Terms", TEXT, authors=["ben"])
+    seen = doc.access()
+    shared = doc.share(["cy"], seen=seen.revision)
+    with pytest.raises(Refused) as stale:
+        doc.share(["ben", "di"], seen=seen.revision)
+    access = doc.access()
+    assert (stale.value.code, access.revision, access.authors) == ("conflict", shared.revision, ["ann", "cy"])
+    assert [(change.added, change.removed) for change in access.changes] == [(["cy"], ["ben"])]
+
+
+def test_a_previewed_sweep_spares_later_runs(cluster: Cluster) -> None:
+    owner = Client(cluster.urls[0], cluster.token("ann", "person"))
+    doc = agent(cluster).create("Terms", TEXT)
+    with doc.run("Early") as run:
+        run.replace("post", "email")
+    preview = owner.sweep("drafter", dry_run=True)
+    with doc.run("Late") as run:
+        run.replace("Pay", "Settle")
+    assert owner.sweep("drafter", previewed=preview.preview).complete
+    assert doc.read().text == TEXT.replace("Pay", "Settle")
 
 
 def test_the_reply_types_are_those_of_the_spec() -> None:

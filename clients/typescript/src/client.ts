@@ -31,10 +31,13 @@ export class Client {
     return this.#transport.pages(["docs"], "docs", { q: title });
   }
 
-  /** Takes back the runs that an author began in that time, in every document. */
+  /**
+   * Takes back the runs that an author began in that time, in every document. With a dry run's `preview` as
+   * `previewed`, it takes back nothing that the dry run did not list.
+   */
   sweep(
     author: string,
-    options: { since?: Date; until?: Date; reason?: string; dry_run?: boolean } = {},
+    options: { since?: Date; until?: Date; reason?: string; dry_run?: boolean; previewed?: string } = {},
   ): Promise<Sweep> {
     return this.#transport.write(["sweeps"], { author, ...options });
   }

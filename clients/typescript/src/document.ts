@@ -10,6 +10,18 @@ export type Selection =
   | { first: string; last: string }
   | { author: string; since?: Date; until?: Date };
 
+export interface RevertOptions {
+  reason?: string;
+  /** Changes nothing. The reply's `contested` passages have their `readings` under each choice. */
+  dry_run?: boolean;
+  /** What becomes of the passages that others have since edited. */
+  contested?: replies.Choice;
+  /** The same for single passages, by their `id`. */
+  choices?: Record<string, replies.Choice>;
+  /** The `version` of the dry run. The reply's `moved` says if the text has changed there since. */
+  previewed?: string;
+}
+
 const unit = "utf16";
 
 /** A handle on one document. Its reads show its own latest saved write, on whichever peer. */
@@ -63,9 +75,23 @@ export class Document {
     return this.#write(["rename"], { title });
   }
 
-  /** Restricts the document to these authors and the caller, or with `null` opens it to everyone. */
-  share(authors: string[] | null): Promise<replies.Receipt> {
-    return this.#write(["share"], { authors });
+  /** Who can open the document, and every change to that, the newest first. */
+  async access(): Promise<replies.Access> {
+    const access = await this.#get<replies.Access>(["access"]);
+    while (access.next) {
+      const page = await this.#get<replies.Access>(["access"], { cursor: access.next });
+      access.changes.push(...page.changes);
+      access.next = page.next;
+    }
+    return access;
+  }
+
+  /**
+   * Restricts the document to these authors and the caller, or with `null` opens it to everyone. With the `revision`
+   * of `access()` as `seen`, it is refused as a `conflict` if access has changed since.
+   */
+  share(authors: string[] | null, { seen }: { seen?: string } = {}): Promise<replies.Shared> {
+    return this.#write(["share"], { authors, seen });
   }
 
   /** Opens a run, which the caller must close. */
@@ -99,15 +125,32 @@ export class Document {
     return (await this.#get<replies.Redline>(["runs", run, "passages"])).passages;
   }
 
-  revert(selection: Selection, options: { reason?: string; dry_run?: boolean } = {}): Promise<replies.RevertReply> {
+  revert(selection: Selection, options: RevertOptions = {}): Promise<replies.RevertReply> {
     return this.#write(["reverts"], { ...selection, ...options, unit });
   }
 
+  /** Undoes a revert, a settlement or an undo. */
   undo(revert: string, reason?: string): Promise<replies.RevertReply> {
     return this.#write(["reverts", revert, "undo"], { reason, unit });
   }
 
   report(revert: string): Promise<replies.Report> {
     return this.#get(["reverts", revert]);
+  }
+
+  /** The reverts, settlements and undos, newest first. */
+  reverts(author?: string): AsyncGenerator<replies.Revert> {
+    return this.#transport.pages(["docs", this.id, "reverts"], "reverts", { author, after: this.#written });
+  }
+
+  /** What nobody has settled yet. `spots` gathers it into decisions, the weightiest first. */
+  places(): Promise<replies.Places> {
+    return this.#get(["places"]);
+  }
+
+  /** Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`. */
+  settle(place: replies.Spot | string, action: replies.Settlement = "leave"): Promise<replies.Settled> {
+    const whole_spot = typeof place !== "string";
+    return this.#write(["places", whole_spot ? place.ids[0]! : place, "settle"], { action, whole_spot });
   }
 }

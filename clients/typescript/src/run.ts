@@ -1,11 +1,21 @@
 import { Refused, Unsaved } from "./errors.js";
 import type { ClauseText, Doc, EditReply, RunClosed } from "./replies.js";
 
-/** A splice, a quote that occurs once, or the whole new text of the document or of one clause. */
+/** A clause with its sub-clauses, or a quote that occurs once, or with both a quote in that clause. */
+export type Named = { clause: string; find?: string } | { clause?: string; find: string };
+
+export type Placement<T = Named> = { before: T; after?: never } | { after: T; before?: never };
+
+/**
+ * A splice, a quote that occurs once, the whole new text of the document or of one clause, or a move. The `to` of a
+ * move is an offset into the text before it.
+ */
 export type Edit =
   | { at: number; delete?: number; insert?: string }
   | { find: string; replace: string; clause?: string }
-  | { text: string; clause?: string };
+  | { text: string; clause?: string }
+  | { move: { at: number; len: number; to: number } }
+  | ({ move: Named } & Placement);
 
 type Write = <T>(path: string[], body: Record<string, unknown>) => Promise<T>;
 
@@ -13,6 +23,8 @@ type Write = <T>(path: string[], body: Record<string, unknown>) => Promise<T>;
 export class Run {
   readonly #write: Write;
   #queue: Promise<unknown> = Promise.resolve();
+  /** `version`, while its text is not what this run's edits add up to. */
+  #adjusted?: string;
 
   constructor(
     write: Write,
@@ -33,16 +45,31 @@ export class Run {
     return this.edit([{ text, clause }], { base: seen.version, key: options.key });
   }
 
-  /** Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`. */
+  /** Moves a clause or a quote, which keeps its authors. A string is a clause's number or title. None is renumbered. */
+  move(what: string | Named, { before, after, key }: Placement<string | Named> & { key?: string }): Promise<EditReply> {
+    const named = (it?: string | Named) => (typeof it === "string" ? { clause: it } : it);
+    return this.edit([{ move: named(what), before: named(before), after: named(after) } as Edit], { key });
+  }
+
+  /**
+   * Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`. After an `adjusted` reply they
+   * need a `base` that was read, since a paste arrived with others' changes.
+   */
   edit(edits: Edit[], { base, key }: { base?: string; key?: string } = {}): Promise<EditReply> {
     return this.#inTurn(async () => {
+      const onlyQuotes = edits.every((edit) => "find" in edit || "before" in edit || "after" in edit);
+      const unread = base === undefined && this.#adjusted === this.version;
+      if (unread && !onlyQuotes) {
+        const message = "pasted text arrived with others' changes; read the text again, and pass its version as `base`";
+        throw new Refused({ code: "conflict", message, version: this.version }, false);
+      }
       try {
-        return await this.#send(edits, base ?? this.version, key);
+        return await this.#send(edits, base ?? this.version, key, unread);
       } catch (error) {
         // A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
         const moved = error instanceof Refused && error.code === "no_match" && error.edit === undefined;
-        if (!(moved && error.version && !error.uncertain && edits.every((edit) => "find" in edit))) throw error;
-        return this.#send(edits, error.version, key);
+        if (!(moved && error.version && !error.uncertain && onlyQuotes)) throw error;
+        return this.#send(edits, error.version, key, unread);
       }
     });
   }
@@ -57,13 +84,17 @@ export class Run {
     return result;
   }
 
-  async #send(edits: Edit[], base: string, key?: string): Promise<EditReply> {
+  async #send(edits: Edit[], base: string, key: string | undefined, unread: boolean): Promise<EditReply> {
+    const advance = ({ version = this.version, adjusted }: Partial<EditReply>) => {
+      this.version = version;
+      this.#adjusted = unread || adjusted ? version : undefined;
+    };
     try {
       const reply = await this.#write<EditReply>(["edits"], { edits, run: this.id, base, key, unit: "utf16" });
-      this.version = reply.version;
+      advance(reply);
       return reply;
     } catch (error) {
-      if (error instanceof Unsaved) this.version = error.reply.version ?? this.version;
+      if (error instanceof Unsaved) advance(error.reply);
       throw error;
     }
   }

@@ -6,7 +6,9 @@ import { expect, test } from "vitest";
 import { Client, type Options, Unreachable, Unsaved } from "../src/index.js";
 import { startCluster, startRelay } from "./cluster.js";
 
-const TEXT = "1. Fees. Pay 💶 within 30 days.\n2. Notices. Give 30 days by post.\n";
+const FEES = "1. Fees. Pay 💶 within 30 days.\n";
+const NOTICES = "2. Notices. Give 30 days by post.\n";
+const TEXT = FEES + NOTICES;
 
 async function start(options?: Options) {
   const cluster = await startCluster();
@@ -96,6 +98,93 @@ test("a sweep takes an author back, but not from an invalid date", async () => {
   expect(sweep).toMatchObject({ complete: true, docs: [{ doc: doc.id, state: "reverted" }] });
   expect((await doc.read()).text).toBe(TEXT);
   expect((await owner.undoSweep(sweep.sweep!)).docs).toMatchObject([{ state: "restored" }]);
+});
+
+test("a reviewer chooses from the readings, and settles what is left", async () => {
+  const { doc, lawyer } = await start();
+  const { run } = await doc.withRun("Lengthen", async (run) => {
+    await run.replace("30", "60", { clause: "1" });
+    return run.replace("post", "fax");
+  });
+  const theirs = lawyer(0).document(doc.id);
+  await theirs.withRun("Correct", (run) => Promise.all([run.replace("60", "45"), run.replace("fax", "telex")]));
+
+  const { contested = [], version } = await theirs.revert({ run }, { dry_run: true });
+  expect(contested).toMatchObject([{ at: TEXT.indexOf("30"), readings: { keep: "45", original: "30" } }, {}]);
+  await expect(doc.revert({ run }, { contested: "original" })).rejects.toMatchObject({ code: "forbidden" });
+  const choices = { [contested[1]!.id]: "exact" } as const;
+  await theirs.revert({ run }, { contested: "original", choices, previewed: version });
+  expect((await theirs.read()).text).toBe(TEXT.replace("post", "telex"));
+
+  const { spots } = await theirs.places();
+  expect(spots).toMatchObject([{ at: TEXT.indexOf("post"), present: "telex" }]);
+  const { revert } = await theirs.settle(spots[0]!, "restore");
+  expect([(await theirs.read()).text, (await theirs.places()).spots]).toEqual([TEXT, []]);
+  expect((await theirs.reverts().next()).value).toMatchObject({ revert, settlement: "restore" });
+  await theirs.undo(revert);
+  expect((await theirs.places()).spots).toEqual(spots);
+});
+
+test("a sentence that nobody has read is marked until it is settled", async () => {
+  const { doc, lawyer } = await start();
+  const { run } = await doc.withRun("Soften", (run) => run.replace("post", "email"));
+  const theirs = lawyer(0).document(doc.id);
+  await theirs.withRun("Correct", (run) => run.replace("Give", "Allow"));
+  const { check } = await theirs.revert({ run });
+  expect(check).toMatchObject([{ why: "unread", text: "Allow 30 days by post.", at: TEXT.indexOf("Give") }]);
+  await theirs.settle(check[0]!.id);
+  expect((await theirs.places()).check).toEqual([]);
+});
+
+test("text moves by clause, by quote and by JavaScript's offsets", async () => {
+  const { doc } = await start();
+  const { run } = await doc.withRun("Reorder", async (run) => {
+    await run.move("Notices", { before: "1" });
+    expect((await doc.read()).text).toBe(NOTICES + FEES);
+    await run.edit([{ move: { at: NOTICES.length, len: FEES.length, to: 0 } }]);
+    expect((await doc.read()).text).toBe(TEXT);
+    return run.move({ find: "Give 30 days by post." }, { after: "1" });
+  });
+  expect((await doc.read()).text).toBe("1. Fees. Pay 💶 within 30 days. Give 30 days by post.\n2. Notices.\n");
+  await doc.revert({ run });
+  expect((await doc.read()).text).toBe(TEXT);
+});
+
+test("after an adjusted paste, offsets need a text that was read", async () => {
+  const { doc, lawyer } = await start();
+  const { run } = await doc.withRun("Lengthen", (run) => run.replace("30", "120", { clause: "1" }));
+  const [theirs, cut] = [lawyer(0).document(doc.id), FEES.replace("30", "120")];
+  await theirs.withRun("Reorder", async (own) => {
+    await own.edit([{ at: 0, delete: cut.length }]);
+    const { version: base } = await theirs.revert({ run });
+    const pasted = own.edit([{ at: NOTICES.length, insert: cut }], { base });
+    const typed = own.edit([{ at: NOTICES.length + 3, insert: "The " }]);
+    await expect(typed).rejects.toMatchObject({ code: "conflict" });
+    expect((await pasted).adjusted).toBe(true);
+    const { text, version } = await theirs.read();
+    await own.edit([{ at: text.length, insert: "En" }], { base: version });
+    await own.edit([{ at: text.length + 2, insert: "d" }]);
+  });
+  expect((await theirs.read()).text).toBe(`${NOTICES}${FEES}End`);
+});
+
+test("a share from an old list is refused", async () => {
+  const { lawyer } = await start();
+  const doc = await lawyer(0).create("Lease", TEXT, { authors: ["ben"] });
+  const { revision: seen } = await doc.access();
+  const { revision } = await doc.share(["cy"], { seen });
+  await expect(doc.share(["ben", "di"], { seen })).rejects.toMatchObject({ code: "conflict" });
+  const changes = [{ added: ["cy"], removed: ["ben"] }];
+  expect(await doc.access()).toMatchObject({ revision, authors: ["ann", "cy"], changes });
+});
+
+test("a previewed sweep spares later runs", async () => {
+  const { doc, lawyer } = await start();
+  await doc.withRun("Early", (run) => run.replace("post", "email"));
+  const { preview } = await lawyer(0).sweep("drafter", { dry_run: true });
+  await doc.withRun("Late", (run) => run.replace("Pay", "Settle"));
+  expect((await lawyer(0).sweep("drafter", { previewed: preview })).complete).toBe(true);
+  expect((await doc.read()).text).toBe(TEXT.replace("Pay", "Settle"));
 });
 
 test("the packed package type-checks and runs the README", async () => {

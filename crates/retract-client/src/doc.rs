@@ -4,8 +4,8 @@ use retract_api as api;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Result;
 use crate::transport::{Request, Retry, Transport, ensure_key};
+use crate::{Error, Result};
 
 /// A handle on one document. It remembers the replicas that replies name, and falls back on them.
 #[derive(Clone)]
@@ -117,7 +117,7 @@ impl Doc {
     /// Opens a run, and gives a writer that starts from the present text.
     pub async fn start_run(&self, label: &str) -> Result<Run> {
         let opened = self.open_run(api::OpenRun { label: label.into(), ..Default::default() }).await?;
-        Ok(Run { doc: self.clone(), id: opened.run, base: opened.version })
+        Ok(Run { doc: self.clone(), id: opened.run, base: opened.version, adjusted: None })
     }
 
     /// A retry on another peer may leave an empty run behind, which does no harm.
@@ -148,6 +148,7 @@ impl Doc {
         self.post(&["reverts"], &request, Retry::Anywhere).await
     }
 
+    /// Undoes a revert, a settlement or an undo.
     pub async fn undo(&self, revert: &str, mut request: api::UndoRevert) -> Result<api::RevertReply> {
         ensure_key(&mut request.key);
         self.post(&["reverts", revert, "undo"], &request, Retry::Anywhere).await
@@ -186,14 +187,29 @@ pub struct Run {
     pub id: String,
     /// Set it to a version that was read, to edit that text next.
     pub base: String,
+    /// `base`, while its text is not what this writer's edits add up to.
+    adjusted: Option<String>,
 }
 
 impl Run {
+    /// After an `adjusted` reply, offsets and whole texts are refused until [`Self::read`] or another `base`.
     pub async fn edit(&mut self, edits: Vec<api::Edit>) -> Result<api::EditReply> {
+        let is_unread = self.adjusted.as_ref() == Some(&self.base);
+        if is_unread && !edits.iter().all(|edit| matches!(edit, api::Edit::Quote(_) | api::Edit::Relocate(_))) {
+            return Err(Error::adjusted());
+        }
         let (run, base) = (Some(self.id.clone()), Some(self.base.clone()));
         let reply = self.doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await?;
         self.base.clone_from(&reply.version);
+        self.adjusted = (is_unread || reply.adjusted).then(|| reply.version.clone());
         Ok(reply)
+    }
+
+    /// The text that the next edit's offsets refer to.
+    pub async fn read(&mut self) -> Result<api::Doc> {
+        let read = self.doc.read_with(&api::ReadDoc { at: Some(self.base.clone()), ..Default::default() }).await?;
+        self.adjusted = None;
+        Ok(read)
     }
 
     pub async fn close(self) -> Result<api::RunClosed> {

@@ -59,6 +59,12 @@ impl Error {
         Self::Unreachable { url: url.into(), cause: cause.to_string(), sent }
     }
 
+    /// As a peer refuses a live edit that builds on an adjusted one.
+    pub(crate) fn adjusted() -> Self {
+        let message = "pasted text arrived with others' changes; read the text again before you send offsets into it";
+        api::Error::new(api::Code::Conflict, message).into()
+    }
+
     pub(crate) fn silent(url: &str) -> Self {
         Self::Unreachable { url: url.into(), cause: "it has gone silent".into(), sent: true }
     }

@@ -4,13 +4,16 @@ from . import replies
 from .client import Client
 from .document import Document
 from .errors import Refused, RetractError, Unreachable, Unsaved
-from .run import Quote, Rewrite, Run, Splice
+from .run import Move, Named, Quote, Relocate, Rewrite, Run, Splice
 
 __all__ = [
     "Client",
     "Document",
+    "Move",
+    "Named",
     "Quote",
     "Refused",
+    "Relocate",
     "RetractError",
     "Rewrite",
     "Run",

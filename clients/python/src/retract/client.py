@@ -64,10 +64,14 @@ class Client:
         until: datetime | None = None,
         reason: str = "",
         dry_run: bool = False,
+        previewed: str | None = None,
     ) -> Sweep:
-        """Takes back the runs that an author began in that time, in every document."""
+        """Takes back the runs that an author began in that time, in every document.
+
+        With a dry run's `preview` as `previewed`, it takes back nothing that the dry run did not list.
+        """
         reply = self._transport.write(
-            ["sweeps"], author=author, since=since, until=until, reason=reason, dry_run=dry_run
+            ["sweeps"], author=author, since=since, until=until, reason=reason, dry_run=dry_run, previewed=previewed
         )
         return decode(Sweep, reply)
 

@@ -2,12 +2,24 @@
 
 from collections.abc import Iterator
 from datetime import datetime
-from typing import Any
+from typing import Any, TypedDict, Unpack
 
 from . import replies
 from .decoding import decode
 from .run import Run
 from .transport import Json, Transport
+
+
+class RevertOptions(TypedDict, total=False):
+    reason: str
+    dry_run: bool
+    """Changes nothing. The reply's `contested` passages have their `readings` under each choice."""
+    contested: replies.Choice
+    """What becomes of the passages that others have since edited: `exact`, `keep` or `original`."""
+    choices: dict[str, replies.Choice]
+    """The same for single passages, by their `id`."""
+    previewed: str
+    """The `version` of the dry run. The reply's `moved` says if the text has changed there since."""
 
 
 class Document:
@@ -48,9 +60,21 @@ class Document:
     def rename(self, title: str) -> replies.Receipt:
         return decode(replies.Receipt, self._write("rename", title=title))
 
-    def share(self, authors: list[str] | None) -> replies.Receipt:
-        """Restricts the document to these authors and the caller, or with `None` opens it to everyone."""
-        return decode(replies.Receipt, self._write("share", authors=authors))
+    def access(self) -> replies.Access:
+        """Who can open the document, and every change to that, the newest first."""
+        access = self._get("access")
+        while cursor := access["next"]:
+            page = self._get("access", cursor=cursor)
+            access["changes"] += page["changes"]
+            access["next"] = page["next"]
+        return decode(replies.Access, access)
+
+    def share(self, authors: list[str] | None, *, seen: str | None = None) -> replies.Shared:
+        """Restricts the document to these authors and the caller, or with `None` opens it to everyone.
+
+        With the `revision` of `access()` as `seen`, it is refused as a `conflict` if access has changed since.
+        """
+        return decode(replies.Shared, self._write("share", authors=authors, seen=seen))
 
     def run(self, label: str) -> Run:
         """Opens a run. Use it in a `with` block, which closes it."""
@@ -74,17 +98,16 @@ class Document:
         clause: str | None = None,
         through: str | None = None,
         include_unseen: bool = False,
-        reason: str = "",
-        dry_run: bool = False,
+        **options: Unpack[RevertOptions],
     ) -> replies.RevertReply:
         """Takes back a run, or only some of its passages, or those in one clause."""
-        part = {"passages": passages, "clause": clause, "through": through, "include_unseen": include_unseen}
-        return decode(replies.RevertReply, self._write("reverts", run=run, reason=reason, dry_run=dry_run, **part))
+        return self._revert(
+            options, run=run, passages=passages, clause=clause, through=through, include_unseen=include_unseen
+        )
 
-    def revert_span(self, first: str, last: str, *, reason: str = "", dry_run: bool = False) -> replies.RevertReply:
+    def revert_span(self, first: str, last: str, **options: Unpack[RevertOptions]) -> replies.RevertReply:
         """Takes back two changes of one run, and its edits between them."""
-        reply = self._write("reverts", first=first, last=last, reason=reason, dry_run=dry_run)
-        return decode(replies.RevertReply, reply)
+        return self._revert(options, first=first, last=last)
 
     def revert_author(
         self,
@@ -92,15 +115,32 @@ class Document:
         *,
         since: datetime | None = None,
         until: datetime | None = None,
-        reason: str = "",
-        dry_run: bool = False,
+        **options: Unpack[RevertOptions],
     ) -> replies.RevertReply:
         """Takes back every run that the author began in that time."""
-        reply = self._write("reverts", author=author, since=since, until=until, reason=reason, dry_run=dry_run)
-        return decode(replies.RevertReply, reply)
+        return self._revert(options, author=author, since=since, until=until)
+
+    def _revert(self, options: RevertOptions, **selection: Any) -> replies.RevertReply:
+        return decode(replies.RevertReply, self._write("reverts", **selection, **options))
 
     def undo(self, revert: str, reason: str = "") -> replies.RevertReply:
+        """Undoes a revert, a settlement or an undo."""
         return decode(replies.RevertReply, self._write("reverts", revert, "undo", reason=reason))
+
+    def reverts(self, author: str | None = None) -> Iterator[replies.Revert]:
+        """The reverts, settlements and undos, newest first."""
+        reverts = self._transport.pages(["docs", self.id, "reverts"], "reverts", author=author, after=self._written)
+        return (decode(replies.Revert, revert) for revert in reverts)
 
     def report(self, revert: str) -> replies.Report:
         return decode(replies.Report, self._get("reverts", revert))
+
+    def places(self) -> replies.Places:
+        """What nobody has settled yet. `spots` gathers it into decisions, the weightiest first."""
+        return decode(replies.Places, self._get("places"))
+
+    def settle(self, place: replies.Spot | str, action: replies.Settlement = "leave") -> replies.Settled:
+        """Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`."""
+        id = place if isinstance(place, str) else place.ids[0]
+        reply = self._write("places", id, "settle", action=action, whole_spot=not isinstance(place, str))
+        return decode(replies.Settled, reply)

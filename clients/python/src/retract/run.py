@@ -35,6 +35,35 @@ class Splice:
     insert: str = ""
 
 
+@dataclass(frozen=True)
+class Move:
+    """Takes the `len` characters at `at` to `to`, an offset into the text before the move. They keep their authors."""
+
+    at: int
+    len: int
+    to: int
+
+
+@dataclass(frozen=True)
+class Named:
+    """A clause with its sub-clauses, or a quote that occurs once, or with both a quote in that clause."""
+
+    clause: str | None = None
+    find: str | None = None
+
+
+@dataclass(frozen=True)
+class Relocate:
+    """A move without offsets, to either `before` or `after` some text. No clause is renumbered."""
+
+    move: Named
+    before: Named | None = None
+    after: Named | None = None
+
+
+Edit = Quote | Rewrite | Splice | Move | Relocate
+
+
 class Run:
     """An open run, for one thread. Leaving its `with` block closes it; the edits stay, also after an exception."""
 
@@ -43,6 +72,8 @@ class Run:
         self.version = version
         """The text as this run's last edit left it, which is the next edit's base unless that names another."""
         self._write = write
+        self._adjusted: str | None = None
+        """`version`, while its text is not what this run's edits add up to."""
 
     def __enter__(self) -> Self:
         return self
@@ -63,27 +94,54 @@ class Run:
         clause = seen.clause.name if isinstance(seen, ClauseText) else None
         return self.edit([Rewrite(text, clause)], base=seen.version, key=key)
 
-    def edit(
-        self, edits: Sequence[Quote | Rewrite | Splice], *, base: str | None = None, key: str | None = None
+    def move(
+        self,
+        what: str | Named,
+        *,
+        before: str | Named | None = None,
+        after: str | Named | None = None,
+        key: str | None = None,
     ) -> EditReply:
-        """Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`."""
+        """Moves a clause or a quote. A string is a clause's number or title."""
+
+        def named(it: str | Named) -> Named:
+            return Named(clause=it) if isinstance(it, str) else it
+
+        before, after = (None if it is None else named(it) for it in (before, after))
+        return self.edit([Relocate(named(what), before, after)], key=key)
+
+    def edit(self, edits: Sequence[Edit], *, base: str | None = None, key: str | None = None) -> EditReply:
+        """Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`.
+
+        After an `adjusted` reply they need a `base` that was read, since a paste arrived with others' changes.
+        """
+        only_quotes = all(isinstance(edit, Quote | Relocate) for edit in edits)
+        unread = base is None and self._adjusted == self.version
+        if unread and not only_quotes:
+            message = "pasted text arrived with others' changes; read the text again, and pass its version as `base`"
+            raise Refused({"code": "conflict", "message": message, "version": self.version})
         try:
-            return self._send(edits, base or self.version, key)
+            return self._send(edits, base or self.version, key, unread)
         except Refused as error:
             # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
             moved = error.code == "no_match" and error.edit is None and not error.uncertain
-            if not (moved and error.version and all(isinstance(edit, Quote) for edit in edits)):
+            if not (moved and error.version and only_quotes):
                 raise
-            return self._send(edits, error.version, key)
+            return self._send(edits, error.version, key, unread)
 
-    def _send(self, edits: Sequence[Quote | Rewrite | Splice], base: str, key: str | None) -> EditReply:
+    def _send(self, edits: Sequence[Edit], base: str, key: str | None, unread: bool) -> EditReply:
+        forms = [{"move": asdict(edit)} if isinstance(edit, Move) else asdict(edit) for edit in edits]
         try:
-            reply = self._write("edits", edits=[asdict(edit) for edit in edits], run=self.id, base=base, key=key)
+            reply = self._write("edits", edits=forms, run=self.id, base=base, key=key)
         except Unsaved as error:
-            self.version = error.reply["version"]
+            self._advance(error.reply, unread)
             raise
-        self.version = reply["version"]
+        self._advance(reply, unread)
         return decode(EditReply, reply)
+
+    def _advance(self, reply: Json, unread: bool) -> None:
+        self.version = reply["version"]
+        self._adjusted = self.version if unread or reply.get("adjusted") else None
 
     def close(self) -> RunClosed:
         return decode(RunClosed, self._write("runs", self.id, "close"))

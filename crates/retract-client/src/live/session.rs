@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use retract_api::Splice;
-use retract_api::live::{ClientMessage, Hello, LiveEdit, PeerMessage};
+use retract_api::live::{ClientMessage, Hello, LiveEdit, LiveStep, PeerMessage};
 use tokio::time::{sleep, timeout};
 
 use super::{Patience, Receiver, Sender};
@@ -17,7 +16,7 @@ const WINDOW: usize = 1024;
 /// Writes one run without waiting for answers. Each edit sees the text at the session's base with the session's own
 /// earlier edits, and no others. An edit is kept until it is saved, and shows once however often it is sent.
 ///
-/// After an error the session is of no further use, and its unsaved edits may or may not have taken effect.
+/// After an error, unless it [is adjusted](Self::is_adjusted), the session is of no further use, and its unsaved edits may or may not have taken effect.
 pub struct Session {
     doc: Doc,
     sender: Sender,
@@ -28,13 +27,15 @@ pub struct Session {
     unsaved: VecDeque<Unsaved>,
     /// How many edits are saved, which is also the number of the last of them.
     saved: u64,
+    /// The number of an edit whose paste arrived with others' changes, so that later offsets would be wrong.
+    adjusted: Option<u64>,
     patience: Patience,
     /// Since when the peer has owed something and said nothing.
     quiet_since: Instant,
 }
 
 struct Unsaved {
-    splices: Vec<Splice>,
+    splices: Vec<LiveStep>,
     /// The version that it led to, once a peer has answered.
     version: Option<String>,
 }
@@ -53,6 +54,7 @@ impl Session {
             base: base.into(),
             unsaved: [].into(),
             saved: 0,
+            adjusted: None,
             patience,
             quiet_since: Instant::now(),
         })
@@ -63,8 +65,14 @@ impl Session {
         self.saved
     }
 
-    /// Sends the splices as one change.
-    pub async fn edit(&mut self, splices: Vec<Splice>) -> Result<()> {
+    /// Whether a paste arrived with changes that others made since its cut. Later edits then fail with `conflict`, and
+    /// take no effect: read the text at the version that [`Self::flush`] gives, and start a new session there.
+    pub fn is_adjusted(&self) -> bool {
+        self.adjusted.is_some()
+    }
+
+    /// Sends the splices and moves as one change.
+    pub async fn edit(&mut self, steps: Vec<impl Into<LiveStep>>) -> Result<()> {
         while let Some(heard) = self.receiver.next().now_or_never() {
             self.take(heard).await?;
         }
@@ -74,7 +82,10 @@ impl Session {
         while self.unsaved.len() >= WINDOW || self.quiet_since.elapsed() >= self.half_limit() {
             self.listen().await?;
         }
-        self.unsaved.push_back(Unsaved { splices, version: None });
+        if self.is_adjusted() {
+            return Err(Error::adjusted());
+        }
+        self.unsaved.push_back(Unsaved { splices: steps.into_iter().map(Into::into).collect(), version: None });
         match self.sender.send([&self.message(self.unsaved.len() - 1)]).await {
             Ok(()) => Ok(()),
             Err(error) => self.recover(error).await,
@@ -95,7 +106,7 @@ impl Session {
             run: (index == 0).then(|| self.run.clone()),
             base: (index == 0).then(|| self.base.clone()),
             merge: false,
-            splices: self.unsaved[index].splices.iter().cloned().map(Into::into).collect(),
+            splices: self.unsaved[index].splices.clone(),
         })
     }
 
@@ -113,6 +124,13 @@ impl Session {
                 if let Some(edit) = index.and_then(|index| self.unsaved.get_mut(index as usize)) {
                     edit.version = change.id;
                 }
+                if let Some(index) = index.filter(|_| change.adjusted) {
+                    self.adjusted = change.n;
+                    // Sent again after a lost connection, they would name a base and be taken.
+                    if self.unsaved.drain(self.unsaved.len().min(index as usize + 1)..).count() > 0 {
+                        return Err(Error::adjusted());
+                    }
+                }
             }
             Ok(PeerMessage::Saved(saved)) => {
                 while self.saved < saved.n
@@ -122,6 +140,8 @@ impl Session {
                     (self.base, self.saved) = (version, self.saved + 1);
                 }
             }
+            // These are the edits that were dropped above.
+            Ok(PeerMessage::Error(failure)) if self.adjusted.is_some_and(|last| failure.n > Some(last)) => {}
             Ok(PeerMessage::Error(failure)) => self.recover(failure.error.into()).await?,
             Ok(_) => {}
             Err(error) => self.recover(error).await?,
