@@ -196,6 +196,60 @@ async def test_an_agent_previews_reverts_and_undoes(cluster: Cluster) -> None:
         assert (await agent.call("read"))["text"] == edited
 
 
+async def test_an_agent_chooses_and_settles_but_never_deletes_a_correction(cluster: Cluster) -> None:
+    text = "1. Pay on the invoice date.\n\n2. Late sums bear 1.5% per month.\n"
+    async with agent_on(cluster, "http", text, "--reviewer") as agent:
+        run = await agent.start()
+        edits = change("the invoice date", "receipt of a correct invoice") + change("month", "year")
+        await agent.call("edit", run=run, edits=edits)
+        cluster.command("Lee", "edit", agent.doc, "correct", "valid")
+        last = json.loads(cluster.command("Lee", "edit", agent.doc, "1.5", "8", "--json"))
+        await agent.call("changes_since", version=last["version"])
+        kept = "1. Pay on receipt of a valid invoice.\n\n2. Late sums bear 8% per month.\n"
+
+        preview = await agent.call("preview_revert", run=run)
+        (date,) = preview["contested"]["items"]
+        assert (date["by"], date["keep"], date["original"]) == (
+            ["Lee"],
+            "receipt of a valid invoice",
+            "the invoice date",
+        )
+        assert (await agent.refused("revert", run=run, contested="original"))["error"] == "forbidden"
+        revert = await agent.call("revert", run=run, choices={date["id"]: "keep"}, previewed=preview["version"])
+        assert (await agent.call("read"))["text"] == kept and "warning" not in revert
+        assert [place["check"] for place in revert["places"]["items"]] == [
+            [{"why": "unread", "text": "2. Late sums bear 8% per month."}]
+        ]
+        await agent.call("undo_revert", revert=revert["revert"])
+
+        await agent.call("revert", run=run)
+        reverted, places = (await agent.call("read"))["text"], (await agent.call("list_places"))["places"]
+        (place,) = (each for each in places["items"] if each["clause"] == "1")
+        assert {"action": "keep", "gives": "receipt of a valid invoice"} in place["actions"]
+        for action in ("restore", "remove"):
+            assert (await agent.refused("settle", place=place["place"], action=action))["error"] == "forbidden"
+        settled = await agent.call("settle", place=place["place"], action="keep")
+        assert ((await agent.call("read"))["text"], (await agent.call("list_places"))["places"]["total"]) == (kept, 1)
+        await agent.call("undo_revert", revert=settled["revert"])
+        assert ((await agent.call("read"))["text"], (await agent.call("list_places"))["places"]) == (reverted, places)
+
+
+async def test_an_agent_moves_a_clause_and_a_retry_moves_it_once(cluster: Cluster) -> None:
+    fees, tax, law = "1. Fees. Pay now. Pay in full.\n\n", "2. Tax. Add it.\n\n", "3. Law. Ohio.\n"
+    async with agent_on(cluster, "stdio", fees + tax + law) as agent:
+        run = await agent.start()
+        for wrong in [{"clause": "2"}, {"before": "1"}, {"clause": "2", "before": "1", "after": "3"}]:
+            assert (await agent.refused("move_clause", run=run, **wrong))["error"] == "bad_request"
+        assert (await agent.refused("move_clause", run=run, find="Pay", after="2"))["error"] == "ambiguous"
+        replies = [await agent.call("move_clause", run=run, clause=2, before=1) for _ in range(2)]
+        assert [reply["repeated"] for reply in replies] == [False, True]
+        await agent.call("edit", run=run, edits=change("2. Tax", "1. Tax") + change("1. Fees", "2. Fees"))
+        await agent.call("move_clause", run=run, find="Pay now.", after_text="in full.")
+        assert (await agent.call("read"))["text"] == "1. Tax. Add it.\n\n2. Fees. Pay in full. Pay now.\n\n" + law
+        await agent.call("revert", run=run)
+        assert (await agent.call("read"))["text"] == fees + tax + law
+
+
 async def test_no_reply_floods_the_context_window(cluster: Cluster) -> None:
     text = "".join(f"{number}. Fees. The fee for item {number} is due on delivery.\n\n" for number in range(1, 901))
     async with agent_on(cluster, "stdio", text) as agent:

@@ -147,12 +147,13 @@ pub async fn find_run(doc: &Doc, name: &str) -> Result<String> {
     only("run", name, runs.map(|run| (run.run, format!("{}: {}", run.author, run.label))).collect())
 }
 
-pub async fn find_revert(doc: &Doc, name: &str) -> Result<String> {
-    let reverts = doc.reverts(&starting_with(name)?).await?.reverts;
-    if reverts.is_empty() && found(doc.report(name).await)?.is_some() {
-        return Ok(name.into());
+pub async fn find_revert(doc: &Doc, name: &str) -> Result<api::Revert> {
+    let mut reverts = doc.reverts(&starting_with(name)?).await?.reverts;
+    if reverts.is_empty() {
+        reverts.extend(found(doc.report(name).await)?.map(|report| report.revert));
     }
-    only("revert", name, reverts.into_iter().map(|revert| (revert.revert, revert.author)).collect())
+    only("revert", name, reverts.iter().map(|revert| (revert.revert.clone(), revert.author.clone())).collect())?;
+    Ok(reverts.remove(0))
 }
 
 fn starting_with(prefix: &str) -> Result<api::Page> {

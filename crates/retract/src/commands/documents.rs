@@ -1,4 +1,4 @@
-//! The commands that make, find, read and change documents.
+//! The commands that make, find, read and rename documents.
 
 use std::fs::File;
 use std::io::{IsTerminal, Read, Write};
@@ -243,53 +243,6 @@ impl Action for Search {
         context.print(&found, |found| {
             found.matches.iter().for_each(|each| say!("{}", render::excerpt(each)));
             say!("Showing {} of {}.", found.matches.len(), count(found.total, "place"));
-        })
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Edit {
-    #[command(flatten)]
-    doc: DocName,
-    /// The passage as it stands, which must match once
-    #[arg(allow_hyphen_values = true)]
-    find: String,
-    /// What it should say
-    #[arg(allow_hyphen_values = true)]
-    replace: String,
-    /// Look only in this clause
-    #[arg(long)]
-    clause: Option<String>,
-    /// What to call the run that holds this edit
-    #[arg(long, default_value = "")]
-    label: String,
-}
-
-impl Action for Edit {
-    async fn run(self, context: &Context) -> Result<ExitCode> {
-        let (doc, _) = context.find(&self.doc).await?;
-        // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
-        let wait_ms = Some(250);
-        let opened = doc.open_run(api::OpenRun { label: self.label, wait_ms, ..Default::default() }).await?;
-        let quote = api::Quote { find: self.find, replace: self.replace, clause: self.clause };
-        let (edits, run, base) = (vec![api::Edit::Quote(quote)], Some(opened.run.clone()), Some(opened.version));
-        let edited = doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
-        let closed = doc.close_run(&opened.run, &api::Write { key: None, wait_ms }).await;
-        let edited = edited?;
-        // The edit stands whatever happens from here on, so a later failure must not hide its receipt.
-        if let Err(error) = closed {
-            render::warn(&format!("the run is still open: {error}"));
-        }
-        let passages = doc.after(&edited.version).redline(&edited.run).await.map(|redline| redline.passages);
-        context.receipt(&edited, edited.saved, |edited| {
-            if !edited.changed {
-                return say!("Nothing changed: the text already says that.");
-            }
-            for passage in passages.unwrap_or_default() {
-                let marked = terminal::redline(&passage.original, &passage.written);
-                say!("  {}", render::in_context(&passage.before, &marked, &passage.after));
-            }
-            say!("Edited in run {}.", short(&edited.run));
         })
     }
 }

@@ -1,8 +1,11 @@
 //! The client commands. Each makes its calls, then prints the reply for people or as JSON.
 
 mod documents;
+mod editing;
+pub mod marks;
 mod places;
 pub mod render;
+mod reverting;
 mod review;
 mod share;
 mod status;
@@ -41,7 +44,9 @@ pub enum Command {
     /// Find a phrase in a document
     Search(Call<documents::Search>),
     /// Replace a quoted passage
-    Edit(Call<documents::Edit>),
+    Edit(Call<editing::Edit>),
+    /// Move a clause or a quoted passage, with its authors and history
+    Move(Call<editing::Move>),
     /// Change a document's title
     Rename(Call<documents::Rename>),
     /// Show or change who can open a document
@@ -52,12 +57,12 @@ pub enum Command {
     #[command(visible_alias = "redline")]
     Show(Call<review::Show>),
     /// Take back a run, a part of one, or an author's runs in one document
-    Revert(Call<review::Revert>),
-    /// Undo a revert, or an undo
-    Undo(Call<review::Undo>),
-    /// List a document's reverts, or show what one removed, restored and kept
-    History(Call<review::History>),
-    /// List the places that reverts left alone and nobody has settled
+    Revert(Call<reverting::Revert>),
+    /// Undo a revert, a settlement or an undo
+    Undo(Call<reverting::Undo>),
+    /// List a document's reverts and settlements, or show what one removed, restored and kept
+    History(Call<reverting::History>),
+    /// List the places that someone should read after reverts, the weightiest first
     Places(Call<places::Places>),
     /// Decide about one such place, and take its mark off for everyone
     Settle(Call<places::Settle>),
@@ -108,6 +113,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Outline(call) => call.run().await,
         Command::Search(call) => call.run().await,
         Command::Edit(call) => call.run().await,
+        Command::Move(call) => call.run().await,
         Command::Rename(call) => call.run().await,
         Command::Share(call) => call.run().await,
         Command::Runs(call) => call.run().await,

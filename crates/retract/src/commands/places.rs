@@ -1,13 +1,15 @@
-//! The commands for the places that reverts left alone.
+//! The commands for the places that someone should read after a revert.
 
+use std::collections::HashMap;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use retract_client::api;
 
+use super::marks::{self, Marks};
 use super::{Action, Context, DocName, render};
-use crate::connect::{by_handle, handle, short};
-use crate::terminal::{FAINT, STRONG, line, paint, say};
+use crate::connect::{by_handle, short};
+use crate::terminal::{count, say};
 
 #[derive(clap::Args)]
 pub struct Places {
@@ -18,24 +20,18 @@ pub struct Places {
 impl Action for Places {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
-        context.print(&doc.places().await?, |api::Places { places, .. }| {
-            for together in places.chunk_by(|one, next| one.passage == next.passage) {
-                if let Some(passage) = &together[0].passage {
-                    say!(
-                        "{}",
-                        render::in_context(&passage.before, &paint(STRONG, line(&passage.present)), &passage.after)
-                    );
-                    say!("  It said “{}”, and the run wrote “{}”.", line(&passage.original), line(&passage.written));
-                }
-                for place in together {
-                    say!("  {}  {}", paint(FAINT, handle(&place.kept.id)), render::place(&place.kept));
-                }
-                say!();
+        context.print(&doc.places().await?, |api::Places { places, check, spots, .. }| {
+            if spots.is_empty() {
+                return say!("No place is waiting to be settled.");
             }
-            match places[..] {
-                [] => say!("No place is waiting to be settled."),
-                _ => say!("To settle one: retract settle {} PLACE leave|remove|restore", short(doc.id())),
+            say!("{} to settle, the weightiest first:", count(spots.len(), "place"));
+            let marks = Marks::new(places.iter().map(|place| &place.kept), check);
+            let passages: HashMap<_, _> =
+                places.iter().filter_map(|place| Some((&place.kept.id, place.passage.as_ref()?))).collect();
+            for spot in spots {
+                marks.card(spot, spot.ids.iter().find_map(|id| passages.get(id).copied()));
             }
+            say!("\nTo settle one: retract settle {} PLACE leave, or another choice that it lists", short(doc.id()));
         })
     }
 }
@@ -44,17 +40,20 @@ impl Action for Places {
 enum Choice {
     /// Leave the text as it is
     Leave,
-    /// Delete the text that shows there
+    /// Delete the words that were left over there, and none of the original
     Remove,
-    /// Put the passage's original back
+    /// Make it read as before the run, which deletes others' corrections
+    #[value(alias = "original")]
     Restore,
+    /// Make it read as before the revert
+    Keep,
 }
 
 #[derive(clap::Args)]
 pub struct Settle {
     #[command(flatten)]
     doc: DocName,
-    /// As `retract places` names it
+    /// As `retract places` names it, or the whole `id` of one entry to settle only that
     place: String,
     choice: Choice,
 }
@@ -63,13 +62,24 @@ impl Action for Settle {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
         let before = doc.places().await?;
-        let place = by_handle("unsettled place", &self.place, before.places.iter().map(|place| &place.kept.id))?;
+        let place = by_handle("unsettled place", &self.place, before.spots.iter().flat_map(|spot| &spot.ids))?;
         let action = match self.choice {
             Choice::Leave => api::Settlement::Leave,
             Choice::Remove => api::Settlement::Remove,
             Choice::Restore => api::Settlement::Restore,
+            Choice::Keep => api::Settlement::Keep,
         };
-        let receipt = doc.settle(&place, api::Settle { action, ..Default::default() }).await?;
-        context.receipt(&receipt, receipt.saved, |_| say!("Settled."))
+        let request = api::Settle { action, whole_spot: place != self.place, ..Default::default() };
+        let receipt = doc.settle(&place, request).await?;
+        // The settlement stands whatever happens from here on, so a later failure must not hide its receipt.
+        let effect = match action {
+            api::Settlement::Leave => None,
+            _ => doc.after(&receipt.version).effect(&receipt.revert).await.ok(),
+        };
+        context.receipt(&receipt, receipt.saved, |receipt| {
+            render::hunks(&effect.map(|effect| effect.hunks).unwrap_or_default());
+            say!("Settled: {}.", marks::settled_how(action));
+            say!("To undo this: retract undo {} {}", short(doc.id()), short(&receipt.revert));
+        })
     }
 }

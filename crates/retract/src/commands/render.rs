@@ -1,8 +1,10 @@
 //! How passages, differences and reports look in a terminal.
 
+use std::collections::{HashMap, HashSet};
+
 use retract_client::api;
 
-use crate::terminal::{self, FAINT, NOTICE, STRONG, brief, count, line, paint, say};
+use crate::terminal::{self, FAINT, GOOD, NOTICE, STRONG, brief, line, paint, say};
 
 pub fn warn(message: &str) {
     anstream::eprintln!("{} {}", paint(NOTICE, "warning:"), line(message));
@@ -24,34 +26,45 @@ pub fn in_context(before: &str, marked: &str, after: &str) -> String {
 }
 
 pub fn excerpt(excerpt: &api::Excerpt) -> String {
-    let clause = excerpt.clause.as_ref().map(|clause| format!("[{}] ", brief(clause, 40))).unwrap_or_default();
+    let clause = clause(&excerpt.clause);
     format!("  {clause}{}", in_context(&excerpt.before, &paint(STRONG, line(&excerpt.text)), &excerpt.after))
 }
 
-pub fn hunks(hunks: &[api::Hunk]) {
-    for hunk in hunks {
-        say!("  {}", in_context(&hunk.before, &terminal::redline(&hunk.removed, &hunk.inserted), &hunk.after));
+/// Prints the differences, and says how many there are. A sentence that goes from one place to another is one.
+pub fn hunks(hunks: &[api::Hunk]) -> usize {
+    let mut removed: HashMap<&str, Vec<usize>> = HashMap::new();
+    for (index, hunk) in hunks.iter().enumerate().filter(|(_, hunk)| hunk.inserted.is_empty()) {
+        removed.entry(hunk.removed.trim()).or_default().push(index);
     }
-}
-
-/// The places that a revert left alone. Prints nothing if there are none.
-pub fn kept(kept: &[api::Kept]) {
-    if !kept.is_empty() {
-        say!("{}", paint(NOTICE, format_args!("Kept {} that others changed:", count(kept.len(), "place"))));
-    }
-    kept.iter().for_each(|each| say!("  {}", place(each)));
-}
-
-pub fn place(place: &api::Kept) -> String {
-    let (label, why) = match place.kind {
-        api::KeptKind::NotRestored => ("not restored", "deleted or overwritten by"),
-        api::KeptKind::AlreadyRemoved => ("already removed", "by"),
-        api::KeptKind::NotRemoved => ("not removed", "part of a word changed by"),
-        api::KeptKind::Stranded => ("stranded", "written there by"),
+    let mut source_of = |hunk: &api::Hunk| {
+        let sources = removed.get_mut(hunk.inserted.trim()).filter(|_| hunk.removed.is_empty())?;
+        retract_prose::holds_sentence(&hunk.inserted.chars().collect::<Vec<_>>()).then(|| sources.pop())?
     };
-    let by = place.by.iter().map(|by| line(&by.author)).collect::<Vec<_>>().join(", ");
-    let settled = place.settled_by.as_ref().map(|who| format!(" (settled by {})", line(who))).unwrap_or_default();
-    format!("{} “{}”, {why} {by}{settled}", paint(NOTICE, format_args!("{label:<15}")), brief(&place.text, 120))
+    let sources: Vec<_> = hunks.iter().map(&mut source_of).collect();
+    let vacated: HashSet<_> = sources.iter().flatten().collect();
+    for (index, hunk) in hunks.iter().enumerate().filter(|(index, _)| !vacated.contains(index)) {
+        let marked = match sources[index] {
+            Some(source) => moved(&hunk.inserted, source < index),
+            None => terminal::redline(&hunk.removed, &hunk.inserted),
+        };
+        say!("  {}", in_context(&hunk.before, &marked, &hunk.after));
+    }
+    hunks.len() - vacated.len()
+}
+
+fn moved(text: &str, from_above: bool) -> String {
+    let from = if from_above { "above" } else { "below" };
+    paint(GOOD, format_args!("[moved here from {from}: {}]", brief(text.trim(), 120)))
+}
+
+/// One change of a run, among the words around it.
+pub fn passage(passage: &api::Passage) -> String {
+    in_context(&passage.before, &terminal::redline(&passage.original, &passage.written), &passage.after)
+}
+
+/// `[14.2] `, or nothing outside any clause.
+pub fn clause(name: &Option<String>) -> String {
+    name.as_ref().map(|name| format!("[{}] ", brief(name, 40))).unwrap_or_default()
 }
 
 /// `Ana at 2027-01-04 09:30: too harsh`.

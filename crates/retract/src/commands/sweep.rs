@@ -7,7 +7,7 @@ use anyhow::Result;
 use retract_client::api::{self, SweptState};
 
 use super::when::Period;
-use super::{Action, Call, Context, NOT_SAFE, render};
+use super::{Action, Call, Context, NOT_SAFE, marks, render};
 use crate::connect::short;
 use crate::terminal::{self, BAD, STRONG, brief, count, grouped, line, paint, say};
 
@@ -46,6 +46,9 @@ pub struct Start {
     /// List what would be taken back, and change nothing
     #[arg(long)]
     dry_run: bool,
+    /// What the dry run printed; nothing that it did not list is then taken back
+    #[arg(long, value_name = "PREVIEW", conflicts_with = "dry_run")]
+    previewed: Option<String>,
     /// Why; each document's history shows it, and the author is told
     #[arg(long, default_value = "")]
     reason: String,
@@ -53,9 +56,9 @@ pub struct Start {
 
 impl Action for Start {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let Self { author, period: Period { since, until }, dry_run, reason } = self;
+        let Self { author, period: Period { since, until }, dry_run, previewed, reason } = self;
         let wait_ms = if dry_run { Some(api::limits::WAIT_MS) } else { WAIT.wait_ms };
-        let request = api::SweepRequest { author, since, until, dry_run, reason, wait_ms, ..Default::default() };
+        let request = api::SweepRequest { author, since, until, dry_run, previewed, reason, wait_ms, key: None };
         let started = context.client.start_sweep(request).await?;
         let Some(id) = started.sweep.clone() else {
             return context.print(&started, |sweep| report(sweep, "resume"));
@@ -142,7 +145,7 @@ fn report(sweep: &api::Sweep, again: &str) {
     terminal::table(["DOCUMENT", "TITLE", "RUNS", "EDITS", "KEPT", "STATE"], sweep.docs.iter().map(row));
     for doc in sweep.docs.iter().filter(|doc| !doc.kept.is_empty()) {
         say!("\n{}", paint(STRONG, line(&doc.title)));
-        render::kept(&doc.kept);
+        doc.kept.iter().for_each(|place| say!("  {}", marks::kept(place)));
     }
     let total = |state| {
         let docs: Vec<_> = sweep.docs.iter().filter(|doc| doc.state == state).collect();
@@ -154,10 +157,11 @@ fn report(sweep: &api::Sweep, again: &str) {
         say!("\nThe sweep also covers {} that the author made of other people's work.", count(lifts, "revert"));
     }
     let Some(id) = sweep.sweep.as_deref().map(line) else {
-        return say!(
-            "\nThis would take back {}. Nothing was changed.",
-            total(SweptState::Pending).unwrap_or("nothing".into())
-        );
+        say!("\nThis would take back {}. Nothing was changed.", total(SweptState::Pending).unwrap_or("nothing".into()));
+        if let Some(preview) = &sweep.preview {
+            say!("To do no more than that, put this in place of --dry-run: --previewed {}", line(preview));
+        }
+        return;
     };
     if let Some(total) = total(SweptState::Restored) {
         say!("\nRestored {total}.");

@@ -13,7 +13,7 @@ use retract_client::live::Session;
 use retract_client::{Client, Doc};
 use retract_peer::access::Kind;
 
-use crate::commands::{read_text, render, title_of};
+use crate::commands::{marks, read_text, render, title_of};
 use crate::connect::short;
 use crate::operate::{self, ClusterFile, LocalCluster};
 use crate::terminal::{self, FAINT, GOOD, STRONG, brief, count, line, paint, say};
@@ -133,7 +133,7 @@ async fn play(cluster: &ClusterFile, script: &Script, title: String, text: Strin
     );
     let typed = count(typed.concat().chars().count(), "character");
     say!("   The agent's words are gone, the clause is back, and the lawyers' {typed} are untouched.\n");
-    render::kept(&kept);
+    kept.iter().for_each(|place| say!("  {}", marks::kept(place)));
     Ok((created.id, run))
 }
 

@@ -2,6 +2,9 @@
 //!
 //! An unknown field is refused, so that a misspelt `clause` cannot widen an edit or a revert.
 
+use std::collections::BTreeMap;
+
+use retract_client::api;
 use rmcp::schemars::{self, JsonSchema};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -13,7 +16,7 @@ fn optional_clause<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String>
         Value::Null => Ok(None),
         Value::String(name) => Ok(Some(name)),
         Value::Number(number) if number.is_u64() => Ok(Some(number.to_string())),
-        _ => Err(Error::custom(r#"give `clause` as a string, such as "14.2""#)),
+        _ => Err(Error::custom(r#"give a clause as a string, such as "14.2""#)),
     }
 }
 
@@ -132,6 +135,32 @@ pub struct RewriteClause {
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+pub struct MoveClause {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From start_run.
+    pub run: String,
+    /// The clause to move, with its sub-clauses. With `find`, only where to look for that.
+    #[serde(default, deserialize_with = "optional_clause")]
+    pub clause: Option<String>,
+    /// Moves only these words, such as a sentence. They must match once.
+    pub find: Option<String>,
+    /// Put it before this clause.
+    #[serde(default, deserialize_with = "optional_clause")]
+    pub before: Option<String>,
+    /// Put it after this clause and its sub-clauses.
+    #[serde(default, deserialize_with = "optional_clause")]
+    pub after: Option<String>,
+    /// Put it before these words, which must match once in the document, or in the clause `before`.
+    pub before_text: Option<String>,
+    /// Put it after these words, which must match once in the document, or in the clause `after`.
+    pub after_text: Option<String>,
+    /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub struct FinishRun {
     /// The document's ID or whole title.
     pub doc: String,
@@ -161,6 +190,28 @@ pub struct ShowRun {
     pub from: Option<u32>,
 }
 
+/// exact: the run's words go and others' stay. keep: it stays as it reads now. original: as before the run, which
+/// deletes others' corrections and is refused to an agent's token.
+#[derive(Clone, Copy, Default, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(inline)]
+pub enum Choice {
+    #[default]
+    Exact,
+    Keep,
+    Original,
+}
+
+impl From<Choice> for api::Choice {
+    fn from(choice: Choice) -> Self {
+        match choice {
+            Choice::Exact => Self::Exact,
+            Choice::Keep => Self::Keep,
+            Choice::Original => Self::Original,
+        }
+    }
+}
+
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Revert {
@@ -176,6 +227,15 @@ pub struct Revert {
     /// Do not wait for a writer that is cut off or gone. Its later edits arrive taken back.
     #[serde(default)]
     pub include_unseen: bool,
+    /// For all changes that someone else has since edited. The default is exact.
+    pub contested: Option<Choice>,
+    /// The same for single ones, by their `id` in the preview's `contested`.
+    #[serde(default)]
+    pub choices: BTreeMap<String, Choice>,
+    /// The `version` of the preview. The reply says if the text has changed there since.
+    pub previewed: Option<String>,
+    /// For a preview, the `next_from` of one of its lists.
+    pub from: Option<u32>,
     /// Why. History shows it, and the run's writer is told.
     #[serde(default)]
     pub reason: String,
@@ -188,11 +248,55 @@ pub struct Revert {
 pub struct UndoRevert {
     /// The document's ID or whole title.
     pub doc: String,
-    /// From revert, or from a run's `reverts` in list_runs.
+    /// From revert or settle, or from a run's `reverts` in list_runs.
     pub revert: String,
     /// Why. History shows it.
     #[serde(default)]
     pub reason: String,
+    /// Any text of your choice. A repeat with the same key gives the first receipt.
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListPlaces {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// The `next_from` of the reply before.
+    pub from: Option<u32>,
+}
+
+/// leave: the text stays. keep: as before the revert. restore: as before the run. remove: without the words left over.
+/// An agent's token needs the reviewer's right for keep, and is refused the last two.
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(inline)]
+pub enum Settlement {
+    Leave,
+    Keep,
+    Restore,
+    Remove,
+}
+
+impl From<Settlement> for api::Settlement {
+    fn from(action: Settlement) -> Self {
+        match action {
+            Settlement::Leave => Self::Leave,
+            Settlement::Keep => Self::Keep,
+            Settlement::Restore => Self::Restore,
+            Settlement::Remove => Self::Remove,
+        }
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Settle {
+    /// The document's ID or whole title.
+    pub doc: String,
+    /// From list_places.
+    pub place: String,
+    pub action: Settlement,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
 }

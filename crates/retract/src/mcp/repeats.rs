@@ -44,6 +44,8 @@ fn is_undone(edit: &api::Edit, then: &str, now: &str) -> bool {
             growth(replace).is_lt() || (!replace.contains(find) && growth(find).is_gt())
         }
         api::Edit::Rewrite(rewrite) => growth(&rewrite.text).is_lt(),
+        // A move that stands changes nothing when it is made again.
+        api::Edit::Relocate(_) => true,
         api::Edit::Splice(_) | api::Edit::Move(_) => false,
     }
 }

@@ -6,7 +6,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, clipped, hunk, page};
+use super::{Tools, arguments, clipped, hunk, page, settling};
 use crate::connect::{find_revert, find_run};
 
 #[tool_router(router = reviewing, vis = "pub(super)")]
@@ -33,34 +33,40 @@ impl Tools {
         .await
     }
 
-    /// See what `revert` with these arguments would remove, restore and keep. Changes nothing.
+    /// See what `revert` with these arguments would do, and how each `contested` change reads under each choice.
+    /// Changes nothing.
     #[tool(annotations(read_only_hint = true))]
     async fn preview_revert(&self, Parameters(call): Parameters<arguments::Revert>) -> CallToolResult {
         self.take_back(call, true).await
     }
 
-    /// Take back a run, or a part of it. Other authors' text stays, and `kept` lists where they had changed the run's.
+    /// Take back a run, or a part of it. Other authors' text stays. `places` lists what someone should read now.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn revert(&self, Parameters(call): Parameters<arguments::Revert>) -> CallToolResult {
         self.take_back(call, false).await
     }
 
-    /// Undo a revert, which brings the run's edits back. The reply's `revert` names the undo, which can be undone too.
+    /// Undo a revert, which brings the run's edits back, or a settlement.
+    /// The reply's `revert` names the undo, which can be undone too.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn undo_revert(&self, Parameters(call): Parameters<arguments::UndoRevert>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let request = api::UndoRevert { reason: call.reason, key: call.key, ..Default::default() };
-            Ok(receipt(&doc.undo(&find_revert(&doc, &call.revert).await?, request).await?))
+            Ok(receipt(&doc.undo(&find_revert(&doc, &call.revert).await?.revert, request).await?, None))
         })
         .await
     }
 
     async fn take_back(&self, call: arguments::Revert, dry_run: bool) -> CallToolResult {
-        let arguments::Revert { doc, run, clause, changes: passages, include_unseen, reason, key } = call;
+        let arguments::Revert { doc, run, clause, changes: passages, include_unseen, previewed, reason, key, .. } =
+            call;
+        let contested = call.contested.unwrap_or_default().into();
+        let choices = call.choices.into_iter().map(|(id, choice)| (id, choice.into())).collect();
         self.on_doc(&doc, async |doc, _| {
             let run = Some(find_run(&doc, &run).await?);
             let request = api::RevertRequest { run, clause, passages, include_unseen, ..Default::default() };
-            Ok(receipt(&doc.revert(api::RevertRequest { dry_run, reason, key, ..request }).await?))
+            let request = api::RevertRequest { contested, choices, previewed, dry_run, reason, key, ..request };
+            Ok(receipt(&doc.revert(request).await?, call.from.filter(|_| dry_run)))
         })
         .await
     }
@@ -90,23 +96,39 @@ pub(super) fn passage(passage: &api::Passage) -> Value {
         "written": clipped(&passage.written),
         "now": (passage.present != passage.written).then(|| clipped(&passage.present)),
         "after": passage.after,
+        "contested": passage.contested.then_some(true),
         "reverted": passage.reverted.then_some(true),
     })
 }
 
-fn receipt(reply: &api::RevertReply) -> Value {
-    let kept = |place: &api::Kept| {
-        let by: Vec<_> = place.by.iter().map(|by| &by.author).collect();
-        json!({ "kind": place.kind, "text": clipped(&place.text), "by": by })
-    };
+fn contested(passage: &api::Passage) -> Value {
+    let readings = passage.readings.as_ref();
+    json!({
+        "id": passage.id,
+        "clause": passage.clause,
+        "by": readings.map(|it| &it.by),
+        "before": passage.before,
+        "exact": readings.map(|it| clipped(&it.exact)),
+        "keep": readings.map(|it| clipped(&it.keep)),
+        "original": readings.map(|it| clipped(&it.original)),
+        "after": passage.after,
+    })
+}
+
+fn receipt(reply: &api::RevertReply, from: Option<u32>) -> Value {
+    let outvoted = |lost: &api::Outvoted| json!({ "id": lost.passage, "stands": lost.stands, "by": lost.by.author });
     json!({
         "revert": reply.revert,
         "state": reply.state,
         "changed": reply.changed,
         "saved": reply.revert.as_ref().map(|_| reply.saved),
         "version": reply.version,
-        "changes": reply.hunks.as_ref().map(|hunks| page(hunks.iter().map(hunk), None)),
-        "kept": page(reply.kept.iter().map(kept), None),
+        "changes": reply.hunks.as_ref().map(|hunks| page(hunks.iter().map(hunk), from)),
+        "contested": (!reply.contested.is_empty()).then(|| page(reply.contested.iter().map(contested), from)),
+        "kept": page(reply.kept.iter().map(settling::kept), from),
+        "places": (!reply.spots.is_empty()).then(|| settling::places(&reply.spots, &reply.kept, &reply.check, from)),
+        "outvoted": (!reply.outvoted.is_empty()).then(|| page(reply.outvoted.iter().map(outvoted), None)),
+        "warning": reply.moved.then_some("The text had changed there since the preview, so the result differs from it."),
         "undone_by": reply.undone_by.as_ref().map(|by| &by.author),
         "note": (!reply.changed).then_some("No text changes: those edits already stand that way."),
     })

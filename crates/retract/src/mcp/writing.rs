@@ -45,6 +45,22 @@ impl Tools {
         with_rewrite_advice(result.await)
     }
 
+    /// Move a clause, or quoted words, keeping their authors and whatever others are typing in them.
+    /// No number changes. Renumber next with `edit`, by quote alone: a clause out of sequence may not be found by name.
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
+    async fn move_clause(&self, Parameters(call): Parameters<arguments::MoveClause>) -> CallToolResult {
+        self.on_doc(&call.doc, async |doc, about| {
+            let place = |clause, find| Some(api::Named { clause, find }).filter(|it| *it != api::Named::default());
+            let edit = api::Relocate {
+                moved: api::Named { clause: call.clause, find: call.find },
+                before: place(call.before, call.before_text),
+                after: place(call.after, call.after_text),
+            };
+            self.write(&doc, &call.run, vec![api::Edit::Relocate(edit)], about.version, call.key).await
+        })
+        .await
+    }
+
     /// End your run. The reply has what the run changed, and the link to give to the reviewer.
     #[tool(annotations(destructive_hint = false, idempotent_hint = true))]
     async fn finish_run(&self, Parameters(call): Parameters<arguments::FinishRun>) -> CallToolResult {
@@ -88,6 +104,10 @@ impl Tools {
             "repeated": reply.repeated,
             "saved": reply.saved,
             "version": reply.version,
+            "adjusted": reply.adjusted.then_some(
+                "Text that you had deleted and now wrote again counts as moved. Others changed it in between, \
+                 so it arrived with their changes and differs from what you sent. Read it again before you quote it.",
+            ),
             "note": note,
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
         }))

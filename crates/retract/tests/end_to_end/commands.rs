@@ -6,19 +6,19 @@ use crate::cluster::{Cluster, SOON, fail, replace, succeed};
 
 const TERMS: &str = "# Terms\n\n1. Fees. Pay within 30 days.\n\n2. Notices. Reply within 30 days, by post.\n";
 
-fn json(printed: &str) -> Value {
+pub fn json(printed: &str) -> Value {
     serde_json::from_str(printed).unwrap()
 }
 
 #[track_caller]
-fn assert_has(printed: &str, parts: &[&str]) {
+pub fn assert_has(printed: &str, parts: &[&str]) {
     for part in parts {
         assert!(printed.contains(part), "{part:?} is not in:\n{printed}");
     }
 }
 
 /// The first word of the line that holds `part`: in a table, that row's short ID.
-fn id_beside(printed: &str, part: &str) -> String {
+pub fn id_beside(printed: &str, part: &str) -> String {
     let line = printed.lines().find(|line| line.contains(part)).unwrap_or_else(|| panic!("{part:?} in:\n{printed}"));
     line.split_whitespace().next().unwrap().into()
 }
@@ -84,7 +84,7 @@ async fn a_kept_place_is_listed_until_it_is_settled() {
     let places = run(&["places", "Terms"]);
     assert_has(&places, &["by telex", "It said “post”, and the run wrote “fax”"]);
 
-    run(&["settle", "Terms", &id_beside(&places, "not restored"), "restore"]);
+    run(&["settle", "Terms", &id_beside(&places, "by telex"), "restore"]);
     assert_eq!(run(&["print", "Terms"]), TERMS);
     assert!(!run(&["places", "Terms"]).contains("not restored"));
 }
@@ -230,7 +230,8 @@ async fn a_sweep_takes_back_one_author_everywhere_and_can_be_undone() {
     let run = |peer, arguments: &[&str]| succeed(&mut cluster.command(peer, "Rosa", arguments));
     all_say(TERMS.replace("Pay", "Settle").replace("post", "fax")).await;
     assert_has(&run(0, &["sweep", "start", "agent", "--until", "1h"]), &["no runs"]);
-    assert_has(&run(0, &["sweep", "start", "agent", "--since", "1h", "--dry-run"]), &["8 edits in 8 documents"]);
+    let preview = run(0, &["sweep", "start", "agent", "--since", "1h", "--dry-run"]);
+    assert_has(&preview, &["8 edits in 8 documents", "--previewed"]);
     all_say(TERMS.replace("Pay", "Settle").replace("post", "fax")).await;
 
     let report = run(1, &["sweep", "start", "agent", "--since", "1h", "--reason", "Wrong template"]);

@@ -2,10 +2,12 @@
 
 mod admission;
 mod cases;
+mod choosing;
 mod cluster;
 mod commands;
 mod crashes;
 mod forwarding;
+mod moving;
 mod operating;
 mod relay;
 mod released;

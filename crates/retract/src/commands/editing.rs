@@ -1,0 +1,111 @@
+//! The commands that change a document's text, each in a run of its own.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use retract_client::api;
+
+use super::{Action, Context, DocName, render};
+use crate::connect::short;
+use crate::terminal::say;
+
+#[derive(clap::Args)]
+pub struct Edit {
+    #[command(flatten)]
+    doc: DocName,
+    /// The passage as it stands, which must match once
+    #[arg(allow_hyphen_values = true)]
+    find: String,
+    /// What it should say
+    #[arg(allow_hyphen_values = true)]
+    replace: String,
+    /// Look only in this clause
+    #[arg(long)]
+    clause: Option<String>,
+    /// What to call the run that holds this edit
+    #[arg(long, default_value = "")]
+    label: String,
+}
+
+impl Action for Edit {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let quote = api::Quote { find: self.find, replace: self.replace, clause: self.clause };
+        write(context, &self.doc, self.label, api::Edit::Quote(quote)).await
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("what").required(true).multiple(true).args(["quote", "clause"]))]
+#[command(group = clap::ArgGroup::new("place").required(true).args(["before", "after", "before_clause", "after_clause"]))]
+#[command(
+    override_usage = "retract move [OPTIONS] <DOC> <QUOTE | --clause C> <--before[-clause] X | --after[-clause] X>"
+)]
+pub struct Move {
+    #[command(flatten)]
+    doc: DocName,
+    /// The passage to move, as it stands, which must match once
+    quote: Option<String>,
+    /// Move this clause with its sub-clauses, or look for the quote only in it
+    #[arg(long)]
+    clause: Option<String>,
+    /// Put it before these words
+    #[arg(long, value_name = "QUOTE", allow_hyphen_values = true)]
+    before: Option<String>,
+    /// Put it after these words
+    #[arg(long, value_name = "QUOTE", allow_hyphen_values = true)]
+    after: Option<String>,
+    /// Put it before this clause
+    #[arg(long, value_name = "CLAUSE")]
+    before_clause: Option<String>,
+    /// Put it after this clause and its sub-clauses
+    #[arg(long, value_name = "CLAUSE")]
+    after_clause: Option<String>,
+    /// What to call the run that holds this move
+    #[arg(long, default_value = "")]
+    label: String,
+}
+
+impl Action for Move {
+    async fn run(self, context: &Context) -> Result<ExitCode> {
+        let place = |clause, find| Some(api::Named { clause, find }).filter(|it| *it != api::Named::default());
+        let edit = api::Relocate {
+            moved: api::Named { clause: self.clause, find: self.quote },
+            before: place(self.before_clause, self.before),
+            after: place(self.after_clause, self.after),
+        };
+        write(context, &self.doc, self.label, api::Edit::Relocate(edit)).await
+    }
+}
+
+async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit) -> Result<ExitCode> {
+    let (doc, _) = context.find(name).await?;
+    let (done, needless) = match &edit {
+        api::Edit::Relocate(edit) if edit.moved.find.is_none() => {
+            ("Moved, without renumbering,", "it is there already")
+        }
+        api::Edit::Relocate(_) => ("Moved", "it is there already"),
+        _ => ("Edited", "the text already says that"),
+    };
+    // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
+    let wait_ms = Some(250);
+    let opened = doc.open_run(api::OpenRun { label, wait_ms, ..Default::default() }).await?;
+    let (edits, run, base) = (vec![edit], Some(opened.run.clone()), Some(opened.version));
+    let edited = doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
+    let closed = doc.close_run(&opened.run, &api::Write { key: None, wait_ms }).await;
+    let edited = edited?;
+    // The edit stands whatever happens from here on, so a later failure must not hide its receipt.
+    if let Err(error) = closed {
+        render::warn(&format!("the run is still open: {error}"));
+    }
+    let passages = doc.after(&edited.version).redline(&edited.run).await.map(|redline| redline.passages);
+    context.receipt(&edited, edited.saved, |edited| {
+        if !edited.changed {
+            return say!("Nothing changed: {needless}.");
+        }
+        passages.unwrap_or_default().iter().for_each(|passage| say!("  {}", render::passage(passage)));
+        if edited.adjusted {
+            say!("Others had changed this text since it was cut, and it arrived with their changes.");
+        }
+        say!("{done} in run {}.", short(&edited.run));
+    })
+}
