@@ -130,17 +130,19 @@ fn to_older_text(spots: &mut [Spot], hunks: &[Hunk]) {
         (hunk.at..hunk.at + removed, start..start + inserted)
     };
     let hunks: Vec<_> = hunks.iter().map(ends).collect();
-    let older = |at: Size, is_end: bool| {
+    let older = |at: Size, rounds_up: bool| {
         let begun = hunks.partition_point(|(_, new)| new.start <= at);
         match hunks[..begun].last() {
             None => at,
             Some((old, new)) if at > new.end || (at == new.end && at > new.start) => old.end + (at - new.end),
-            Some((old, new)) if is_end && (at > new.start || new.is_empty()) => old.end,
+            Some((old, new)) if rounds_up && (at > new.start || new.is_empty()) => old.end,
             Some((old, _)) => old.start,
         }
     };
     for spot in spots {
-        let (start, end) = (older(spot.at, false), older(spot.at + spot.len, true));
+        // In a long passage a spot is only its own words, and otherwise it takes in what goes at its ends.
+        let is_tight = spot.outcomes.is_empty() && spot.len.chars > 0;
+        let (start, end) = (older(spot.at, is_tight), older(spot.at + spot.len, !is_tight));
         (spot.at, spot.len, spot.revert) = (start, end.max(start) - start, None);
     }
 }
@@ -292,12 +294,12 @@ impl View<'_> {
         ends
     }
 
-    /// The levels of the reverts that name the very same edits in another way, or the same span. One that was made after
-    /// `revert` and names the whole run is none, since it also holds what the run may still write.
+    /// The levels of the reverts that name the very same edits in another way, or the same span. Passages are a part
+    /// even when they are all, so they count only in a race. A later revert of a run that is still open holds more.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
-        let is_later = |other| history.lv(other) > history.lv(own) && !history.are_concurrent(own, other);
+        let is_later = |other| history.lv(other) > history.lv(own);
         let span = self.noted_span(own);
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
         for &other in self.history.run(named.run).targets.iter().filter(|&&other| other != target) {
@@ -307,7 +309,9 @@ impl View<'_> {
                 let is_open =
                     history.targets[other as usize].edits.is_empty() && history.run(named.run).closed_ms.is_none();
                 let writes = history.uses(other).levels.iter();
-                let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && !(is_open && is_later(op)));
+                let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
+                let counts = |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)));
+                let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));
                 twins.extend(same.map(|&(_, level)| (other, level)).max());
             }
         }

@@ -29,7 +29,7 @@ impl Document {
                 if edits.is_empty() {
                     return Err(Error::BadSelection("no passage is selected"));
                 }
-                Ok(vec![self.known_as(Target { run, edits, own: false })])
+                Ok(vec![Target { run, edits, own: false }])
             }
         }
     }
@@ -39,8 +39,8 @@ impl Document {
         self.history.passage_edits(ids).map(|_| ())
     }
 
-    /// Two names for the same edits are one revert. So some edits go by the name under which they stand taken back, and
-    /// all those of a closed run by that run's.
+    /// Two names for the same edits are one revert. So a span goes by the name under which it stands taken back, and
+    /// one that is all of a closed run by that run's.
     fn known_as(&self, target: Target) -> Target {
         let (view, run) = (self.view(), self.history.run(target.run));
         let is_odd = |&target: &u32| view.level(target) % 2 == 1;

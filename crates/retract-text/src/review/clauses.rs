@@ -73,7 +73,22 @@ impl<'a> Clauses<'a> {
     /// The innermost and the outermost clause of an outline that hold an offset.
     pub fn holding(outline: &[Clause], at: usize) -> Option<[&Clause; 2]> {
         let (inner, begun) = (clause_at(outline, at)?, outline.partition_point(|it| it.span.chars.start <= at));
-        Some([inner, outline[..begun].iter().rev().find(|it| it.depth == 0).unwrap_or(inner)])
+        let (mut depth, mut outer) = (inner.depth, inner);
+        // A title or a part's heading only gathers clauses, so it is no clause's section.
+        let is_title = |it: &Clause| {
+            outline.first() == Some(it) && outline.last().is_some_and(|last| last.span.chars.end <= it.span.chars.end)
+        };
+        for clause in outline[..begun].iter().rev() {
+            if clause.depth < depth {
+                depth = clause.depth;
+                let gathers = clause.number.is_none() && (outer.number.is_some() || is_title(clause));
+                outer = if gathers { outer } else { clause };
+            }
+            if depth == 0 {
+                break;
+            }
+        }
+        Some([inner, outer])
     }
 
     /// The names of the innermost and the outermost clause that hold a passage's start.

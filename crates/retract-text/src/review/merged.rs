@@ -101,24 +101,28 @@ fn judge(past: &Past, token: &Token, text: Range<u32>) -> Vec<Mark> {
 
     let (text, mut edits) = (window.cells[cells.clone()].iter().filter(|cell| !cell.soft), Vec::new());
     for cell in text.clone() {
+        let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
         edits.extend(
-            view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).chain(cell.visible.then_some(cell.writer)),
+            deleters.filter(|&op| view.standing(op) == Standing::InEffect).chain(cell.visible.then_some(cell.writer)),
         );
     }
-    edits.retain(|&op| view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text);
+    edits.retain(|&op| view.history.chain(op.chain).edits_text);
     edits.sort_by(|a, b| view.history.by_age(a, b));
-    let races = edits.windows(2).filter(|pair| !past.includes(pair[1], pair[0]));
-    let by = view.earliest(races.flatten().copied());
-    if by.is_empty() {
-        return Vec::new();
-    }
-    let ops: Vec<Op> = text.flat_map(|cell| cell.ops(view)).collect();
+    let races: Vec<&[Op]> = edits.windows(2).filter(|pair| !past.includes(pair[1], pair[0])).collect();
+    let Some(last_race) = races.last() else { return Vec::new() };
+    let by = view.earliest(races.iter().copied().flatten().copied());
+    // Whoever worked beside the word afterwards has not made it theirs, but whoever typed into it has.
+    let is_aware = |op: Op| last_race.iter().all(|&racer| past.saw(op, racer));
+    let is_adopted =
+        |word: &Range<usize>| now.cells[word.clone()].iter().any(|&cell| is_aware(window.cells[cell as usize].writer));
+    let ops: Vec<Op> = text.flat_map(|cell| cell.ops(view)).filter(|&op| !is_aware(op)).collect();
     let stood: Vec<_> = witnesses(past, &ops).map(|lens| window.read(&window.all(), &lens)).collect();
     let (chars, mark) =
         (now.chars_in(&cells), |why, chars| Mark::new(why, window.extent(&now.cells_of(&chars)), by.clone()));
     let overlaps = |other: &Range<usize>| other.start < chars.end && chars.start < other.end;
-    let words = formed(&now, &(0..now.chars.len()), &stood).into_iter().filter(overlaps);
+    let words = formed(&now, &(0..now.chars.len()), &stood).into_iter().filter(|it| overlaps(it) && !is_adopted(it));
     let is_unread = |it: &Range<usize>| !stood.iter().any(|reading| has_sentence(reading, &now.chars[it.clone()]));
-    let sentences = now.sentences().filter(|it| token.has_soft_space && overlaps(it) && is_unread(it));
+    let sentences =
+        now.sentences().filter(|it| token.has_soft_space && overlaps(it) && is_unread(it) && !is_adopted(it));
     words.map(|word| mark(Why::Merged, word)).chain(sentences.map(|it| mark(Why::Unread, it))).collect()
 }

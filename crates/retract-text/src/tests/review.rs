@@ -143,6 +143,9 @@ fn clauses_written_or_deleted_in_one_splice_are_a_passage_each() {
     let added = clauses("1. Fees.\n\n4. End.\n", "[|2. Term.\nOne year.\n\n3. Law.\n\n]4.");
     assert_eq!(added, ["2: 2. Term.\nOne year.\n\n", "3: 3. Law.\n\n"]);
     assert_eq!(clauses("1. Two years.", "years.[|\n\n2. Law.\n\n3. End.]"), ["2: \n\n2. Law.", "3: \n\n3. End."]);
+    let outline = retract_prose::outline("# Hire\n\n## 1. Fees\n\n1.1 Pay.\n\n## Notes\n\n### More\n");
+    let names = |at| Clauses::holding(&outline, at).unwrap().map(|clause| &clause.name[..]);
+    assert_eq!([names(0), names(22), names(42)], [["Hire", "Hire"], ["1.1", "1"], ["More", "Notes"]]);
     let deleted = clauses("1. Fees.\n2. Term.\n3. Law.\n4. End.\n", "[2. Term.\n3. Law.\n|]");
     assert_eq!(deleted, ["2: 2. Term.\n", "3: 3. Law.\n"]);
 }
@@ -167,12 +170,14 @@ fn two_names_for_the_same_edits_are_one_revert() {
 
 #[test]
 fn an_undo_that_changes_nothing_and_an_edit_with_the_revert_in_view_raise_no_place() {
-    let (mut document, agent, lawyer) = story("Pay within 30 days.\nLaw: Ohio.", &["[30|60]", "[Ohio|Utah]"], &[]);
+    let (mut document, agent, lawyer) = story("Pay within 30 days.\nLaw: Ohio.", &["[30|60]"], &[]);
+    document.close_run(agent, 1).unwrap();
     let ids = vec![document.redline(agent).unwrap().remove(0).id];
     let part = document.revert(&Selection::Passages { run: agent, ids }, &fresh("reviewer"), None).unwrap().id.run;
     let whole = document.take_back(agent);
     let undo = document.bring_back(part);
     assert_eq!(document.report(undo).unwrap(), Default::default());
+    assert!(document.revert_info(undo).unwrap().reverted);
     ["[30|45]", "Ohio[|an]"].into_iter().for_each(|edit| _ = document.change(lawyer, edit));
     assert_eq!((document.places(), document.report(whole).unwrap().spots), Default::default());
 }
@@ -350,6 +355,9 @@ fn many_places_in_one_long_passage_cost_in_proportion_and_each_counts() {
         let (mut document, agent, lawyer) = story("Schedule\n", &[], &[]);
         document.splice(agent, 9, 0, &line.repeat(lines));
         (0..lines).rev().for_each(|index| _ = document.splice(lawyer, 9 + index * line.len() + 19, 4, "true"));
+        let spots = document.preview(&Selection::Runs(vec![agent])).unwrap().spots;
+        let drawn = |spot: &crate::Spot| document.slice(spot.at.chars as usize..(spot.at + spot.len).chars as usize);
+        assert!(spots.len() == lines && spots.iter().all(|spot| drawn(spot) == "true"), "{:?}", spots[0]);
         document.take_back(agent);
         let mut quoted = 0;
         let count = steps(|| {
