@@ -473,6 +473,10 @@ export interface Check {
   id: string;
   len: number;
   /**
+   * With `unread`: the text is not where a move meant it to be. Another move has it, or it would be inside itself.
+   */
+  moved?: boolean;
+  /**
    * Who settled it. Null while it is still marked.
    */
   settled_by: string | null;
@@ -536,6 +540,10 @@ export interface Passage {
    */
   id: string;
   len: number;
+  /**
+   * If it is a move, the offset of its other end. The stretch is then the moved text, and may hold other passages.
+   */
+  moved_from?: number | null;
   /**
    * The stretch without the run's edits.
    */

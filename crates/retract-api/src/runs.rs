@@ -120,6 +120,9 @@ pub struct Passage {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub readings: Option<Readings>,
+    /// If it is a move, the offset of its other end. The stretch is then the moved text, and may hold other passages.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_from: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -153,8 +153,9 @@ fn responsible(by: Vec<(String, ChangeId)>) -> Vec<api::Responsible> {
 }
 
 pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit) -> api::Check {
+    let moved = why == Why::Moved;
     let why = match why {
-        Why::Unread => api::Why::Unread,
+        Why::Unread | Why::Moved => api::Why::Unread,
         Why::Beside => api::Why::Beside,
         Why::Copied => api::Why::Copied,
         Why::Numbering => api::Why::Numbering,
@@ -163,7 +164,7 @@ pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit
         Why::Markup => api::Why::Markup,
         Why::Merged => api::Why::Merged,
     };
-    api::Check { id, why, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
+    api::Check { id, why, moved, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
 }
 
 /// With an empty outline, they name no clause.
@@ -316,7 +317,8 @@ impl Text {
 
     /// `clauses` are the innermost and the outermost.
     pub fn passage(&self, passage: Passage, clauses: Option<[String; 2]>, unit: Unit) -> api::Passage {
-        let Passage { id, at, len, original, written, present, reverted, own, contested, readings } = passage;
+        let Passage { id, at, len, original, written, present, reverted, own, contested, readings, moved_from } =
+            passage;
         let (before, after) = context(at.chars as usize..(at + len).chars as usize, &|range| self.slice(range));
         let (clause, section) = clauses.map(|[inner, outer]| (inner, outer)).unzip();
         let own = own.into_iter().map(|(at, len)| api::Extent { at: at.get(unit), len: len.get(unit) }).collect();
@@ -343,6 +345,7 @@ impl Text {
             own,
             contested,
             readings,
+            moved_from: moved_from.map(|at| at.get(unit)),
         }
     }
 }

@@ -166,7 +166,9 @@ impl Document {
                     span = span.map(|[first, _]| [first, ops.start]);
                     asides += 1;
                 } else if is_edit(held, stroke) {
-                    inserted += held.chars_before(ops.end) - held.chars_before(ops.start);
+                    if !held.stored_effects(ops.start).contains(&Effect::Number(Link::Marker, 0)) {
+                        inserted += held.chars_before(ops.end) - held.chars_before(ops.start);
+                    }
                     let is_next_line =
                         held.stored_effects(ops.start).last() == Some(&Effect::Number(Link::NextLine, 0));
                     *(if is_next_line { &mut asides } else { &mut edits }) += ops.end - ops.start;

@@ -81,6 +81,8 @@ pub enum Why {
     Term,
     Markup,
     Merged,
+    /// Text that is not where a move meant it to be.
+    Moved,
 }
 
 /// Text that someone should read.
@@ -218,6 +220,8 @@ pub struct Passage {
     pub contested: bool,
     /// Given if it is contested and not yet taken back.
     pub readings: Option<Readings>,
+    /// If it is a move, the offset of its other end. The stretch is then the moved text, and may hold other passages.
+    pub moved_from: Option<Size>,
 }
 
 /// What would stand in the place of a passage's `present` under each choice.

@@ -353,6 +353,7 @@ class Passage:
     reverted: bool
     own: list[Extent]
     contested: bool
+    moved_from: int | None
     readings: Readings | None
 
 
@@ -380,6 +381,7 @@ class Check:
     text: str
     by: list[Responsible]
     settled_by: str | None
+    moved: bool
 
 
 @dataclass(frozen=True)

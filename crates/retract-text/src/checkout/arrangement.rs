@@ -168,7 +168,7 @@ impl Arrangement {
         while let Some((mut piece, owner_stays, mut has_arrived)) = stack.pop() {
             while piece != END {
                 let stays = owner_stays && self.owners[piece as usize] == old_owners[piece as usize];
-                if let Some(arriving) = self.arriving(piece).filter(|_| !has_arrived) {
+                if let Some(arriving) = self.user(piece).filter(|one| one.to == piece && !has_arrived) {
                     stack.push((piece, owner_stays, true));
                     stack.extend(arriving.parts.iter().rev().map(|part| (firsts[part.start as usize], stays, false)));
                     break;
@@ -180,7 +180,8 @@ impl Arrangement {
         shown
     }
 
-    fn arriving(&self, piece: u32) -> Option<&Placed> {
-        self.users[piece as usize].map(|index| &self.moves[index as usize]).filter(|one| one.to == piece)
+    /// The move that applies and has the marker that starts a piece.
+    pub fn user(&self, piece: u32) -> Option<&Placed> {
+        self.users[piece as usize].map(|index| &self.moves[index as usize])
     }
 }

@@ -43,7 +43,7 @@ use crate::{Hunk, Size};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Checkout {
-    pub tree: Tree,
+    tree: Tree,
     /// `None` while there is no marker.
     arrangement: Option<Box<Arrangement>>,
     pub marks: Marks,
@@ -95,6 +95,11 @@ impl Checkout {
     #[inline(always)]
     fn pieces(&self) -> Option<&pieces::Pieces> {
         self.arrangement.as_ref().map(|arrangement| &arrangement.pieces)
+    }
+
+    /// Every fragment in slot order, as a snapshot stores them.
+    pub fn stored_fragments(&self) -> impl Iterator<Item = Fragment> {
+        self.tree.fragments()
     }
 
     pub fn has_guessed(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::arrangement::{Fate, NOBODY, Placed};
+use super::arrangement::{Arrangement, Fate, NOBODY, Placed};
 use super::{Standing, View};
 use crate::local::{Link, Op, Ops, Slot};
 
@@ -39,16 +39,19 @@ pub(crate) struct Bounds {
     pub other: Option<usize>,
 }
 
-impl<'a> View<'a> {
+impl Arrangement {
+    fn describe(&self, one: &Placed) -> Move {
+        let marker = |piece| self.pieces.marker(piece);
+        let parts = one.parts.iter().map(|part| (marker(part.start), marker(part.end))).collect();
+        Move { op: one.op, to: marker(one.to), parts, fate: one.fate }
+    }
+}
+
+impl View<'_> {
     fn moves_where(self, wanted: impl Fn(&Placed) -> bool) -> Vec<Move> {
         let Some(arrangement) = &self.arrangement else { return Vec::new() };
-        let marker = |piece| arrangement.pieces.marker(piece);
-        let describe = |one: &Placed| {
-            let parts = one.parts.iter().map(|part| (marker(part.start), marker(part.end))).collect();
-            Move { op: one.op, to: marker(one.to), parts, fate: one.fate }
-        };
         let present = arrangement.moves.iter().filter(|one| wanted(one) && self.standing(one.op) != Standing::Absent);
-        let mut moves: Vec<Move> = present.map(describe).collect();
+        let mut moves: Vec<Move> = present.map(|one| arrangement.describe(one)).collect();
         moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
         moves
     }
@@ -61,6 +64,37 @@ impl<'a> View<'a> {
     /// The moves in effect that would put text inside itself, oldest first.
     pub fn skipped_moves(self) -> Vec<Move> {
         self.moves_where(|one| one.fate == Fate::Skipped)
+    }
+
+    /// Oldest first.
+    pub fn applied_moves(self) -> Vec<Move> {
+        self.moves_where(|one| one.fate == Fate::Applied)
+    }
+
+    /// The moves that would be skipped if just those were in effect that a test accepts.
+    pub fn skipped_if(self, in_effect: impl Fn(Op) -> bool) -> Vec<Op> {
+        let Some(mut arrangement) = self.arrangement.clone() else { return Vec::new() };
+        arrangement.stale = true;
+        arrangement.arrange(self.history, in_effect);
+        arrangement.moves.iter().filter(|one| one.fate == Fate::Skipped).map(|one| one.op).collect()
+    }
+
+    /// Pairs of one of the `wanted` moves and another that opens inside it and so has taken some of its text.
+    pub fn overtaken(self, wanted: impl Fn(Op, Fate) -> bool) -> Vec<(Op, Move)> {
+        let (Some(all), mut pairs) = (&self.arrangement, Vec::new()) else { return Vec::new() };
+        for one in all.moves.iter().filter(|one| wanted(one.op, one.fate)) {
+            for part in &one.parts {
+                let owners = part
+                    .clone()
+                    .filter(|&piece| all.pieces.size(piece).chars > 0)
+                    .map(|piece| all.owners[piece as usize]);
+                let takers = owners.filter(|&owner| owner > part.start).filter_map(|owner| all.user(owner));
+                pairs.extend(takers.filter(|taker| taker.op != one.op).map(|taker| (one.op, taker)));
+            }
+        }
+        pairs.sort_by(|a, b| self.history.by_age(&a.0, &b.0).then_with(|| self.history.by_age(&a.1.op, &b.1.op)));
+        pairs.dedup_by_key(|(own, taker)| (*own, taker.op));
+        pairs.into_iter().map(|(own, taker)| (own, all.describe(taker))).collect()
     }
 
     /// The owner of a slot, or of the very start.

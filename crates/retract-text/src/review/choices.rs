@@ -170,8 +170,11 @@ impl Survey<'_> {
             let cell = &window.cells[index];
             let parts_old_word = || {
                 let at = base.chars_in(&(index..index)).start;
+                let slot = |at: usize| Some(window.cells[base.cells[at] as usize].slot);
                 let sides = at.checked_sub(1).map(|before| base.chars[before]).zip(base.chars.get(at));
+                // Across a marker, the two were not neighbours then.
                 sides.is_some_and(|(left, &right)| would_touch(left, right))
+                    && self.scene.view.markers_between(slot(at - 1), slot(at)).is_empty()
             };
             match (base.has(index), lens.shows(cell)) {
                 // What its own author has withdrawn since is not the reviewer's to bring back.

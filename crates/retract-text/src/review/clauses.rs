@@ -13,26 +13,35 @@ pub struct Clauses<'a> {
     full: Option<Vec<Clause>>,
     /// For each text that was put back: its present offset, and how many characters have been added up to its end.
     added: Vec<(usize, usize)>,
-    /// Where each passage is in the full text, without the white space at its ends.
-    spans: Vec<Range<usize>>,
+    /// Where each passage is in the full text, without the white space at its ends. A move is in two places.
+    spans: Vec<[Range<usize>; 2]>,
 }
 
 impl<'a> Clauses<'a> {
     /// `present` is the outline of `text`, and the passages are in document order.
     pub fn new(text: &str, present: &'a [Clause], passages: &[Passage]) -> Self {
         let (mut full, mut rest, mut done) = (String::new(), text.chars(), 0);
-        let (mut added, mut spans) = (Vec::<(usize, usize)>::new(), Vec::new());
-        for passage in passages {
-            let (at, shift) = (passage.at.chars as usize, added.last().map_or(0, |last| last.1));
+        let (mut added, mut spans) = (Vec::<(usize, usize)>::new(), vec![[0..0, 0..0]; passages.len()]);
+        // The other end of a move counts as a passage that has nothing left.
+        let other_ends = passages.iter().enumerate().filter_map(|(index, it)| Some((it.moved_from?, index, true)));
+        let mut ends: Vec<_> =
+            other_ends.chain(passages.iter().enumerate().map(|(index, it)| (it.at, index, false))).collect();
+        ends.sort_by_key(|&(at, ..)| at);
+        for (at, index, is_other_end) in ends {
+            let (passage, at, shift) = (&passages[index], at.chars as usize, added.last().map_or(0, |last| last.1));
             let hidden = if passage.reverted { &passage.written } else { &passage.original };
-            let is_gone = passage.present.trim().is_empty() && !hidden.trim().is_empty();
+            let is_gone = is_other_end || (passage.present.trim().is_empty() && !hidden.trim().is_empty());
             let words = if is_gone { hidden } else { &passage.present };
             let start = at + shift + words.chars().take_while(|c| c.is_whitespace()).count();
-            spans.push(if words.trim().is_empty() {
+            let span = if words.trim().is_empty() {
                 at + shift..at + shift
             } else {
                 start..start + words.trim().chars().count()
-            });
+            };
+            if passage.moved_from.is_none() {
+                spans[index][1] = span.clone();
+            }
+            spans[index][usize::from(is_other_end)] = span;
             if is_gone {
                 full.extend(rest.by_ref().take(at - done).chain(hidden.chars()));
                 added.push((at, shift + hidden.chars().count()));
@@ -62,12 +71,13 @@ impl<'a> Clauses<'a> {
 
     /// Whether a passage is in some characters of the full text.
     pub fn is_in(&self, passage: usize, clause: &Range<usize>) -> bool {
-        let Range { start, end } = self.spans[passage];
-        if start == end {
-            (clause.start..=clause.end).contains(&start)
-        } else {
-            start < clause.end && clause.start < end
-        }
+        self.spans[passage].iter().any(|&Range { start, end }| {
+            if start == end {
+                (clause.start..=clause.end).contains(&start)
+            } else {
+                start < clause.end && clause.start < end
+            }
+        })
     }
 
     /// The innermost and the outermost clause of an outline that hold an offset.
@@ -93,7 +103,7 @@ impl<'a> Clauses<'a> {
 
     /// The names of the innermost and the outermost clause that hold a passage's start.
     pub fn names(&self, passage: usize) -> Option<[String; 2]> {
-        Some(Self::holding(self.outline(), self.spans[passage].start)?.map(|clause| {
+        Some(Self::holding(self.outline(), self.spans[passage][0].start)?.map(|clause| {
             let start = clause.span.chars.start;
             let same = self.present.get(self.present.partition_point(|it| self.in_full(it.span.chars.start) < start));
             match same.filter(|it| self.in_full(it.span.chars.start) == start) {

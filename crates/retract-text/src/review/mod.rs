@@ -16,6 +16,7 @@ mod distance;
 mod kept;
 mod lens;
 mod merged;
+mod moves;
 mod names;
 mod passages;
 mod places;

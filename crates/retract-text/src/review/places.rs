@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashSet;
 
+use super::check::Mark;
 use super::choices::{Decision, Rewrite, chosen_edits, overlaps};
 use super::kept::Entry;
 use super::report::{Findings, Named};
@@ -10,7 +11,9 @@ use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, RunIx};
-use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, RunId, Signature, Written};
+use crate::{
+    Action, Change, ChangeId, Check, Document, Error, Kept, KeptKind, Key, Received, Report, RunId, Signature, Written,
+};
 
 /// Reading this many characters or operations takes a few milliseconds.
 const HEAVY: u32 = 200_000;
@@ -52,12 +55,20 @@ impl Action {
 }
 
 impl Document {
-    /// The unsettled marks of all standing reverts, and the words that concurrent edits formed. Costs those reverts'
+    /// The unsettled marks of all standing reverts, and what concurrent edits and moves came to unasked. Costs those reverts'
     /// reports, and a pass over the text.
     pub fn places(&self) -> Report {
         let view = self.view();
         let all: Vec<Findings> = view.standing_reverts().flat_map(|revert| view.findings(revert)).collect();
-        view.report(&all, view.merged().into_iter().map(|mark| view.name_mark(mark)).collect(), Option::is_none)
+        let (stranded, mut loose) = view.loose_marks();
+        let ids: FxHashSet<String> = stranded.iter().map(|it| it.id.clone()).collect();
+        loose.extend(stranded);
+        let mut report = view.report(&all, loose, Option::is_none);
+        for Check { id, at, text, by, .. } in report.check.extract_if(.., |it| ids.contains(&it.id)) {
+            report.kept.push(Kept { id, kind: KeptKind::Stranded, text, at, by, settled_by: None });
+        }
+        report.kept.sort_by_key(|it| it.at);
+        report
     }
 
     /// Whether [`Self::places`] could take more than a few milliseconds.
@@ -98,7 +109,7 @@ impl Document {
                 plan.done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
             }
             (None, Some(author)) => return Err(Refusal::Settled(author)),
-            (None, None) if !view.merged().into_iter().any(|mark| view.name_mark(mark).id == place) => {
+            (None, None) if !<[_; 2]>::from(view.loose_marks()).iter().flatten().any(|it| it.id == place) => {
                 return Err(Refusal::NoSuchPlace);
             }
             (None, None) if action != Action::Leave => return Err(Refusal::OnlyLeave),
@@ -137,6 +148,14 @@ impl Document {
 }
 
 impl View<'_> {
+    /// The marks that no revert made: text that moves have stranded, and the others.
+    fn loose_marks(self) -> (Vec<Named<Mark>>, Vec<Named<Mark>>) {
+        let name = |marks: Vec<Mark>| marks.into_iter().map(|mark| self.name_mark(mark)).collect();
+        let mut others = self.merged();
+        others.extend(self.crossed_moves());
+        (name(self.stranded_by_moves()), name(others))
+    }
+
     /// The characters that a run, or the runs of a revert, wrote and deleted, and the operations that came since.
     fn weight(self, run: RunIx) -> u64 {
         let history = self.history;

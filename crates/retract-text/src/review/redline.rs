@@ -14,14 +14,23 @@ use crate::{Document, Error, Passage, Readings, RunId, Size};
 impl Document {
     /// A run as readable passages, in document order.
     pub fn redline(&self, run: RunId) -> Result<Vec<Passage>, Error> {
-        Ok(self.passages(run)?.into_iter().filter(|passage| passage.original != passage.written).collect())
+        Ok(self
+            .passages(run)?
+            .into_iter()
+            .filter(|passage| passage.original != passage.written || passage.moved_from.is_some())
+            .collect())
     }
 
     /// The redline, and also the passages that the run rewrote as they were. Others may have overwritten those too.
     pub fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
         let whole = Target { run: self.find_edit_run(run)?, edits: SmallVec::new(), own: false };
-        let survey = Survey::whole(Scene::new(self.view(), vec![whole], None));
-        Ok(survey.passages.iter().map(|traced| survey.with_readings(traced)).collect())
+        let view = self.view();
+        let mut moves: Vec<_> =
+            self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)).collect();
+        moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
+        let survey = Survey::whole(Scene::new(view, vec![whole], None));
+        let passages = survey.passages.iter().map(|traced| (survey.with_readings(traced), &traced.edits[..]));
+        Ok(view.with_moves(passages.collect(), moves))
     }
 }
 
@@ -65,7 +74,7 @@ impl Survey<'_> {
             }
         }
         let contested = !traced.rivals.is_empty();
-        Passage { id, at, len, original, written, present, reverted, own, contested, readings: None }
+        Passage { id, at, len, original, written, present, reverted, own, contested, readings: None, moved_from: None }
     }
 
     fn with_readings(&self, traced: &Traced) -> Passage {

@@ -203,6 +203,7 @@ impl<'v> Findings<'v> {
         // Tracing passages cuts the stretches, and so numbers them anew.
         let mut kept = if departures.is_empty() { departures } else { survey.scene.departures() };
         let mut check = survey.scene.breaks();
+        check.extend(survey.scene.move_marks());
         for window in &survey.windows {
             let later = survey.later_cells(window);
             kept.extend(survey.stranded(&window.0, &later));

@@ -114,8 +114,8 @@ impl Columns<Vec<u8>> {
         let (mut last_chain, mut last_marks) = (0, 0);
         // Where the last fragment of each chain ended. The next usually starts near there.
         let mut near = vec![0; document.history.chains.len()];
-        self.tables.varint(document.present.tree.fragments().count() as u64);
-        for fragment in document.present.tree.fragments() {
+        self.tables.varint(document.present.stored_fragments().count() as u64);
+        for fragment in document.present.stored_fragments() {
             let (slots, marked) = (fragment.slots, fragment.marks() != 0);
             let flags = u64::from(fragment.flags()) << 1 | u64::from(marked);
             let chain = delta(slots.chain, std::mem::replace(&mut last_chain, slots.chain));
