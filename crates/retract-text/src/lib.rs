@@ -36,6 +36,7 @@ mod document;
 mod draft;
 mod edit;
 mod error;
+mod finger;
 mod history;
 mod ids;
 mod local;

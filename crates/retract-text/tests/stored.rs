@@ -2,6 +2,7 @@
 //!
 //! `format-1.snapshot` has text of each width, a keyed change of three edits, covers, an inherited cover, a keep, a
 //! retyped letter, a forked run, Ctrl-Z, an attribute, closed runs, a revert, and more than one block of hashes.
+//! `format-2.snapshot` has as much, with claims, soft spaces, releases, a move and a settlement.
 
 use retract_text::{Document, Key, Signature};
 
@@ -29,4 +30,29 @@ fn its_revert_can_be_undone() {
     let signature = Signature { nonce: 11, ..document.signature(revert).unwrap().clone() };
     document.undo(revert, &signature, None).unwrap();
     assert_eq!(document.text(), TEXT.replace("Pay", "Remit"));
+}
+
+#[test]
+fn one_of_format_2_has_the_same_text_and_changes_and_its_settlement_and_revert_can_be_undone() {
+    let text = |sum: &str, days: u32, rate: u32| {
+        format!(
+            "€ Pay ${sum} within {days} days to Zoë 🙂. Interest is {rate} percent a month.\n\
+             Notices go by registered mail.\nThe Buyer must carefully check the goods.\nSigned"
+        )
+    };
+    let stored = Document::load(include_bytes!("format-2.snapshot")).unwrap();
+    for mut document in [Document::load(&stored.save()).unwrap(), stored] {
+        assert_eq!(document.text(), text("2,500", 30, 5));
+        assert_eq!(document.version().to_string(), "v4rYAqIdM5aLitgCoh0zlogE");
+        assert_eq!((document.operations(), document.attribute("title")), (2_271, Some("Fees")));
+        assert!(document.written_with(Key::new("agent", "first", b"terms")).unwrap().is_some());
+        document.verify().unwrap();
+        document.assert_invariants();
+        let [revert, settlement] = document.reverts().collect::<Vec<_>>()[..] else { panic!("it has two") };
+        for (undone, wanted) in [(settlement, text("2,500", 90, 5)), (revert, text("3,000", 90, 8))] {
+            let signature = Signature { nonce: 11, ..document.signature(undone).unwrap().clone() };
+            document.undo(undone, &signature, None).unwrap();
+            assert_eq!(document.text(), wanted);
+        }
+    }
 }

@@ -28,6 +28,7 @@ impl Checkout {
         checkout.affected(history, unsettled);
         checkout.rearrange(history, &mut Watch::Nothing);
         checkout.stirred.clear();
+        checkout.standings.iter_mut().for_each(Standings::shrink_to_fit);
         checkout
     }
 

@@ -1,8 +1,8 @@
 //! Which of a chain's operations are in effect.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering};
 
+use crate::finger::Finger;
 use crate::local::{Ops, Slots};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,15 +46,6 @@ pub(crate) struct Standings {
     fingers: [Finger; 2],
 }
 
-#[derive(Debug, Default)]
-struct Finger(AtomicU32);
-
-impl Clone for Finger {
-    fn clone(&self) -> Self {
-        Self::default()
-    }
-}
-
 impl Default for Standings {
     fn default() -> Self {
         Self { cut: u32::MAX, cut_char: u32::MAX, whole: 0, parts: Vec::new(), fingers: Default::default() }
@@ -82,11 +73,7 @@ impl Standings {
         if self.parts.is_empty() {
             return (if self.whole == 0 { Standing::InEffect } else { Standing::Reverted }, 0..cut);
         }
-        let (passed, mut after) = (|part: &Holds| start(part) <= number, finger.0.load(Ordering::Relaxed) as usize);
-        if self.parts.get(after).is_some_and(passed) || (after > 0 && !self.parts.get(after - 1).is_some_and(passed)) {
-            after = self.parts.partition_point(passed);
-            finger.0.store(after as u32, Ordering::Relaxed);
-        }
+        let after = finger.partition_point(&self.parts, |part| start(part) <= number);
         let holds = after.checked_sub(1).map_or(Holds::default(), |index| self.parts[index]);
         let standing = match holds.counts {
             [withdrawn, ..] if withdrawn > 0 => Standing::Withdrawn,
@@ -110,6 +97,10 @@ impl Standings {
                 self.parts.remove(index);
             }
         }
+    }
+
+    pub(super) fn shrink_to_fit(&mut self) {
+        self.parts.shrink_to_fit();
     }
 
     /// The index of an entry that starts at `seq`, made if there is none.

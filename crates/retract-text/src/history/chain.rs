@@ -154,7 +154,7 @@ impl Chain {
         self.text.push_str(&op.text);
         let (written, continues, replaces) = (self.next_char() - n, op.continues, op.origins.replaces);
         let (left, right) = (op.origins.left.unwrap_or(NO_SLOT), op.origins.right.unwrap_or(NO_SLOT));
-        let Strokes { list, effects } = self.strokes.get_mut().expect("they were just unpacked");
+        let Strokes { list, effects, .. } = self.strokes.get_mut().expect("they were just unpacked");
         let last = list.last_mut().filter(|_| continues);
         let body = match (written, &op.effects[..]) {
             (1.., []) if op.origins.lean == 0 => {
@@ -191,9 +191,9 @@ impl Chain {
     /// The index of the last stroke for which `before` holds. Most look-ups want the newest.
     fn last_stroke(&self, before: impl Fn(&Stroke) -> bool) -> usize {
         count_step();
-        let list = &self.strokes().list;
+        let Strokes { list, finger, .. } = self.strokes();
         let last = list.len() - 1;
-        if before(&list[last]) { last } else { list.partition_point(before) - 1 }
+        if before(&list[last]) { last } else { finger.partition_point(list, before) - 1 }
     }
 
     fn stroke_of(&self, seq: u32) -> usize {

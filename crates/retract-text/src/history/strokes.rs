@@ -2,6 +2,7 @@
 
 use crate::Error;
 use crate::codec::{Reader, Sink, delta, undo_delta};
+use crate::finger::Finger;
 use crate::local::{Effect, Link, Op, Payload, Slot, Slots};
 
 /// Stands for a missing origin, since `Option<Slot>` would make every stroke larger.
@@ -39,6 +40,7 @@ impl Stroke {
 pub(crate) struct Strokes {
     pub list: Vec<Stroke>,
     pub effects: Vec<Effect>,
+    pub finger: Finger,
 }
 
 /// The numbers of an operation and of the first character that it may write.
@@ -128,7 +130,8 @@ impl Strokes {
     pub fn unpack(bytes: &[u8], (mut seq, mut n): Numbers, end: Numbers) -> Result<Self, Error> {
         let (mut from, mut near) = (Reader::new(bytes), Near::default());
         let count = from.count()?;
-        let mut strokes = Self { list: Vec::with_capacity(count), effects: Vec::with_capacity(count / 2) };
+        let mut strokes =
+            Self { list: Vec::with_capacity(count), effects: Vec::with_capacity(count / 2), ..Self::default() };
         for _ in 0..count {
             let (body, (ops, chars)) = strokes.unpack_stroke(&mut from, &mut near)?;
             strokes.list.push(Stroke { seq, n, body });
