@@ -33,6 +33,10 @@ earlier run there.
 Lifting an author's reverts is several ordinary undos, written in one step and tied by their signature. One change with all the levels
 would be neater, but needs a new kind of change.
 
+The first rule lifted only reverts, so a rogue reviewer's undo of a lawyer's revert survived a sweep. An author's steps on one revert
+are now counted, and the last is lifted if their number is odd. It also spared any partial revert of a run that someone else had partly
+reverted. Whether two parts are the same is now found by trying the undo on a copy.
+
 ## Revoking an author
 
 Tokens are made offline, so nothing but its date tells a token made before a revocation from one made after. The greatest of the

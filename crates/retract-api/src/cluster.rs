@@ -40,7 +40,7 @@ pub struct ClusterStatus {
     /// How many documents have fewer reachable copies than they should.
     pub short_of_copies: u64,
     pub peers: Vec<PeerStatus>,
-    /// Some of the documents that are unsaved or short of copies, of those that the caller may read.
+    /// Some of the documents that are unsaved, short of copies or unreadable, of those that the caller may read.
     pub at_risk: Vec<DocAtRisk>,
 }
 
@@ -61,6 +61,10 @@ pub struct PeerStatus {
     pub lag_ms: u64,
     /// Documents whose stored copy is damaged and not yet mended.
     pub damaged: u64,
+    /// Documents that a later release has written to. It cannot serve them until it is upgraded.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub unreadable: u64,
     /// Why it can no longer write.
     #[schema(required = true)]
     pub disk_failure: Option<String>,
@@ -104,8 +108,8 @@ pub struct Revoke {
 pub struct Revoked {
     /// Empty where an author was named.
     pub token_id: String,
-    /// The spellings of the named author that peers have seen write or sign in. If there is none, the name may be
-    /// wrong, and nothing that is in use is known to have been revoked.
+    /// The token's author, or the spellings of the named author that peers have seen write or sign in. If there is
+    /// none, the ID or name may be wrong, and nothing that is in use is known to have been revoked.
     #[serde(default)]
     #[schema(required = true)]
     pub authors: Vec<String>,

@@ -102,6 +102,7 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
         ("documents_short_of_copies", "Documents lacking a copy; sums over all peers", status.short_of_copies),
         ("documents_handing_off", "Copies kept only until their homes have them", status.handing_off),
         ("documents_damaged", "Copies that failed a checksum and await repair", status.damaged),
+        ("documents_unreadable", "Copies that a later release has written to", status.unreadable),
     ];
     for (name, help, value) in counts {
         registry.register(name, help, ConstGauge::new(value as i64));

@@ -60,14 +60,17 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     let (mut peers, at_risk): (Vec<_>, _) = api.core.peek(|node| {
         let stuck = statuses.iter().flat_map(|status| &status.unsaved_examples);
         let stuck: BTreeSet<DocId> = stuck.filter(|(_, ms)| *ms >= UNSAVED_TOO_LONG_MS).map(|(doc, _)| *doc).collect();
-        let short: BTreeSet<DocId> = statuses.iter().flat_map(|status| &status.short_examples).copied().collect();
+        let short = statuses.iter().flat_map(|status| status.short_examples.iter().chain(&status.unreadable_examples));
+        let short: BTreeSet<DocId> = short.copied().collect();
         let describe = |&doc| at_risk(node, &caller, doc, stuck.contains(&doc), &by_peer);
         let at_risk = stuck.iter().chain(short.difference(&stuck)).filter_map(describe).take(MAX_AT_RISK).collect();
         (node.members().map(|member| peer_status(member, by_peer.get(&member.id()).copied())).collect(), at_risk)
     });
     peers.sort_by(|a: &PeerStatus, b| (&a.machine, &a.peer).cmp(&(&b.machine, &b.peer)));
     let is_well = |status: &Status| {
-        status.disk_failure.is_none() && status.damaged == 0 && status.oldest_unsaved_ms < UNSAVED_TOO_LONG_MS
+        status.disk_failure.is_none()
+            && status.damaged + status.unreadable == 0
+            && status.oldest_unsaved_ms < UNSAVED_TOO_LONG_MS
     };
     let short_of_copies = peers.iter().map(|peer| peer.short_of_copies).sum();
     Reply::ok(ClusterStatus {
@@ -96,6 +99,7 @@ fn peer_status(member: &Member, status: Option<&Status>) -> PeerStatus {
         short_of_copies: figure(|status| status.short_of_copies),
         lag_ms: figure(|status| status.lag_ms.max(status.oldest_unsaved_ms)),
         damaged: figure(|status| status.damaged),
+        unreadable: figure(|status| status.unreadable),
         disk_failure: status.and_then(|status| status.disk_failure.clone()),
     }
 }
@@ -109,10 +113,12 @@ fn at_risk(
     answered: &HashMap<PeerId, &Status>,
 ) -> Option<DocAtRisk> {
     let summary = node.summary(doc);
+    let can_read = |status: &&Status| !status.unreadable_examples.contains(&doc);
     summary.map_or(caller.is_admin(), |summary| caller.may_read(doc, summary)).then(|| DocAtRisk {
         id: doc.to_string(),
         title: summary.map_or_else(String::new, |summary| summary.title.clone()),
-        copies: node.replicas(doc).iter().filter(|replica| answered.contains_key(&replica.peer)).count() as u32,
+        copies: node.replicas(doc).iter().filter(|replica| answered.get(&replica.peer).is_some_and(can_read)).count()
+            as u32,
         wanted: summary.map_or(MIN_REPLICAS as u32, |summary| summary.replicas.into()),
         unsaved,
     })

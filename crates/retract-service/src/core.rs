@@ -121,7 +121,7 @@ impl Core {
     /// Checks a client's token, and has the node remember who has signed in.
     pub fn admit(&self, token: &str) -> Result<Arc<Claims>, Denied> {
         let claims = self.gate().verify(token, self.now().unix_ms)?;
-        self.drive(|node, _| node.note_bearer(&claims.author, claims.issued_ms));
+        self.drive(|node, _| node.note_bearer(&claims.id, &claims.author, claims.issued_ms));
         if let Some((scope, proof)) = self.profile().owner.as_ref().and_then(|_| proof_of(token, &claims)) {
             self.with(|node, _| node.keep_proof(scope, proof));
         }

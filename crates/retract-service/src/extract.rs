@@ -233,6 +233,9 @@ pub fn parse_period(since: Option<&Time>, until: Option<&Time>) -> Result<(u64, 
     if [since, until].iter().any(|time| (1_000_000_000..10_000_000_000).contains(time)) {
         return Err(Failure::bad("this time looks like seconds since 1970; give milliseconds"));
     }
+    if since > until {
+        return Err(Failure::bad("`since` is later than `until`"));
+    }
     Ok((since, until))
 }
 

@@ -88,6 +88,7 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<Target> {
             if !request.dry_run {
                 rights::require_taking_back(&handle.caller, author)?;
             }
+            handle.read(|document| crate::sharing::check_writer(document, author)).await?;
             Ok(Target::Author(AuthorWork { author: author.clone(), since_ms, until_ms, only: None }))
         }
         _ => Err(Failure::bad(

@@ -1,7 +1,7 @@
 //! What a token may take back and undo. An agent answers to its reviewers, unless its token makes it one.
 
 use retract_api::Code;
-use retract_sync::reverts_in_force;
+use retract_sync::{Trial, reverts_in_force};
 use retract_text::{AuthorKind, Document, RevertInfo, RunId};
 
 use crate::Api;
@@ -34,8 +34,13 @@ pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> R
     let outranks = |other: &RevertInfo| {
         other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))
     };
-    let alongside = undone.runs.iter().flat_map(|&run| reverts_in_force(document, run));
-    let Some(other) = std::iter::once(undone.clone()).chain(alongside).find(outranks) else { return Ok(()) };
+    let alongside: Vec<_> =
+        undone.runs.iter().flat_map(|&run| reverts_in_force(document, run)).filter(outranks).collect();
+    // A revert of a whole run and one of a part of it decide about the same edits.
+    let overlapping = alongside.iter().find(|other| other.whole || undone.whole);
+    let own = Some(&undone).filter(|it| outranks(it));
+    let lifted = || Trial::new(document).first_lifted(&undone, alongside.iter());
+    let Some(other) = own.or(overlapping).or_else(lifted) else { return Ok(()) };
     let message =
         format!("an agent may not undo what {} decided about these edits; ask a person", other.signature.author);
     Err(Failure::new(Code::Forbidden, message))

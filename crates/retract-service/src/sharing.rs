@@ -55,13 +55,33 @@ pub(super) async fn check_names(api: &Api, caller: &Caller, names: &[String]) ->
     let spellings: BTreeMap<String, &String> = known.keys().map(|name| (fold_name(name), name)).collect();
     for name in &unknown {
         if let Some(spelling) = spellings.get(&fold_name(name)) {
-            return Err(Failure::bad(format!("nobody is called {name:?}; names must be exact, so write {spelling:?}")));
+            return Err(misspelt(name, spelling));
         }
         if parts(name).iter().any(|part| spellings.contains_key(&fold_name(part))) {
             return Err(Failure::bad(format!("nobody is called {name:?}; give each name as an entry of its own")));
         }
     }
     Ok(unknown)
+}
+
+fn misspelt(name: &str, spelling: &str) -> Failure {
+    Failure::bad(format!("nobody is called {name:?}; names must be exact, so write {spelling:?}"))
+}
+
+/// For a request that names one author.
+pub(super) fn check_author(author: &str) -> Result<()> {
+    check_name("author", author)?;
+    if fold_name(author).is_empty() { Err(Failure::bad("`author` is empty")) } else { Ok(()) }
+}
+
+/// Refuses an author who has written in this document only in another spelling.
+pub(super) fn check_writer(document: &Document, author: &str) -> Result<()> {
+    check_author(author)?;
+    let all = document.runs().map(|(run, _)| run).chain(document.reverts());
+    let writers: BTreeSet<&str> = all.filter_map(|run| Some(document.signature(run)?.author.as_str())).collect();
+    let folded = fold_name(author);
+    let other = writers.iter().find(|name| fold_name(name) == folded).filter(|_| !writers.contains(author));
+    other.map_or(Ok(()), |spelling| Err(misspelt(author, spelling)))
 }
 
 pub async fn share(handle: Handle, Body(request): Body<Share>) -> Result<Reply<Shared>> {

@@ -45,26 +45,48 @@ pub fn backup(disk: &impl Disk, mut out: impl Write) -> Result<Copied, Error> {
 /// Adds a backup's documents to the store of a stopped peer. A document that is already there gains the changes
 /// that it lacks and loses none. So the backups of several peers can go in one after the other, and a restore that
 /// failed halfway can be run again.
+///
+/// A document that is damaged in the backup is an error, but only after all the others have been restored.
 pub fn restore<D: Disk>(mut from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
-    let mut header = Vec::new();
-    from.by_ref().take(files::HEADER_BYTES as u64).read_to_end(&mut header)?;
-    if !files::check_header(&"the backup", &header)? {
+    if !read_header(&mut from)? {
         return Err(Error::Invalid("this is not a Retract backup".into()));
     }
-    let mut copied = Copied::default();
+    let (mut copied, mut entries, mut problem) = (Copied::default(), 0u64, None);
+    let damaged = || "the backup is damaged or cut short".to_owned();
     loop {
         match read_entry(&mut from)? {
-            Some((DOCUMENT, doc, bytes)) => {
-                copied.operations += restore_document(store, doc, &bytes)?;
-                copied.documents += 1;
+            Entry::Whole(DOCUMENT, doc, bytes) => {
+                entries += 1;
+                match restore_document(store, doc, &bytes) {
+                    Ok(operations) => {
+                        (copied.documents, copied.operations) = (copied.documents + 1, copied.operations + operations)
+                    }
+                    Err(Error::Invalid(cause)) => _ = problem.get_or_insert(cause),
+                    Err(error) => return Err(error),
+                }
             }
-            Some((END, _, count)) if count == copied.documents.to_le_bytes() => return Ok(copied),
-            _ => {
-                let whole = copied.documents;
-                return Err(Error::Invalid(format!("the backup is damaged or cut short after {whole} documents")));
+            Entry::Whole(END, _, count) => {
+                problem = problem.or_else(|| (count != std::mem::take(&mut entries).to_le_bytes()).then(damaged));
+                // Several backups may have been joined into one file.
+                if !read_header(&mut from)? {
+                    break;
+                }
+            }
+            Entry::Whole(..) | Entry::Damaged => _ = problem.get_or_insert_with(damaged),
+            Entry::CutShort => {
+                problem.get_or_insert_with(damaged);
+                break;
             }
         }
     }
+    let whole = copied.documents;
+    problem.map_or(Ok(copied), |cause| Err(Error::Invalid(format!("{cause}; documents restored from it: {whole}"))))
+}
+
+fn read_header(from: &mut impl Read) -> Result<bool, Error> {
+    let mut header = Vec::new();
+    from.take(files::HEADER_BYTES as u64).read_to_end(&mut header)?;
+    files::check_header(&"the backup", &header)
 }
 
 fn restore_document<D: Disk>(store: &mut Store<D>, doc: DocKey, bytes: &[u8]) -> Result<u64, Error> {
@@ -107,16 +129,24 @@ fn put_entry(out: &mut impl Write, kind: u8, doc: DocKey, body: &[u8]) -> io::Re
     [&head, &checksum(&head, body).to_le_bytes()[..], body].iter().try_for_each(|part| out.write_all(part))
 }
 
-/// `None` if the entry is damaged or cut short. Memory grows with the bytes that arrive, not with the claimed length.
-fn read_entry(from: &mut impl Read) -> io::Result<Option<(u8, DocKey, Vec<u8>)>> {
+enum Entry {
+    Whole(u8, DocKey, Vec<u8>),
+    /// Unless the damage is in its length, the next one can be read.
+    Damaged,
+    CutShort,
+}
+
+/// Memory grows with the bytes that arrive, not with the claimed length.
+fn read_entry(from: &mut impl Read) -> io::Result<Entry> {
     let (mut head, mut body) = (Vec::new(), Vec::new());
     from.take(ENTRY_HEADER_BYTES as u64).read_to_end(&mut head)?;
     let mut fields = Fields(&head);
     let (Some([kind]), Some(doc), Some(len), Some(stored)) =
         (fields.array(), fields.array(), fields.u64(), fields.u32())
     else {
-        return Ok(None);
+        return Ok(Entry::CutShort);
     };
     from.take(len).read_to_end(&mut body)?;
-    Ok((stored == checksum(&head[..ENTRY_HEADER_BYTES - 4], &body)).then_some((kind, doc, body)))
+    let is_whole = stored == checksum(&head[..ENTRY_HEADER_BYTES - 4], &body);
+    Ok(if is_whole { Entry::Whole(kind, doc, body) } else { Entry::Damaged })
 }

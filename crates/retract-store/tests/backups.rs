@@ -107,6 +107,7 @@ fn the_backups_of_two_replicas_merge() {
     Replica::create(&disks[1]).run("lawyer", 0, 3, "Settle");
     let [one, other] = disks.each_ref().map(backed_up);
     assert_eq!(restored(&[&one, &other, &one]).unwrap().text(), "Settle in 60 days.");
+    assert_eq!(restored(&[&[one, other].concat()]).unwrap().text(), "Settle in 60 days.");
 }
 
 #[test]

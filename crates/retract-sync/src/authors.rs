@@ -1,4 +1,4 @@
-//! Taking back an author: their runs are reverted, and their reverts of other people's work are lifted.
+//! Taking back an author: their runs are reverted, and their reverts and undos of other people's work are lifted.
 //!
 //! Each lift is an ordinary undo. The changes are written in one step, and the last of them stands for all: the others
 //! bear its signature with the next nonce, and undoing it undoes them too. Saving it saves them, as its ancestors.
@@ -31,29 +31,37 @@ impl AuthorWork {
         document.runs().filter(|(run, begun)| self.holds(*run, begun)).map(|(run, _)| run).collect()
     }
 
-    /// Their reverts that alone hold someone else's work. Reverts of the same edits share one level, so lifting one
-    /// that another reviewer also made would overrule that reviewer.
+    /// Their reverts and undos of someone else's work that would not stand without them.
     pub fn lifts(&self, document: &Document) -> Vec<RunId> {
         let is_theirs = |run: RunId| document.signature(run).is_some_and(|begun| begun.author == self.author);
-        let made =
-            document.reverts().filter(|&revert| document.signature(revert).is_some_and(|it| self.holds(revert, it)));
-        let mut holders: BTreeMap<RunId, Vec<RevertInfo>> = BTreeMap::new();
-        let mut holds_alone = |info: &RevertInfo| {
+        let is_held = |revert: &RunId| document.signature(*revert).is_some_and(|it| self.holds(*revert, it));
+        let made: Vec<RevertInfo> =
+            document.reverts().filter(is_held).filter_map(|it| document.revert_info(it)).collect();
+        // Where they undid their own step, the two cancel out.
+        let mut tipping: BTreeMap<RunId, bool> = BTreeMap::new();
+        let undone: BTreeMap<RunId, Option<RunId>> = made.iter().map(|it| (it.revert, it.undoes)).collect();
+        let (mut trial, mut holders) = (Trial::new(document), BTreeMap::new());
+        let mut stands_alone = |info: &RevertInfo| {
+            if info.undone_by.is_some() || info.runs.iter().any(|&run| is_theirs(run)) {
+                return false;
+            }
+            if !tips(info.revert, &undone, &mut tipping) {
+                return false;
+            }
+            if !info.takes_back {
+                return info.undoes.is_some() && !info.redundant && trial.try_undo(info, &[info]).is_some();
+            }
             let mut holds_any = false;
             for &run in &info.runs {
-                let in_force = holders.entry(run).or_insert_with(|| reverts_in_force(document, run));
-                if is_theirs(run) || in_force.iter().any(|other| other.whole == info.whole && !is_theirs(other.revert))
-                {
+                let in_force: &Vec<_> = holders.entry(run).or_insert_with(|| reverts_in_force(document, run));
+                if trial.first_lifted(info, in_force.iter().filter(|other| !is_theirs(other.revert))).is_some() {
                     return false;
                 }
                 holds_any |= in_force.iter().any(|other| other.revert == info.revert);
             }
             holds_any
         };
-        made.filter_map(|revert| document.revert_info(revert))
-            .filter(|it| holds_alone(it))
-            .map(|it| it.revert)
-            .collect()
+        made.iter().filter(|it| stands_alone(it)).map(|it| it.revert).collect()
     }
 
     /// The runs to revert. The engine leaves out those already taken back only from a selection of several.
@@ -82,6 +90,53 @@ impl AuthorWork {
         let preview = copy.preview_with(&selection, choices)?;
         copy.revert_with(&selection, choices, signature, None)?;
         Ok(Preview { hunks: copy.hunks_since(&document.version())?, ..preview })
+    }
+}
+
+/// Whether a step ends an odd number of steps that each undid the one before. `undone` has the steps that count.
+fn tips(step: RunId, undone: &BTreeMap<RunId, Option<RunId>>, known: &mut BTreeMap<RunId, bool>) -> bool {
+    let back = |step: &RunId| undone[step].filter(|earlier| undone.contains_key(earlier));
+    // Marking each step as it is met also ends a line that a forged change has made into a ring.
+    let is_new = |step: &RunId| !known.contains_key(step) && known.insert(*step, false).is_none();
+    let line: Vec<RunId> = std::iter::successors(Some(step), back).take_while(is_new).collect();
+    for step in line.into_iter().rev() {
+        known.insert(step, !back(&step).is_some_and(|earlier| known[&earlier]));
+    }
+    known[&step]
+}
+
+/// Finds out what an undo would lift. Reverts of the same edits share one level, so undoing one overrules whoever
+/// made the other. Only the engine knows which parts of a run are the same, so those are tried on a copy.
+pub struct Trial<'a> {
+    document: &'a Document,
+    copy: Option<Document>,
+}
+
+impl<'a> Trial<'a> {
+    pub fn new(document: &'a Document) -> Self {
+        Self { document, copy: None }
+    }
+
+    /// The first of `others`, which are in force on a run of `revert`, that an undo of `revert` would lift too.
+    pub fn first_lifted<'b>(
+        &mut self,
+        revert: &RevertInfo,
+        others: impl Iterator<Item = &'b RevertInfo>,
+    ) -> Option<&'b RevertInfo> {
+        let alike: Vec<_> = others.filter(|other| other.whole == revert.whole).collect();
+        if revert.whole || alike.is_empty() { alike.first().copied() } else { self.try_undo(revert, &alike) }
+    }
+
+    fn try_undo<'b>(&mut self, revert: &RevertInfo, others: &[&'b RevertInfo]) -> Option<&'b RevertInfo> {
+        let copy = self.copy.get_or_insert_with(|| self.document.clone());
+        let is_lifted = |copy: &Document, other: &RevertInfo| {
+            copy.revert_info(other.revert).is_none_or(|it| it.undone_by.is_some())
+        };
+        let made = copy.undo(revert.revert, &revert.signature, None).is_ok();
+        let lifted = others.iter().copied().find(|other| !made || is_lifted(copy, other));
+        // The next trial must find the others in force.
+        self.copy.take_if(|_| lifted.is_some_and(|it| it.revert != revert.revert));
+        lifted
     }
 }
 

@@ -188,6 +188,8 @@ pub enum Query {
     Documents(Filter),
     /// The known authors whose names [fold](crate::fold_name) as one of these does.
     Authors(Vec<String>),
+    /// The author of the token with this ID, if it has been used.
+    Bearer(String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,7 +228,7 @@ pub struct Survey {
     pub statuses: Vec<Status>,
     /// For `Query::Documents`: each once, last changed first.
     pub documents: Vec<(DocId, Listing)>,
-    /// For `Query::Authors`.
+    /// For `Query::Authors` and `Query::Bearer`.
     pub authors: Names,
     /// The median of the answering peers' clocks, which a minority of wrong ones cannot move.
     pub clock_ms: u64,
@@ -262,6 +264,9 @@ pub struct Status {
     /// Copies that this peer keeps only until their homes have them.
     pub handing_off: u64,
     pub damaged: u64,
+    /// Copies that a later release has written to, and some of them.
+    pub unreadable: u64,
+    pub unreadable_examples: Vec<DocId>,
     pub links: u64,
     /// Neighbours that it cannot reach.
     pub unreachable: Vec<PeerId>,

@@ -21,7 +21,10 @@ pub type Names = BTreeMap<String, u64>;
 
 impl Node {
     /// Remembers, until this peer stops, that a good token with these claims was shown.
-    pub fn note_bearer(&mut self, author: &str, issued_ms: u64) {
+    pub fn note_bearer(&mut self, token_id: &str, author: &str, issued_ms: u64) {
+        if self.tokens.len() < MAX_BEARERS && !self.tokens.contains_key(token_id) {
+            self.tokens.insert(token_id.to_owned(), author.to_owned());
+        }
         if let Some(latest) = self.bearers.get_mut(author) {
             *latest = issued_ms.max(*latest);
         } else if self.bearers.len() < MAX_BEARERS {

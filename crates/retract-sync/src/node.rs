@@ -89,6 +89,8 @@ pub struct Node {
     pub(crate) requests: Requests,
     pub(crate) surveys: Surveys,
     pub(crate) bearers: Names,
+    /// The author of each token that has been used here, by its ID.
+    pub(crate) tokens: BTreeMap<String, String>,
     /// A server has the one, and a laptop uses the other.
     pub(crate) notary: Option<Notary>,
     pub(crate) keeping: Keeping,
@@ -135,6 +137,7 @@ impl Node {
             requests: Requests::default(),
             surveys: Surveys::default(),
             bearers: Names::new(),
+            tokens: BTreeMap::new(),
             notary: None,
             keeping: recovered.blobs.get(evidence::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };

@@ -22,6 +22,7 @@ impl Node {
         let is_lagging = |doc: &DocId| lags.binary_search_by_key(doc, |(doc, _)| *doc).is_ok();
         let filling = held().filter(|(doc, entry)| entry.partial && !is_lagging(doc));
         let short: Vec<DocId> = held().filter(|(_, entry)| self.counts_as_short(entry)).map(|(doc, _)| *doc).collect();
+        let unreadable = || self.docs.iter().filter(|(_, entry)| entry.needs_upgrade).map(|(doc, _)| *doc);
         let failing = |peer: &PeerId| !self.is_healthy(*peer) && self.member(*peer).is_some_and(|it| !it.is_laptop());
         Status {
             peer: self.me,
@@ -44,6 +45,8 @@ impl Node {
             short_examples: short.into_iter().take(EXAMPLES).collect(),
             handing_off: held().filter(|(_, entry)| entry.role == Role::Guest).count() as u64,
             damaged: self.docs.values().filter(|entry| entry.damaged).count() as u64,
+            unreadable: unreadable().count() as u64,
+            unreadable_examples: unreadable().take(EXAMPLES).collect(),
             links: self.links.open.len() as u64,
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
         }

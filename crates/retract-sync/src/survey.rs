@@ -235,6 +235,9 @@ impl Node {
             frozen: frozen || is_unsure,
             authors: match question {
                 Question::Client(Query::Authors(names)) => self.spellings(names),
+                Question::Client(Query::Bearer(id)) => {
+                    self.tokens.get(id).map(|name| (name.clone(), 0)).into_iter().collect()
+                }
                 _ => Names::new(),
             },
             unix_ms: self.now.unix_ms,
@@ -288,6 +291,7 @@ impl Node {
         });
         if let Some(status) = report.status.as_mut().filter(|_| !self.links.is_server(relay.back)) {
             status.short_examples.clear();
+            status.unreadable_examples.clear();
         }
         self.links.send(relay.back, &Message::Report { id, report: Box::new(report) });
     }

@@ -3,6 +3,7 @@
 mod commands;
 mod connect;
 mod demo;
+mod draft;
 mod editor;
 mod mcp;
 mod operate;

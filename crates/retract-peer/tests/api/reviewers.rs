@@ -115,3 +115,69 @@ fn taking_back_an_author_names_the_replicas_that_could_not_be_asked() {
         assert_eq!(reply.body["unreachable"], json!([lost]));
     }
 }
+
+#[test]
+fn a_partial_revert_is_its_authors_alone_unless_a_person_took_back_the_same_part() {
+    let cluster = Cluster::start(3);
+    let (agent, ada, ben) = (cluster.agent(0), cluster.person(0, "ada"), cluster.person(0, "ben"));
+    for (same_part, swept) in [(false, false), (false, true), (true, false), (true, true)] {
+        let doc = cluster.document(CONTRACT);
+        let run = ada.open_run(&doc);
+        let parts = [("30", "60"), ("England", "Wales")].map(|(find, replace)| {
+            let change = ada.replace(&doc, Some(&run), find, replace).ok()["change"].take();
+            json!({"first": change, "last": change})
+        });
+        let own = agent.revert(&doc, parts[0].clone()).ok();
+        ben.revert(&doc, parts[usize::from(!same_part)].clone()).ok();
+        if swept {
+            ada.revert(&doc, json!({"author": "drafter"})).ok();
+        } else {
+            assert_eq!(undo(&agent, &doc, &own).code, if same_part { 403 } else { 200 });
+        }
+        let wanted = if same_part { CONTRACT.replace("England", "Wales") } else { CONTRACT.replace("30", "60") };
+        assert_eq!(cluster.settled_text(&doc), wanted);
+    }
+}
+
+#[test]
+fn taking_back_an_author_leaves_a_revert_as_it_stood_before_they_toggled_it() {
+    let cluster = Cluster::start(3);
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    let rogue = cluster.claiming(0, &Claims { reviewer: true, ..new_claims("checker", Kind::Agent) });
+    let sixty = CONTRACT.replace("30", "60");
+    // Who makes the revert and each undo after it, and the text once the rogue is taken back.
+    let stories: [(&[&Client], &str); 6] = [
+        (&[&ada, &rogue], CONTRACT),
+        (&[&ada, &rogue, &rogue], CONTRACT),
+        (&[&ada, &rogue, &rogue, &rogue], CONTRACT),
+        (&[&ada, &rogue, &ada, &ada], &sixty),
+        (&[&ada, &ada, &rogue], &sixty),
+        (&[&rogue, &rogue], &sixty),
+    ];
+    let docs = stories.map(|(steps, _)| {
+        let doc = cluster.document(CONTRACT);
+        let revert = steps[0].revert(&doc, json!({"run": rewrite(&agent, &doc, "30", "60")})).ok();
+        steps[1..].iter().fold(revert, |last, client| undo(client, &doc, &last).ok());
+        doc
+    });
+    let texts = || docs.each_ref().map(|doc| cluster.settled_text(doc));
+    let before = texts();
+    let sweep = ada.post("/v1/sweeps", json!({"author": "checker"})).ok();
+    assert_eq!(texts(), stories.map(|(_, wanted)| wanted));
+    assert_eq!(column(&sweep["docs"], "state"), json!(vec!["reverted"; 3]));
+    ada.post(&format!("/v1/sweeps/{}/undo", string(&sweep["sweep"])), json!({})).ok();
+    assert_eq!(texts(), before);
+}
+
+#[test]
+fn a_selection_of_an_author_that_cannot_be_meant_is_refused() {
+    let cluster = Cluster::start(3);
+    let (doc, ada) = (cluster.document(CONTRACT), cluster.person(0, "ada"));
+    rewrite(&cluster.agent(0), &doc, "30", "60");
+    for request in
+        [json!({"author": "Drafter"}), json!({"author": " "}), json!({"author": "drafter", "since": 2, "until": 1})]
+    {
+        ada.revert(&doc, request.clone()).refused(400, "bad_request");
+        ada.post("/v1/sweeps", request).refused(400, "bad_request");
+    }
+}

@@ -72,3 +72,23 @@ fn a_sweep_stops_when_its_token_is_revoked() {
     assert_eq!(list(&admin.get(&format!("/v1/sweeps/{sweep}")).ok()["docs"]).len(), docs.len());
     assert_eq!(reverted(), at_revocation);
 }
+
+#[test]
+fn a_revocation_says_whose_token_it_was_so_that_a_mistyped_id_shows() {
+    let cluster = Cluster::start(3);
+    let (admin, ada, unused) = (cluster.admin(0), cluster.person(2, "ada"), cluster.person(2, "ben"));
+    let id = string(&ada.get("/v1/me").ok()["token_id"]);
+    let mistyped = format!("{}{}", &id[..15], if id.ends_with('0') { '1' } else { '0' });
+    let revoked = |token: &str| admin.post("/v1/tokens/revoke", json!({"token": token})).ok()["authors"].take();
+    assert_eq!(revoked(&mistyped), json!([]));
+    assert_eq!((revoked(&id.to_uppercase()), revoked(&unused.token)), (json!(["ada"]), json!(["ben"])));
+    [ada, unused].iter().for_each(|bearer| assert_refused_everywhere(&cluster, bearer));
+}
+
+#[test]
+fn a_time_in_the_wrong_unit_does_not_lock_an_author_out_for_good() {
+    let cluster = Cluster::start(3);
+    let request = json!({"author": "ada", "now_ms": now_ms() * 1_000});
+    cluster.admin(0).post("/v1/tokens/revoke", request).refused(400, "bad_request");
+    cluster.person(0, "ada").get("/v1/me").ok();
+}

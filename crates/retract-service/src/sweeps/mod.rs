@@ -40,7 +40,7 @@ pub(super) async fn start(
     headers: HeaderMap,
     Body(request): Body<SweepRequest>,
 ) -> Result<Reply<Sweep>> {
-    check_name("author", &request.author)?;
+    sharing::check_author(&request.author)?;
     check_name("reason", &request.reason)?;
     let (since_ms, until_ms) = parse_period(request.since.as_ref(), request.until.as_ref())?;
     let SweepRequest { author, reason, key, dry_run, previewed, .. } = request;

@@ -1,17 +1,27 @@
 //! The commands that make, find, read and rename documents.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{IsTerminal, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use encoding_rs::Encoding;
 use retract_client::api;
 
 use super::{Action, Context, DocName, render};
 use crate::connect::short;
+use crate::draft::write_whole;
 use crate::terminal::{self, brief, count, line, say};
+
+/// Endings that promise a format which is neither read nor written.
+const OTHER_FORMATS: [&str; 12] =
+    ["doc", "docm", "docx", "dotm", "dotx", "htm", "html", "odt", "pages", "pdf", "rtf", "wpd"];
+
+fn other_format(path: &Path) -> Option<String> {
+    Some(path.extension()?.to_string_lossy().to_lowercase()).filter(|ending| OTHER_FORMATS.contains(&&**ending))
+}
 
 /// A file's text, with its line ends unchanged. `-` is standard input.
 pub fn read_text(path: &Path, encoding: &'static Encoding) -> Result<String> {
@@ -20,6 +30,9 @@ pub fn read_text(path: &Path, encoding: &'static Encoding) -> Result<String> {
         let mut bytes = Vec::new();
         file.take(api::limits::REQUEST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() <= api::limits::REQUEST_BYTES, "it is over {} MiB", api::limits::REQUEST_BYTES >> 20);
+        if let Some(format) = other_format(path).or(bytes.starts_with(br"{\rtf").then(|| "rtf".into())) {
+            bail!("it is a .{format} file; save it as plain text or Markdown, in a file that ends in .txt or .md");
+        }
         decode(&bytes, encoding)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
@@ -49,11 +62,15 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
 
 /// The heading that the text starts with, or else the file's name.
 pub fn title_of(text: &str, path: &Path) -> String {
-    let first = text.trim_start_matches('\u{feff}').trim_start().split(['\n', '\r']).next().unwrap_or_default();
-    let heading = first
-        .strip_prefix('#')
-        .filter(|rest| rest.starts_with(char::is_whitespace))
-        .map(|heading| heading.trim_matches(|c: char| c == '*' || c.is_whitespace()));
+    let text = text.trim_start_matches('\u{feff}').trim_start();
+    let mut lines = text.split(['\n', '\r']).filter(|line| !line.is_empty());
+    let first = lines.next().unwrap_or_default().trim_end();
+    let is_underlined =
+        lines.next().is_some_and(|below| below.starts_with("==") && below.trim_end().trim_matches('=').is_empty());
+    let heading = first.strip_prefix('#').filter(|rest| rest.starts_with(char::is_whitespace));
+    let heading = heading.map(|open| open.trim_end_matches('#').strip_suffix(' ').unwrap_or(open));
+    let heading =
+        heading.or(is_underlined.then_some(first)).map(|it| it.trim_matches(|c: char| c == '*' || c.is_whitespace()));
     match heading.filter(|heading| !heading.is_empty() && heading.chars().count() <= api::limits::NAME_CHARS) {
         Some(heading) => heading.into(),
         None if path == "-" => "Untitled".into(),
@@ -168,10 +185,6 @@ impl Action for Print {
     }
 }
 
-/// Endings that promise a format which an export does not write.
-const OTHER_FORMATS: [&str; 12] =
-    ["doc", "docm", "docx", "dotm", "dotx", "htm", "html", "odt", "pages", "pdf", "rtf", "wpd"];
-
 #[derive(clap::Args)]
 pub struct Export {
     #[command(flatten)]
@@ -185,11 +198,11 @@ pub struct Export {
 
 impl Action for Export {
     async fn run(self, context: &Context) -> Result<ExitCode> {
-        let ending = self.file.extension().unwrap_or_default().to_string_lossy().to_lowercase();
-        ensure!(
-            !OTHER_FORMATS.contains(&&*ending),
-            "cannot write a .{ending} file: an export is plain text or Markdown, so give it a name that ends in .txt or .md"
-        );
+        if let Some(ending) = other_format(&self.file) {
+            bail!(
+                "cannot write a .{ending} file: an export is plain text or Markdown, so give it a name that ends in .txt or .md"
+            );
+        }
         let mut doc = self.source.read(context).await?;
         let text = std::mem::take(&mut doc.text);
         if self.file == Path::new("-") {
@@ -198,11 +211,25 @@ impl Action for Export {
             return Ok(ExitCode::SUCCESS);
         }
         let name = self.file.display().to_string();
-        let file = if self.force { File::create(&self.file) } else { File::create_new(&self.file) };
-        ensure!(self.force || file.is_ok() || !self.file.exists(), "{name} exists; pass --force to overwrite it");
-        file.and_then(|mut file| file.write_all(text.as_bytes())).with_context(|| format!("cannot write {name}"))?;
+        ensure!(self.force || !self.file.exists(), "{name} exists; pass --force to overwrite it");
+        write_text(&self.file, &text, self.force).with_context(|| format!("cannot write {name}"))?;
         context.print(&doc, |_| say!("Wrote {} to {}", count(text.len(), "byte"), line(&name)))
     }
+}
+
+/// A part of a contract must not pass for the whole, nor cost the file that it was to replace.
+fn write_text(path: &Path, text: &str, replace: bool) -> Result<()> {
+    let fill = |mut file: &File| Ok(file.write_all(text.as_bytes())?);
+    let Ok(old) = path.metadata() else { return write_whole(path, Permissions::from_mode(0o666), replace, fill) };
+    // This also refuses a file that is read-only, which a rename would not.
+    let opened = File::options().write(true).open(path)?;
+    if !old.is_file() {
+        return fill(&opened);
+    }
+    write_whole(&path.canonicalize()?, old.permissions(), replace, |file| {
+        file.set_permissions(old.permissions())?;
+        fill(file)
+    })
 }
 
 #[derive(clap::Args)]

@@ -36,7 +36,7 @@ impl Action for Share {
             return context.print(&whole_history(&doc).await?, print_history);
         }
         let mut saved = true;
-        if let Some(request) = self.request(&doc).await? {
+        if let Some(request) = self.request(context, &doc).await? {
             let shared = doc.share(request).await?;
             if !shared.unknown.is_empty() {
                 render::warn(&format!("nobody has written or signed in as {}", shared.unknown.join(", ")));
@@ -51,14 +51,16 @@ impl Action for Share {
 }
 
 impl Share {
-    async fn request(self, doc: &Doc) -> Result<Option<api::Share>> {
+    async fn request(self, context: &Context, doc: &Doc) -> Result<Option<api::Share>> {
         if self.add.is_empty() && self.remove.is_empty() {
             let asked = self.everyone || self.only.is_some();
             return Ok(asked.then(|| api::Share { authors: self.only, ..Default::default() }));
         }
         let access = doc.access(&api::ReadAccess { limit: Some(1), cursor: None }).await?;
         let mut authors = access.authors.context("it is open to everyone; restrict it first, with --only")?;
+        let me = context.client.me().await?.author;
         for name in self.remove.iter().map(|name| name.trim()) {
+            ensure!(name != me, "you cannot remove yourself; ask someone else who can open it");
             ensure!(authors.iter().any(|it| it == name), "{name:?} is not among {}", who(Some(&authors)));
             authors.retain(|it| it != name);
         }

@@ -63,6 +63,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
         (servers().filter(|peer| !peer.up).count() as u64, "peer", "down"),
         (servers().filter(|peer| peer.disk_failure.is_some()).count() as u64, "peer", "unable to write"),
         (status.peers.iter().map(|peer| peer.damaged).sum(), "document", "with a damaged copy"),
+        (status.peers.iter().filter(|peer| peer.unreadable > 0).count() as u64, "peer", "in need of an upgrade"),
         (status.unsaved, "change", "on one machine only"),
         (status.short_of_copies, "document", "short of copies"),
     ];
@@ -76,7 +77,7 @@ fn peers(status: &api::ClusterStatus, all: bool) {
         !peer.up
             || peer.draining
             || peer.disk_failure.is_some()
-            || peer.unsaved + peer.short_of_copies + peer.damaged > 0
+            || peer.unsaved + peer.short_of_copies + peer.damaged + peer.unreadable > 0
     };
     let all = all || status.peers.len() <= MOST_PEERS;
     let mut listed: Vec<_> = status.peers.iter().filter(|peer| all || troubled(peer)).collect();
@@ -86,6 +87,9 @@ fn peers(status: &api::ClusterStatus, all: bool) {
             api::PeerStatus { up: false, laptop: false, .. } => paint(BAD, "down"),
             api::PeerStatus { disk_failure: Some(cause), .. } => paint(BAD, brief(cause, 60)),
             api::PeerStatus { damaged: damaged @ 1.., .. } => paint(BAD, format_args!("{damaged} damaged")),
+            api::PeerStatus { unreadable: later @ 1.., .. } => {
+                paint(BAD, format_args!("upgrade it: {later} unreadable"))
+            }
             api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),
             api::PeerStatus { laptop: true, .. } => "laptop".into(),
             _ => "up".into(),

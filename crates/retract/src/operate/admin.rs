@@ -68,7 +68,13 @@ impl Revoke {
         let request = api::Revoke { token: self.revoked.unwrap_or_default(), author: self.all_of, now_ms };
         let revoked = self.connection.client(Kind::Admin)?.revoke(&request).await?;
         let (Some(author), Some(until_ms)) = (request.author, revoked.until_ms) else {
-            say!("Revoked the token {}.", line(&revoked.token_id));
+            let id = line(&revoked.token_id);
+            ensure!(
+                !revoked.authors.is_empty(),
+                "no running peer has seen a token {id}, so check the ID, or give the whole token; \
+                 if it is an unused one's, that is now revoked"
+            );
+            say!("Revoked the token {id} of {}.", line(&revoked.authors.join(", ")));
             return Ok(());
         };
         ensure!(

@@ -1,12 +1,14 @@
 //! `retract backup`, `restore` and `verify`. They work on a peer's folder, and need no token or key.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{BufReader, BufWriter};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use retract_store::{Folder, Options, Store};
 
+use crate::draft::write_whole;
 use crate::terminal::count;
 
 #[derive(clap::Args)]
@@ -23,13 +25,9 @@ impl Backup {
         let path = self.file.display();
         ensure!(!self.file.exists(), "{path} already exists");
         let folder = Folder::read_only(&self.dir)?;
-        let parent = self.file.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
-        // The file is private from the start, and gets its name only when it is whole.
-        let draft = tempfile::NamedTempFile::new_in(parent).with_context(|| format!("cannot write {path}"))?;
-        let copied = retract_store::backup(&folder, BufWriter::new(draft.as_file()))?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(&self.file).with_context(|| format!("cannot write {path}"))?;
-        File::open(parent)?.sync_all()?;
+        let fill = |file: &File| Ok(retract_store::backup(&folder, BufWriter::new(file))?);
+        let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
+            .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
         report(&copied.problems).context("the backup holds only what could be read")
     }
@@ -49,12 +47,21 @@ impl Restore {
     pub fn run(self) -> Result<()> {
         let open = |path: &PathBuf| File::open(path).with_context(|| format!("cannot read {}", path.display()));
         let files: Vec<File> = self.files.iter().map(open).collect::<Result<_>>()?;
-        let (mut store, _) = Store::open(Folder::lock(&self.dir)?, Options::default())?;
+        let (mut store, _) = Store::open(Folder::lock(&self.dir)?, Options::default())
+            .with_context(|| format!("cannot use {}", self.dir.display()))?;
+        let mut failed = 0;
         for (path, file) in self.files.iter().zip(files) {
-            let copied = retract_store::restore(BufReader::new(file), &mut store);
-            let copied = copied.with_context(|| format!("cannot restore {}", path.display()))?;
-            println!("Restored {} from {}.", amount(copied.documents, copied.operations), path.display());
+            match retract_store::restore(BufReader::new(file), &mut store) {
+                Ok(copied) => {
+                    println!("Restored {} from {}.", amount(copied.documents, copied.operations), path.display())
+                }
+                Err(error) => {
+                    eprintln!("{}: {error}", path.display());
+                    failed += 1;
+                }
+            }
         }
+        ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         Ok(())
     }

@@ -152,6 +152,7 @@ async fn revoking_a_name_that_nobody_bears_is_no_success() {
     let token = cluster.token("Rosa");
     with_token(&cluster, 2, &token).me().await.unwrap();
     assert!(fail(&mut cluster.command(0, "admin", &["revoke", "--author", "Rossa"]), 1).contains("check the name"));
+    assert!(fail(&mut cluster.command(0, "admin", &["revoke", "0123456789abcdef"]), 1).contains("check the ID"));
     assert!(succeed(&mut cluster.command(0, "admin", &["revoke", "--author", "rosa"])).contains("made for Rosa"));
     refused_by(&cluster, 2, &token).await;
 }

@@ -6,6 +6,7 @@ mod choosing;
 mod cluster;
 mod commands;
 mod crashes;
+mod files;
 mod forwarding;
 mod moving;
 mod operating;

@@ -32,4 +32,5 @@ async fn a_removed_user_stays_out_after_a_partition_heals() {
         assert!(history.contains(deed), "{history}");
     }
     assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "lee"]), 1).contains("is not among"));
+    assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "Max"]), 1).contains("cannot remove yourself"));
 }
