@@ -214,7 +214,7 @@ export interface Clause {
  */
 export interface ClusterStatus {
   /**
-   * Some of the documents that are unsaved or short of copies, of those that the caller may read.
+   * Some of the documents that are unsaved, short of copies or unreadable, of those that the caller may read.
    */
   at_risk: DocAtRisk[];
   documents: number;
@@ -259,6 +259,10 @@ export interface PeerStatus {
   office: string;
   peer: string;
   short_of_copies: number;
+  /**
+   * Documents that a later release has written to. It cannot serve them until it is upgraded.
+   */
+  unreadable: number;
   unsaved: number;
   /**
    * It answered just now. If not, its figures are 0.
@@ -811,8 +815,8 @@ export interface RevertReply {
 }
 export interface Revoked {
   /**
-   * The spellings of the named author that peers have seen write or sign in. If there is none, the name may be
-   * wrong, and nothing that is in use is known to have been revoked.
+   * The token's author, or the spellings of the named author that peers have seen write or sign in. If there is
+   * none, the ID or name may be wrong, and nothing that is in use is known to have been revoked.
    */
   authors: string[];
   /**

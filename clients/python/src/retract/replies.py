@@ -132,6 +132,7 @@ class PeerStatus:
     short_of_copies: int
     lag_ms: int
     damaged: int
+    unreadable: int
     disk_failure: str | None
 
 
