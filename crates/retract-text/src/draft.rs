@@ -5,7 +5,8 @@ use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Op, Operation, RunIx, Slots, Target};
-use crate::{Change, Hash, Key, Patches};
+use crate::rules::plain_keystroke;
+use crate::{Change, Hash, Key, Patches, Splice};
 
 /// Nothing can be taken out again, so a request is checked before its draft begins.
 pub(crate) struct Draft<'a> {
@@ -73,6 +74,12 @@ impl<'a> Draft<'a> {
         let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
         self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
         hunks
+    }
+
+    /// Writes a splice if it is a key that needs no rule.
+    pub fn write_if_plain(&mut self, splice: &Splice) -> bool {
+        let plain = plain_keystroke(self.view(), &self.path, !self.is_empty(), splice);
+        plain.map(|operation| self.write(&operation)).is_some()
     }
 
     /// Returns the operation's name and its slots.

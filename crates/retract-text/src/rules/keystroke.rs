@@ -4,11 +4,11 @@ use retract_prose::{is_letter, is_line_end};
 
 use super::gaps::origins_after;
 use super::replacement::beside;
-use super::sight::{LONGEST_WORD, Sight, State, in_order};
+use super::sight::{LONGEST_WORD, NOBODY, Sight, State, in_order};
 use crate::Splice;
-use crate::checkout::{Form, Point, Stretch, View, takes_space_before};
+use crate::checkout::{Form, MarkKind, Point, Stretch, View, takes_space_before};
 use crate::history::Path;
-use crate::local::{Effect, Operation, Slot};
+use crate::local::{Aside, Effect, Op, Operation, Slot};
 
 /// Longer text is pasted or streamed, in bytes.
 const LONGEST_KEY: usize = 16;
@@ -52,7 +52,10 @@ pub(crate) fn plain_keystroke<'a>(
     let goes_on = is_next && is_newest && is_simple && !text.is_empty() && !text.contains(ends_sentence);
     if !(goes_on && chain.writer(left.n) + 1 == path.seq && chain.continues(path.seq - 1)) {
         let caret = Caret { sight, at, left, point: Point { n: point.n + 1, ..point }, is_newest, text };
-        operation.effects.extend(caret.judge(is_simple)?.map(|slot| Effect::Delete(slot.into())));
+        let erased = (is_next && text.is_empty()).then(|| caret.erases_on(path)).flatten();
+        operation
+            .effects
+            .extend(erased.map(Some).or_else(|| caret.judge(is_simple))?.map(|slot| Effect::Delete(slot.into())));
     }
     if !text.is_empty() {
         (operation.text, operation.origins) = (text.into(), origins_after(view, Some(left), false));
@@ -72,6 +75,25 @@ struct Caret<'a> {
 }
 
 impl Caret<'_> {
+    /// The slot that a backspace erases, if the one before it took the next letter and the word is claimed already.
+    fn erases_on(&self, path: &Path) -> Option<Slot> {
+        let (sight, view) = (self.sight, self.sight.view);
+        let [letters, erased] = [view.stretch_before(self.point, NOBODY)?, view.stretch_after(self.point, NOBODY)?];
+        let (slot, chain) = (erased.slots.first(), view.history.chain(self.left.chain));
+        let follows = slot.chain == self.left.chain && slot.n == self.left.n + 1 && slot.n + 1 < chain.next_char();
+        let is_word = follows && erased.visible && (self.left.n..slot.n + 2).all(|n| chain.char(n).is_alphabetic());
+        let claim = |stretch: &Stretch| {
+            let mut claims = sight.own_claims(stretch.marks);
+            claims.next().filter(|&op| sight.is_claim(op, Aside::Value) && claims.next().is_none())
+        };
+        let claim_here = claim(&letters).filter(|&op| is_word && claim(&erased) == Some(op))?;
+        let next = view.stretch_after(Point { n: slot.n + 1, ..erased.start() }, NOBODY)?;
+        let is_last = |op: Op| op.chain == path.chain && (op.seq + 1 == path.seq || op.seq + 1 == claim_here.seq);
+        let went_last = sight.markers(next.marks, next.slots.start, MarkKind::Delete).any(is_last);
+        (went_last && next.slots.first() == Slot { n: slot.n + 1, ..slot } && claim(&next) == Some(claim_here))
+            .then_some(slot)
+    }
+
     /// `None` unless the key is plain. Otherwise the slot that it erases, if any.
     fn judge(&self, mut is_simple: bool) -> Option<Option<Slot>> {
         let (mut erased, mut right, mut blanks) = (None, None, 0);
@@ -80,7 +102,13 @@ impl Caret<'_> {
                 (erased, is_simple) = (Some((slot, c)), is_simple && is_plain(c));
                 return (!is_own).then_some(false);
             }
-            right.get_or_insert(c);
+            // The first word of a line may need a soft space before the line end that follows it.
+            if right.replace(right.unwrap_or(c)).is_none()
+                && !is_own
+                && is_line_end(self.sight.view.history.char(self.left))
+            {
+                return Some(false);
+            }
             blanks += u32::from(c == ' ');
             let ends_word = matches!(c, ' ' | ',' | '.' | ';' | ':' | ')' | '"' | '”');
             is_simple &= ends_word || is_plain(c) || is_line_end(c);

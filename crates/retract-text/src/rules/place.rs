@@ -215,8 +215,10 @@ impl<'a> Gap<'a> {
         };
         // The run's own letters count too, unless they were only there as part of the next word or the last.
         let stood_alone = || {
-            let joined = self.joins(cell.char.encode_utf8(&mut [0; 4]));
-            cell.state == State::Dead && cell.form == Form::Text && is_letter(cell.char) && joined == (false, false)
+            (cell.state, cell.form) == (State::Dead, Form::Text)
+                && sight.is_own(cell.slot.chain)
+                && is_letter(cell.char)
+                && self.joins(cell.char.encode_utf8(&mut [0; 4])) == (false, false)
         };
         let counts = (cell.state == State::Taken && !self.is_returnable(index)) || stood_alone();
         let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|&op| counts && deletes(op));

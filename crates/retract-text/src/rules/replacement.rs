@@ -15,8 +15,10 @@ use crate::checkout::{Form, MarkKind, Standing, Stretch};
 use crate::local::{Aside, Effect, Link, Op, RunIx, Slot, Slots};
 
 /// How far the search for sites goes on each side of an edit, in breaks and in the editing run's own characters.
-const NEAR_BREAKS: u32 = 64;
+const NEAR_BREAKS: u32 = 40;
 const NEAR_OWN: u32 = 600;
+/// And in characters that were written over more than once.
+const NEAR_LAYERS: u32 = 24;
 /// How far a site is followed. One whose words this run has changed is worth more.
 const SITE_BREAKS: [u32; 2] = [128, 8_192];
 /// How far the rest of a sentence is read.
@@ -30,10 +32,11 @@ pub(super) fn beside<'a>(
     forward: bool,
     most_own: u32,
 ) -> impl Iterator<Item = (Stretch, State)> + 'a {
-    let (mut own, mut blanks) = (0, 0);
+    let (mut own, mut blanks, mut layers) = (0, 0, 0);
     let walk = sight.gap_start(offset).into_iter().flat_map(move |point| sight.walk(point, forward));
     walk.map_while(move |(stretch, breaks)| {
-        let (state, within) = (sight.state(&stretch), breaks <= NEAR_BREAKS && own <= most_own);
+        let (state, within) =
+            (sight.state(&stretch), breaks <= NEAR_BREAKS && own <= most_own && layers <= NEAR_LAYERS);
         match state {
             State::Own => own += stretch.slots.len(),
             State::Shown if sight.own_claims(stretch.marks).next().is_none() => {
@@ -42,6 +45,7 @@ pub(super) fn beside<'a>(
                     return None;
                 }
             }
+            State::Returnable | State::Taken if sight.is_built_on(stretch.marks) => layers += stretch.slots.len(),
             _ => {}
         }
         within.then_some((stretch, state))
@@ -78,7 +82,16 @@ pub(super) fn claims(
     let (mut claims, mut done) = (Vec::new(), BTreeMap::<(RunIx, Slot), u32>::new());
     // The run's own words first, since a site is followed further from those.
     for is_changed in [true, false] {
+        // The run whose long passage goes on through the stretches so far.
+        let mut long = None;
         for (stretch, state) in &near {
+            let goes_on = |run: &RunIx| {
+                *state == State::Dead || (*state == State::Taken && sight.run_of(stretch.slots.chain) == *run)
+            };
+            long = long.filter(goes_on);
+            if long.is_some() && sight.own_claims(stretch.marks).all(|op| !sight.is_claim(op, Aside::Replacement)) {
+                continue;
+            }
             for touch in seeds(sight, stretch, *state, is_changed) {
                 let seed = stretch.slots.first();
                 let known = done.range(..=(touch.run, seed)).next_back();
@@ -89,6 +102,7 @@ pub(super) fn claims(
                 }
                 let site = Site::new(sight, seed, touch, SITE_BREAKS[usize::from(is_changed)].saturating_add(spent));
                 done.extend(site.touched().map(|slots| ((touch.run, slots.first()), slots.end)));
+                long = long.or((site.reach == Reach::Enough && touch.wrote).then_some(touch.run));
                 claims.extend(site.claim());
             }
         }
@@ -100,9 +114,11 @@ pub(super) fn claims(
 fn seeds(sight: Sight, stretch: &Stretch, state: State, is_changed: bool) -> impl Iterator<Item = Touch> {
     let leads = stretch.form == Form::Text
         && match state {
-            State::Taken => is_changed,
+            State::Taken => {
+                is_changed && sight.markers(stretch.marks, 0, MarkKind::Cover).all(|op| sight.is_own(op.chain))
+            }
             State::Shown => is_changed && sight.own_claims(stretch.marks).next().is_some(),
-            State::Returnable => !is_changed,
+            State::Returnable => !is_changed && !sight.is_built_on(stretch.marks),
             State::Own | State::Dead => false,
         };
     let mut touches = if leads { sight.touches(stretch.slots.first(), stretch.marks) } else { Default::default() };
@@ -206,17 +222,9 @@ impl Site<'_> {
             let is_loose = |slot: &Slot| {
                 !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
             };
-            // A hidden word is held in case it returns, but not one that was written over, nor a piece of one.
-            let is_gone = || {
-                let mut claims = [MarkKind::Cover, MarkKind::Keep]
-                    .into_iter()
-                    .flat_map(|kind| sight.markers(part.stretch.marks, 0, kind).map(move |op| (kind, op)));
-                part.stretch.writer != Standing::InEffect
-                    || claims.any(|(kind, op)| {
-                        sight.is_claim(op, Aside::Value) || (kind == MarkKind::Cover && !sight.is_own(op.chain))
-                    })
-            };
-            if !part.state.shows() && is_gone() {
+            // A hidden word is held in case it returns, but not one that was written over.
+            let is_covered = || sight.markers(part.stretch.marks, 0, MarkKind::Cover).next().is_some();
+            if !part.state.shows() && (part.stretch.writer != Standing::InEffect || is_covered()) {
                 continue;
             }
             for slot in part.stretch.slots.each().filter(|slot| !is_loose(slot)) {
@@ -231,7 +239,7 @@ impl Site<'_> {
         {
             let rest =
                 point.into_iter().flat_map(|point| sight.rest_of_value(sight.view.offset_of(point).chars, forward));
-            for (_, slot, stretch) in rest.filter(|&(_, slot, _)| !sight.is_own(slot.chain)) {
+            for (_, slot, stretch) in rest.filter(|&(_, slot, _)| sight.written_at(slot) < self.since) {
                 claim.keep(sight, slot, stretch.marks, true);
             }
         }

@@ -104,6 +104,11 @@ impl<'a> Sight<'a> {
         self.is_own(chain) && (marks == 0 || self.view.marks().iter(marks).all(|mark| self.is_own(mark.op(0).chain)))
     }
 
+    /// Whether a cover of a slot has been inherited, so that a later claim answers for it.
+    pub fn is_built_on(&self, marks: MarkList) -> bool {
+        self.view.marks().of_kind(marks, 0, MarkKind::Cover).any(|op| !self.view.marks().heirs(op).is_empty())
+    }
+
     /// Whether this run covers a slot, by itself or as an heir, whichever other runs are taken back.
     pub fn covers_for_sure(&self, marks: MarkList) -> bool {
         let is_sure = |op: Op| {
@@ -181,17 +186,33 @@ impl<'a> Sight<'a> {
         if offset < self.view.size().chars { Some(self.view.slot_at(offset).1) } else { self.view.end() }
     }
 
-    /// The stretches from a place on, each with how many times the numbering of slots has broken off on the way. Unlike
-    /// a count of stretches, that is the same on every replica, so it can bound a walk.
-    pub fn walk(self, from: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32)> + 'a {
-        let (history, mut last, mut breaks) = (self.view.history, None::<Slots>, 0);
-        self.view.stretches(from, forward, NOBODY).map(move |stretch| {
-            let (slots, follows) = (stretch.slots, |a, b| history.follows(a, b));
-            let goes_on = last
-                .replace(slots)
-                .is_none_or(|last| if forward { follows(last, slots) } else { follows(slots, last) });
-            breaks += u32::from(!goes_on);
-            (stretch, breaks)
+    /// The stretches from a place on, each with how many *breaks* lie on the way: where the numbering of slots breaks
+    /// off, and every few slots in text that was erased key by key. Unlike a count of stretches, that is the same on
+    /// every replica, so it can bound a walk.
+    pub fn walk(self, mut point: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32)> + 'a {
+        const KEYS_A_BREAK: u32 = 8;
+        let (view, mut last, mut breaks) = (self.view, None::<Stretch>, 0);
+        let deleters = move |stretch: &Stretch, n| self.markers(stretch.marks, n, MarkKind::Delete);
+        let differ = move |(a, m): (&Stretch, u32), (b, n): (&Stretch, u32)| {
+            deleters(a, m).any(|op| deleters(b, n).all(|other| other != op))
+        };
+        std::iter::from_fn(move || {
+            let mut stretch = view.stretches(point, forward, NOBODY).next()?;
+            let Slots { start, end, .. } = stretch.slots;
+            if !stretch.visible && end > start + 1 && differ((&stretch, start), (&stretch, start + 1)) {
+                match forward {
+                    true => stretch.slots.end = end.min((start + 1).next_multiple_of(KEYS_A_BREAK)),
+                    false => stretch.slots.start = start.max((end - 1) / KEYS_A_BREAK * KEYS_A_BREAK),
+                }
+            }
+            point = if forward { stretch.end() } else { stretch.start() };
+            breaks += u32::from(last.replace(stretch).is_some_and(|last| {
+                let (left, right) = if forward { (&last, &stretch) } else { (&stretch, &last) };
+                let n = right.slots.start;
+                !view.history.follows(left.slots, right.slots)
+                    || (n % KEYS_A_BREAK == 0 && !left.visible && !right.visible && differ((left, n - 1), (right, n)))
+            }));
+            Some((stretch, breaks))
         })
     }
 

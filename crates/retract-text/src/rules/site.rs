@@ -12,6 +12,7 @@ const SHORT: usize = 3;
 const LONGEST_BRIDGE: u32 = 3;
 /// Past this many pieces of earlier overwritten text, which are inherited and not listed, the site has ended.
 const MOST_BURIED: u32 = 16;
+const PROBE_BREAKS: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct Part {
@@ -51,14 +52,21 @@ pub(super) struct Site<'a> {
     pub reach: Reach,
     /// The Lamport time of the run's first edit here.
     pub since: u32,
+    /// That of the edit from which the site was found.
+    seed_time: u32,
 }
 
 impl<'a> Site<'a> {
     /// The site of the edit that touched `seed`. Each side is followed past at most `most_breaks`.
     pub fn new(sight: Sight<'a>, seed: Slot, touch: Touch, most_breaks: u32) -> Self {
-        let mut site =
-            Self { sight, run: touch.run, parts: Vec::new(), reach: Reach::Whole, since: sight.clock(touch.op) };
-        let (point, since) = (sight.view.point_before(seed), site.since);
+        let (point, since) = (sight.view.point_before(seed), sight.clock(touch.op));
+        let mut site = Self { sight, run: touch.run, parts: Vec::new(), reach: Reach::Whole, since, seed_time: since };
+        // Backspacing through a long passage leaves its words standing just before the caret, and far away after it.
+        site.extend(point, false, (since, touch.wrote), PROBE_BREAKS);
+        if site.reach == Reach::Enough && touch.wrote {
+            return site;
+        }
+        (site.parts, site.reach, site.since) = (Vec::new(), Reach::Whole, since);
         site.extend(point, true, (since, touch.wrote), most_breaks);
         if site.reach == Reach::Whole {
             site.parts.reverse();
@@ -116,7 +124,17 @@ impl<'a> Site<'a> {
             }
             let (state, slots) = (sight.state(&stretch), stretch.slots);
             let touch_of = |slot| sight.touches(slot, stretch.marks).into_iter().find(|touch| touch.run == self.run);
-            let touch = (state != State::Dead && stretch.form == Form::Text).then(|| touch_of(slots.first())).flatten();
+            let mut touch =
+                (state != State::Dead && stretch.form == Form::Text).then(|| touch_of(slots.first())).flatten();
+            // What was written over before is a layer of its own. The run inherits it, and it is not listed again.
+            let mut covers = sight.markers(stretch.marks, 0, MarkKind::Cover).filter(|_| !state.shows());
+            if covers.clone().any(|op| sight.clock(op) < self.seed_time && sight.is_built_on(stretch.marks)) && !forward
+            {
+                self.parts.extend((!is_unsure).then_some(Part { stretch, state, touch: None, bridges: false }));
+                sure += usize::from(!is_unsure);
+                break;
+            }
+            touch = touch.filter(|touch| !touch.wrote || !covers.any(|op| sight.run_of(op.chain) == self.run));
             let mut part = Part { stretch, state, touch, bridges: false };
             if let Some(touch) = touch {
                 // Deleted text lies before what replaced it, so the other order starts another spot.
@@ -152,6 +170,8 @@ impl<'a> Site<'a> {
                 } else if sight.markers(stretch.marks, 0, MarkKind::Cover).next().is_some() {
                     buried.get_or_insert(breaks);
                 }
+            } else if stretch.form != Form::Text {
+                buried.get_or_insert(breaks);
             }
             if buried.is_some_and(|from| breaks > from + MOST_BURIED) {
                 break;

@@ -14,7 +14,7 @@ use super::window::{Cell, Window};
 use super::{place, replacement, spaces, value};
 use crate::Splice;
 use crate::draft::Draft;
-use crate::local::{Effect, Link, Op, Operation, Slot};
+use crate::local::{Aside, Effect, Link, Op, Operation, Slot};
 
 /// One window holds both ends of an insertion up to this long.
 const SHORT_TEXT: u32 = 48;
@@ -135,8 +135,10 @@ fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, deleted: Option<(Slot, 
     let edges =
         if len <= SHORT_TEXT { [Some((range.end, len)), None] } else { [Some((range.start, 0)), Some((range.end, 0))] };
     let mut windows = edges.map(|edge| edge.map(|(offset, behind)| judge_values(draft, edit, offset, behind)));
-    let is_claimed =
-        |cell: &&Cell| cell.marks != 0 && cell.shows() && draft.sight().own_claims(cell.marks).next().is_some();
+    let is_claimed = |cell: &&Cell| {
+        let holds = |op| draft.sight().is_claim(op, Aside::Replacement);
+        cell.marks != 0 && cell.shows() && draft.sight().own_claims(cell.marks).any(holds)
+    };
     let cells = windows.iter().flatten().flat_map(|window| &window.cells);
     let claimed: Vec<Slot> = cells.filter(is_claimed).map(|cell| cell.slot).collect();
     let claims = replacement::claims(draft.sight(), range.clone(), deleted, &claimed);
