@@ -1,6 +1,7 @@
 //! Tells [`retract_prose::distance`] what a revert did, and on demand what others have done since its edits began.
 
 use std::cell::OnceCell;
+use std::iter::once;
 use std::ops::Range;
 
 use retract_prose::distance::{self, Aftermath, Edit, Hunk};
@@ -65,7 +66,7 @@ impl Scene<'_> {
                 distance::Why::Markup => Why::Markup,
             };
             let [start, end] = [range.start, range.end].map(|offset| size_at(self.view, offset as u32));
-            let by = since.within([start.chars..end.chars]).into_iter().flat_map(|(_, ops)| ops).collect();
+            let by = since.within(once(start.chars..end.chars)).into_iter().flat_map(|(_, ops)| ops).collect();
             Mark::new(why, (start, end - start), by)
         };
         distance::breaks(&hunks, &since).into_iter().map(mark).collect()
@@ -176,7 +177,7 @@ impl Aftermath for Since<'_> {
 
     fn others(&self, range: Range<usize>) -> Vec<Edit> {
         let is_all = range.len() == self.length();
-        let edits = if is_all { self.all() } else { self.within([range.start as u32..range.end as u32]) };
+        let edits = if is_all { self.all() } else { self.within(once(range.start as u32..range.end as u32)) };
         edits.into_iter().map(|(edit, _)| edit).collect()
     }
 }

@@ -12,7 +12,8 @@ use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, RunIx};
 use crate::{
-    Action, Change, ChangeId, Check, Document, Error, Kept, KeptKind, Key, Received, Report, RunId, Signature, Written,
+    Action, Change, ChangeId, Check, Document, Error, Kept, KeptKind, Key, Received, Report, RunId, Signature, Why,
+    Written,
 };
 
 /// Reading this many characters or operations takes a few milliseconds.
@@ -59,7 +60,7 @@ impl Document {
     /// reports, and a pass over the text.
     pub fn places(&self) -> Report {
         let view = self.view();
-        let all: Vec<Findings> = view.standing_reverts().flat_map(|revert| view.findings(revert)).collect();
+        let all: Vec<Findings> = view.marking().collect();
         let (stranded, mut loose) = view.loose_marks();
         let ids: FxHashSet<String> = stranded.iter().map(|it| it.id.clone()).collect();
         loose.extend(stranded);
@@ -77,7 +78,7 @@ impl Document {
         let view = self.view();
         (self.history.graph.len > HEAVY && self.history.graph.racing_chains().next().is_some())
             || self.history.revert_runs.len() > FEW_REVERTS
-            || view.standing_reverts().map(|revert| view.weight(revert)).sum::<u64>() > HEAVY.into()
+            || view.distinct_reverts().map(|(revert, _)| view.weight(revert)).sum::<u64>() > HEAVY.into()
     }
 
     /// The same for the passages of a run, or the report of a revert.
@@ -90,8 +91,7 @@ impl Document {
         let (view, mut plan) =
             (self.view(), Plan { action, places: vec![place.to_owned()], decisions: Vec::new(), done: None });
         let mut settler = view.settler(place);
-        let mut all =
-            view.standing_reverts().flat_map(|revert| view.findings(revert)).filter(|_| view.settler(place).is_none());
+        let mut all = view.marking().filter(|_| view.settler(place).is_none());
         let found = all.find(|findings| {
             let mut marks = findings
                 .kept
@@ -147,7 +147,7 @@ impl Document {
     }
 }
 
-impl View<'_> {
+impl<'v> View<'v> {
     /// The marks that no revert made: text that moves have stranded, and the others.
     fn loose_marks(self) -> (Vec<Named<Mark>>, Vec<Named<Mark>>) {
         let name = |marks: Vec<Mark>| marks.into_iter().map(|mark| self.name_mark(mark)).collect();
@@ -174,14 +174,29 @@ impl View<'_> {
         weight
     }
 
-    /// The reverts that hold edits now, oldest first. Of those with the same targets, only the first.
-    fn standing_reverts(self) -> impl Iterator<Item = RunIx> {
+    /// The reverts, oldest first, and whether each holds edits now. Of those with the same targets, only the first.
+    fn distinct_reverts(self) -> impl Iterator<Item = (RunIx, bool)> {
         let (history, mut seen) = (self.history, FxHashSet::default());
         let all = history.revert_runs.iter().filter_map(move |&(_, revert)| history.find_run(revert).ok());
-        all.filter(move |&revert| {
+        all.filter_map(move |revert| {
             let levels = self.selected_levels(revert);
-            let stands = |&(target, level): &(u32, u32)| level % 2 == 1 && self.level(target) % 2 == 1;
-            levels.iter().any(stands) && seen.insert(levels.iter().map(|&(target, _)| target).collect::<Vec<_>>())
+            let targets: Vec<u32> =
+                levels.iter().filter(|(_, level)| level % 2 == 1).map(|&(target, _)| target).collect();
+            let stands = targets.iter().any(|&target| self.level(target) % 2 == 1);
+            (!targets.is_empty() && seen.insert(targets)).then_some((revert, stands))
+        })
+    }
+
+    /// What marks the page: all that standing reverts found, and the words that undos formed.
+    fn marking(self) -> impl Iterator<Item = Findings<'v>> {
+        self.distinct_reverts().flat_map(move |(revert, stands)| {
+            let mut all = self.findings(revert);
+            all.retain(|findings| stands || !findings.survey.scene.taken);
+            for findings in all.iter_mut().filter(|findings| !findings.survey.scene.taken) {
+                findings.kept.clear();
+                findings.check.retain(|it| it.mark.why == Why::Merged);
+            }
+            all
         })
     }
 }
