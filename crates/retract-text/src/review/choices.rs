@@ -1,5 +1,6 @@
 //! What a reviewer's choice writes. Each operation stands only while its revert does, so an undo needs nothing more.
 
+use retract_prose::joins;
 use rustc_hash::FxHashSet;
 
 use super::lens::{When, holds};
@@ -162,7 +163,7 @@ impl Survey<'_> {
 
     /// Makes a passage read as it did before its edits, but for others' whole sentences and the cells to `leave`.
     pub fn restoring(&self, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Rewrite {
-        let (window, Sides { base, without, .. }) = (self.window(passage), sides);
+        let (window, Sides { base, with, .. }) = (self.window(passage), sides);
         let lens = self.scene.lens(When::Without(&self.scene.scope));
         let (mut hides, mut shows) = (Vec::new(), Vec::new());
         let is_left = |index: usize| sides.spares(index) || leave(&window.cells[index]);
@@ -171,10 +172,7 @@ impl Survey<'_> {
             let parts_old_word = || {
                 let at = base.chars_in(&(index..index)).start;
                 let slot = |at: usize| Some(window.cells[base.cells[at] as usize].slot);
-                let sides = at.checked_sub(1).map(|before| base.chars[before]).zip(base.chars.get(at));
-                // Across a marker, the two were not neighbours then.
-                sides.is_some_and(|(left, &right)| would_touch(left, right))
-                    && self.scene.view.markers_between(slot(at - 1), slot(at)).is_empty()
+                joins(&base.chars[..at], &base.chars[at..])
             };
             match (base.has(index), lens.shows(cell)) {
                 // What its own author has withdrawn since is not the reviewer's to bring back.
@@ -185,7 +183,7 @@ impl Survey<'_> {
             }
         }
         let shown = |_, cell: &Cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell));
-        finish(window, &passage.margin, (hides, shows), shown, &[base, without])
+        finish(window, &passage.margin, (hides, shows), shown, &[base, with])
     }
 
     /// Deletes what shows of some cells, as whole values, unless the text had it before the passage's edits.
