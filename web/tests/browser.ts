@@ -4,8 +4,7 @@ import { join } from "node:path";
 import type { EditorView } from "@codemirror/view";
 import { type Browser, type BrowserContext, chromium, type Page, type WebSocketRoute } from "playwright-core";
 import { afterEach, beforeEach, expect } from "vitest";
-import type { ClientMessage } from "../src/api/live";
-import type { Splice } from "../src/api/types";
+import type { ClientMessage, Edit } from "../src/api/live";
 import { launchOptions } from "./chromium";
 import { Cluster } from "./cluster";
 
@@ -16,7 +15,7 @@ export class Network {
   delayMs = 0;
   connections = 0;
   /** What the tab has sent. */
-  readonly edits: { splices: Splice[] }[] = [];
+  readonly edits: { splices: Edit[] }[] = [];
   private down = false;
   private readonly sockets = new Set<WebSocketRoute>();
 

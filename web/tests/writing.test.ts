@@ -65,7 +65,7 @@ test("a cut and a paste each go out as one splice of their own, also offline in 
   await ana.type("c");
   await ana.network.setDown(false);
   await world.agreeOn("aSecond.\r\nEndbFirst.\r\nc", doc, [ana]);
-  const inserts = ana.network.edits.map(({ splices }) => splices.map(({ insert }) => insert));
+  const inserts = ana.network.edits.map(({ splices }) => splices.map((edit) => "at" in edit && edit.insert));
   expect(inserts).toEqual([[""], ["a"], ["b"], ["First.\r\n"], ["c"]]);
 });
 

@@ -13,10 +13,22 @@ export interface Span {
   last: string;
 }
 
+/** Takes the `len` units at `at` to `to`, an offset into the text before the move. */
+export interface Move {
+  at: number;
+  len: number;
+  to: number;
+}
+
+export type Edit = Splice | { move: Move };
+
+/** A splice, or with `to` a move. */
+export type Patch = Splice & Partial<Move>;
+
 export type ClientMessage =
-  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean; sparse: true } }
+  | { hello: { token: string; unit: "utf16"; since?: string; stale: boolean; sparse: true; moves: true } }
   | { open: { n: number; automatic: true } }
-  | { edit: { n: number; run: string; base: string; splices: Splice[] } }
+  | { edit: { n: number; run: string; base: string; splices: Edit[] } }
   | { undo: Span & { n: number; run: string; base: string; redo: boolean } }
   | { cursor: Cursor | null }
   | { ping: object };
@@ -45,7 +57,9 @@ export interface Change {
   digest?: number;
   run: string;
   author: string;
-  patches: Splice[];
+  patches: Patch[];
+  /** The edit pasted text that others had changed since it was cut, and it arrived with their changes. */
+  adjusted?: boolean;
 }
 
 export interface Presence {

@@ -6,6 +6,7 @@ import { signal } from "@preact/signals";
 import type { Change, Cursor, PeerMessage, Presence } from "../api/live";
 import type { AuthorKind } from "../api/types";
 import type { LiveDocument } from "../sync/document";
+import { endOf } from "../sync/moves";
 import { hueOf } from "../ui/format";
 import { markSet } from "./marks";
 
@@ -157,7 +158,7 @@ export class Company {
   private wrote({ author, run, patches }: Change): void {
     const [last, kind] = [patches.at(-1), this.kindOf(run)];
     if (!last || !kind) return;
-    const head = last.at + (last.insert?.length ?? 0);
+    const head = endOf(last);
     const tabs = this.view.state.field(guests).filter((guest) => guest.author === author);
     if (tabs.length > 1) return;
     const until = Math.max(tabs[0]?.until ?? 0, Date.now() + WRITER_MS);

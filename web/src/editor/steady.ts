@@ -1,6 +1,6 @@
 // Keeps the page still while others change the text above what the user is looking at.
 
-import type { ChangeSet, TransactionSpec } from "@codemirror/state";
+import type { ChangeSet, EditorSelection, TransactionSpec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 
 /** Where the line at the top of the window begins. */
@@ -19,7 +19,7 @@ function scrollExactly({ scrollDOM }: EditorView, by: number): void {
 /** Applies changes, and holds still the caret if it is `watched` and in the window, or else the top line. */
 export function dispatchSteadily(
   view: EditorView,
-  spec: TransactionSpec & { changes: ChangeSet },
+  spec: TransactionSpec & { changes: ChangeSet; selection?: EditorSelection },
   watched: boolean,
 ): void {
   const { changes } = spec;
@@ -29,11 +29,11 @@ export function dispatchSteadily(
   const caret = watched ? view.coordsAtPos(head) : null;
   const onCaret = caret !== null && caret.bottom > top && caret.top < bottom;
   const at = onCaret ? head : topOfWindow(view);
-  const before = changes.touchesRange(0, at) && view.coordsAtPos(at);
+  const before = (spec.selection ?? changes.touchesRange(0, at)) && view.coordsAtPos(at);
   if (!before) return view.dispatch(spec);
-  const moved = changes.mapPos(at);
+  const moved = (onCaret ? spec.selection?.main.head : undefined) ?? changes.mapPos(at);
   const effects = onCaret ? EditorView.scrollIntoView(moved, { y: "start", yMargin: before.top - top }) : undefined;
-  view.dispatch({ ...spec, effects });
+  view.dispatch(spec, { effects, sequential: true, filter: spec.filter });
   // Reading the layout makes the scroll happen now. CodeMirror forgets its anchor if another transaction comes first.
   const after = view.coordsAtPos(moved);
   if (after && after.top !== before.top) scrollExactly(view, after.top - before.top);

@@ -14,8 +14,10 @@ import {
 } from "@codemirror/state";
 import { type Command, EditorView, keymap, placeholder, type ViewUpdate } from "@codemirror/view";
 import type { LiveDocument } from "../sync/document";
+import { type Follow, LEAST_CUT } from "../sync/moves";
 import { notify } from "../ui/notices";
 import { bookmarked, keepBookmark } from "./bookmark";
+import { carriedCaret, carrySelection } from "./carry";
 import { toggleBold, toggleItalic } from "./emphasis";
 import { FindPanel } from "./find";
 import { lineEnds } from "./lineEnds";
@@ -38,6 +40,8 @@ const awaitingUndo = StateField.define<boolean>({
 });
 /** For this long after a key, the user is taken to be looking at the caret. */
 const STEADY_MS = 3000;
+/** Each of these is a request and an undo step of its own, so that the peer can see two of them as a move. */
+const ALONE = ["input.paste", "input.drop", "input.replace", "delete.cut", "move", "format"];
 
 /** What the live page and a past version have in common. */
 function page(label: string): Extension {
@@ -100,17 +104,16 @@ function shieldComposition({ session }: LiveDocument): Extension {
 function sendTyping(doc: LiveDocument, update: ViewUpdate): void {
   for (const tr of update.transactions) {
     if (!tr.docChanged || tr.annotation(fromPeer)) continue;
-    const alone = ["input.paste", "input.drop", "input.replace", "delete.cut", "move", "format"].some((kind) =>
-      tr.isUserEvent(kind),
-    );
+    const isCut = tr.isUserEvent("delete.selection") && tr.changes.length - tr.changes.newLength >= LEAST_CUT;
+    const alone = isCut || ALONE.some((kind) => tr.isUserEvent(kind));
     doc.session.type(tr.changes, alone);
   }
 }
 
 /** Others' changes leave still the line that is being typed, or else the top one. Ctrl-Z goes to its place. */
-function showChanges(view: EditorView, changes: ChangeSet, own: boolean): void {
-  const spec = { changes, annotations: fromPeer.of(true), filter: false };
+function showChanges(view: EditorView, changes: ChangeSet, own: boolean, follow?: Follow): void {
   const { state } = view;
+  const spec = { changes, annotations: fromPeer.of(true), filter: false, ...carrySelection(state, changes, follow) };
   if (!own || !state.field(awaitingUndo))
     return dispatchSteadily(view, spec, Date.now() - state.field(lastTyped) < STEADY_MS);
   // Others' changes may have come with the answer, so the nearest is taken.
@@ -136,6 +139,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       ]),
       lastTyped,
       awaitingUndo,
+      carriedCaret,
       keepBookmark(doc.id),
       richPaste,
       ownUndo(doc),
@@ -146,7 +150,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       extensions,
     ],
   });
-  doc.onChange.add((changes, own) => showChanges(view, changes, own));
+  doc.onChange.add((...change) => showChanges(view, ...change));
   return view;
 }
 

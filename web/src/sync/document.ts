@@ -4,8 +4,10 @@ import type { ChangeDesc, ChangeSet } from "@codemirror/state";
 import { batch, signal } from "@preact/signals";
 import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
+import type { Doc } from "../api/types";
 import type { Courier } from "./courier";
 import { Link } from "./link";
+import type { Follow } from "./moves";
 import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
 import { type Obstacle, Session } from "./session";
 import { Shelf } from "./shelf";
@@ -30,7 +32,7 @@ export class LiveDocument {
   readonly route: string;
   readonly session: Session;
   readonly safety: Safety;
-  readonly onChange = new Set<(changes: ChangeSet, own: boolean) => void>();
+  readonly onChange = new Set<(changes: ChangeSet, own: boolean, follow?: Follow) => void>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
   /** Set once nobody is looking: the document closes itself when all is saved. */
   private leaving = false;
@@ -55,7 +57,8 @@ export class LiveDocument {
       (events) => new Link(client, `${this.route}/live`, events),
       {
         ready: () => (this.ready.value = true),
-        changed: (changes, own) => this.onChange.forEach((listener) => listener(changes, own)),
+        changed: (...change) => this.onChange.forEach((listener) => listener(...change)),
+        textAt: (at) => client.get<Doc>(this.route, { at }).then(({ text }) => text),
         heard: (message) => this.hear(message),
         moved: () => this.refresh(),
         store: (stored) => void shelf.flush().then(stored),

@@ -6,9 +6,9 @@
 //   sent                               The screen is `sent` with the unsent drafts on top.
 
 import { type ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
-import { digestOf } from "../api/live";
-import type { Splice } from "../api/types";
-import { composeAll, fromSplices, narrowed, replacement, textOf } from "./changes";
+import { digestOf, type Patch } from "../api/live";
+import { composeAll, narrowed, replacement, textOf } from "./changes";
+import { carry, cuts, endOf, type Follow, fromPatches, hasMoves, type Place } from "./moves";
 
 /** How many versions back an offset from an HTTP reply can be mapped: a few seconds of the busiest document. */
 const TRAIL = 4000;
@@ -18,6 +18,20 @@ interface Step {
   digest: number;
   changes: ChangeSet;
   own: boolean;
+  /** Missing where the step stands for a whole text or for very many changes. */
+  patches?: readonly Patch[];
+  /** It answers an edit that the screen has shown. */
+  predicted?: boolean;
+}
+
+function isSurprisingMove({ patches = [], predicted }: Step): boolean {
+  return !predicted && hasMoves(patches);
+}
+
+function through(steps: readonly Step[], place: Place): Place {
+  for (const { patches, changes } of steps)
+    place = patches ? carry(place, patches) : { ...place, at: changes.mapPos(place.at, place.side) };
+  return place;
 }
 
 export class Mirror {
@@ -26,6 +40,8 @@ export class Mirror {
   private ahead: ChangeSet;
   private behind: Step[] = [];
   private trail: Step[] = [];
+  /** The stretch of `sent` that the last edit wrote, if it was a single splice. */
+  private typed?: { from: number; to: number };
   sent: Text;
 
   /** `version` is that of `latest`. A copy from storage has none. */
@@ -49,9 +65,10 @@ export class Mirror {
   }
 
   /** The peer may give a digest alone, but never for the last change before another message or a frame's end. */
-  patch(patches: readonly Splice[], { version, digest }: { version?: string; digest?: number }, own = false): void {
-    this.version = version;
-    this.advance({ digest: digest ?? digestOf(version!), changes: fromSplices(patches, this.latest.length), own });
+  patch(patches: readonly Patch[], name: { version?: string; digest?: number }, answers?: "edit" | "undo"): void {
+    this.version = name.version;
+    const [digest, changes] = [name.digest ?? digestOf(name.version!), fromPatches(patches, this.latest)];
+    this.advance({ digest, changes, patches, own: answers !== undefined, predicted: answers === "edit" });
   }
 
   /** For a peer that cannot say how its text came from the mirror's. Catching up will compare the two. */
@@ -63,13 +80,46 @@ export class Mirror {
 
   private advance(step: Step): void {
     this.latest = step.changes.apply(this.latest);
-    if (this.behind.push(step) >= TRAIL) this.behind = [{ ...step, changes: this.compose(this.behind), own: true }];
+    if (this.behind.push(step) >= TRAIL)
+      this.behind = [{ digest: step.digest, changes: this.compose(this.behind), own: true }];
   }
 
   /** Records a change to `sent` that the peer has not answered. */
   predict(changes: ChangeSet): void {
     this.ahead = this.ahead.compose(changes);
     this.sent = changes.apply(this.sent);
+    let parts = 0;
+    changes.iterChangedRanges((_from, _to, from, to) => (this.typed = parts++ ? undefined : { from, to }));
+  }
+
+  /** Text has moved, and the screen does not know. */
+  get hasMoves(): boolean {
+    return this.behind.some(isSurprisingMove);
+  }
+
+  /** Someone has cut the text around this place in `sent`, and nothing has been moved since. */
+  isCut(at: number): boolean {
+    let place: Place = { at: this.ahead.invertedDesc.mapPos(at), side: -1 };
+    let cut = false;
+    for (const step of this.behind) {
+      cut = !isSurprisingMove(step) && (cut || (!step.own && cuts(step.patches ?? [], place.at)));
+      place = through([step], place);
+    }
+    return cut;
+  }
+
+  /** The way for places in `sent` to the peer's text, if text has moved. Ask just before catching up. */
+  follow(): Follow | undefined {
+    if (!this.hasMoves) return undefined;
+    const [steps, back, { typed }] = [[...this.behind], this.ahead.invertedDesc, this];
+    const last = steps.findLastIndex((step) => step.predicted);
+    const [answer, ...others] = steps[last]?.patches ?? [];
+    return ({ at, side }) => {
+      // The answer says exactly where the last keys went, also at the very edge of what moved.
+      if (typed && answer && !others.length && at >= typed.from && at <= typed.to)
+        return through(steps.slice(last + 1), { at: Math.max(0, endOf(answer) - (typed.to - at)), side });
+      return through(steps, { at: back.mapPos(at, side), side });
+    };
   }
 
   /** Replaces every prediction with what the peer did. Returns the way from the old `sent` to the new. */
@@ -94,7 +144,8 @@ export class Mirror {
   }
 
   private show(steps: Step[], text: Text): void {
-    this.trail.push(...steps);
+    this.trail.push(...steps.map(({ digest, changes, own }) => ({ digest, changes, own })));
+    this.typed = undefined;
     if (this.trail.length > 2 * TRAIL) this.trail = this.trail.slice(-TRAIL);
     this.shown = this.sent = text;
     this.ahead = ChangeSet.empty(text.length);

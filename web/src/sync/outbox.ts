@@ -5,9 +5,9 @@
 // relative to the text that the one before it left, so it can be replayed without the document's text.
 
 import { ChangeDesc, ChangeSet, type Text } from "@codemirror/state";
-import type { Span } from "../api/live";
-import type { Splice } from "../api/types";
+import type { Edit, Span } from "../api/live";
 import { composeAll, toSplices } from "./changes";
+import { type Misfit, toEdits } from "./moves";
 
 /** A peer that is alone never saves. Past this many, the oldest requests are left to that peer's disk. */
 const MOST_REQUESTS = 500;
@@ -19,6 +19,8 @@ export interface UndoStep {
   sent: boolean;
   /** Where on the screen its last change ended. */
   at: number;
+  /** A cut, a paste, a drag or the like. */
+  alone?: boolean;
 }
 
 export interface Keys {
@@ -34,7 +36,7 @@ export type Draft = Keys &
 export interface Request extends Keys {
   run: string;
   base: string;
-  body: { splices: Splice[] } | (Span & { redo: boolean });
+  body: { splices: Edit[] } | (Span & { redo: boolean });
   /** It must not leave until the disk has it, since the disk has the same typing in another form. */
   withheld?: boolean;
   /** A peer has applied it. */
@@ -56,6 +58,7 @@ export interface Request extends Keys {
 interface Stored {
   base?: string;
   run?: string;
+  misfit?: Misfit;
   epoch: number;
   requests: (Omit<Request, "inverse" | "later" | "time"> & { inverse?: unknown; later?: unknown; time?: number })[];
   drafts: { changes: unknown; count: number; time?: number }[];
@@ -72,6 +75,8 @@ export class Outbox {
   /** Names the text that the last answered request left, or that the screen last caught up with. */
   base?: string;
   run?: string;
+  /** While this is set, the drafts apply to another text than the one that `base` names. */
+  misfit?: Misfit;
   /** Counts changes of the text that the drafts apply to, so that a stored copy of it can be told from a stale one. */
   epoch = 0;
 
@@ -96,7 +101,9 @@ export class Outbox {
 
   /** The words in it, for when there is no text to show them in. */
   get words(): string {
-    const sent = this.requests.flatMap(({ body }) => ("splices" in body ? body.splices : []));
+    const sent = this.requests
+      .flatMap(({ body }) => ("splices" in body ? body.splices : []))
+      .filter((edit) => "at" in edit);
     let end = -1;
     const pieces = [...sent, ...this.typing.flatMap(({ changes }) => toSplices(changes))].map(({ at, insert = "" }) => {
       const piece = insert && at !== end ? `\n\n${insert}` : insert;
@@ -108,6 +115,11 @@ export class Outbox {
 
   private get typing() {
     return this.drafts.filter((draft) => "changes" in draft);
+  }
+
+  /** Rebasing a cut could split it, and a paste or a drag would carry an old copy of the text. */
+  get mustKeepBase(): boolean {
+    return this.typing.some(({ step }) => step?.alone);
   }
 
   add(changes: ChangeSet, step: UndoStep, stored = false): void {
@@ -139,7 +151,7 @@ export class Outbox {
     if (changes.empty) return undefined;
     if (step) step.sent = true;
     this.epoch++;
-    const body = { splices: toSplices(changes) };
+    const body = { splices: toEdits(changes, text) };
     return { request: this.push({ ...common, body, step, withheld, inverse: text && changes.invert(text) }), changes };
   }
 
@@ -148,13 +160,14 @@ export class Outbox {
     return request;
   }
 
-  answer(request: Request, id: string): void {
+  answer(request: Request, id: string, adjusted = false): void {
     request.refused = undefined;
     if (request.answered) return;
     request.answered = true;
     // The drafts do not know what an undo did to the text, so they go on from the base that it had.
     if (!("splices" in request.body)) return;
     this.base = id;
+    if (adjusted) this.misfit = { base: request.base, edits: request.body.splices, id };
     const span = request.step?.spans.at(-1);
     if (span?.run === request.run) span.last = id;
     else request.step?.spans.push({ run: request.run, first: id, last: id });
@@ -166,7 +179,7 @@ export class Outbox {
 
   /** Moves the drafts past a change to the text under them. Returns that change as it applies on top of them. */
   rebase(changes: ChangeSet, base: string): ChangeSet {
-    this.base = base;
+    [this.base, this.misfit] = [base, undefined];
     if (changes.empty) return changes;
     this.epoch++;
     const last = this.requests.at(-1);
@@ -190,7 +203,7 @@ export class Outbox {
       for (const entry of others ? lifts : [])
         [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
     }
-    this.run = this.base = undefined;
+    this.run = this.base = this.misfit = undefined;
     this.epoch++;
     const { length } = text;
     for (const { lift, count, time } of lifts) {
@@ -205,7 +218,7 @@ export class Outbox {
 
   /** As plain data. From now on the drafts count as stored. */
   toStore(): Stored {
-    const { base, run, epoch } = this;
+    const { base, run, misfit, epoch } = this;
     const requests = this.requests.map(({ inverse, later, ...request }) => ({
       ...request,
       ...{ n: undefined, step: undefined, withheld: undefined },
@@ -218,7 +231,7 @@ export class Outbox {
       count,
       time,
     }));
-    return { base, run, epoch, requests, drafts };
+    return { base, run, misfit, epoch, requests, drafts };
   }
 
   static fromJSON(json: unknown): Outbox {

@@ -1,10 +1,11 @@
 // The session against a scripted peer, for the orders of messages that a real cluster cannot be made to produce at will.
 
-import { Text } from "@codemirror/state";
+import { type ChangeSpec, Text } from "@codemirror/state";
 import { expect, test, vi } from "vitest";
-import type { ClientMessage, PeerMessage } from "../api/live";
+import type { ClientMessage, Patch, PeerMessage } from "../api/live";
 import type { Code, Splice } from "../api/types";
 import { changeSet } from "./changes";
+import type { Follow } from "./moves";
 import { Outbox } from "./outbox";
 import { Session } from "./session";
 
@@ -14,6 +15,9 @@ class Script {
   screen = Text.empty;
   readonly sent: ClientMessage[] = [];
   readonly session: Session;
+  follow?: Follow;
+  /** What the peer gives for a past version. */
+  texts: Record<string, string> = {};
   /** If set, the writes that the disk has yet to finish. */
   slowDisk?: (() => void)[];
 
@@ -29,7 +33,11 @@ class Script {
     };
     this.session = new Session("token", outbox, undefined, () => wire, {
       ready: (text) => (this.screen = text),
-      changed: (changes) => (this.screen = changes.apply(this.screen)),
+      changed: (changes, _own, follow) => {
+        this.screen = changes.apply(this.screen);
+        this.follow = follow;
+      },
+      textAt: (version) => Promise.resolve(this.texts[version]!),
       heard: nothing,
       moved: nothing,
       store: (stored) => (this.slowDisk ? this.slowDisk.push(stored) : stored()),
@@ -53,7 +61,7 @@ class Script {
     });
   }
 
-  other(version: string, ...patches: Splice[]): this {
+  other(version: string, ...patches: Patch[]): this {
     return this.hear({ change: { version, patches, run: "other", author: "Ben" } });
   }
 
@@ -76,8 +84,12 @@ class Script {
     return this;
   }
 
-  async type(from: number, insert: string, alone = false): Promise<void> {
-    const changes = changeSet({ from, insert }, this.screen.length);
+  type(from: number, insert: string, alone = false): Promise<void> {
+    return this.change({ from, insert }, alone);
+  }
+
+  async change(spec: ChangeSpec, alone: boolean): Promise<void> {
+    const changes = changeSet(spec, this.screen.length);
     this.screen = changes.apply(this.screen);
     this.session.type(changes, alone);
     await Promise.resolve();
@@ -184,7 +196,7 @@ test("a paste stays a request of its own, also offline and when it is sent afres
   const replay = () =>
     ["a", "PASTE", "b"].forEach((insert, index) => {
       expect(script.edit.splices).toMatchObject([{ insert }]);
-      script.answer(`c${index}`, `v${index + 1}`, ...script.edit.splices);
+      script.answer(`c${index}`, `v${index + 1}`, ...(script.edit.splices as Splice[]));
     });
   replay();
   script.session.lost();
@@ -251,4 +263,62 @@ test("a colleague's word that starts with the same letter is not mistaken for on
   await script.type(2, "nd");
   script.other("v1", { at: 1, insert: "as " }).answer("c1", "v2", { at: 4, insert: "a" });
   expect(script.screen.toString()).toBe("[as and]");
+});
+
+const CLAUSES = "Pay in 30 days.\nGive notice.\n";
+
+test("typing in text that a colleague drags goes at its own base, and the caret follows it", async () => {
+  const script = new Script().welcome(CLAUSES, "v0");
+  await script.type(15, " A");
+  await script.type(17, "b ");
+  script.other("v1", { at: 0, len: 16, to: 29 }).answer("c1", "v2", { at: 28, insert: " A" });
+  expect(script.edit).toMatchObject({ base: "c1", splices: [{ at: 17, insert: "b " }] });
+  script.answer("c2", "v3", { at: 30, insert: "b " });
+  expect(script.screen.toString()).toBe("Give notice.\nPay in 30 days. Ab \n");
+  expect([19, 4].map((at) => script.follow!({ at, side: -1 }).at)).toEqual([32, 17]);
+});
+
+test("a cut waits for the typist in it to pause, and a revert does not", async () => {
+  for (const revert of [false, true]) {
+    const script = new Script().welcome(CLAUSES, "v0");
+    await script.type(10, "c");
+    script.answer("c1", "v1", { at: 10, insert: "c" }).other("v2", { at: 0, delete: 17 });
+    if (revert) script.hear({ revert: {} });
+    vi.advanceTimersByTime(900);
+    expect(script.screen.toString().includes("Pay")).toBe(!revert);
+    expect(script.pause().screen.toString()).toBe("Give notice.\n");
+  }
+});
+
+test("a cut and a drag that have to wait are not split by a colleague's typing", async () => {
+  const script = new Script().welcome(CLAUSES, "v0");
+  await script.type(29, "!");
+  await script.change(
+    [
+      { from: 0, to: 16 },
+      { from: 29, insert: CLAUSES.slice(0, 16) },
+    ],
+    true,
+  );
+  await script.change({ from: 0, to: 13 }, true);
+  script.other("v1", { at: 20, insert: "X" }, { at: 4, insert: "Y" }).answer("c1", "v2", { at: 31, insert: "!" });
+  expect(script.edit).toMatchObject({ base: "c1", splices: [{ move: { at: 0, len: 16, to: 29 } }] });
+  expect(script.answer("c2", "v3").edit).toMatchObject({ base: "c2", splices: [{ at: 0, delete: 13 }] });
+});
+
+test.for([false, true])("typing after an adjusted paste is placed in what arrived (reloaded: %s)", async (reloaded) => {
+  let script = new Script().welcome("End.", "v0");
+  await script.type(0, "Pay in 6 days. ", true);
+  await script.type(19, "!");
+  if (reloaded) {
+    script = new Script(Outbox.fromJSON(JSON.parse(JSON.stringify(script.outbox.toStore())))).welcome("End.", "v0");
+    script.texts = { v0: "End.", c1: "Pay in 300 days. End." };
+  }
+  const patches = [{ at: 0, insert: "Pay in 300 days. " }];
+  script.hear({
+    change: { n: script.edit.n, id: "c1", version: "v1", patches, adjusted: true, run: "r", author: "Ana" },
+  });
+  await vi.advanceTimersByTimeAsync(1);
+  expect(script.edit).toMatchObject({ base: reloaded ? "c1" : "v1", splices: [{ at: 21, insert: "!" }] });
+  expect(script.answer("c2", "v2", { at: 21, insert: "!" }).screen.toString()).toBe("Pay in 300 days. End.!");
 });

@@ -9,6 +9,7 @@ import type { Failure } from "../api/types";
 import { textOf } from "./changes";
 import type { LinkEvents, Wire } from "./link";
 import { Mirror } from "./mirror";
+import { adjustment, type Follow, type Misfit } from "./moves";
 import type { Outbox, Request } from "./outbox";
 import { UndoStack } from "./undo";
 
@@ -22,13 +23,15 @@ const LULLS = 4;
 const LULL_MS = 250;
 /** A key goes at the version on screen, which costs the peer a step back over each edit since. This bounds that. */
 const MOST_UNSEEN = 50;
+const REFIT_AGAIN_MS = 1000;
 const PASSING = new Set(["catching_up", "unavailable", "internal", "rate_limited"]);
 
 export interface SessionEvents {
   /** The document can be shown, for the first time. */
   ready(text: Text): void;
-  /** To apply to the screen. `own` is for Ctrl-Z and redo. */
-  changed(changes: ChangeSet, own: boolean): void;
+  /** To apply to the screen. `own` is for Ctrl-Z and redo. `follow` is given if text has moved. */
+  changed(changes: ChangeSet, own: boolean, follow?: Follow): void;
+  textAt(version: string): Promise<string>;
   /** Any message, after the session has dealt with it. */
   heard(message: PeerMessage): void;
   /** The outbox or the connection changed. */
@@ -67,6 +70,9 @@ export class Session implements LinkEvents {
   private holding = false;
   private stop?: string | null;
   private undoing = false;
+  /** A revert is among the changes that the screen has yet to show. */
+  private reverted = false;
+  private refitting?: Misfit;
   private timer?: ReturnType<typeof setTimeout>;
   private typing?: ReturnType<typeof setTimeout>;
   private waiters: (() => void)[] = [];
@@ -211,7 +217,8 @@ export class Session implements LinkEvents {
 
   opened(): void {
     const stale = (this.acceptsStale = this.wire.exhausted);
-    this.wire.send({ hello: { token: this.token, unit: "utf16", since: this.mirror?.version, stale, sparse: true } });
+    const since = this.mirror?.version;
+    this.wire.send({ hello: { token: this.token, unit: "utf16", since, stale, sparse: true, moves: true } });
   }
 
   lost(): void {
@@ -231,6 +238,7 @@ export class Session implements LinkEvents {
       if (message.change) this.change(message.change);
       else if (message.opened) this.runOpened(message.opened.run);
       else if (message.saved) this.saved(message.saved.n);
+      else if (message.revert) this.reverted = true;
       this.events.heard(message);
     }
     // A browser draws a key at once only if it has been at rest. Otherwise the key waits for the next 60 Hz frame.
@@ -259,12 +267,12 @@ export class Session implements LinkEvents {
     return n === this.unanswered[0]?.n ? this.unanswered.shift() : undefined;
   }
 
-  private change({ n, id, patches, ...name }: Change): void {
+  private change({ n, id, patches, adjusted, ...name }: Change): void {
     const request = this.answered(n);
-    this.mirror!.patch(patches, name, request !== undefined);
+    this.mirror!.patch(patches, name, request && ("redo" in request.body ? "undo" : "edit"));
     if (!request) return;
     this.undoing ||= "redo" in request.body && !request.answered;
-    this.outbox.answer(request, id!);
+    this.outbox.answer(request, id!, adjusted);
     // Now, because later messages of this frame would make the answer harder to match with its prediction.
     this.catchUp();
   }
@@ -353,6 +361,10 @@ export class Session implements LinkEvents {
 
   private sendDrafts(due = false): void {
     while (this.idle && !this.opening && this.outbox.drafts.length) {
+      if (this.outbox.misfit) {
+        void this.refit(this.outbox.misfit);
+        break;
+      }
       if (!this.outbox.run) this.openRun();
       else if (due || this.recovering || this.outbox.requests.length < ALONE_REQUESTS) this.sendDraft(this.outbox.run);
       else {
@@ -370,21 +382,48 @@ export class Session implements LinkEvents {
     if (frozen) this.sendFirst(frozen.request);
   }
 
+  /** Moves the drafts onto the text that an adjusted paste left, for when the screen cannot catch up instead. */
+  private async refit(misfit: Misfit): Promise<void> {
+    if (this.refitting === misfit) return;
+    this.refitting = misfit;
+    const step = await adjustment(misfit, (version) => this.events.textAt(version)).catch(() => undefined);
+    this.refitting = undefined;
+    if (this.outbox.misfit !== misfit || !this.online) return;
+    if (!step) return this.after(REFIT_AGAIN_MS);
+    const changes = this.outbox.rebase(step, this.outbox.base!);
+    if (this.showing) {
+      this.mirror!.predict(step);
+      this.history.map(changes);
+      this.events.changed(changes, false);
+    }
+    this.advance();
+  }
+
+  /** Whether the next edit must build on the last, which keeps others' changes off the screen. */
+  private get chaining(): boolean {
+    const { outbox, mirror } = this;
+    if (this.holding) return true;
+    if (outbox.drafts.length && (this.recovering || outbox.mustKeepBase || mirror!.hasMoves)) return true;
+    // Keys that are typed on into text that a colleague has just cut arrive with their paste.
+    const at = this.isTyping && this.showing && !this.reverted && mirror!.lag ? this.history.typingAt : undefined;
+    return at !== undefined && mirror!.isCut(outbox.unsent(mirror!.sent.length).invertedDesc.mapPos(at));
+  }
+
   private catchUp(): void {
-    const chaining = this.holding || (this.recovering && this.outbox.drafts.length > 0);
-    if (!this.idle || (chaining && this.outbox.base !== undefined)) return;
+    if (!this.idle || (this.outbox.base !== undefined && this.chaining)) return;
     const mirror = this.mirror!;
-    this.recovering = false;
+    this.recovering = this.reverted = false;
     this.obstacle = undefined;
     this.wire.settle();
     const stop = mirror.isPlain ? this.stop : undefined;
+    const follow = stop === undefined && !this.outbox.drafts.length ? mirror.follow() : undefined;
     const step = stop === undefined ? mirror.catchUp() : stop && mirror.stepTo(digestOf(stop));
     if (!step) return;
     const changes = this.outbox.rebase(step, stop ?? mirror.version!);
     if (!this.showing) this.show();
     else if (!changes.empty) {
-      this.history.map(changes);
-      this.events.changed(changes, this.undoing);
+      this.history.map(changes, follow);
+      this.events.changed(changes, this.undoing, follow);
     }
     this.undoing = false;
     for (const waiter of this.waiters.splice(0)) waiter();

@@ -1,6 +1,7 @@
 // Ctrl-Z and redo. The peer takes back typing that it has; typing that never left the tab is taken back here.
 
 import type { ChangeSet, Text } from "@codemirror/state";
+import type { Follow } from "./moves";
 import type { Outbox, UndoStep } from "./outbox";
 
 /** A pause this long, or typing somewhere else, begins a new step. */
@@ -23,7 +24,7 @@ export class UndoStack {
     const { open } = this;
     const continues = open && !alone && time - open.time < PAUSE_MS && changes.touchesRange(open.step.at);
     this.follow(changes);
-    const step = continues ? open.step : { spans: [], sent: false, at: 0 };
+    const step = continues ? open.step : { spans: [], sent: false, at: 0, alone };
     if (!continues && this.done.push(step) > MOST_STEPS) this.done.shift();
     this.undone = [];
     this.open = alone ? undefined : { step, time };
@@ -31,19 +32,25 @@ export class UndoStack {
     return step;
   }
 
+  /** Where on the screen the typing that is still going on has got to. */
+  get typingAt(): number | undefined {
+    return this.open?.step.at;
+  }
+
   seal(): void {
     this.open = undefined;
   }
 
   /** The peer changed the screen. */
-  map(changes: ChangeSet): void {
-    this.follow(changes);
+  map(changes: ChangeSet, moved?: Follow): void {
+    this.follow(changes, moved);
     if (this.undone.some((entry) => entry.changes)) this.undone = [];
   }
 
-  private follow(changes: ChangeSet): ChangeSet {
-    for (const step of this.done) step.at = changes.mapPos(step.at);
-    for (const { step } of this.undone) step.at = changes.mapPos(step.at);
+  private follow(changes: ChangeSet, moved?: Follow): ChangeSet {
+    const map = (at: number) => moved?.({ at, side: -1 }).at ?? changes.mapPos(at);
+    for (const step of this.done) step.at = map(step.at);
+    for (const { step } of this.undone) step.at = map(step.at);
     return changes;
   }
 

@@ -1,0 +1,88 @@
+// Keeps the caret in text that a colleague moves: by a drag, or by a cut and, some time later, a paste.
+
+import {
+  type ChangeSet,
+  EditorSelection,
+  type EditorState,
+  StateEffect,
+  StateField,
+  type Text,
+  type TransactionSpec,
+} from "@codemirror/state";
+import { type Follow, LEAST_CUT } from "../sync/moves";
+
+const CONTEXT = 60;
+
+/** The words on each side of the caret in a text that was cut from under it. */
+interface Lost {
+  before: string;
+  after: string;
+}
+
+interface Caret {
+  /** It stands where the user's last key left it. */
+  typed: boolean;
+  lost?: Lost;
+}
+
+/** On every change from the peer. Anything else that changes the text or moves the caret is the user's doing. */
+const carried = StateEffect.define<{ lost?: Lost }>();
+export const carriedCaret = StateField.define<Caret>({
+  create: () => ({ typed: false }),
+  update(value, tr) {
+    const effect = tr.effects.find((each) => each.is(carried));
+    if (effect) return { ...value, lost: effect.value.lost };
+    return tr.docChanged || tr.selection ? { typed: tr.docChanged } : value;
+  },
+});
+
+/** A selection that a move has parted would span all that lies between, so it shrinks to its head. */
+function followed(state: EditorState, follow: Follow): EditorSelection {
+  const { from, to, anchor, head, empty } = state.selection.main;
+  if (empty) {
+    const joinsLeft = state.field(carriedCaret).typed || /\S/.test(state.sliceDoc(Math.max(0, head - 1), head));
+    return EditorSelection.single(follow({ at: head, side: joinsLeft ? -1 : 1 }).at);
+  }
+  const ends = [follow({ at: from, side: 1 }), follow({ at: to, side: -1 })];
+  const [start, end] = anchor < head ? ends : ends.toReversed();
+  return EditorSelection.single(start!.trip === end!.trip && ends[0]!.at < ends[1]!.at ? start!.at : end!.at, end!.at);
+}
+
+function lostIn({ doc, selection }: EditorState, changes: ChangeSet): Lost | undefined {
+  const { head } = selection.main;
+  let lost: Lost | undefined;
+  changes.iterChangedRanges((from, to) => {
+    if (from >= head || to < head || to - from < LEAST_CUT) return;
+    const before = doc.sliceString(Math.max(from, head - CONTEXT), head);
+    if (head < to || !before.endsWith("\n"))
+      lost = { before, after: doc.sliceString(head, Math.min(to, head + CONTEXT)) };
+  });
+  return lost;
+}
+
+/** Where a change has put those words, in `text`, its result. Nothing if it put them in several places. */
+function foundIn(text: Text, changes: ChangeSet, { before, after }: Lost): number | undefined {
+  const words = before + after;
+  const found = new Set<number>();
+  changes.iterChangedRanges((_from, _to, from, to) => {
+    if (to - from < LEAST_CUT) return;
+    // A comparison may have left the edges of the words out of the change.
+    const start = Math.max(0, from - (words.length >> 1));
+    const stretch = text.sliceString(start, to + (words.length >> 1));
+    for (let at = stretch.indexOf(words); at >= 0; at = stretch.indexOf(words, at + 1))
+      found.add(start + at + before.length);
+  });
+  return found.size === 1 ? [...found][0] : undefined;
+}
+
+/** What a change from the peer does to the selection, beyond CodeMirror's own mapping. */
+export function carrySelection(
+  state: EditorState,
+  changes: ChangeSet,
+  follow?: Follow,
+): Pick<TransactionSpec, "effects"> & { selection?: EditorSelection } {
+  const lost = state.field(carriedCaret).lost ?? (follow ? undefined : lostIn(state, changes));
+  const found = lost && foundIn(changes.apply(state.doc), changes, lost);
+  if (found !== undefined) return { selection: EditorSelection.single(found), effects: carried.of({}) };
+  return { selection: follow && followed(state, follow), effects: carried.of({ lost }) };
+}

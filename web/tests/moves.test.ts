@@ -1,0 +1,141 @@
+// Cut and paste, and dragging, with a colleague at work in the text that moves.
+
+import { expect, test } from "vitest";
+import { type Content, type Tab, World } from "./browser";
+
+const world = World.forEachTest();
+const PAY = "The Hirer will pay each invoice within 30 days.\n";
+const NOTICE = "A notice must be in writing.\n";
+const LAW = "English law governs this Agreement.\n";
+const END = "Signed by both parties.";
+const TEXT = PAY + NOTICE + LAW + END;
+const moved = (clause = PAY) => NOTICE + LAW + clause + END;
+
+async function opened(delayMs = 0) {
+  const doc = await world.cluster.author("Ines").create("Hire", TEXT);
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc }, true)]);
+  ana.network.delayMs = ben.network.delayMs = delayMs;
+  return { doc, ana, ben };
+}
+
+async function cutFirstLine(tab: Tab): Promise<void> {
+  await tab.content.focus();
+  for (const keys of ["Control+Home", "Shift+ArrowDown", "Control+x"]) await tab.press(keys);
+}
+
+async function pasteAtEnd(tab: Tab): Promise<void> {
+  await tab.place(LAW);
+  await tab.press("Control+v");
+}
+
+async function dragFirstLine(tab: Tab): Promise<void> {
+  await tab.content.focus();
+  for (const keys of ["Control+Home", "Shift+ArrowDown"]) await tab.press(keys);
+  const [from, to] = [await tab.point("Hirer"), await tab.point(END)];
+  const { x } = (await tab.page.locator(".cm-line").last().boundingBox())!;
+  await tab.page.mouse.move(from.x, from.y);
+  await tab.page.mouse.down();
+  // A press that moves at once selects, and does not drag.
+  await tab.page.waitForTimeout(200);
+  await tab.page.mouse.move(from.x + 8, from.y, { steps: 2 });
+  await tab.page.mouse.move(x + 1, to.y, { steps: 4 });
+  await tab.page.mouse.up();
+}
+
+const WAYS = {
+  "a drag": dragFirstLine,
+  "a cut and a paste": async (tab: Tab) => {
+    await cutFirstLine(tab);
+    await tab.page.waitForTimeout(400);
+    await pasteAtEnd(tab);
+  },
+};
+const ways = Object.keys(WAYS) as (keyof typeof WAYS)[];
+
+test.for(ways)("%s is a move: a revert finds the agent's words in it, and Ctrl-Z is exact", async (way) => {
+  const { doc, ana, ben } = await opened();
+  const run = await world.cluster.author("drafter", "agent").rewrite(doc, "Longer", [["30", "60"]]);
+  await expect.poll(() => ana.text()).toContain("60");
+  await WAYS[way](ana);
+  await world.agreeOn(moved(PAY.replace("30", "60")), doc, [ana, ben]);
+  await world.cluster.author("Ines").client.write(`/docs/${doc}/reverts`, { run });
+  await world.agreeOn(moved(), doc, [ana, ben]);
+  const steps = way === "a drag" ? [moved(), TEXT] : [moved(), NOTICE + LAW + END, TEXT];
+  for (const [keys, texts] of [
+    ["Control+z", steps],
+    ["Control+Shift+Z", steps.toReversed()],
+  ] as const) {
+    for (const text of texts.slice(1)) {
+      await ana.press(keys);
+      await world.agreeOn(text, doc, [ana, ben]);
+    }
+  }
+});
+
+test.for(ways)("a resting caret goes along with %s", async (way) => {
+  const { doc, ana, ben } = await opened();
+  await ben.place("pay each");
+  await WAYS[way](ana);
+  await world.agreeOn(moved(), doc, [ana, ben]);
+  await ben.type(" valid");
+  await world.agreeOn(moved(PAY.replace("each", "each valid")), doc, [ana, ben]);
+});
+
+const lines = ways.flatMap((way) => [0, 150].map((delayMs) => [way, delayMs] as const));
+
+test.for(lines)("a colleague types on through %s, with %i ms each way", async ([way, delayMs]) => {
+  const { doc, ana, ben } = await opened(delayMs);
+  const words = " valid and undisputed monthly or quarterly value added tax";
+  await ben.place("pay each");
+  const typing = ben.type(words, 60);
+  await expect.poll(() => ana.text()).toContain("each va");
+  await WAYS[way](ana);
+  await typing;
+  await world.agreeOn(moved(PAY.replace("each", `each${words}`)), doc, [ana, ben]);
+  await ben.type("!");
+  await world.agreeOn(moved(PAY.replace("each", `each${words}!`)), doc, [ana, ben]);
+});
+
+test("typing that was offline during a move arrives in the moved text, with its caret", async () => {
+  const { doc, ana, ben } = await opened();
+  await ben.place("pay each");
+  await ben.network.setDown(true);
+  await ben.type(" valid");
+  await dragFirstLine(ana);
+  await world.agreeOn(moved(), doc, [ana]);
+  await ben.network.setDown(false);
+  await world.agreeOn(moved(PAY.replace("each", "each valid")), doc, [ana, ben]);
+  await ben.type(" tax");
+  await world.agreeOn(moved(PAY.replace("each", "each valid tax")), doc, [ana, ben]);
+});
+
+test("a selection that a move parts does not grow to cover what lies between", async () => {
+  const { doc, ana, ben } = await opened();
+  await ben.place("30 days.\nA notice", "select");
+  await dragFirstLine(ana);
+  await world.agreeOn(moved(), doc, [ana, ben]);
+  expect(await ben.content.evaluate(({ cmTile }: Content) => cmTile.view.state.selection.main.empty)).toBe(true);
+});
+
+test.for(["a slow line", "a reload"])("typing after a paste that arrives changed is in place, over %s", async (how) => {
+  const { doc, ana, ben } = await opened();
+  const run = await world.cluster.author("drafter", "agent").rewrite(doc, "Longer", [["30", "ninety"]]);
+  await expect.poll(() => ana.text()).toContain("ninety");
+  await ana.cached();
+  await cutFirstLine(ana);
+  await world.agreeOn(NOTICE + LAW + END, doc, [ana, ben]);
+  await world.cluster.author("Ines").client.write(`/docs/${doc}/reverts`, { run });
+  await ana.shows("Taken back", ".review");
+  if (how === "a reload") await ana.network.setDown(true);
+  else ana.network.delayMs = 200;
+  await pasteAtEnd(ana);
+  await ana.type("Duly ", 20);
+  await ana.place(END);
+  await ana.type(" Ana", 20);
+  if (how === "a reload") {
+    await ana.page.reload();
+    await ana.network.setDown(false);
+  }
+  await world.agreeOn(`${NOTICE}${LAW}${PAY}Duly ${END} Ana`, doc, [ana, ben]);
+  await ana.saved();
+});
