@@ -18,27 +18,34 @@ async function opened(delayMs = 0) {
   return { doc, ana, ben };
 }
 
+/** Returns how it begins. */
+function selectFirstLine(tab: Tab): Promise<string> {
+  return tab.content.evaluate(({ cmTile: { view } }: Content) => {
+    view.focus();
+    view.dispatch({ selection: { anchor: 0, head: view.state.doc.line(2).from } });
+    return view.state.sliceDoc(0, 8);
+  });
+}
+
 async function cutFirstLine(tab: Tab): Promise<void> {
-  await tab.content.focus();
-  for (const keys of ["Control+Home", "Shift+ArrowDown", "Control+x"]) await tab.press(keys);
+  await selectFirstLine(tab);
+  await tab.press("Control+x");
 }
 
 async function pasteAtEnd(tab: Tab): Promise<void> {
-  await tab.place(LAW);
+  for (const keys of ["Control+End", "Home"]) await tab.press(keys);
   await tab.press("Control+v");
 }
 
 async function dragFirstLine(tab: Tab): Promise<void> {
-  await tab.content.focus();
-  for (const keys of ["Control+Home", "Shift+ArrowDown"]) await tab.press(keys);
-  const [from, to] = [await tab.point("Hirer"), await tab.point(END)];
-  const { x } = (await tab.page.locator(".cm-line").last().boundingBox())!;
+  const from = await tab.point(await selectFirstLine(tab));
   await tab.page.mouse.move(from.x, from.y);
   await tab.page.mouse.down();
   // A press that moves at once selects, and does not drag.
   await tab.page.waitForTimeout(200);
   await tab.page.mouse.move(from.x + 8, from.y, { steps: 2 });
-  await tab.page.mouse.move(x + 1, to.y, { steps: 4 });
+  const { x, y, height } = (await tab.page.locator(".cm-line").last().boundingBox())!;
+  await tab.page.mouse.move(x + 1, y + height / 2, { steps: 4 });
   await tab.page.mouse.up();
 }
 
@@ -139,3 +146,26 @@ test.for(["a slow line", "a reload"])("typing after a paste that arrives changed
   await world.agreeOn(`${NOTICE}${LAW}${PAY}Duly ${END} Ana`, doc, [ana, ben]);
   await ana.saved();
 });
+
+test.for([0, 40, 150])(
+  "a line is typed whole while it and its neighbours move about, with %i ms each way",
+  async (delayMs) => {
+    const { doc, ana, ben } = await opened(delayMs);
+    const words = Array.from({ length: 30 }, (_, index) => ` w${index}`).join("");
+    await ben.place("within 30 days");
+    const typing = ben.type(words, 50);
+    let lines = [PAY, NOTICE, LAW].map((line) => line.slice(0, 8));
+    for (let step = 0; step < 8; step++) {
+      // The first line goes last, in turn by a drag and by a cut and a paste.
+      await WAYS[ways[step % 2]!](ana);
+      lines = [...lines.slice(1), lines[0]!];
+      await ana.page.waitForTimeout(100 * (step % 3));
+    }
+    await typing;
+    const whole = [PAY.replace("days", `days${words}`), NOTICE, LAW];
+    await world.agreeOn(lines.map((start) => whole.find((line) => line.startsWith(start))).join("") + END, doc, [
+      ana,
+      ben,
+    ]);
+  },
+);
