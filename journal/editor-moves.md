@@ -30,6 +30,12 @@ peer's answer, which says on which side of a range's edge the key went. A restin
 stay with. It remembers up to 60 characters on each side, and goes to them if a later change inserts them in exactly one place.
 That also serves a welcome, whose patches hold no moves.
 
+## One's own drag
+
+I assumed that a drop deletes and inserts the same text. CodeMirror inserts the text as it was picked up, and deletes the range as
+it is by then. With a colleague typing in it, the browser test lost their letters and made no move. Others' changes now wait while
+a drag lasts, as they do for an input method.
+
 ## An adjusted paste
 
 A paste can arrive with changes made since the cut, so the typing after it refers to a text that no version has. Usually the

@@ -1,15 +1,18 @@
-// Keeps the caret in text that a colleague moves: by a drag, or by a cut and, some time later, a paste.
+// Keeps the caret in text that a colleague moves, by a drag or by a cut and a later paste, and keeps one's own drag whole.
 
 import {
   type ChangeSet,
   EditorSelection,
   type EditorState,
+  type Extension,
   StateEffect,
   StateField,
   type Text,
   type TransactionSpec,
 } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
 import { type Follow, LEAST_CUT } from "../sync/moves";
+import type { Session } from "../sync/session";
 
 const CONTEXT = 60;
 
@@ -85,4 +88,20 @@ export function carrySelection(
   const found = lost && foundIn(changes.apply(state.doc), changes, lost);
   if (found !== undefined) return { selection: EditorSelection.single(found), effects: carried.of({}) };
   return { selection: follow && followed(state, follow), effects: carried.of({ lost }) };
+}
+
+/**
+ * A drop inserts the text as it was picked up and deletes it as it is now, which would lose what a colleague typed in it
+ * meanwhile. So others' changes wait until the drag is over.
+ */
+export function shieldDrag(session: Session): Extension {
+  let dragging = false;
+  const release = () => {
+    // Later, so that the drop comes first.
+    if (dragging) setTimeout(() => dragging || session.hold(false));
+    dragging = false;
+  };
+  // A drop that redraws the dragged line has no `dragend`. Neither mouse nor keys are reported during a drag.
+  const ends = { drop: release, dragend: release, mouseup: release, keydown: release };
+  return EditorView.domEventObservers({ dragstart: () => session.hold((dragging = true)), ...ends });
 }

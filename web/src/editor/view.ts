@@ -17,7 +17,7 @@ import type { LiveDocument } from "../sync/document";
 import { type Follow, LEAST_CUT } from "../sync/moves";
 import { notify } from "../ui/notices";
 import { bookmarked, keepBookmark } from "./bookmark";
-import { carriedCaret, carrySelection } from "./carry";
+import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { toggleBold, toggleItalic } from "./emphasis";
 import { FindPanel } from "./find";
 import { lineEnds } from "./lineEnds";
@@ -144,6 +144,7 @@ export function liveView(doc: LiveDocument, extensions: Extension): EditorView {
       richPaste,
       ownUndo(doc),
       shieldComposition(doc),
+      shieldDrag(doc.session),
       page("Document text"),
       placeholder("Start typing, or paste a contract. Markdown is styled as you go."),
       EditorView.updateListener.of((update) => sendTyping(doc, update)),
