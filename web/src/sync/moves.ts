@@ -72,8 +72,9 @@ export function carry(place: Place, patches: readonly Patch[]): Place {
 export function cuts(patches: readonly Patch[], at: number): boolean {
   if (patches.some(({ insert, to }) => insert || to !== undefined)) return false;
   if (patches.reduce((sum, patch) => sum + (patch.delete ?? 0), 0) < LEAST_CUT) return false;
-  return patches.some((patch) => {
-    const taken = patch.at < at && at <= patch.at + (patch.delete ?? 0);
+  return patches.some((patch, index) => {
+    // Keys that raced the cut stay, so it comes in two parts, and the second begins at the caret.
+    const taken = patch.at < at + Math.min(index, 1) && at <= patch.at + (patch.delete ?? 0);
     ({ at } = carry({ at, side: -1 }, [patch]));
     return taken;
   });

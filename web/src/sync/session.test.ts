@@ -278,15 +278,25 @@ test("typing in text that a colleague drags goes at its own base, and the caret 
   expect([19, 4].map((at) => script.follow!({ at, side: -1 }).at)).toEqual([32, 17]);
 });
 
-test("a cut waits for the typist in it to pause, and a revert does not", async () => {
+test.for([
+  ["after", [{ at: 0, delete: 17 }], ""],
+  [
+    "racing",
+    [
+      { at: 0, delete: 10 },
+      { at: 1, delete: 6 },
+    ],
+    "c",
+  ],
+] as const)("a cut %s a key waits for the typist to pause, and a revert does not", async ([, cut, left]) => {
   for (const revert of [false, true]) {
     const script = new Script().welcome(CLAUSES, "v0");
     await script.type(10, "c");
-    script.answer("c1", "v1", { at: 10, insert: "c" }).other("v2", { at: 0, delete: 17 });
+    script.answer("c1", "v1", { at: 10, insert: "c" }).other("v2", ...cut);
     if (revert) script.hear({ revert: {} });
     vi.advanceTimersByTime(900);
     expect(script.screen.toString().includes("Pay")).toBe(!revert);
-    expect(script.pause().screen.toString()).toBe("Give notice.\n");
+    expect(script.pause().screen.toString()).toBe(`${left}Give notice.\n`);
   }
 });
 
