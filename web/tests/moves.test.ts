@@ -1,6 +1,7 @@
 // Cut and paste, and dragging, with a colleague at work in the text that moves.
 
 import { expect, test } from "vitest";
+import type { Doc } from "../src/api/types";
 import { type Content, type Tab, World } from "./browser";
 
 const world = World.forEachTest();
@@ -169,3 +170,31 @@ test.for([0, 40, 150])(
     ]);
   },
 );
+
+test("a move reads as a move in the redline, and taking it back returns the text with a colleague's work", async () => {
+  const { doc, ana, ben } = await opened();
+  await dragFirstLine(ana);
+  await world.agreeOn(moved(), doc, [ana, ben]);
+  await ben.place("pay each");
+  await ben.type(" valid");
+  await ben.button(/^Ana Typing/).click();
+  await ben.shows(/Moved from here: “The Hirer will pay[^]*Moved here\s*The Hirer will pay each valid/, ".cm-content");
+  await ben.shows(/Moved\s+The Hirer will pay/, ".changes");
+  expect(await ben.page.locator(".cm-content :is(ins, del)").count()).toBe(0);
+  await ben.button(/^Take back 1 change/).click();
+  await world.agreeOn(TEXT.replace("each", "each valid"), doc, [ana, ben]);
+});
+
+test("text that two people move at once shows once, and is marked", async () => {
+  const { doc, ana, ben } = await opened();
+  await ben.network.setDown(true);
+  await dragFirstLine(ben);
+  const move = { at: 0, len: PAY.length, to: (PAY + NOTICE).length };
+  const { client } = world.cluster.author("Ines");
+  const { version: base } = await client.get<Doc>(`/docs/${doc}`);
+  await client.write(`/docs/${doc}/edits`, { base, edits: [{ move }] });
+  await ben.network.setDown(false);
+  for (const tab of [ana, ben]) await tab.shows("not where a move meant it to be", ".review");
+  expect([moved(), NOTICE + PAY + LAW + END]).toContain(await ana.text());
+  await world.agreeOn(await ana.text(), doc, [ben]);
+});

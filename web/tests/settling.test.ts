@@ -131,6 +131,19 @@ test("a place can be made to read as it did before the revert", async () => {
   await hasNoMarks(ana);
 });
 
+test("undoing a revert of one change under a revert of the run says that it is still taken back", async () => {
+  const { doc, ana, takeBack } = await rewritten();
+  await ana.button(/^drafter Agent/).click();
+  await ana.button("Take back this change").click();
+  await world.agreeOn("Pay within 30 days", doc, [ana]);
+  await takeBack();
+  await ana.button("Undo").click();
+  await ana.shows(/still taken back/i, ".receipt");
+  await ana.press("Escape");
+  await world.agreeOn("Pay within 30 days", doc, [ana]);
+  await hasNoMarks(ana);
+});
+
 test("editing restored text with the revert in view marks nothing", async () => {
   const { doc, ana, client } = await rewritten("Pay within 30 days at 5 percent.", [
     ["30", "60"],
@@ -185,13 +198,15 @@ test("a number that two racing edits formed is marked without any revert", async
   await hasNoMarks(ana);
 });
 
-test("106 places in one long passage count as 106", async () => {
+test("106 places in one long passage count as 106, and their marks leave the agent's text alone", async () => {
   const lines = Array.from({ length: 106 }, (_, line) => `Item ${line + 1} is hired by the week.`);
   const { doc, ana, run } = await rewritten("Schedule\n", [["Schedule\n", `Schedule\n${lines.join("\n")}\n`]]);
   const edits = lines.map((line) => ({ find: line, replace: line.replace("the week", "the whole week") }));
   await world.cluster.author("Ben").client.write(`/docs/${doc}/edits`, { edits });
   await ana.page.locator(`[data-run="${run}"]`).click();
   await ana.button("Take back 1 change, keep 106").waitFor();
+  const marked = await ana.page.locator(".cm-content .kept").allInnerTexts();
+  expect(new Set(marked.map((words) => words.trim()))).toEqual(new Set(["whole"]));
   await ana.button("Take back 1 change, keep 106").click();
   await ana.shows(/106 places kept[^]*106 places to settle/i, ".review");
 });

@@ -1,7 +1,7 @@
 // The pieces of the review panel: a run, a change, a spot.
 
 import type { ComponentChildren } from "preact";
-import type { Run } from "../api/types";
+import type { Passage, Run } from "../api/types";
 import { withoutMarkers } from "../editor/outline";
 import { count, shorten, when } from "../ui/format";
 import { Avatar } from "../ui/parts";
@@ -75,6 +75,18 @@ export function Difference(props: { before: string; removed: string; inserted: s
         </ins>
       )}
     </InContext>
+  );
+}
+
+/** What a run did in one passage. */
+export function Change({ passage, bare }: { passage: Passage; bare?: boolean }) {
+  const { before, after } = bare ? { before: "", after: "" } : passage;
+  if (typeof passage.moved_from !== "number")
+    return <Difference {...{ before, after }} removed={passage.original} inserted={passage.written} />;
+  return (
+    <span class="difference">
+      <span class="badge good">Moved</span> <span class="run-moved">{quoted(passage.present, 120)}</span>
+    </span>
   );
 }
 

@@ -3,7 +3,7 @@
 import { useId } from "preact/hooks";
 import type { Choice } from "../api/types";
 import { count, list } from "../ui/format";
-import { clausesOf, Difference, InContext, Reasons } from "./cards";
+import { Change, clausesOf, InContext, Reasons } from "./cards";
 import { CHOICES, type Contested, whoseWords } from "./choices";
 import type { Review, Study } from "./review";
 import { type Card, quoted } from "./spots";
@@ -59,7 +59,7 @@ function ContestedCard({ review, passage, cards }: { review: Review; passage: Co
         <strong class="what">{heading}</strong>
         <span class="what">
           <span class="note">The run: </span>
-          <Difference before="" removed={passage.original} inserted={passage.written} after="" />
+          <Change passage={passage} bare />
         </span>
       </button>
       {choices.lapsed.value.has(passage.id) && (

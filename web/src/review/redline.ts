@@ -5,10 +5,11 @@ import { Decoration, type DecorationSet } from "@codemirror/view";
 import type { Hunk, Passage } from "../api/types";
 import { markSet, Words } from "../editor/marks";
 import { withoutMarkers } from "../editor/outline";
-import { type Card, reasonsOf } from "./spots";
+import { type Card, cited, reasonsOf } from "./spots";
 
 const inserted = Decoration.mark({ tagName: "ins", class: "run-inserted" });
 const touched = Decoration.mark({ class: "run-touched" });
+const moved = Decoration.mark({ class: "run-moved" });
 const restored = Decoration.mark({ class: "run-restored" });
 const kept = Decoration.mark({ class: "kept" });
 const toCheck = Decoration.mark({ class: "to-check" });
@@ -17,11 +18,26 @@ function plain(text: string): string {
   return withoutMarkers(text.replaceAll("\r", ""));
 }
 
+/** A move is labelled at both ends. Its words are struck nowhere, since none was removed. */
+function moveMarks({ at, len, present, reverted }: Passage, otherEnd: number, redline: boolean): Range<Decoration>[] {
+  const label = (text: string, side: number) =>
+    Decoration.widget({ widget: new Words("span", "moved-label", text), side });
+  const ranges = len ? [(reverted ? restored : moved).range(at, at + len)] : [];
+  if (!redline) return ranges;
+  ranges.push(label(reverted ? "Moved back" : "Moved here", 1).range(at));
+  if (!reverted) ranges.push(label(`Moved from here: ${cited([present])}`, -1).range(otherEnd));
+  return ranges;
+}
+
 /** A run as it stands now, or as a redline, with what it replaced struck out. */
 export function runMarks(passages: readonly Passage[], redline: boolean): DecorationSet {
   const ranges: Range<Decoration>[] = [];
   for (const passage of passages) {
     const { at, len, original, reverted } = passage;
+    if (typeof passage.moved_from === "number") {
+      ranges.push(...moveMarks(passage, passage.moved_from, redline));
+      continue;
+    }
     if (reverted) {
       if (len) ranges.push(restored.range(at, at + len));
       const widget = new Words("del", "run-withdrawn", plain(passage.written));

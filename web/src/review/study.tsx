@@ -8,7 +8,7 @@ import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
 import { count, shorten, when } from "../ui/format";
 import { Icon, IconButton, Switch } from "../ui/parts";
-import { Difference, RunSummary, SpotCard } from "./cards";
+import { Change, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
 import { ContestedList } from "./contested";
 import { MODES, type Review, type Study } from "./review";
@@ -22,18 +22,23 @@ interface Group {
   passages: Passage[];
 }
 
-/** By the rows of the outline beside the page, or by their parts if the run stays within one. */
+/** The peer names each passage's clauses. They are listed by the outermost, or by its parts if there is only one. */
 function byClause(passages: Passage[], sections: Section[]): Group[] {
-  const by = (section: (at: number) => Section | undefined) => {
-    const groups = new Map<Section | undefined, Passage[]>();
-    for (const passage of passages) {
-      const key = section(passage.at);
-      if (!groups.get(key)?.push(passage)) groups.set(key, [passage]);
-    }
-    return [...groups].map(([key, members]) => ({ name: nameOf(key), passages: members }));
-  };
-  const clauses = by((at) => clauseAt(sections, at));
-  return clauses.length > 1 ? clauses : by((at) => sections[sectionIndex(sections, at)]);
+  const level = new Set(passages.map(({ section }) => section)).size > 1 ? "section" : "clause";
+  const groups: Group[] = [];
+  for (const [index, passage] of passages.entries()) {
+    const name = passage[level];
+    if (index && name === passages[index - 1]![level]) groups.at(-1)!.passages.push(passage);
+    else groups.push({ name: titled(name, passage.at, sections), passages: [passage] });
+  }
+  return groups;
+}
+
+/** "4 Liability" for "4". */
+function titled(name: string | null, at: number, sections: Section[]): string {
+  const own = sectionIndex(sections, at);
+  const section = [sections[own], clauseAt(sections, at)].find((each) => each?.number === name);
+  return name && !section ? name : nameOf(section);
 }
 
 function Changes({
@@ -69,7 +74,7 @@ function Changes({
         {group.passages.slice(0, rows).map((passage) => (
           <li key={passage.id} class={passage.reverted ? "row reverted" : "row"}>
             <button class="plain grow" title="Show on the page" onClick={() => review.goTo(passage.at)}>
-              <Difference {...passage} removed={passage.original} inserted={passage.written} />
+              <Change passage={passage} />
             </button>
             {passage.reverted
               ? !run.reverted && <span class="badge">Taken back</span>
@@ -85,7 +90,11 @@ function Changes({
 
 /** What the button would do, with the choices as they are. */
 function effectOf({ passages, contested, cards }: Study, choices: Choices) {
-  const unchanged = contested.filter((passage) => passage.readings[choices.of(passage)] === passage.present);
+  const unchanged = contested.filter((passage) =>
+    typeof passage.moved_from !== "number"
+      ? passage.readings[choices.of(passage)] === passage.present
+      : choices.of(passage) === "keep",
+  );
   const marked = new Set(cards.filter((card) => card.kept.length).map((card) => card.passage));
   const { kept, check } = tally(cards);
   return {
