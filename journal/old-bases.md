@@ -89,17 +89,46 @@ so their small integers agree, and a change can pass as it is stored. Only targe
 renumbering, since a refused write can add to those. With the smaller gains in [engine-speed.md](engine-speed.md), an
 edit by one of 100 authors went from 19 to 9.6 µs at 20 changes behind, and from 42 to 22 µs at 100.
 
-## Sending several splices again
+## One pool in place of six ways
 
-A change's name is known only once it is built, and each splice is planned on the text that the last one left. So a
-change of several splices that might be a retry was built on a copy of the whole document. A client that moves to another
-peer sends all its unsaved edits again, so those copies came just when a cluster was in trouble. If the change is
-held, though, its operations are there to step through: `repeat.rs` moves the cut forward one operation at a time and
-compares each with the plan. We did not time this. The copy remains for a real fork, and for several UTF-16 splices in a
-text with surrogate pairs.
+By the first release there were six ways to edit at an old base: stepping the document, the trailing copy, a
+[branch](pipelining.md) for a connection, the [predecessor](long-backlogs.md) after a merge, a draft on a worker, and a clone for
+several splices. Each copy was a whole document, and three files guessed when one paid. An agent on HTTP got no branch.
+
+Once the history was apart from the checkout, all could be one thing: a *spare* checkout on the same history. An edit takes the
+nearest. A checkout is copied once its steps have cost as much as a copy, and a spare goes after 20,000 operations without use.
+There are at most 16, in at most 16 MB or twice the present checkout. Three things made that enough:
+
+- **A spare takes in an operation only when it has to show it.** So a writer who builds only on their own edits has one that never
+  sees anybody else's, and the one from before a merge never sees the backlog.
+- **Walks race.** Finding what the present has beyond a base costs the distance to the present, which is what a far spare is there
+  to avoid. So the walk from the present and those from far spares get a budget that grows fourfold until one arrives.
+- **A very far base is an errand.** A worker steps a copy there and hands back the checkout, not a change. The next edits find it.
+
+The figures are µs an edit, from a scratch program that was not kept, run beside a build of `ab9a881` on a machine at a load of 50
+to 75. Each has two runs. The new column also has the new edit rules.
+
+| Writers | `ab9a881` | The pool |
+| --- | --- | --- |
+| 100, each 10 to 20 changes behind | 12 to 15 | 8 to 14 |
+| 100, 50 to 100 behind | 28 to 35 | 33 to 37 |
+| 100, 500 to 1,000 behind | 81 to 109 | 43 to 48 |
+| One run, 2,000 edits on one base: the first 200, and the last | 15 to 17, and 285 to 400 | 34 to 81, and 35 to 57 |
+
+**Our wrong guess** was that more spares could only help, since each shortens the others' steps. In a hot document every spare has
+to take in every change. With a copy whenever steps had paid for it, 100 authors who lag 100 changes took 58 µs an edit, and with
+one spare 27. A spare is now copied only for steps of more than 64 leaves for each spare that there is. And a far spare that
+nobody needed any more made every edit race it, until the walk from the present was given the first turn.
+
+**Edits that all name one base** were still quadratic with the pool, at 170 to 260 µs. Each forks its run, and so may be a resend,
+and was compared with every earlier fork. Forks are now listed by the slot at which they edit.
+
+**Sharing the history's blocks between copies** was planned and not built. Spares share the history already, and only an errand,
+a merge or a snapshot copies it. Copying the whole loaded document of 3 million operations, as `ab9a881` stored it, takes 2.3 to
+4.6 ms.
 
 ## What is left
 
-The cost still grows with the number of heads, since a change names them all: 2.7 KB a change at 100 behind. Editors were
-also sent the whole version with every change, which was 44 MB a second out of one machine until they could ask for it
-sparsely. A hot document holds twice its memory while it has a trailing copy.
+The cost still grows with the number of heads, since a change names them all: 2.7 KB a change at 100 behind. Finding the tip of a
+run looks at each of its forks, at a few nanoseconds each. A spare that writers with far different bases share is copied only while
+there is room, and after that they pay for the way between them.

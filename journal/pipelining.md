@@ -36,5 +36,5 @@ news at all (`write_only`).
 
 ## What is left
 
-Agents that chain their versions over HTTP have no connection to hang a branch on. They pay for the steps, within their
-[share of the peer](sharing-the-loop.md).
+Agents that chained their versions over HTTP had no connection to hang a branch on. Branches have since given way to a
+[pool of checkouts](old-bases.md#one-pool-in-place-of-six-ways), which serves those too.

@@ -109,7 +109,8 @@ impl Document {
     #[inline(never)]
     fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit) -> Written {
         let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
-        let splice = self.base(footing).only_splice(edit);
+        let base = self.base(footing);
+        let splice = base.only_splice(edit).filter(|_| edit.key.is_none()).map(|splice| (splice, base.around(&splice)));
         let checkout = self.pool.checkout(footing.seat, &mut self.present);
         let mut at_present = checkout.cuts().is_empty() && footing.seat.is_none();
         let watch = if at_present { Watch::patches(&mut patches) } else { Watch::Nothing };
@@ -119,7 +120,9 @@ impl Document {
             rules::write(&mut draft, step, index + 1 == edit.steps.len());
         }
         let change = draft.seal(|view| {
-            let is_plain = splice.is_some_and(|splice| spells(view.history, first, &splice));
+            let is_plain = splice.is_some_and(|(splice, around)| {
+                spells(view.history, first, &splice) && view.is_sited(first, &splice, around)
+            });
             edit.key.or_else(|| (!is_plain).then(|| footing.fingerprint(view.history, edit)))
         });
         match footing.seat {

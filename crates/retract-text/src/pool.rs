@@ -134,12 +134,15 @@ impl Pool {
         if let Some(cuts) = run.and_then(|run| history.cuts_after(heads, self.outlooks.remove(&run)?)) {
             return self.nearest_by_cuts(history, cuts);
         }
-        let mut looks = 8;
+        let mut looks = 8 + heads.len();
         let cuts = loop {
             let lag = |spare: &Spare| history.graph.len.saturating_sub(spare.shown);
-            let is_far = |spare: &Spare| lag(spare) as usize > PASSED_PER_LOOK * (looks + heads.len());
+            let is_far = |spare: &Spare| lag(spare) as usize > PASSED_PER_LOOK * looks;
             if !self.spares.iter().any(is_far) {
                 break history.cuts(heads);
+            }
+            if let Some(cuts) = history.cuts_within(heads, PASSED_PER_LOOK * looks) {
+                break cuts;
             }
             let ways =
                 self.spares.iter().enumerate().filter(|(_, spare)| is_far(spare)).filter_map(|(index, spare)| {
@@ -148,9 +151,6 @@ impl Pool {
                 });
             if let Some(found) = ways.min_by_key(|(_, way)| way.len()) {
                 return found;
-            }
-            if let Some(cuts) = history.cuts_within(heads, PASSED_PER_LOOK * looks) {
-                break cuts;
             }
             looks *= 4;
         };

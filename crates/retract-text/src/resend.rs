@@ -103,6 +103,23 @@ impl View<'_> {
         }
     }
 
+    /// The characters before and after the start of a splice.
+    pub fn around(&self, splice: &Splice) -> [Option<Slot>; 2] {
+        let at = splice.at as u32;
+        [at.checked_sub(1), Some(at).filter(|&at| at < self.size().chars)].map(|at| Some(self.slot_at(at?).0))
+    }
+
+    /// Whether [`Self::sites_of`] will lead to an operation that has just been written, from what was `around` it.
+    pub fn is_sited(&self, op: Op, splice: &Splice, [left, right]: [Option<Slot>; 2]) -> bool {
+        let site = Some(self.history.site(op)).filter(|&site| site != NO_SLOT);
+        let order = |slot: Option<Slot>| slot.map(|slot| self.order(self.point_before(slot)));
+        match (splice.delete, splice.insert) {
+            (1.., _) => site == right,
+            (0, "") => true,
+            _ => site == left || (order(left) < order(site) && (right.is_none() || order(site) < order(right))),
+        }
+    }
+
     /// Every [`History::site`] that an operation could have which spells a splice of this text, by any rules.
     fn sites_of(&self, splice: &Splice) -> Vec<RangeInclusive<Slot>> {
         let (at, only) = (splice.at as u32, |slot: Slot| slot..=slot);

@@ -4,7 +4,7 @@
 //! retyped letter, a forked run, Ctrl-Z, an attribute, closed runs, a revert, and more than one block of hashes.
 //! `format-2.snapshot` has as much, with claims, soft spaces, releases, a move and a settlement.
 
-use retract_text::{Document, Key, Signature};
+use retract_text::{Document, Edit, Key, Signature, Splice, Step, Unit};
 
 const TEXT: &str = "Pay 50 € in 90 days to Zoë 🙂.\nSealed Signed ";
 
@@ -54,5 +54,23 @@ fn one_of_format_2_has_the_same_text_and_changes_and_its_settlement_and_revert_c
             document.undo(undone, &signature, None).unwrap();
             assert_eq!(document.text(), wanted);
         }
+    }
+}
+
+#[test]
+fn a_keyed_edit_that_was_made_again_after_the_upgrade_gives_way_to_its_first_copy() {
+    let import = stored().next_changes(&mut stored().backlog(&[]), 1).remove(0);
+    let key = Key::new("agent", "first", b"terms");
+    // Some of these give the second copy the lesser name.
+    for nonce in 0..32 {
+        let (mut old, mut new) = (stored(), Document::new());
+        new.receive(&import).unwrap();
+        let signature = Signature { nonce, ..old.signature(import.id().run).unwrap().clone() };
+        let opening = new.open_run(&signature, None).unwrap();
+        let steps = &[Step::Typed(Splice { at: 0, delete: 0, insert: "Again: " })];
+        let again = new.edit(&Edit { run: opening.id.run, base: None, steps, unit: Unit::Scalar, key: Some(key) });
+        [opening, again.unwrap()].into_iter().for_each(|written| _ = old.receive(&written.change.unwrap()).unwrap());
+        assert!(old.withdraw_second_copy().is_some());
+        assert_eq!((old.text(), old.written_with(key)), (TEXT.to_owned(), stored().written_with(key)));
     }
 }

@@ -40,7 +40,7 @@ impl History {
 
     /// The same between versions whose cuts are known.
     pub fn way_between<'a>(&self, mut from: &'a [Op], mut to: &'a [Op]) -> Way {
-        let mut way = Way::default();
+        let mut way = Way { cuts: Cuts::with_capacity(from.len().max(to.len())), ..Way::default() };
         while let Some(chain) = [from.first(), to.first()].into_iter().flatten().map(|cut| cut.chain).min() {
             let [was, seq] = [&mut from, &mut to].map(|cuts| match cuts.first().filter(|cut| cut.chain == chain) {
                 Some(_) => cuts.split_off_first().expect("it has a first").seq,
@@ -63,6 +63,7 @@ impl History {
         if heads != &self.graph.heads[..] {
             // A few chains come again and again. Where there are many, keeping them in order would be quadratic.
             let mut sorted = 0;
+            cuts.reserve(heads.len());
             self.graph.beyond_within(heads, steps, |first, _| {
                 match cuts[..sorted].binary_search_by_key(&first.chain, |cut| cut.chain) {
                     Ok(place) => cuts[place] = first,

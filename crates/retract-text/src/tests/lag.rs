@@ -4,6 +4,7 @@ use fastrand::Rng;
 
 use super::replica::{created, fresh};
 use super::{STEPS, steps};
+use crate::local::{Operation, Origins};
 use crate::{ChangeId, Document, RunId, Splice, Version};
 
 struct Writer {
@@ -74,11 +75,12 @@ fn writers_that_all_lag_pay_for_the_distance_between_their_bases() {
         let (remote, mut rng) = (document.start("remote"), Rng::with_seed(1));
         let runs: Vec<RunId> = (0..300).map(|_| document.start("lawyer")).collect();
         let mut versions = Vec::new();
-        for _ in 0..lag + runs.len() {
+        // The rules read the slots around an edit, so there are as many of those at either lag.
+        for _ in 0..10_000 + runs.len() {
             document.splice(remote, rng.usize(..4_000), 0, "x");
             versions.push(document.version());
         }
-        let mut counts = runs.iter().zip(&versions).map(|(&run, base)| {
+        let mut counts = runs.iter().zip(&versions[10_000 - lag..]).map(|(&run, base)| {
             let splices = [Splice { at: rng.usize(..4_000), delete: 0, insert: "!" }];
             steps(|| _ = document.splices(run, Some(base), &splices))
         });
@@ -204,4 +206,21 @@ fn edits_that_all_name_one_base_cost_the_same_however_many_there_are() {
         assert!(late < early + early / 2, "{early} steps for early edits, and {late} for the last");
         document.verify().unwrap();
     }
+}
+
+#[test]
+fn a_spare_survives_a_faulty_change_that_names_what_its_writer_had_not_seen() {
+    let mut document = created("Pay now.");
+    let (lawyer, faulty) = (document.start("lawyer"), document.start("faulty"));
+    let (old, spare) = (document.version(), document.spare());
+    (0..20).for_each(|at| _ = document.splice(lawyer, at, 0, "x"));
+    let origins = Origins { left: Some(document.view().slot_at(19).0), ..Origins::default() };
+    let footing = document.footing(document.find_edit_run(faulty).unwrap(), Some(&old)).unwrap();
+    let operation = Operation { text: "!".into(), origins, ..Operation::default() };
+    let version = document.write_one(&footing, &operation, None, Ok(())).unwrap().id.into();
+    let wanted = document.clone().text_at(&version);
+    document.keep(spare);
+    assert_eq!(document.text_at(&version), wanted);
+    assert!(document.pool.checkouts().any(|spare| spare.size().chars == 9));
+    document.assert_invariants();
 }
