@@ -50,7 +50,7 @@ next few hundred thousand. Seed numbers refer to the commit before each fix.
 
 A seed stops reproducing its bug as soon as the protocol or the simulator changes. We kept 104 of them as a net for a
 while, and then replaced them by stories, most in `retract-sync/tests/stories/regressions.rs`. The bug of 20775 went with
-the code that had it, and that of 146765 shares a story with 3711.
+the code that had it, and that of 146765 shares a story with 3711. We could not make that of 35302 happen by hand.
 
 With the real handlers, the documents of marks passed 2,000 seeds as they were. With words, sharing and sweeps, and the
 engine's new rules, a few thousand seeds found these:
@@ -61,6 +61,8 @@ engine's new rules, a few thousand seeds found these:
 | Survey | A peer with an empty disk and no roster yet called an empty list, and a sweep of nothing, complete. |
 | Survey | The listing of the replica with the latest change won, though another had the author's latest run. |
 | Sweep | A replica that was cut off made the sweep's revert without some runs, and each later pass found its key and said complete. |
+| Node | A copy whose summary had been damaged was open to everyone once mended, until its next run. |
+| Engine | An edit after a revert of a passage looked for a slot that its spare checkout did not hold, and panicked. |
 | Engine | A new rule wrote typed characters again beyond hidden text, which undid a racing deletion of them. It now does so only for letters. |
 
 Reading the code for those also showed that a summary which a crash had left old counted as a full answer.

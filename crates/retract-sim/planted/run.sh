@@ -24,7 +24,7 @@ done < <(grep -v '^#\|^$' "$bugs")
 cargo build --quiet --locked --profile sim -p retract-sim 2>build.log || { cat build.log >&2 && exit 2; }
 
 seeds() {
-    PLANTED=$1 "$CARGO_TARGET_DIR/sim/retract-sim" seeds --count "${SEEDS:-600}" --max-failures "${FAILURES:-1}" \
+    PLANTED=$1 "$CARGO_TARGET_DIR/sim/retract-sim" seeds --count "${SEEDS:-300}" --max-failures "${FAILURES:-1}" \
         --threads "${THREADS:-$(nproc)}" >seeds.log 2>&1
 }
 

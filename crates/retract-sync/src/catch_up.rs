@@ -180,6 +180,8 @@ impl Node {
             return;
         }
         (entry.partial, entry.damaged) = (false, false);
+        // Until now, the access list may have been the one from before the damage.
+        let moved = entry.summary.read_attributes(&live.document);
         self.mending.remove(doc);
         for peer in entry.others.iter().filter(|_| entry.fetched) {
             self.links.open.entry(*peer).and_modify(|link| link.comparison.start_over());
@@ -187,6 +189,10 @@ impl Node {
         if let Some(salvage) = live.salvage.take() {
             self.receive(doc, salvage);
             self.want_snapshot(doc);
+        }
+        if moved {
+            self.place(doc);
+            self.tell_watchers_to_check(doc);
         }
         self.changes.unsummed.insert(doc);
         self.store_summary(doc);

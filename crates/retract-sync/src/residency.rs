@@ -182,8 +182,10 @@ impl Node {
         if damaged || !entry.is_created() {
             (entry.partial, entry.damaged, entry.caught_up) = (true, damaged, false);
             entry.checked.clear();
-            // The change that restricted the document may be among those lost.
-            entry.summary.access = access;
+            // The change that restricted the document may be among those lost, and so may the summary.
+            if !access.is_empty() {
+                entry.summary.access = access;
+            }
             self.mending.insert(doc);
         }
         let live = Live {

@@ -241,6 +241,10 @@ pub(crate) fn by_other_rules(allowed: Result<(), Error>, run: crate::RunId) -> R
 
 /// Whether an edit begins by inserting directly after a slot, as the rest of a streamed sentence does.
 fn goes_on_from(base: View, slot: Slot, edit: &Edit) -> bool {
+    // A spare checkout may not even have a place for a slot that the base lacks.
+    if base.history.writer(slot).seq >= base.cut(slot.chain) {
+        return false;
+    }
     let first = edit.steps.first().and_then(|&step| base.in_scalars(step, edit.unit).splice().copied());
     first.is_some_and(|splice| splice.delete == 0 && splice.at == base.offset_of(base.point_after(slot)).chars as usize)
 }

@@ -39,7 +39,7 @@ struct State {
     booked: Option<(Urgency, u64)>,
     written: Written,
     closed: bool,
-    /// For the messages over [`KEPT_BYTES`], until all is written.
+    /// For the messages over [`KEPT_BYTES`], until all is written. Each counts twice: as a line, and in its frame.
     held: Option<Held>,
     task: Option<Waker>,
 }
@@ -205,9 +205,9 @@ impl Outbox {
         if state.closed {
             return;
         }
-        let bytes = pieces.iter().map(|piece| piece.len()).sum();
+        let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
         let is_behind = state.next.lines.len() > limits::LIVE_BACKLOG_BYTES;
-        if is_behind || (bytes > KEPT_BYTES && state.held.as_mut().is_some_and(|held| held.grow(bytes).is_err())) {
+        if is_behind || (bytes > KEPT_BYTES && state.held.as_mut().is_some_and(|held| held.grow(2 * bytes).is_err())) {
             state.next = Frame::default();
             drop(state);
             return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));

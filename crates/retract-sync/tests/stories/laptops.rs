@@ -16,7 +16,7 @@ pub fn office() -> (Cluster, DocId) {
     (cluster, doc)
 }
 
-fn restrict(cluster: &mut Cluster, doc: DocId, access: &str) {
+pub fn restrict(cluster: &mut Cluster, doc: DocId, access: &str) {
     let now = cluster.now();
     let signature = cluster.node("ada").sign(now, &writer("clerk"), "");
     let attributes = [(attribute::ACCESS, access)];

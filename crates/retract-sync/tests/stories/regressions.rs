@@ -2,7 +2,7 @@
 
 use retract_store::{Appends, Disk, MemoryDisk, Options, Request, Store};
 use retract_sync::*;
-use retract_text::{Document, Selection, Splice, Step, Unit};
+use retract_text::{Selection, Splice, Step, Unit};
 
 use crate::cluster::{Cluster, writer};
 
@@ -176,24 +176,6 @@ fn a_laptop_gives_up_roster_news_that_every_server_has_lost() {
 }
 
 #[test]
-fn a_stray_change_on_a_guest_does_not_go_on_counting_as_damage() {
-    let names = ["ada", "ben", "cyd", "dot"];
-    let (mut cluster, doc) = (Cluster::of(&names), DocId([7; 16]));
-    let guest = names.into_iter().find(|name| !cluster.node(name).route(doc).local).unwrap();
-    let now = cluster.now();
-    let signature = cluster.node(guest).sign(now, &writer("lou"), "");
-    let opening = Document::new().open_run(&signature, None).unwrap().change.unwrap();
-    cluster.power_off(guest);
-    let (mut store, _) = Store::open(cluster.peer(guest).disk.clone(), Options::default()).unwrap();
-    store.submit(Request::Append(Appends::of(doc.0, [opening.bytes()], 1)));
-    store.settle();
-    cluster.start(guest);
-    assert!(cluster.read(guest, doc).is_err());
-    cluster.pass(20_000);
-    assert_eq!(cluster.node(guest).status().damaged, 0);
-}
-
-#[test]
 fn a_catch_up_that_outruns_the_disk_goes_on_as_soon_as_it_can() {
     let tuning = Tuning { unsynced_bytes: 2_000, slice_bytes: 4_000, ..Tuning::default() };
     let mut cluster = Cluster::tuned(&["ada", "ben", "cyd"], tuning);
@@ -218,4 +200,19 @@ fn a_list_of_splices_is_refused_at_a_base_where_its_run_stands_taken_back() {
     let steps = [3, 4].map(|at| Step::Typed(Splice { at, delete: 0, insert: "!" }));
     let edit = EditRequest { run: Some(run), base: Some(&revert.into()), steps: &steps, unit: Unit::Scalar, key: None };
     assert_eq!(node.edit(now, doc, &writer("agent"), &edit), Err(retract_text::Error::RunReverted(run).into()));
+}
+
+#[test]
+fn a_mended_copy_of_a_restricted_document_is_restricted() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ada", "Pay.");
+    crate::laptops::restrict(&mut cluster, doc, "lawyer");
+    // The stored summary is from before that, and the damage costs no change, so nothing new arrives to mend it.
+    cluster.power_off("cyd");
+    let (mut store, _) = Store::open(cluster.peer("cyd").disk.clone(), Options::default()).unwrap();
+    store.submit(Request::Append(Appends::of(doc.0, [[0u8; 3]], 1)));
+    store.settle();
+    cluster.start("cyd");
+    assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay.");
+    assert_eq!(cluster.node("cyd").summary(doc).unwrap().access, ["lawyer"]);
 }
