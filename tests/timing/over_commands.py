@@ -40,7 +40,7 @@ def play(it: Subject, clock: Clock, turn: int, folder: Path) -> None:
     revert = command("revert", doc, run).split()[-1]
     it.expect(it.reverted)
     assert f"took back run {run}" in command("history", doc, revert)
-    place = re.findall(r"(?m)^  ([0-9a-f]{4,})  ", command("places", doc))[0]
+    place = re.findall(r"(?m)^([0-9a-f]{6})  ", command("places", doc))[0]
     assert "Settled" in command("settle", doc, place, "leave")
     command("undo", doc, revert)
     command("sweep start --dry-run", it.author)
