@@ -15,6 +15,8 @@ import pytest
 from conftest import BINARY, Cluster
 from mcp import Client, StdioServerParameters
 from mcp.client.streamable_http import streamable_http_client
+from retract import Client as Api
+from retract import Quote
 
 pytestmark = pytest.mark.anyio
 
@@ -243,11 +245,26 @@ async def test_an_agent_moves_a_clause_and_a_retry_moves_it_once(cluster: Cluste
         assert (await agent.refused("move_clause", run=run, find="Pay", after="2"))["error"] == "ambiguous"
         replies = [await agent.call("move_clause", run=run, clause=2, before=1) for _ in range(2)]
         assert [reply["repeated"] for reply in replies] == [False, True]
+        (moved,) = (await agent.call("show_run", run=run))["changes"]["items"]
+        assert (moved["moved"], "written" in moved) == (tax, False)
         await agent.call("edit", run=run, edits=change("2. Tax", "1. Tax") + change("1. Fees", "2. Fees"))
         await agent.call("move_clause", run=run, find="Pay now.", after_text="in full.")
         assert (await agent.call("read"))["text"] == "1. Tax. Add it.\n\n2. Fees. Pay in full. Pay now.\n\n" + law
         await agent.call("revert", run=run)
         assert (await agent.call("read"))["text"] == fees + tax + law
+
+
+async def test_an_agent_is_told_when_its_paste_arrives_with_others_changes(cluster: Cluster) -> None:
+    async with agent_on(cluster, "http", "1. Fees. Pay in 30 days. Pay in full.\n\n2. Tax. Add it.\n") as agent:
+        lees = json.loads(cluster.command("Lee", "edit", agent.doc, "30", "60", "--json"))
+        await agent.call("changes_since", version=lees["version"])
+        run = await agent.start()
+        assert "adjusted" not in await agent.call("edit", run=run, edits=change(" Pay in 60 days.", ""))
+        revert = json.loads(cluster.command("Lee", "revert", agent.doc, lees["run"], "--json"))
+        await agent.call("changes_since", version=revert["version"])
+        pasted = await agent.call("edit", run=run, edits=change("Add it.", "Add it. Pay in 60 days."))
+        assert (await agent.call("read"))["text"] == "1. Fees. Pay in full.\n\n2. Tax. Add it. Pay in 30 days.\n"
+        assert "Read it again" in pasted["adjusted"]
 
 
 async def test_no_reply_floods_the_context_window(cluster: Cluster) -> None:
@@ -265,7 +282,16 @@ async def test_no_reply_floods_the_context_window(cluster: Cluster) -> None:
 
         found = await agent.call("search", phrase="DUE ON")
         assert found["matches"]["total"] == 900
-        assert all(len(json.dumps(reply)) < 16_000 for reply in [*replies, *pages, found])
+        run = await agent.start()
+        edits = [each for n in range(1, 61) for each in change(f"item {n} is due", f"item {n} is owed")]
+        await agent.call("edit", run=run, edits=edits)
+        lees = Api(cluster.urls[0], cluster.token("Lee")).document(agent.doc)
+        with lees.run("Correct") as correction:
+            correction.edit([Quote(f"item {n} is owed", f"item {n} is payable") for n in range(1, 61, 2)])
+        preview = await agent.call("preview_revert", run=run)
+        rest = await agent.call("preview_revert", run=run, **{"from": preview["places"]["next_from"]})
+        assert rest["places"]["items"][0]["clause"] not in [each["clause"] for each in preview["places"]["items"]]
+        assert all(len(json.dumps(reply)) < 16_000 for reply in [*replies, *pages, found, preview])
 
 
 async def test_a_token_limits_what_the_tools_can_do(cluster: Cluster) -> None:

@@ -1,11 +1,11 @@
 //! Puts a clause or a quoted passage beside another, with the blank space that sets it apart.
 //!
-//! No character is added or lost: one of the two gaps around the passage travels with it, and the other closes the hole.
+//! One of the two gaps around the passage travels with it, and the other closes the hole.
 
 use std::ops::Range;
 
 use crate::span::Ruler;
-use crate::{Clause, Difference, Span, is_line_end};
+use crate::{Clause, Difference, Span, Splice, is_line_end};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -52,7 +52,8 @@ pub fn relocate(
     Ok(moves(text, passage, gap, side, place))
 }
 
-/// One move wherever the blank space at both places allows it. Otherwise a second takes the gap to the other side.
+/// One move wherever the blank space at both places allows it. Otherwise the gap is written on the passage's other side
+/// before the move, and deleted after it. Both edits then lie in the moved text, and are taken back with it.
 fn moves(text: &str, passage: Bytes, gap: &str, side: Side, place: usize) -> Vec<Difference> {
     let mut ruler = Ruler::new(text);
     let mut step = |range: Bytes, to: usize| {
@@ -70,12 +71,14 @@ fn moves(text: &str, passage: Bytes, gap: &str, side: Side, place: usize) -> Vec
         return vec![Difference::Move { at, len, to }];
     }
     let (at, len, to) = step(trailing.or(leading).expect("the gap is on one side"), place);
-    let (now, gap) = (if to > at { to - len } else { to }, gap.chars().count());
-    let turn = match side {
-        Side::Before => Difference::Move { at: now, len: gap, to: now + len },
-        Side::After => Difference::Move { at: now + len - gap, len: gap, to: now },
-    };
-    vec![Difference::Move { at, len, to }, turn]
+    let (blank, gap) = (gap.to_owned(), gap.chars().count());
+    let now = if to > at { to - len } else { to };
+    let (new_gap, old_gap) = if side == Side::Before { (at + len, now) } else { (at, now + len) };
+    vec![
+        Difference::Restyle(Splice { at: new_gap, delete: 0, insert: blank }),
+        Difference::Move { at, len: len + gap, to: if to > at { to + gap } else { to } },
+        Difference::Restyle(Splice { at: old_gap, delete: gap, insert: String::new() }),
+    ]
 }
 
 fn trimmed(text: &str, range: &Bytes) -> Bytes {

@@ -44,7 +44,7 @@ pub fn hunks(hunks: &[api::Hunk]) -> usize {
     let vacated: HashSet<_> = sources.iter().flatten().collect();
     for (index, hunk) in hunks.iter().enumerate().filter(|(index, _)| !vacated.contains(index)) {
         let marked = match sources[index] {
-            Some(source) => moved(&hunk.inserted, source < index),
+            Some(source) => moved("here", &hunk.inserted, source < index),
             None => terminal::redline(&hunk.removed, &hunk.inserted),
         };
         say!("  {}", in_context(&hunk.before, &marked, &hunk.after));
@@ -52,14 +52,19 @@ pub fn hunks(hunks: &[api::Hunk]) -> usize {
     hunks.len() - vacated.len()
 }
 
-fn moved(text: &str, from_above: bool) -> String {
+fn moved(to: &str, text: &str, from_above: bool) -> String {
     let from = if from_above { "above" } else { "below" };
-    paint(GOOD, format_args!("[moved here from {from}: {}]", brief(text.trim(), 120)))
+    paint(GOOD, format_args!("[moved {to} from {from}: {}]", brief(text.trim(), 120)))
 }
 
 /// One change of a run, among the words around it.
 pub fn passage(passage: &api::Passage) -> String {
-    in_context(&passage.before, &terminal::redline(&passage.original, &passage.written), &passage.after)
+    let marked = match passage.moved_from {
+        Some(from) if passage.reverted => moved("back here", &passage.present, from <= passage.at),
+        Some(from) => moved("here", &passage.present, from <= passage.at),
+        None => terminal::redline(&passage.original, &passage.written),
+    };
+    in_context(&passage.before, &marked, &passage.after)
 }
 
 /// `[14.2] `, or nothing outside any clause.

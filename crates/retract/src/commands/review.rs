@@ -95,7 +95,11 @@ fn passage(passage: &api::Passage) {
     let taken_back = if passage.reverted { paint(NOTICE, " (taken back)") } else { String::new() };
     let id = paint(FAINT, handle(&passage.id));
     say!("  {id}  {}{taken_back}", render::passage(passage));
-    if passage.present != *if passage.reverted { &passage.original } else { &passage.written } {
+    if passage.moved_from.is_some() && passage.original.trim() != passage.written.trim() {
+        say!("          {} {}", paint(NOTICE, "was:"), brief(passage.original.trim(), 120));
+    }
+    let expected = if passage.reverted { &passage.original } else { &passage.written };
+    if passage.present != *expected && passage.moved_from.is_none() {
         say!("          {} {}", paint(NOTICE, "now:"), line(&passage.present));
     }
 }

@@ -165,17 +165,22 @@ fn clipped_to(most: usize, text: &str) -> String {
 
 /// The entries from `from` on that fit the budget, with the total and where the next page starts.
 fn page(entries: impl ExactSizeIterator<Item = Value>, from: Option<u32>) -> Value {
+    page_in(BUDGET, entries, from)
+}
+
+/// The same in `room` characters, for a list that shares a reply with others.
+fn page_in(room: usize, entries: impl ExactSizeIterator<Item = Value>, from: Option<u32>) -> Value {
     let from = from.unwrap_or(0) as usize;
-    page_of(entries.len(), from, entries.skip(from))
+    page_of(room, entries.len(), from, entries.skip(from))
 }
 
 /// The same, given only the entries from `from` on.
-fn page_of(total: usize, from: usize, entries: impl Iterator<Item = Value>) -> Value {
+fn page_of(room: usize, total: usize, from: usize, entries: impl Iterator<Item = Value>) -> Value {
     let mut spent = 0;
     let fits = |entry: &Value| {
-        let room = spent < BUDGET;
+        let has_room = spent < room;
         spent += entry.to_string().chars().count();
-        room
+        has_room
     };
     let items: Vec<_> = entries.take_while(fits).collect();
     json!({ "total": total, "next_from": Some(from + items.len()).filter(|&next| next < total), "items": items })

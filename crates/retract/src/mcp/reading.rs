@@ -74,7 +74,7 @@ impl Tools {
         self.on_doc(&call.doc, async |doc, _| {
             let query = api::ReadChanges { since: call.version, skip: call.from, limit: Some(api::limits::PAGE) };
             let api::Changes { version, hunks, total } = doc.changes_with(&query).await?;
-            let changes = page_of(total as usize, call.from.unwrap_or(0) as usize, hunks.iter().map(hunk));
+            let changes = page_of(BUDGET, total as usize, call.from.unwrap_or(0) as usize, hunks.iter().map(hunk));
             Ok(json!({ "version": version, "changes": changes }))
         })
         .await

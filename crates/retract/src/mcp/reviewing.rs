@@ -6,7 +6,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, clipped, hunk, page, settling};
+use super::{BUDGET, Tools, arguments, clipped, hunk, page, page_in, settling};
 use crate::connect::{find_revert, find_run};
 
 #[tool_router(router = reviewing, vis = "pub(super)")]
@@ -88,13 +88,15 @@ fn run(run: &api::Run) -> Value {
 }
 
 pub(super) fn passage(passage: &api::Passage) -> Value {
+    let is_edit = passage.moved_from.is_none();
     json!({
         "id": passage.id,
         "clause": passage.clause,
         "before": passage.before,
-        "original": clipped(&passage.original),
-        "written": clipped(&passage.written),
-        "now": (passage.present != passage.written).then(|| clipped(&passage.present)),
+        "moved": (!is_edit).then(|| clipped(&passage.present)),
+        "original": (is_edit || passage.original.trim() != passage.written.trim()).then(|| clipped(&passage.original)),
+        "written": is_edit.then(|| clipped(&passage.written)),
+        "now": (is_edit && passage.present != passage.written).then(|| clipped(&passage.present)),
         "after": passage.after,
         "contested": passage.contested.then_some(true),
         "reverted": passage.reverted.then_some(true),
@@ -116,6 +118,10 @@ fn contested(passage: &api::Passage) -> Value {
 }
 
 fn receipt(reply: &api::RevertReply, from: Option<u32>) -> Value {
+    // The lists share one reply's budget.
+    let lengths =
+        [reply.hunks.as_ref().map_or(0, Vec::len), reply.contested.len(), reply.kept.len(), reply.spots.len()];
+    let room = BUDGET / lengths.into_iter().filter(|&length| length > 0).count().max(1);
     let outvoted = |lost: &api::Outvoted| json!({ "id": lost.passage, "stands": lost.stands, "by": lost.by.author });
     json!({
         "revert": reply.revert,
@@ -123,10 +129,10 @@ fn receipt(reply: &api::RevertReply, from: Option<u32>) -> Value {
         "changed": reply.changed,
         "saved": reply.revert.as_ref().map(|_| reply.saved),
         "version": reply.version,
-        "changes": reply.hunks.as_ref().map(|hunks| page(hunks.iter().map(hunk), from)),
-        "contested": (!reply.contested.is_empty()).then(|| page(reply.contested.iter().map(contested), from)),
-        "kept": page(reply.kept.iter().map(settling::kept), from),
-        "places": (!reply.spots.is_empty()).then(|| settling::places(&reply.spots, &reply.kept, &reply.check, from)),
+        "changes": reply.hunks.as_ref().map(|hunks| page_in(room, hunks.iter().map(hunk), from)),
+        "contested": (!reply.contested.is_empty()).then(|| page_in(room, reply.contested.iter().map(contested), from)),
+        "kept": page_in(room, reply.kept.iter().map(settling::kept), from),
+        "places": (!reply.spots.is_empty()).then(|| settling::places(room, &reply.spots, &reply.kept, &reply.check, from)),
         "outvoted": (!reply.outvoted.is_empty()).then(|| page(reply.outvoted.iter().map(outvoted), None)),
         "warning": reply.moved.then_some("The text had changed there since the preview, so the result differs from it."),
         "undone_by": reply.undone_by.as_ref().map(|by| &by.author),

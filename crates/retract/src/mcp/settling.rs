@@ -8,7 +8,7 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{Tools, arguments, clipped, page};
+use super::{BUDGET, Tools, arguments, clipped, page_in};
 
 #[tool_router(router = settling, vis = "pub(super)")]
 impl Tools {
@@ -17,7 +17,7 @@ impl Tools {
     async fn list_places(&self, Parameters(call): Parameters<arguments::ListPlaces>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let api::Places { version, places: kept, check, spots } = doc.places().await?;
-            let places = places(&spots, kept.iter().map(|place| &place.kept), &check, call.from);
+            let places = places(BUDGET, &spots, kept.iter().map(|place| &place.kept), &check, call.from);
             Ok(json!({ "version": version, "places": places }))
         })
         .await
@@ -37,6 +37,7 @@ impl Tools {
 
 /// Each spot with its own entries, so that an agent need not join three lists.
 pub(super) fn places<'a>(
+    room: usize,
     spots: &[api::Spot],
     left_alone: impl IntoIterator<Item = &'a api::Kept>,
     to_check: &[api::Check],
@@ -63,7 +64,7 @@ pub(super) fn places<'a>(
             "actions": listed(spot.actions.iter().map(|&it| action(spot, it)).collect()),
         })
     };
-    page(spots.iter().map(place), from)
+    page_in(room, spots.iter().map(place), from)
 }
 
 pub(super) fn kept(place: &api::Kept) -> Value {
@@ -72,5 +73,5 @@ pub(super) fn kept(place: &api::Kept) -> Value {
 }
 
 fn check(entry: &api::Check) -> Value {
-    json!({ "why": entry.why, "text": clipped(&entry.text) })
+    json!({ "why": entry.why, "misplaced_by_move": entry.moved.then_some(true), "text": clipped(&entry.text) })
 }

@@ -4,7 +4,7 @@ use retract_client::api;
 use retract_client::live::Session;
 
 use crate::cluster::{Cluster, fail, replace, splice, succeed};
-use crate::commands::{assert_has, json};
+use crate::commands::{assert_has, id_beside, json};
 
 const FEES: &str = "1. Fees. Pay in 30 days. Pay in euros.\n\n";
 const NOTICES: &str = "2. Notices. Reply by post.\n\n";
@@ -34,7 +34,7 @@ async fn a_clause_or_a_sentence_moves_and_a_place_that_makes_no_sense_is_refused
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_move_goes_back_with_what_others_typed_in_it() {
+async fn a_move_is_one_change_and_goes_back_with_what_others_typed_in_it() {
     let cluster = Cluster::start(3).await;
     cluster.import("Terms", &terms()).await;
     let run = |author, arguments: &[&str]| succeed(&mut cluster.command(0, author, arguments));
@@ -46,8 +46,14 @@ async fn a_move_goes_back_with_what_others_typed_in_it() {
         let moved = moved["run"].as_str().unwrap();
         let word = [("1", "euros"), ("2", "post"), ("3", "Ohio")].into_iter().find(|it| it.0 == clause).unwrap().1;
         run("Lee", &["edit", "Terms", word, &word.to_uppercase()]);
+        let from = if place == "--before-clause" { "below" } else { "above" };
+        assert_has(
+            &run("Rosa", &["show", "Terms", moved]),
+            &["1 change", &format!("[moved here from {from}: {clause}. ")],
+        );
         assert_has(&run("Rosa", &["revert", "Terms", moved, "--dry-run"]), &["moved", "take back 1 change"]);
-        let revert = json(&run("Rosa", &["revert", "Terms", moved, "--json"]));
+        let change = id_beside(&run("Rosa", &["show", "Terms", moved]), "moved here");
+        let revert = json(&run("Rosa", &["revert", "Terms", moved, "--change", &change, "--json"]));
         assert_eq!(run("Rosa", &["print", "Terms"]), before.replace(word, &word.to_uppercase()));
         assert_has(&run("Rosa", &["history", "Terms", revert["revert"].as_str().unwrap()]), &["moved"]);
     }
