@@ -244,6 +244,18 @@ async fn a_sweep_takes_back_one_author_everywhere_and_can_be_undone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_previewed_sweep_spares_later_runs() {
+    let cluster = Cluster::start(3).await;
+    let agents = cluster.client(0, "agent").doc(cluster.import("Terms", TERMS).await.id());
+    let run = |arguments: &[&str]| succeed(&mut cluster.command(0, "Rosa", arguments));
+    replace(&agents, "post", "fax").await;
+    let preview = run(&["sweep", "start", "agent", "--since", "1h", "--dry-run"]);
+    replace(&agents, "Pay", "Settle").await;
+    run(&["sweep", "start", "agent", "--since", "1h", "--previewed", preview.split_whitespace().last().unwrap()]);
+    assert_eq!(run(&["print", "Terms"]), TERMS.replace("Pay", "Settle"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sweep_that_could_not_reach_every_document_says_so_and_resumes() {
     let mut cluster = Cluster::start(5).await;
     let mut docs = Vec::new();
