@@ -286,9 +286,6 @@ pub enum Why {
 pub struct Check {
     pub id: String,
     pub why: Why,
-    /// With `unread`: the text is not where a move meant it to be. Another move has it, or it would be inside itself.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub moved: bool,
     pub at: u32,
     pub len: u32,
     /// The marked text, cut short if it is long.

@@ -153,9 +153,8 @@ fn responsible(by: Vec<(String, ChangeId)>) -> Vec<api::Responsible> {
 }
 
 pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit) -> api::Check {
-    let moved = why == Why::Moved;
     let why = match why {
-        Why::Unread | Why::Moved => api::Why::Unread,
+        Why::Unread => api::Why::Unread,
         Why::Beside => api::Why::Beside,
         Why::Copied => api::Why::Copied,
         Why::Numbering => api::Why::Numbering,
@@ -164,7 +163,7 @@ pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit
         Why::Markup => api::Why::Markup,
         Why::Merged => api::Why::Merged,
     };
-    api::Check { id, why, moved, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
+    api::Check { id, why, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
 }
 
 /// With an empty outline, they name no clause.

@@ -81,8 +81,6 @@ pub enum Why {
     Term,
     Markup,
     Merged,
-    /// Text that is not where a move meant it to be.
-    Moved,
 }
 
 /// Text that someone should read.

@@ -24,11 +24,13 @@ pub(super) struct Mark {
     pub at: Size,
     pub len: Size,
     pub by: Vec<Op>,
+    /// It marks text that a move has left out of place. That is in no passage, but is reported as stranded.
+    pub moved: bool,
 }
 
 impl Mark {
     pub fn new(why: Why, (at, len): (Size, Size), by: Vec<Op>) -> Self {
-        Self { why, at, len, by }
+        Self { why, at, len, by, moved: false }
     }
 }
 

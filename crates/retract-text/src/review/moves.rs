@@ -3,10 +3,11 @@
 use retract_prose::{clause_number, is_line_end};
 
 use super::check::Mark;
-use super::lens::Past;
+use super::choices::Decision;
+use super::lens::{Past, holds};
 use super::scene::Scene;
 use crate::checkout::{Fate, Form, MarkKind, Move, OpSet, Standing, View};
-use crate::local::{Effect, Link, Op, Ops, Slot};
+use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Target};
 use crate::{Passage, Size, Why};
 
 /// A line's number is looked for in this many of its characters.
@@ -90,7 +91,7 @@ impl View<'_> {
     }
 
     fn mark_move(self, one: &Move, by: Vec<Op>) -> Mark {
-        Mark::new(Why::Moved, self.ends_of(one).0, by)
+        out_of_place(self.ends_of(one).0, by)
     }
 
     /// The moves that are skipped, and those that took text from another that was made at the same time.
@@ -144,13 +145,48 @@ impl View<'_> {
         let end = Some(self.offset_of(self.point_after(last))).filter(|end| *end > at)?;
         let mut by = Vec::new();
         self.each_visible(at.chars..end.chars, |slots| by.extend(slots.each().map(|slot| self.history.writer(slot))));
-        Some(Mark::new(Why::Moved, (at, end - at), by))
+        Some(out_of_place((at, end - at), by))
     }
+}
+
+fn out_of_place(extent: (Size, Size), by: Vec<Op>) -> Mark {
+    Mark { moved: true, ..Mark::new(Why::Merged, extent, by) }
 }
 
 static NOTHING: OpSet = OpSet::EMPTY;
 
 impl Scene<'_> {
+    /// Spares the moves whose revert gave rise to one of [`Self::move_marks`].
+    pub fn keeping_moves(&self, mark: &Mark) -> Vec<Decision> {
+        let (view, history, scope) = (self.view, self.view.history, &self.scope.edits);
+        let mut own: Vec<Op> = scope.ops.iter().flat_map(|&ops| view.moves_of(ops)).map(|one| one.op).collect();
+        own.sort_by(|a, b| history.by_age(a, b));
+        let is_marked = |op: &Op| mark.by.contains(op);
+        let overtaken = view.overtaken(|op, _| scope.holds(op)).into_iter().filter(|(_, later)| is_marked(&later.op));
+        let mut spared: Vec<Op> = overtaken.map(|(own, _)| own).collect();
+        if view.skipped_moves().iter().any(|one| is_marked(&one.op)) {
+            // With all of them back it is not skipped, so leave out each that it can do without.
+            spared = own.clone();
+            for op in own {
+                let in_effect =
+                    |other| (other != op && spared.contains(&other)) || view.standing(other) == Standing::InEffect;
+                if !view.skipped_if(in_effect).iter().any(is_marked) {
+                    spared.retain(|&other| other != op);
+                }
+            }
+        }
+        let keep = |op: Op| {
+            let edits =
+                Target { run: history.chain(op.chain).run, edits: [history.whole_edits(op.into())].into(), own: false };
+            let revert = self.targets.iter().find(|target| holds(view, target, op))?.clone();
+            Some(Decision {
+                operation: Operation::default(),
+                links: vec![(Link::Spares, edits), (Link::While, revert)],
+            })
+        };
+        spared.into_iter().filter_map(keep).collect()
+    }
+
     /// The moves that are skipped because the edits stand as they do, and their text that later moves keep elsewhere.
     pub fn move_marks(&self) -> Vec<Mark> {
         let (view, scope) = (self.view, &self.scope.edits);

@@ -11,10 +11,7 @@ use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, RunIx};
-use crate::{
-    Action, Change, ChangeId, Check, Document, Error, Kept, KeptKind, Key, Received, Report, RunId, Signature, Why,
-    Written,
-};
+use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, RunId, Signature, Why, Written};
 
 /// Reading this many characters or operations takes a few milliseconds.
 const HEAVY: u32 = 200_000;
@@ -61,15 +58,7 @@ impl Document {
     pub fn places(&self) -> Report {
         let view = self.view();
         let all: Vec<Findings> = view.marking().collect();
-        let (stranded, mut loose) = view.loose_marks();
-        let ids: FxHashSet<String> = stranded.iter().map(|it| it.id.clone()).collect();
-        loose.extend(stranded);
-        let mut report = view.report(&all, loose, Option::is_none);
-        for Check { id, at, text, by, .. } in report.check.extract_if(.., |it| ids.contains(&it.id)) {
-            report.kept.push(Kept { id, kind: KeptKind::Stranded, text, at, by, settled_by: None });
-        }
-        report.kept.sort_by_key(|it| it.at);
-        report
+        view.report(&all, view.loose_marks(), Option::is_none)
     }
 
     /// Whether [`Self::places`] could take more than a few milliseconds.
@@ -109,7 +98,7 @@ impl Document {
                 plan.done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
             }
             (None, Some(author)) => return Err(Refusal::Settled(author)),
-            (None, None) if !<[_; 2]>::from(view.loose_marks()).iter().flatten().any(|it| it.id == place) => {
+            (None, None) if !view.loose_marks().iter().any(|it| it.id == place) => {
                 return Err(Refusal::NoSuchPlace);
             }
             (None, None) if action != Action::Leave => return Err(Refusal::OnlyLeave),
@@ -148,12 +137,10 @@ impl Document {
 }
 
 impl<'v> View<'v> {
-    /// The marks that no revert made: text that moves have stranded, and the others.
-    fn loose_marks(self) -> (Vec<Named<Mark>>, Vec<Named<Mark>>) {
-        let name = |marks: Vec<Mark>| marks.into_iter().map(|mark| self.name_mark(mark)).collect();
-        let mut others = self.merged();
-        others.extend(self.crossed_moves());
-        (name(self.stranded_by_moves()), name(others))
+    /// The marks that no revert made.
+    fn loose_marks(self) -> Vec<Named<Mark>> {
+        let marks = self.merged().into_iter().chain(self.crossed_moves()).chain(self.stranded_by_moves());
+        marks.map(|mark| self.name_mark(mark)).collect()
     }
 
     /// The characters that a run, or the runs of a revert, wrote and deleted, and the operations that came since.
@@ -211,7 +198,13 @@ impl Findings<'_> {
             plan.places =
                 spots.into_iter().map(|spot| spot.ids).find(|ids| ids.contains(&place)).unwrap_or(vec![place.clone()]);
         }
-        if plan.action == Action::Leave {
+        let moved = self.check.iter().find(|it| it.id == place && it.mark.moved && survey.scene.taken);
+        if let Some(moved) = moved.filter(|_| plan.action == Action::Keep) {
+            plan.decisions = survey.scene.keeping_moves(&moved.mark);
+            return Ok(());
+        }
+        // Text that a move left out of place holds no corrections for `restore` to delete.
+        if plan.action == Action::Leave || (plan.action == Action::Restore && moved.is_some()) {
             return Ok(());
         }
         let of_mark = || self.passage_at(&self.check.iter().find(|it| it.id == place)?.mark);

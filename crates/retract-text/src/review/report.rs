@@ -105,6 +105,12 @@ impl<'v> View<'v> {
         }
         for Named { id, settled_by, mark } in check {
             let (id, settled_by, text) = (id.clone(), settled_by.clone(), self.quote(mark));
+            if mark.moved {
+                let (kind, at) = (KeptKind::Stranded, mark.at);
+                let place = report.kept.partition_point(|it| it.at <= at);
+                report.kept.insert(place, Kept { id, kind, text, at, by: by(&mark.by), settled_by });
+                continue;
+            }
             report.check.push(Check {
                 id,
                 why: mark.why,
@@ -124,7 +130,8 @@ impl<'v> View<'v> {
 
     /// What nobody has read is named with its words, so that settling it does not settle what they become.
     pub(super) fn name_mark(self, mut mark: Mark) -> Named<Mark> {
-        let mut id = format!("{:?}-{}", mark.why, self.anchor_at(mark.at.chars, Side::Before)).to_lowercase();
+        let kind = if mark.moved { "moved".to_owned() } else { format!("{:?}", mark.why) };
+        let mut id = format!("{kind}-{}", self.anchor_at(mark.at.chars, Side::Before)).to_lowercase();
         if matches!(mark.why, Why::Unread | Why::Merged) {
             let text = self.slice(mark.at.chars as usize..(mark.at + mark.len).chars as usize);
             id = format!("{id}-{:08x}", short_digest(text.as_bytes()));

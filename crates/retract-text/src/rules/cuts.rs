@@ -23,7 +23,12 @@ const AGENT_EDITS: u32 = 10_000;
 #[inline]
 pub(super) fn can_move(text: &str) -> bool {
     let may_end = |c: char| !c.is_ascii() || matches!(c, '.' | '!' | '?') || is_line_end(c);
-    text.len() > 3 && text.contains(may_end) && holds_sentence(&text.chars().collect::<Vec<_>>())
+    // A caption is a sentence or a line of one word.
+    let is_caption = || {
+        text.trim_start().starts_with(char::is_uppercase)
+            && text.trim_end_matches(' ').ends_with(|c| c == '.' || is_line_end(c))
+    };
+    text.len() > 3 && text.contains(may_end) && (is_caption() || holds_sentence(&text.chars().collect::<Vec<_>>()))
 }
 
 /// Writes a splice as a move, if it is the second half of one. Only with `may_adjust` can that give another text.

@@ -85,7 +85,9 @@ fn start(sight: Sight, offset: u32, from: Slot, markers: &[Marker], grain: Grain
     let mut replaced = cells.iter().rposition(|cell| cell.2).map_or(0, |furthest| furthest + 1);
     for &(slot, is_text, _) in &cells {
         let marker = markers.iter().rev().nth(passed).filter(|marker| marker.slot == slot);
-        let ends_unit = || replaced == 0 && grain_at(&text[..place], &text[place..]) >= grain;
+        // A soft space that guards the first word goes along. After it, the marker would be no sibling of others' text.
+        let guards = || !is_text && view.history.char(slot) == ' ' && origins_of(view, slot).right.is_some();
+        let ends_unit = || replaced == 0 && !guards() && grain_at(&text[..place], &text[place..]) >= grain;
         if marker.is_some_and(|marker| grain_of(view, marker) >= grain) || (marker.is_none() && ends_unit()) {
             return (Some(slot), passed);
         }

@@ -3,6 +3,7 @@
 mod cases;
 mod heal;
 mod lag;
+mod moves;
 mod oracle;
 mod originals;
 mod pairs;
