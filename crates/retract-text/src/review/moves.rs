@@ -40,6 +40,18 @@ impl View<'_> {
             let ((at, len), other_end) = self.ends_of(one);
             let from = passages.partition_point(|(passage, _)| passage.at < at);
             let until = passages.partition_point(|(passage, _)| passage.at <= at + len);
+            // In the change that pastes it, the text had been cut, so what the new number replaced is read from its edits.
+            let change = self.history.graph.change_of(self.history.lv(one.op));
+            for (passage, edits) in passages[from..until].iter_mut().filter(|(it, _)| it.original.is_empty()) {
+                let ops = edits.iter().flat_map(|ops| (ops.start..ops.end).map(|seq| Op { chain: ops.chain, seq }));
+                for op in ops.filter(|&op| change.contains(&self.history.lv(op)) && !self.history.is_aside(op)) {
+                    self.history.chain(op.chain).each_effect(op.seq..op.seq + 1, |_, effect| {
+                        if let Effect::Delete(slots) = effect {
+                            self.history.spell(slots, &mut passage.original);
+                        }
+                    });
+                }
+            }
             let is_its = |(passage, _): &mut (Passage, _)| {
                 passage.at + passage.len <= at + len
                     && passage.reverted == (one.fate == Fate::Resting)

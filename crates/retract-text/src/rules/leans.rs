@@ -6,8 +6,8 @@
 use retract_prose::{Grain, grain_at, is_line_end};
 
 use super::gaps::{leaning_after, origins_of, slot_before};
-use super::sight::NOBODY;
-use crate::checkout::{Marker, View};
+use super::sight::{NOBODY, Sight, State};
+use crate::checkout::{Marker, Stretch, View};
 use crate::local::{Link, Origins, Slot};
 
 pub(super) const CLOSES: u16 = 2;
@@ -86,7 +86,9 @@ pub(super) struct Choice {
 }
 
 /// Takes a choice to the nearest place on the right side of the markers in its gap, and gives it its lean.
-pub(super) fn among_markers(view: View, choice: Choice) -> Origins {
+pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
+    const MOST_BREAKS: u32 = 64;
+    let view = sight.view;
     let Choice { origins, kind, follows_hidden, sides } = choice;
     let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
     if !markers.is_empty() && !(kind == Kind::Joins && follows_hidden) {
@@ -102,6 +104,14 @@ pub(super) fn among_markers(view: View, choice: Choice) -> Origins {
         } else if let Some(next) = markers.get(passed).filter(|next| order(left) >= order(Some(next.slot))) {
             left = slot_before(view, next.slot);
         }
+    }
+    // An opening marker goes after what can never show again, so text that is to sort after it must too.
+    if let Some(from) =
+        left.map(|left| view.point_after(left)).or_else(|| view.start()).filter(|_| kind == Kind::Starts)
+    {
+        let is_dead =
+            |(stretch, breaks): &(Stretch, u32)| *breaks <= MOST_BREAKS && sight.state(stretch) == State::Dead;
+        left = sight.walk(from, true).take_while(is_dead).last().map(|(stretch, _)| stretch.slots.last()).or(left);
     }
     let leans = |next: Slot| origins_of(view, next).lean > 1;
     if kind == Kind::Joins && left == origins.left && !origins.right.is_some_and(leans) {

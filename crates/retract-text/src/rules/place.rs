@@ -149,7 +149,7 @@ impl<'a> Gap<'a> {
         let before: Vec<char> = self.before.iter().copied().chain(hidden.map(|cell| cell.char)).collect();
         let sides = [self.range.start.wrapping_sub(1), self.range.end].map(|index| Some(self.cells.get(index)?.slot));
         let (kind, follows_hidden) = (Kind::of(&before, text), before.len() > self.before.len());
-        among_markers(self.sight.view, Choice { origins, kind, follows_hidden, sides })
+        among_markers(self.sight, Choice { origins, kind, follows_hidden, sides })
     }
 
     /// What this run itself replaced by the words after the gap counts too.

@@ -234,3 +234,16 @@ fn sentences_and_lines_stay_whole_through_moves_races_and_reverts() {
         }
     }
 }
+
+#[test]
+fn an_agents_line_with_a_new_number_is_one_passage() {
+    let mut document = created("1. Fees. Pay now.\n\n2. Term. One year.\n\n3. Law. English law.\n\n");
+    let agent = crate::Signature { kind: crate::AuthorKind::Agent, ..signed("agent", 1) };
+    let (run, old) = (document.open_run(&agent, None).unwrap().id.run, "2. Term. One year.\n\n");
+    document.splice(run, document.find(old), old.len(), "");
+    document.splice(run, document.text().len(), 0, &old.replace('2', "4"));
+    let passages = document.redline(run).unwrap();
+    let told: Vec<_> =
+        passages.iter().map(|it| (&it.original[..], &it.written[..], it.moved_from.map(|at| at.chars))).collect();
+    assert_eq!(told, [(old, "4. Term. One year.\n\n", Some(19))]);
+}
