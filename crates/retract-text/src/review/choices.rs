@@ -171,7 +171,6 @@ impl Survey<'_> {
             let cell = &window.cells[index];
             let parts_old_word = || {
                 let at = base.chars_in(&(index..index)).start;
-                let slot = |at: usize| Some(window.cells[base.cells[at] as usize].slot);
                 joins(&base.chars[..at], &base.chars[at..])
             };
             match (base.has(index), lens.shows(cell)) {
