@@ -477,10 +477,6 @@ export interface Check {
   id: string;
   len: number;
   /**
-   * With `unread`: the text is not where a move meant it to be. Another move has it, or it would be inside itself.
-   */
-  moved?: boolean;
-  /**
    * Who settled it. Null while it is still marked.
    */
   settled_by: string | null;

@@ -382,7 +382,6 @@ class Check:
     text: str
     by: list[Responsible]
     settled_by: str | None
-    moved: bool
 
 
 @dataclass(frozen=True)

@@ -142,7 +142,6 @@ pub fn kept(place: &api::Kept) -> String {
 
 fn check(entry: &api::Check) -> String {
     let (label, why) = match entry.why {
-        api::Why::Unread if entry.moved => ("out of place", "is not where a move meant it to be"),
         api::Why::Unread => ("new sentence", "stood in no earlier version"),
         api::Why::Beside => ("may depend", "was written beside text that has now gone or come back"),
         api::Why::Copied if entry.len == 0 => ("last copy gone", "is left here of a sentence that stood twice"),

@@ -73,5 +73,5 @@ pub(super) fn kept(place: &api::Kept) -> Value {
 }
 
 fn check(entry: &api::Check) -> Value {
-    json!({ "why": entry.why, "misplaced_by_move": entry.moved.then_some(true), "text": clipped(&entry.text) })
+    json!({ "why": entry.why, "text": clipped(&entry.text) })
 }
