@@ -119,7 +119,7 @@ impl Checkout {
 
 impl View<'_> {
     /// The first soft space that is ready in the gap after a fragment.
-    fn first_ready(&self, mut at: Cursor) -> Option<Slots> {
+    pub(crate) fn first_ready(&self, mut at: Cursor) -> Option<Slots> {
         loop {
             at =
                 self.next(if self.tree.get(at).form() == Form::Marker { at } else { self.tree.past_hidden_text(at) })?;

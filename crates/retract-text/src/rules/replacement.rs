@@ -222,9 +222,15 @@ impl Site<'_> {
             let is_loose = |slot: &Slot| {
                 !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
             };
-            // A hidden word is held in case it returns, but not one that was written over.
-            let is_covered = || sight.markers(part.stretch.marks, 0, MarkKind::Cover).next().is_some();
-            if !part.state.shows() && (part.stretch.writer != Standing::InEffect || is_covered()) {
+            // A hidden word is held in case it returns, but not one that was written over or has several spellings.
+            let is_gone = || {
+                let values =
+                    sight.markers(part.stretch.marks, 0, MarkKind::Keep).filter(|&op| sight.is_claim(op, Aside::Value));
+                let shows =
+                    |op| sight.kept(op).flat_map(|slots| sight.view.stretches_in(slots, NOBODY)).any(|one| one.visible);
+                sight.markers(part.stretch.marks, 0, MarkKind::Cover).next().is_some() || !values.into_iter().all(shows)
+            };
+            if !part.state.shows() && (part.stretch.writer != Standing::InEffect || is_gone()) {
                 continue;
             }
             for slot in part.stretch.slots.each().filter(|slot| !is_loose(slot)) {

@@ -2,13 +2,15 @@
 
 use smallvec::SmallVec;
 
-use super::claim::Claim;
+use super::claim::{Claim, OpList};
 use super::gaps::origins_after;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, MarkList, Standing, takes_space_after, takes_space_before, would_touch};
-use crate::local::{Aside, Op, Operation, Origins, Slot};
+use crate::local::{Aside, Effect, Op, Operation, Origins, Slot, Slots};
+
+const MOST_PINS: usize = 8;
 
 /// A soft space to write after a slot.
 #[derive(Clone, Copy)]
@@ -49,10 +51,14 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
     for (index, right) in cells.iter().enumerate().filter(|(_, cell)| could_show(sight, cell)) {
         let Some(before) = last.replace(index) else { continue };
         let (left, between) = (&cells[before], &cells[before + 1..index]);
-        if left.elides || (between.is_empty() && left.state == right.state && left.marks == right.marks) {
+        if between.is_empty() && (left.elides || (left.state == right.state && left.marks == right.marks)) {
             continue;
         }
         let ours = [left, right].map(|cell| is_ours(sight, cell));
+        // A cell at the edge of what is left out may be in the middle of a word.
+        if left.elides && !ours[1] {
+            continue;
+        }
         let own_time = |op: Op| sight.is_own(op.chain).then(|| sight.clock(op));
         let removed_at = |cell: &Cell| {
             let is_separator = !retract_prose::is_letter(cell.char) && cell.form != Form::Marker;
@@ -111,6 +117,13 @@ pub(super) fn pins(sight: Sight, window: &Window) -> Vec<Claim> {
         return Vec::new();
     }
     let is_pin = |op: Op| sight.is_own(op.chain) && sight.is_claim(op, Aside::Pin);
+    // A space that has been pinned and released many times stays as it is, so that its marks do not pile up.
+    let is_worn = |marks| {
+        view.marks().iter(marks).filter(|mark| view.standing(mark.op(0)) != Standing::Absent).nth(MOST_PINS).is_some()
+    };
+    let is_worn_out = |cell: &&Cell| cell.is_soft() && !cell.shows() && is_worn(cell.marks);
+    let worn: OpList = cells.iter().filter(is_worn_out).flat_map(|cell| sight.own_claims(cell.marks)).collect();
+    let is_pin = |op: Op| is_pin(op) && !worn.contains(&op);
     let acts = |kind, op| view.acts(kind, op) && !is_pin(op);
     let is_kept = |marks: MarkList| view.marks().of_kind(marks, 0, MarkKind::Keep).any(|op| acts(MarkKind::Keep, op));
     let is_hard = |cell: &Cell| cell.shows() && (!cell.is_soft() || is_kept(cell.marks));
@@ -132,13 +145,25 @@ pub(super) fn pins(sight: Sight, window: &Window) -> Vec<Claim> {
         let touch = left.zip(cells.get(index)).filter(|(left, right)| would_touch(cells[*left].char, right.char));
         let mut softs: SmallVec<[(Slot, MarkList); 4]> =
             gap.iter().filter(|cell| cell.is_soft()).map(|cell| (cell.slot, cell.marks)).collect();
-        if let Some((left, _)) = touch.filter(|_| gap.iter().any(|cell| cell.elides)) {
-            let all =
-                window.between(sight, left, index).filter(|stretch| matches!(stretch.form, Form::Soft | Form::Ready));
-            softs = all.map(|stretch| (stretch.slots.first(), stretch.marks)).collect();
-        }
         let mut claim = Claim::new(Aside::Pin);
         claim.replaces.extend(softs.iter().flat_map(|&(_, marks)| sight.own_claims(marks)).filter(|&op| is_pin(op)));
+        if let Some(cut) = gap.iter().position(|cell| cell.elides) {
+            // Of the soft spaces that the window leaves out, only those can show that are ready or are being released.
+            let next = |slot: &Slot| view.first_ready(view.point_before(*slot).at).map(Slots::first);
+            let is_left_out = |slot: &Slot| gap.iter().all(|cell| cell.slot != *slot);
+            let mut others: Vec<Slot> =
+                std::iter::successors(next(&gap[cut].slot), next).take_while(is_left_out).collect();
+            for &effect in claim.replaces.iter().flat_map(|&op| view.history.effects(op)) {
+                if let Effect::Cover(slots) = effect {
+                    others.extend(
+                        slots.each().filter(|slot| is_left_out(slot) && !others.contains(slot)).collect::<Vec<_>>(),
+                    );
+                }
+            }
+            let passed = gap[..=cut].iter().filter(|cell| cell.is_soft()).count();
+            let marks = |slot| view.fragment(view.point_before(slot).at).marks();
+            softs.insert_many(passed, others.into_iter().map(|slot| (slot, marks(slot))));
+        }
         softs.retain(|&mut (slot, marks)| touch.is_some() && view.shows_if(slot, marks, acts));
         let shown = || gap.iter().filter(|cell| cell.shows());
         if shown().next().is_none() {

@@ -11,7 +11,7 @@ use super::claim::{Claim, OpList, in_agreed_order};
 use super::sight::{Sight, State};
 use super::window::{Cell, Reading, Window};
 use crate::checkout::{Form, MarkKind, Standing};
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Target};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Slot, Slots, Target};
 
 /// A longer string of letters is no word, and would not fit a window.
 const LONGEST_VALUE: usize = 64;
@@ -195,14 +195,18 @@ impl Spot<'_> {
             groups.push(group);
         }
         let is_about_this = |op: &Op| {
-            let here = |slot| cells[self.extent.clone()].iter().any(|cell| cell.slot == slot);
-            self.is_recent(*op)
-                && sight.is_claim(*op, Aside::Value)
-                && sight.kept(*op).all(|slots| slots.each().all(here))
+            let index = |slot| cells.iter().position(|cell| cell.slot == slot);
+            let places: SmallVec<[Option<usize>; 16]> = sight.kept(*op).flat_map(Slots::each).map(index).collect();
+            // Letters that this run has erased may lie in the part of a long gap that the window leaves out.
+            let shows_here = places.iter().flatten().any(|&index| cells[index].shows());
+            let is_elided = shows_here && cells.iter().any(|cell| cell.elides);
+            places.iter().all(|place| {
+                place.map_or(is_elided, |index| self.extent.contains(&index) || (is_elided && !cells[index].shows()))
+            })
         };
         let mut own: OpList = cells[self.extent.clone()].iter().flat_map(|cell| sight.own_claims(cell.marks)).collect();
         in_agreed_order(sight, &mut own);
-        own.retain(|op| is_about_this(op));
+        own.retain(|op| self.is_recent(*op) && sight.is_claim(*op, Aside::Value) && is_about_this(op));
         let mut claims: Vec<Claim> = groups.into_iter().map(|group| self.claim(group)).collect();
         claims.extend(claims.is_empty().then(|| Claim::new(Aside::Value)));
         claims.iter_mut().for_each(|claim| claim.replaces = own.clone());

@@ -10,7 +10,7 @@ use crate::local::Slot;
 const BLANKS: u32 = 3;
 const SHOWN: u32 = 80;
 /// Of a longer gap than twice this, the middle is left out.
-const HIDDEN: usize = 48;
+const HIDDEN: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cell {
