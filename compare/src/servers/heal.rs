@@ -169,7 +169,7 @@ impl Typist {
         sleep(delay).await;
         while !stop.is_cancelled() {
             let (pressed, n) = (Instant::now(), self.echoes.len() as u64);
-            let splices = vec![api::Splice { at: 0, delete: 0, insert: " ".into() }];
+            let splices = vec![api::Splice { at: 0, delete: 0, insert: " ".into() }.into()];
             let (run, base) = (Some(self.run.clone()), Some(self.version.clone()));
             let edit = ClientMessage::Edit(LiveEdit { n, run, base, merge: false, splices });
             while let Err(error) = self.echo(&edit).await {
