@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{History, marks_of};
 use crate::standing::{Answer, Standing};
-use crate::verdict::Named;
 use crate::{Call, Event, Fault, FaultKind, Promise, Verdict};
 
 const CONVERGENCE_US: u64 = 5_000_000;
@@ -42,6 +41,13 @@ impl<'a> Timeline<'a> {
 
     pub fn crashed_after(&self, call: &Call) -> bool {
         self.hitting(&call.peer).any(|fault| is_crash(fault) && fault.from_us >= call.ended_us)
+    }
+
+    /// Whether the peer had 5 s without a fault, just before this call, to learn of what was saved at `saved_us`.
+    pub fn must_know(&self, saved_us: u64, call: &Call) -> bool {
+        let disturbs =
+            |fault: &&Fault| fault.from_us <= call.ended_us && call.sent_us < fault.until_us + CONVERGENCE_US;
+        saved_us + CONVERGENCE_US <= call.sent_us && !self.faults.iter().any(disturbs)
     }
 
     pub fn check(&self, history: &History, standing: &Standing, verdict: &mut Verdict) {
@@ -82,7 +88,7 @@ impl<'a> Timeline<'a> {
             };
             verdict.slowest_heal_us = verdict.slowest_heal_us.max(since);
             if since >= CONVERGENCE_US {
-                let (ms, kind, mark) = (since / 1000, heal.kind, Named(*mark));
+                let (ms, kind, mark) = (since / 1000, heal.kind, history.name(*mark));
                 let why =
                     format_args!("{peer} lacked {mark} {ms} ms after the {kind:?} that ended at {}", heal.until_us);
                 verdict.fail(Promise::Convergence, history.doc, why);
@@ -105,7 +111,7 @@ impl<'a> Timeline<'a> {
             let shown: BTreeSet<char> = marks_of(&read.text).collect();
             let mut due = lasting.iter().filter(|it| it.saved && it.since_us + SPREAD_US <= crash.until_us);
             if let Some(it) = due.find(|it| !shown.contains(&it.mark) && history.final_marks.contains(&it.mark)) {
-                let (kind, mark) = (crash.kind, Named(it.mark));
+                let (kind, mark) = (crash.kind, history.name(it.mark));
                 let why = format_args!("{peer} answered without {mark} at {sent_us}, just after its {kind:?}");
                 verdict.fail(Promise::Saved, history.doc, why);
             }

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::verdict::Named;
-use crate::{Action, Call, Edit, Event, Listing, Outcome, Promise, Read, Report, Revert, Verdict, is_mark};
+use crate::prose::Layout;
+pub(crate) use crate::words::marks_of;
+use crate::words::spelt;
+use crate::{Action, Call, Edit, Event, Listing, Note, Outcome, Promise, Read, Report, Revert, Verdict, is_mark};
 
 pub(crate) trait Attempt {
     fn parts(&self) -> (&Call, &str, &Outcome);
@@ -80,6 +82,11 @@ pub(crate) struct History<'a> {
     pub recalled: Vec<&'a Read>,
     pub listings: Vec<&'a Listing>,
     pub reports: Vec<&'a Report>,
+    /// Words stand for its marks. Only then has it notes, a layout and unsteady marks.
+    pub is_prose: bool,
+    pub notes: Vec<&'a Note>,
+    pub layout: Layout<'a>,
+    unsteady: BTreeSet<char>,
     pub settled_us: u64,
     /// The text that the first replica gave once all had settled, and its marks.
     pub final_text: &'a str,
@@ -98,6 +105,7 @@ impl<'a> History<'a> {
                 | Event::Read(Read { call: Call { doc, .. }, .. })
                 | Event::Recalled(Read { call: Call { doc, .. }, .. })
                 | Event::Listing(Listing { call: Call { doc, .. }, .. })
+                | Event::Note(Note { call: Call { doc, .. }, .. })
                 | Event::Report(Report { call: Call { doc, .. }, .. }) => docs.entry(doc).or_default().push(event),
                 Event::Denied(Call { doc, peer, sent_us, .. }) => {
                     verdict.fail(Promise::Saved, doc, format_args!("{peer} denied the document at {sent_us}"));
@@ -124,9 +132,11 @@ impl<'a> History<'a> {
                 Event::Recalled(read) => this.recalled.push(read),
                 Event::Listing(listing) => this.listings.push(listing),
                 Event::Report(report) => this.reports.push(report),
+                Event::Note(note) => this.notes.push(note),
                 _ => {}
             }
         }
+        this.is_prose = !this.first_text.chars().any(is_mark) && marks_of(this.first_text).next().is_some();
         (this.edits, this.edit_by_key) = join_retries(edits);
         (this.reverts, this.revert_by_key) = join_retries(reverts);
         for (index, edit) in this.edits.iter().enumerate() {
@@ -139,6 +149,11 @@ impl<'a> History<'a> {
         if let Err(why) = this.trace_marks().and_then(|()| this.check_names()).and_then(|()| this.find_final_text()) {
             verdict.unfit(doc, format_args!("{why}"));
             return None;
+        }
+        if this.is_prose {
+            this.layout = Layout::new(&this);
+            this.unsteady = this.layout.unsteady(&this);
+            verdict.count("documents of prose", 1);
         }
         verdict.count("documents", 1);
         verdict.count("edits", this.edits.len());
@@ -156,7 +171,7 @@ impl<'a> History<'a> {
 
     fn trace_marks(&mut self) -> Result<(), String> {
         let splices = || self.edits.iter().flat_map(|edit| &edit.request().splices);
-        let deleted: BTreeSet<char> = splices().flat_map(|splice| splice.deleted.chars()).collect();
+        let deleted: BTreeSet<char> = splices().flat_map(|splice| marks_of(&splice.deleted)).collect();
         let mut stretch = 0;
         for mark in marks_of(self.first_text) {
             stretch += usize::from(!deleted.contains(&mark));
@@ -167,7 +182,7 @@ impl<'a> History<'a> {
                 let stretch = splice.left.and_then(|left| self.marks.get(&left)).map_or(0, |left| left.stretch);
                 for mark in marks_of(&splice.inserted) {
                     if self.marks.insert(mark, Mark { writer: Some(index), deleters: Vec::new(), stretch }).is_some() {
-                        return Err(format!("{} was written twice", Named(mark)));
+                        return Err(format!("{} was written twice", self.name(mark)));
                     }
                 }
             }
@@ -176,7 +191,7 @@ impl<'a> History<'a> {
             for splice in &edit.request().splices {
                 let mut seen = marks_of(&splice.deleted).chain(splice.left).chain(splice.right);
                 if let Some(mark) = seen.find(|mark| !self.marks.contains_key(mark)) {
-                    return Err(format!("a writer saw {}, which no recorded edit wrote", Named(mark)));
+                    return Err(format!("a writer saw {}, which no recorded edit wrote", self.name(mark)));
                 }
                 for mark in marks_of(&splice.deleted) {
                     self.marks.entry(mark).and_modify(|mark| mark.deleters.push(index));
@@ -205,6 +220,11 @@ impl<'a> History<'a> {
         edit.or(revert).map_or(Ok(()), |key| Err(format!("no earlier write has the key {key}")))
     }
 
+    /// Names a mark in a message, where the character itself would not show.
+    pub fn name(&self, mark: char) -> String {
+        if self.is_prose { spelt(mark) } else { format!("U+{:X}", u32::from(mark)) }
+    }
+
     pub fn is_final(&self, call: &Call) -> bool {
         call.sent_us >= self.settled_us
     }
@@ -226,12 +246,8 @@ impl<'a> History<'a> {
     /// The edit's marks that nobody deletes: they show exactly where the edit is held and in effect.
     pub fn witnesses(&self, edit: usize) -> impl Iterator<Item = char> {
         let written = self.edit(edit).splices.iter().flat_map(|splice| marks_of(&splice.inserted));
-        written.filter(|mark| self.marks[mark].deleters.is_empty())
+        written.filter(|mark| self.marks[mark].deleters.is_empty() && !self.unsteady.contains(mark))
     }
-}
-
-pub(crate) fn marks_of(text: &str) -> impl Iterator<Item = char> {
-    text.chars().filter(|&character| is_mark(character))
 }
 
 fn join_retries<T: Attempt>(mut attempts: Vec<&T>) -> (Vec<Write<'_, T>>, BTreeMap<&str, usize>) {

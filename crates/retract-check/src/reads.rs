@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{History, marks_of};
 use crate::standing::{Answer, Standing};
-use crate::verdict::Named;
 use crate::{Action, Promise, Read, Verdict};
 
 pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdict) {
@@ -25,16 +24,19 @@ pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdic
         for mark in marks_of(&read.text) {
             let writer = history.marks.get(&mark).map(|mark| mark.writer);
             if !shown.insert(mark) {
-                fail(Promise::Retry, &format!("showed {} twice", Named(mark)));
+                fail(Promise::Retry, &format!("showed {} twice", history.name(mark)));
             } else if writer.is_none_or(|edit| edit.is_some_and(|edit| standing.landed[edit] == Answer::No)) {
-                fail(Promise::Retry, &format!("showed {}, which no accepted edit wrote", Named(mark)));
+                fail(Promise::Retry, &format!("showed {}, which no accepted edit wrote", history.name(mark)));
             }
         }
         for (run, marks) in &witnesses {
             let mut rest = marks.iter().skip_while(|mark| shown.contains(mark));
             if let (Some(&gap), Some(&later)) = (rest.next(), rest.find(|mark| shown.contains(mark))) {
                 let promise = if history.reverts_of.contains_key(run) { Promise::Whole } else { Promise::Saved };
-                fail(promise, &format!("showed a part of run {run}: {} without {}", Named(later), Named(gap)));
+                fail(
+                    promise,
+                    &format!("showed a part of run {run}: {} without {}", history.name(later), history.name(gap)),
+                );
             }
         }
         if let Some((promise, why)) = missing_after(history, standing, read, &shown) {
@@ -42,8 +44,11 @@ pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdic
         }
     }
     for past in &history.recalled {
-        let Some(twin) = by_version.get(past.version.as_str()) else { continue };
-        verdict.count("live mirrors compared with their version", 1);
+        let Some(twin) = by_version.get(past.version.as_str()) else {
+            by_version.insert(&past.version, past);
+            continue;
+        };
+        verdict.count("mirrors and writers' texts compared with their version", 1);
         if twin.text != past.text {
             let (peer, at, other) = (&twin.call.peer, twin.call.sent_us, &past.call.peer);
             let why = format_args!("{peer} at {at} showed another text than {other} recalls for that version");
@@ -93,14 +98,15 @@ fn missing_after(
     let asked = |run| history.attempts_on(run).filter(|revert| revert.sent_us() <= read.call.ended_us);
     if let Some(&edit) = history.edit_by_key.get(key) {
         let lacking = history.witnesses(edit).find(|mark| !shown.contains(mark))?;
-        let why = format!("lacked {} in a read after its edit", Named(lacking));
+        let why = format!("lacked {} in a read after its edit", history.name(lacking));
         return asked(&history.edit(edit).run).next().is_none().then_some((Promise::Saved, why));
     }
     let run = &history.reverts[*history.revert_by_key.get(key)?].request().run;
     let selected = history.edits_of(run).iter().filter(|&&edit| standing.target_of(history, edit).is_some());
     let left = selected.flat_map(|&edit| history.witnesses(edit)).find(|mark| shown.contains(mark))?;
     let undone = asked(run).any(|revert| matches!(revert.request().action, Action::Undo(_)));
-    (!undone).then(|| (Promise::Whole, format!("showed {} in a read after the revert of run {run}", Named(left))))
+    (!undone)
+        .then(|| (Promise::Whole, format!("showed {} in a read after the revert of run {run}", history.name(left))))
 }
 
 /// A replica that lists a run as reverted holds every edit that the revert named.

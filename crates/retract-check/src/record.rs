@@ -1,9 +1,12 @@
 //! The record: what clients sent and got back, and which faults were in force. Events may come in any order.
 //!
 //! Clients write only *marks* (see [`mark`]), each at most once in a document, so every character of any text names
-//! the edit that wrote it. Other characters are padding, and are only compared between replicas.
+//! the edit that wrote it. Other characters are padding, and are only compared between replicas. In a document of
+//! prose, a [`word`](crate::word) stands for each mark.
 //!
 //! Times are microseconds on one clock that all clients share. Names are the strings of the public API.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +42,8 @@ pub enum Event {
     Edit(Edit),
     Revert(Revert),
     Read(Read),
-    /// The text of a version that was asked for by name. It need not be the peer's present one.
+    /// The text of a version that was asked for by name, or that a writer expects of its edit. It need not be the
+    /// peer's present one.
     Recalled(Read),
     /// A peer broke its protocol, as with a patch that does not fit or a refusal without cause.
     Misled {
@@ -50,6 +54,7 @@ pub enum Event {
     Report(Report),
     /// A peer answered that a document does not exist.
     Denied(Call),
+    Note(Note),
     Fault(Fault),
     /// All faults have ended, all writes have been answered or given up, and the replicas have had time to agree.
     /// Reads, listings and reports sent from then on show the final state. Take them from every replica.
@@ -196,6 +201,62 @@ pub enum KeptKind {
     AlreadyRemoved,
     NotRemoved,
     Stranded,
+}
+
+/// Something that happens only in a document of prose.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    pub call: Call,
+    pub deed: Deed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Deed {
+    /// What the edit with this key does besides its splices.
+    Gesture { key: String, gesture: Gesture },
+    /// A revert of this run was asked for with `keep` or `original`.
+    Choice { run: String },
+    /// An attempt to settle a place. `around` is its text, with a word on each side.
+    Settlement { around: String, changes_text: bool, outcome: Outcome },
+    /// A saved write named `first` was sent again, to a peer that had just shown that it held it.
+    Again { first: String, outcome: Outcome },
+    /// An attempt to admit or remove a guest.
+    Share { guest: String, admits: bool, saved: bool },
+    /// This word is written on a version that holds the guest's removal.
+    Secret { guest: String, word: String },
+    /// A guest got this text, which is empty for a write that was taken, or was refused.
+    Visit { guest: String, shown: Option<String> },
+    /// A settled replica's whole answer to a read, which must be the same on all.
+    View { path: String, body: String },
+    /// The reverts, undos and settlements that a settled replica lists.
+    Reverts { names: Vec<String> },
+    /// Where the final text is marked as `merged`, `stranded` or `not_removed`, in Unicode scalar values.
+    Marked { places: Vec<Range<usize>> },
+    /// The final text, as stretches with the run that each is credited to.
+    Authorship { stretches: Vec<(String, String)> },
+    /// The text before a revert and after its undo, with nobody else at work.
+    RoundTrip { run: String, before: String, after: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gesture {
+    /// Moves a line in one edit.
+    Move,
+    /// Deletes a line, which the run's next edit pastes.
+    Cut {
+        text: String,
+    },
+    Paste,
+    /// Pastes over this text. Its splices say what differs.
+    PasteOver {
+        text: String,
+    },
+    /// Takes back these edits of its own run.
+    CtrlZ {
+        keys: Vec<String>,
+    },
 }
 
 /// A fault, from when it was fully in force until the tester had ended it.

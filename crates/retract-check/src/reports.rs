@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{History, marks_of};
 use crate::standing::{Answer, Standing};
-use crate::verdict::Named;
 use crate::{KeptKind, Promise, Report, Verdict};
 
 pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdict) {
@@ -22,6 +21,8 @@ pub(crate) fn check(history: &History, standing: &Standing, verdict: &mut Verdic
         let fault = match first.get(report.revert.as_str()) {
             Some(other) if other.kept == report.kept => continue,
             Some(other) => Err(format!("differs from that on {}", other.call.peer)),
+            // Which words a report of prose must list is judged with the wording.
+            None if history.is_prose => check_places(report, &text, &authors),
             None => check_places(report, &text, &authors).and_then(|()| check_marks(history, standing, run, report)),
         };
         first.entry(&report.revert).or_insert(report);
@@ -86,7 +87,11 @@ fn check_marks(history: &History, standing: &Standing, run: &str, report: &Repor
         };
         if !right {
             let facts = format!("shows {shows}, inserted {inserted:?}, deleted {deleted:?}, by others {others:?}");
-            return Err(format!("(reverted {}) lists {} as {kind:?}: {facts}", report.reverted, Named(character)));
+            return Err(format!(
+                "(reverted {}) lists {} as {kind:?}: {facts}",
+                report.reverted,
+                history.name(character)
+            ));
         }
     }
     Ok(())

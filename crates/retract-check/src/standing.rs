@@ -58,7 +58,9 @@ impl<'a> Standing<'a> {
         let targets = history.reverts_of.keys().map(|&run| (run, target(history, run, verdict))).collect();
         let mut this = Self { landed: landed(history), in_effect: Vec::new(), targets };
         let reverted = |edit| this.target_of(history, edit).map_or(Answer::No, |target| target.reverted);
-        this.in_effect = (0..history.edits.len()).map(|edit| this.landed[edit].min(!reverted(edit))).collect();
+        let withdrawn = |edit| history.layout.withdrawals.get(&edit).map_or(Answer::No, |&by| this.landed[by]);
+        let in_effect = |edit: usize| this.landed[edit].min(!reverted(edit)).min(!withdrawn(edit));
+        this.in_effect = (0..history.edits.len()).map(in_effect).collect();
         this
     }
 

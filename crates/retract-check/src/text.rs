@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::faults::Timeline;
 use crate::history::{History, Mark, marks_of};
 use crate::standing::{Answer, Group, Standing};
-use crate::verdict::Named;
 use crate::{Promise, Verdict, is_mark};
 
-pub(crate) fn check(history: &History, standing: &Standing, timeline: &Timeline, verdict: &mut Verdict) {
+pub(crate) fn check_marks(history: &History, standing: &Standing, verdict: &mut Verdict) {
     let overwriters = overwriters(history, standing);
     for (&character, mark) in &history.marks {
         let shows = history.final_marks.contains(&character);
@@ -24,6 +23,10 @@ pub(crate) fn check(history: &History, standing: &Standing, timeline: &Timeline,
     if !history.final_text.chars().filter(|&c| !is_mark(c)).eq(history.first_text.chars().filter(|&c| !is_mark(c))) {
         verdict.fail(Promise::Revert, history.doc, format_args!("the padding, which nobody edited, has changed"));
     }
+}
+
+/// What holds for marks and words alike.
+pub(crate) fn check(history: &History, timeline: &Timeline, verdict: &mut Verdict) {
     check_order(history, verdict);
     for edit in &history.edits {
         if edit.saved().is_some_and(|call| timeline.crashed_after(call)) {
@@ -40,7 +43,7 @@ pub(crate) fn check(history: &History, standing: &Standing, timeline: &Timeline,
 }
 
 /// A mark shows if the edit that wrote it is in effect, and none that deletes it is.
-fn should_show(mark: &Mark, standing: &Standing) -> Answer {
+pub(crate) fn should_show(mark: &Mark, standing: &Standing) -> Answer {
     let written = mark.writer.map_or(Answer::Yes, |edit| standing.in_effect[edit]);
     mark.deleters.iter().fold(written, |shows, &edit| shows.min(!standing.in_effect[edit]))
 }
@@ -79,7 +82,7 @@ fn may_be_covered(
     mark.writer.iter().chain(&mark.deleters).filter(attempted).any(others)
 }
 
-fn accuse(history: &History, standing: &Standing, character: char, shows: bool, verdict: &mut Verdict) {
+pub(crate) fn accuse(history: &History, standing: &Standing, character: char, shows: bool, verdict: &mut Verdict) {
     let mark = &history.marks[&character];
     let involved = || mark.writer.iter().chain(&mark.deleters).copied();
     let promise = match involved().find_map(|edit| standing.target_of(history, edit)) {
@@ -95,14 +98,16 @@ fn accuse(history: &History, standing: &Standing, character: char, shows: bool, 
     let writer = mark.writer.map_or("the first text".to_owned(), describe);
     let deleters: Vec<_> = mark.deleters.iter().copied().map(describe).collect();
     let wrong = if shows { "shows" } else { "is missing" };
-    let why = format_args!("{} {wrong}: written by {writer}, deleted by {deleters:?}", Named(character));
+    let why = format_args!("{} {wrong}: written by {writer}, deleted by {deleters:?}", history.name(character));
     verdict.fail(promise, history.doc, why);
 }
 
 /// Everything that anyone saw or wrote must fit one order of the marks, so the graph of neighbours has no cycle.
 fn check_order(history: &History, verdict: &mut Verdict) {
     let mut pairs = BTreeSet::new();
-    let mut add = |marks: Vec<char>| pairs.extend(marks.windows(2).map(|pair| (pair[0], pair[1])));
+    // Lines of prose move, so only the order within each lasts.
+    let in_one_line = |pair: &&[char]| history.layout.lines.get(&pair[0]) == history.layout.lines.get(&pair[1]);
+    let mut add = |marks: Vec<char>| pairs.extend(marks.windows(2).filter(in_one_line).map(|pair| (pair[0], pair[1])));
     let texts: BTreeSet<&str> = history.reads.iter().map(|read| read.text.as_str()).collect();
     texts.into_iter().chain([history.first_text]).for_each(|text| add(marks_of(text).collect()));
     for splice in history.edits.iter().flat_map(|edit| &edit.request().splices) {
@@ -124,6 +129,10 @@ fn check_order(history: &History, verdict: &mut Verdict) {
         }
     }
     if let Some(mark) = marks_of(history.final_text).find(|mark| waiting.get(mark).is_some_and(|&count| count > 0)) {
-        verdict.fail(Promise::Revert, history.doc, format_args!("marks changed their order near {}", Named(mark)));
+        verdict.fail(
+            Promise::Revert,
+            history.doc,
+            format_args!("marks changed their order near {}", history.name(mark)),
+        );
     }
 }

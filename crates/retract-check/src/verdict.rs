@@ -22,10 +22,21 @@ pub enum Promise {
     Whole,
     /// A write that is sent again, also to another peer, takes effect once.
     Retry,
+    /// A peer that holds a write answers its retry with the first receipt.
+    Receipt,
+    /// Lines that are moved, also at once or while others type in them, stay whole.
+    Move,
+    /// Words keep their writer, and no word that nobody wrote goes unmarked.
+    Wording,
+    /// Someone who was removed from a document stays out, and someone who was admitted stays in.
+    Access,
 }
 
 impl Promise {
+    /// Those that any document can exercise.
     pub const ALL: [Self; 6] = [Self::Saved, Self::Convergence, Self::Revert, Self::Undo, Self::Whole, Self::Retry];
+    /// Those that only a document of prose can.
+    pub const OF_PROSE: [Self; 4] = [Self::Receipt, Self::Move, Self::Wording, Self::Access];
 
     /// The promise, and what counts as exercising it.
     fn words(self) -> (&'static str, &'static str) {
@@ -36,6 +47,10 @@ impl Promise {
             Self::Undo => ("4 concurrent reverts are one; undo restores", "runs undone or reverted at once"),
             Self::Whole => ("5 never a part of a revert", "reverts asked of a peer that lacked edits"),
             Self::Retry => ("  a retry takes effect once", "edits retried on another peer"),
+            Self::Receipt => ("  a retry gets the first receipt", "saved writes sent again"),
+            Self::Move => ("  a move loses nothing", "lines moved"),
+            Self::Wording => ("  words stay whole, and their writer's", "words traced to their writer"),
+            Self::Access => ("  a removed user stays out", "visits after a removal"),
         }
     }
 }
@@ -79,7 +94,7 @@ struct Tally {
 
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
-    tallies: [Tally; Promise::ALL.len()],
+    tallies: [Tally; Promise::ALL.len() + Promise::OF_PROSE.len()],
     hazards: [u64; Hazard::ALL.len()],
     /// Faults of the record itself, which leave it unfit to judge.
     unfit: Tally,
@@ -140,7 +155,7 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for promise in Promise::ALL {
+        for promise in Promise::ALL.into_iter().chain(Promise::OF_PROSE) {
             let ((name, evidence), tally) = (promise.words(), &self.tallies[promise as usize]);
             match self.status(promise) {
                 Status::Passed => writeln!(f, "{name:<46} passed ({} {evidence})", tally.exercised)?,
@@ -159,14 +174,5 @@ impl fmt::Display for Verdict {
         writeln!(f, "longest lag seen after a heal: {} ms", self.slowest_heal_us / 1000)?;
         writeln!(f, "{} faults: {:?}", self.faults.values().sum::<u64>(), self.faults)?;
         self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>9} {what}"))
-    }
-}
-
-/// Names a mark in a message, where the character itself would not show.
-pub(crate) struct Named(pub char);
-
-impl fmt::Display for Named {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "U+{:X}", u32::from(self.0))
     }
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use retract_api::{self as api, Code};
-use retract_check::{Call, Event, Kept, KeptKind, ListedRun, Listing, Outcome, Read, Report, mark};
+use retract_check::{Call, Deed, Event, Kept, KeptKind, ListedRun, Listing, Note, Outcome, Read, Report, mark, word};
 use serde::de::DeserializeOwned;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::{Client, Recorder};
+use super::{Client, Recorder, prose};
 use crate::clock::{now_us, sleep_ms};
 use crate::cluster::{Failure, Http};
 
@@ -23,6 +23,7 @@ pub(super) struct Desk {
     pub first_text: String,
     pub first_version: String,
     pub first_marks: u32,
+    pub is_prose: bool,
     marks: AtomicU32,
     writes: AtomicU32,
     most_writes: u32,
@@ -58,9 +59,23 @@ pub(super) fn refusal(code: Code) -> Outcome {
 impl Desk {
     /// Tries until the document is saved or the recording stops.
     pub async fn create(recorder: &Arc<Recorder>, first_marks: u32, most_writes: u32) -> Option<Arc<Self>> {
-        let first_text: String = (0..first_marks).map(mark).collect();
+        Self::create_from(recorder, (0..first_marks).map(mark).collect(), first_marks, most_writes).await
+    }
+
+    /// A document of prose is open only to the recorder's writers and its reviewer.
+    pub async fn create_from(
+        recorder: &Arc<Recorder>,
+        first_text: String,
+        first_marks: u32,
+        most_writes: u32,
+    ) -> Option<Arc<Self>> {
+        let is_prose = first_text.starts_with(char::is_alphabetic);
+        let writers = recorder.agents.iter().chain(&recorder.people).map(|client| &client.author);
+        let authors = is_prose.then(|| writers.collect::<Vec<_>>());
         let (replicas, key) = (fastrand::choice([3, 3, 3, 4, 5]), fastrand::u64(..).to_string());
-        let request = json!({"title": "Marks", "text": first_text, "replicas": replicas, "key": key, "wait_ms": 1_000});
+        let request = json!({
+            "title": "Marks", "text": first_text, "replicas": replicas, "authors": authors, "key": key, "wait_ms": 1_000
+        });
         while !recorder.stopped() {
             let reply = recorder.reviewer.http.post(recorder.target.any_url(), "docs", &request).await;
             if let Ok(api::DocCreated { id, version, saved: true, replicas }) = reply {
@@ -70,6 +85,7 @@ impl Desk {
                     first_text,
                     first_version: version,
                     first_marks,
+                    is_prose,
                     marks: first_marks.into(),
                     writes: 0.into(),
                     most_writes,
@@ -99,6 +115,14 @@ impl Desk {
     pub fn new_marks(&self, count: u32) -> String {
         let first = self.marks.fetch_add(count, Ordering::Relaxed);
         (first..first + count).map(mark).collect()
+    }
+
+    pub fn new_word(&self) -> String {
+        word(self.marks.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn note(&self, peer: &str, sent_us: u64, deed: Deed) {
+        self.recorder.note(Event::Note(Note { call: self.call(peer, sent_us), deed }));
     }
 
     pub fn is_anchor(&self, character: char) -> bool {
@@ -137,7 +161,7 @@ impl Desk {
         format!("docs/{}{rest}", self.id)
     }
 
-    async fn get<T: DeserializeOwned>(&self, http: &Http, peer: &str, rest: &str) -> Result<(Call, T), Failure> {
+    pub async fn get<T: DeserializeOwned>(&self, http: &Http, peer: &str, rest: &str) -> Result<(Call, T), Failure> {
         let sent_us = now_us();
         let reply = http.get(peer, &self.path(rest)).await?;
         Ok((self.call(peer, sent_us), reply))
@@ -173,11 +197,25 @@ impl Desk {
     }
 
     /// Records the text that a peer gives for a version, which may be past.
-    pub async fn recall(&self, peer: &str, version: String) {
+    pub async fn recall(&self, peer: &str, version: String) -> Option<String> {
         let reply = self.get::<api::Doc>(&self.recorder.reviewer.http, peer, &format!("?at={version}&wait_ms=0")).await;
-        if let Ok((call, doc)) = reply {
-            self.recorder.note(Event::Recalled(Read { call, after: None, version, text: doc.text }));
+        let (call, doc) = reply.ok()?;
+        self.recorder.note(Event::Recalled(Read { call, after: None, version, text: doc.text.clone() }));
+        Some(doc.text)
+    }
+
+    /// Now and then sends a saved write again, to a replica that shows it. `name` is the reply's field that names it.
+    pub async fn send_again(&self, client: &Client, path: &str, body: &Value, first: &Receipt, name: &str) {
+        let peer = self.replica();
+        if !(self.is_prose && first.saved && fastrand::u8(..6) == 0)
+            || self.look(&client.http, &peer, Some(first)).await.is_err()
+        {
+            return;
         }
+        let sent_us = now_us();
+        let reply = client.http.post::<Value>(&peer, &self.path(path), body).await;
+        let again = reply.map(|it| Receipt { name: it[name].as_str().unwrap_or_default().into(), ..first.clone() });
+        self.note(&peer, sent_us, Deed::Again { first: first.name.clone(), outcome: Receipt::outcome(&again) });
     }
 
     /// Records how a peer lists one run, or all of them.
@@ -198,7 +236,11 @@ impl Desk {
         // The replicas that were last heard of may have been drained since, and switched off.
         let peer = &self.recorder.target.url[0];
         let (_, doc) = self.look(&http, peer, None).await.with_context(|| failed(peer))?;
-        let reverts = self.reverts.lock().expect("no task panics").clone();
+        let mut reverts = self.reverts.lock().expect("no task panics").clone();
+        if self.is_prose {
+            // A revert whose answer never came can hold words too.
+            reverts = prose::list_reverts(self, &http, peer).await.with_context(|| failed(peer))?;
+        }
         for api::Replica { url, .. } in &doc.replicas {
             self.read_with(&http, url, None).await.with_context(|| failed(url))?;
             self.list(&http, url, None).await.with_context(|| failed(url))?;
@@ -210,6 +252,9 @@ impl Desk {
                     Err(failure) => return Err(failure).with_context(|| failed(url)),
                 }
             }
+        }
+        if self.is_prose {
+            prose::read_everything(self, &http, &doc).await.with_context(|| failed("a replica"))?;
         }
         Ok(())
     }

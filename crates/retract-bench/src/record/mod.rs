@@ -2,12 +2,14 @@
 //!
 //! Agents and people write marks into the same few places from different peers, and send again elsewhere whatever
 //! gets no answer. Reviewers revert and undo in pairs, and revert runs that are still being written. Other
-//! agents pipeline their edits on the live socket, and watchers mirror the text from it.
+//! agents pipeline their edits on the live socket, and watchers mirror the text from it. In documents of `prose` they write
+//! words in place of marks, and also paste, move, settle and share.
 
 mod churn;
 mod desk;
 mod long;
 mod pipeline;
+mod prose;
 mod review;
 mod socket;
 mod watch;
@@ -58,6 +60,12 @@ pub struct Options {
     /// How many of those also get 12,000 operations a second that leave no text, so that faults leave long backlogs.
     #[arg(long, default_value_t = 0)]
     pub heavy: usize,
+    /// How many more documents at a time are of words, with pastes, moves, Ctrl-Z, settlements and guests.
+    #[arg(long, default_value_t = 0)]
+    pub prose: usize,
+    /// Fixes what writers of prose choose to do. Timing still differs from run to run.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
     /// Seconds to go on for. End all faults before then.
     #[arg(long, default_value_t = 60.0)]
     pub seconds: f64,
@@ -72,6 +80,7 @@ pub struct Options {
 #[derive(Clone)]
 struct Client {
     author: String,
+    kind: AuthorKind,
     token: String,
     http: Http,
 }
@@ -81,6 +90,8 @@ struct Recorder {
     agents: Vec<Client>,
     people: Vec<Client>,
     reviewer: Client,
+    guests: Vec<Client>,
+    dice: Mutex<fastrand::Rng>,
     stopped: AtomicBool,
     out: Mutex<BufWriter<File>>,
     desks: Mutex<Vec<Arc<Desk>>>,
@@ -108,7 +119,7 @@ impl Recorder {
 
     /// Those whose text is short enough to record at any time.
     fn short_desks(&self) -> Vec<Arc<Desk>> {
-        self.desks().iter().filter(|desk| desk.first_marks == FIRST_MARKS).cloned().collect()
+        self.desks().iter().filter(|desk| desk.first_marks == FIRST_MARKS || desk.is_prose).cloned().collect()
     }
 
     fn desks(&self) -> std::sync::MutexGuard<'_, Vec<Arc<Desk>>> {
@@ -121,6 +132,10 @@ pub async fn run(options: Options) -> Result<()> {
     let mut tasks = JoinSet::new();
     for number in 0..options.documents {
         tasks.spawn(work_through_documents(recorder.clone(), number < options.heavy));
+        tasks.spawn(audit(recorder.clone()));
+    }
+    for _ in 0..options.prose {
+        tasks.spawn(prose::work_through_documents(recorder.clone()));
         tasks.spawn(audit(recorder.clone()));
     }
     for peer in &options.target.url {
@@ -155,18 +170,24 @@ impl Recorder {
         let hire = async |name: &str, kind| {
             let token = target.token_for(name, kind)?;
             let http = http.with_token(token.clone());
-            anyhow::Ok(Client { author: http.get::<Me>(target.any_url(), "me").await?.author, token, http })
+            anyhow::Ok(Client { author: http.get::<Me>(target.any_url(), "me").await?.author, kind, token, http })
         };
         let (mut agents, mut people) = (Vec::new(), Vec::new());
-        for number in 0..4 * options.documents.max(2) {
+        for number in 0..4 * (options.documents + options.prose).max(2) {
             agents.push(hire(&format!("agent-{number}"), AuthorKind::Agent).await?);
             people.push(hire(&format!("lawyer-{number}"), AuthorKind::Person).await?);
+        }
+        let mut guests = Vec::new();
+        for number in 0..if options.prose > 0 { prose::GUESTS } else { 0 } {
+            guests.push(hire(&format!("guest-{number}"), AuthorKind::Person).await?);
         }
         let recorder = Self {
             target: target.clone(),
             agents,
             people,
             reviewer: hire("reviewer", AuthorKind::Person).await?,
+            guests,
+            dice: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             stopped: AtomicBool::new(false),
             out: Mutex::new(BufWriter::new(File::create(&options.out)?)),
             desks: Mutex::default(),

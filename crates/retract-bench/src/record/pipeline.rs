@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use retract_api::live::{ClientMessage, LiveEdit, PeerMessage};
+use retract_api::live::{ClientMessage, LiveEdit, LiveStep, PeerMessage};
 use retract_api::{self as api, Code, Unit};
 use retract_check::{Outcome, Splice};
 use tokio::task::JoinSet;
@@ -13,7 +13,7 @@ use tokio::time::timeout_at;
 
 use super::desk::{Desk, Receipt, refusal};
 use super::socket::{Mirror, Socket};
-use super::write::Writer;
+use super::write::{Draft, Writer};
 use super::{Client, review};
 use crate::clock::{instant, now_us, sleep_ms};
 
@@ -23,7 +23,7 @@ const ATTEMPTS: u32 = 8;
 struct Unsaved {
     n: u64,
     key: String,
-    request: Vec<api::Splice>,
+    request: Vec<api::Edit>,
     splices: Vec<Splice>,
     /// The key of the edit before it.
     follows: Option<String>,
@@ -72,7 +72,11 @@ pub(super) async fn as_agent(desk: Arc<Desk>, client: Client) {
 
 impl Pipeline {
     fn is_done(&self) -> bool {
-        self.unsaved.is_empty() && (self.unwritten == 0 || self.desk.is_over())
+        self.unsaved.is_empty() && !self.has_more()
+    }
+
+    fn has_more(&self) -> bool {
+        self.writer.is_in_a_gesture() || (self.unwritten > 0 && !self.desk.is_over())
     }
 
     async fn converse(&mut self, socket: &mut Socket) -> Result<()> {
@@ -103,15 +107,16 @@ impl Pipeline {
     }
 
     fn write(&mut self, unit: Unit) {
-        if self.unwritten == 0 || self.desk.is_over() {
+        if !self.has_more() {
             return;
         }
-        self.unwritten -= 1;
-        let (request, splices) = (0..fastrand::usize(1..=2)).map(|_| self.writer.splice(unit == Unit::Utf16)).unzip();
+        self.unwritten = self.unwritten.saturating_sub(1);
+        let key = self.desk.new_key();
+        let Draft { edits: request, splices, .. } = self.writer.draft(&key, fastrand::usize(1..=2), unit, true);
         let last_saved = self.writer.written.last().map(|last| &last.key);
         self.unsaved.push_back(Unsaved {
             n: (self.writer.written.len() + self.unsaved.len() + 1) as u64,
-            key: self.desk.new_key(),
+            key,
             request,
             splices,
             follows: self.unsaved.back().map(|last| &last.key).or(last_saved).cloned(),
@@ -132,7 +137,7 @@ impl Pipeline {
                 run,
                 base,
                 merge: false,
-                splices: edit.request.iter().cloned().map(Into::into).collect(),
+                splices: edit.request.iter().map(live_step).collect(),
             }));
         }
         if messages.is_empty() { Ok(()) } else { socket.send(messages).await }
@@ -178,5 +183,13 @@ impl Pipeline {
     fn note(&self, peer: &str, edit: &Unsaved) {
         let call = self.desk.call(peer, edit.sent_us);
         self.writer.note(call, &edit.key, edit.follows.clone(), &edit.splices, edit.outcome.clone());
+    }
+}
+
+fn live_step(edit: &api::Edit) -> LiveStep {
+    match edit {
+        api::Edit::Splice(splice) => LiveStep::Splice(splice.clone()),
+        api::Edit::Move(moved) => LiveStep::Move(*moved),
+        api::Edit::Quote(_) | api::Edit::Rewrite(_) => unreachable!("a draft for the live socket has only offsets"),
     }
 }

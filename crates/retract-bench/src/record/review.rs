@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use retract_api::{Code, RevertReply};
-use retract_check::{Action, Event, Revert};
+use retract_check::{Action, Deed, Event, Revert};
 use serde_json::{Value, json};
 
 use super::desk::{Desk, Receipt};
@@ -55,7 +55,9 @@ pub(super) struct Review<'a> {
 pub(super) async fn at_random(desk: Arc<Desk>, run: String, written: Vec<Receipt>, finished: bool) -> Option<()> {
     let (review, last) = (Review { desk: &desk, run: &run }, written.last()?);
     // One span or the whole run, never both: their levels are separate, and the checker follows one.
-    let span = (finished && written.len() > 3 && fastrand::u8(..5) == 0).then(|| &written[1..written.len() - 1]);
+    // In prose a span could also end within a word.
+    let span = (finished && !desk.is_prose && written.len() > 3 && fastrand::u8(..5) == 0)
+        .then(|| &written[1..written.len() - 1]);
     let revert = || span.map_or_else(|| Request::whole(&run, last), |it| Request::span(&it[0], &it[it.len() - 1]));
     let pause = || sleep_ms(if fastrand::bool() { 0 } else { fastrand::u64(..2_000) });
     if finished {
@@ -95,7 +97,11 @@ impl Review<'_> {
         request.body["key"] = json!(key);
         // With no time to wait, a replica that is only a moment behind also has to refuse.
         request.body["wait_ms"] = json!(if fastrand::u8(..6) == 0 { 0 } else { WAIT_MS });
-        for _ in 0..6 {
+        if desk.is_prose && !matches!(request.action, Action::Undo(_)) && fastrand::u8(..12) == 0 {
+            request.body["contested"] = json!(fastrand::choice(["keep", "original"]));
+            desk.note("", now_us(), Deed::Choice { run: run.to_owned() });
+        }
+        for attempt in 0..6 {
             if desk.recorder.stopped() {
                 break;
             }
@@ -109,6 +115,10 @@ impl Review<'_> {
                     // What a peer holds just after it agreed shows whether it had the right to.
                     let _ = desk.list(&reviewer.http, &peer, Some(run)).await;
                     desk.read(reviewer, &desk.peer(), Some(&receipt)).await;
+                    // After a lost answer, either of two peers' copies may be the first.
+                    if attempt == 0 {
+                        desk.send_again(reviewer, &request.path, &request.body, &receipt, "revert").await;
+                    }
                     return Some(receipt);
                 }
                 // Half the refusals are left at that, to see that they have no effect later.

@@ -43,7 +43,7 @@ impl Mirror {
         }
     }
 
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         match self.unit {
             Unit::Utf16 => String::from_utf16_lossy(&self.text.iter().map(|&unit| unit as u16).collect::<Vec<_>>()),
             _ => self.text.iter().filter_map(|&scalar| char::from_u32(scalar)).collect(),

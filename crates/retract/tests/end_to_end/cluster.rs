@@ -188,6 +188,15 @@ impl Cluster {
         self.peers.iter().filter_map(|peer| peer.relay.as_ref()).for_each(|relay| relay.cut(cut));
     }
 
+    /// Cuts the links between these peers and the rest, until `cut(false)`. All peers must be running servers.
+    pub fn split(&self, side: &[usize]) {
+        for (index, peer) in self.peers.iter().enumerate() {
+            let fellows = (0..self.peers.len()).filter(|other| side.contains(other) == side.contains(&index));
+            let processes = fellows.map(|other| self.peers[other].process.as_ref().unwrap().id());
+            peer.relay.as_ref().unwrap().admit_only(processes.collect());
+        }
+    }
+
     /// The authors `admin` and `agent` are of those kinds.
     pub fn token(&self, author: &str) -> String {
         let kind = match author {

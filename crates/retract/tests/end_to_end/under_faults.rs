@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use clap::Parser;
 use retract_bench::{load, now_us, record};
-use retract_check::{Event, Fault, FaultKind, Hazard, Promise, Status};
+use retract_check::{Event, Fault, FaultKind, Hazard, Promise, Status, Verdict};
 use tokio::time::sleep;
 
 use crate::cluster::{CONVERGENCE, Cluster, succeed};
 
 const PEERS: usize = 5;
+const CALM: Duration = CONVERGENCE.saturating_add(Duration::from_secs(2));
 
 /// Parses a command line of `retract-bench` that is aimed at this cluster.
 fn options<T: clap::Args>(cluster: &Cluster, file_flag: &str, rest: &str) -> T {
@@ -27,17 +28,18 @@ fn options<T: clap::Args>(cluster: &Cluster, file_flag: &str, rest: &str) -> T {
     Line::parse_from(start.into_iter().chain(rest.split(' '))).options
 }
 
-/// Keeps a fault in force for two seconds. The calm after it gives the checker reads to hold against the heal.
-async fn suffer(cluster: &mut Cluster, kind: FaultKind, victims: Range<usize>) -> Vec<Event> {
+/// Keeps a fault in force for so long. A partition parts the victims from the rest, or if they are all, from each other.
+async fn inflict(cluster: &mut Cluster, kind: FaultKind, victims: &[usize], time: Duration) -> Vec<Event> {
     match kind {
-        FaultKind::Pause => victims.clone().for_each(|index| cluster.freeze(index)),
-        FaultKind::Partition => cluster.cut(true),
-        _ => cluster.kill(victims.clone()),
+        FaultKind::Pause => victims.iter().for_each(|&index| cluster.freeze(index)),
+        FaultKind::Partition if victims.len() == PEERS => cluster.cut(true),
+        FaultKind::Partition => cluster.split(victims),
+        _ => cluster.kill(victims.iter().copied()),
     }
     let from_us = now_us();
-    sleep(Duration::from_secs(2)).await;
+    sleep(time).await;
     let until_us = now_us();
-    for index in victims.clone() {
+    for &index in victims {
         let dir = &cluster.peers[index].dir;
         if matches!(kind, FaultKind::Replaced | FaultKind::OldDisk) {
             std::fs::remove_dir_all(dir).unwrap();
@@ -51,36 +53,114 @@ async fn suffer(cluster: &mut Cluster, kind: FaultKind, victims: Range<usize>) -
             _ => cluster.spawn(index),
         }
     }
-    sleep(CONVERGENCE + Duration::from_secs(2)).await;
-    victims.map(|index| Event::Fault(Fault { kind, machines: vec![format!("m{index}")], from_us, until_us })).collect()
+    let fault = |side: &[usize]| {
+        Event::Fault(Fault {
+            kind,
+            machines: side.iter().map(|index| format!("m{index}")).collect(),
+            from_us,
+            until_us,
+        })
+    };
+    victims.chunks(if victims.len() == PEERS { 1 } else { PEERS }).map(fault).collect()
+}
+
+/// A fault of two seconds. The calm after it gives the checker reads to hold against the heal.
+async fn suffer(cluster: &mut Cluster, kind: FaultKind, victims: Range<usize>) -> Vec<Event> {
+    let events = inflict(cluster, kind, &victims.collect::<Vec<_>>(), Duration::from_secs(2)).await;
+    sleep(CALM).await;
+    events
+}
+
+/// Copies a peer's folder, for it to come back with later.
+fn keep_old_disk(cluster: &Cluster, index: usize) {
+    let dir = &cluster.peers[index].dir;
+    cluster.freeze(index);
+    succeed(Command::new("cp").arg("-R").arg(dir).arg(dir.with_extension("old")));
+    cluster.thaw(index);
+}
+
+/// Records the workload of these flags while `faults` runs, and requires that each of `promises` was exercised and kept.
+async fn check_under(
+    flags: &str,
+    promises: &[Promise],
+    faults: impl AsyncFnOnce(&mut Cluster) -> Vec<Event>,
+) -> Verdict {
+    let mut cluster = Cluster::start(PEERS).await;
+    let [stop_file, record, fault_list] = ["stop", "file", "faults"].map(|name| cluster.dir.path().join(name));
+    let options = options(&cluster, "--out", &format!("{flags} --seconds 86400"));
+    let recording = tokio::spawn(record::run(record::Options { stop_file: Some(stop_file.clone()), ..options }));
+    sleep(Duration::from_secs(3)).await;
+    let lines = faults(&mut cluster).await.into_iter().map(|fault| serde_json::to_string(&fault).unwrap() + "\n");
+    std::fs::write(&fault_list, lines.collect::<String>()).unwrap();
+    std::fs::write(stop_file, "").unwrap();
+    cluster.dir.disable_cleanup(true);
+    println!("the record and the disks are in {}, and stay there if this fails", cluster.dir.path().display());
+    recording.await.unwrap().unwrap();
+
+    let verdict = retract_check::check(&record::read(&[record, fault_list]).unwrap());
+    println!("{verdict}");
+    assert!(verdict.passed() && promises.iter().all(|&promise| verdict.status(promise) == Status::Passed));
+    cluster.dir.disable_cleanup(false);
+    verdict
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_promise_holds_through_kills_pauses_partitions_and_lost_disks() {
-    let mut cluster = Cluster::start(PEERS).await;
-    let (stop_file, old) = (cluster.dir.path().join("stop"), cluster.peers[1].dir.clone());
-    let options = options(&cluster, "--out", "--documents 3 --seconds 600");
-    let recording = tokio::spawn(record::run(record::Options { stop_file: Some(stop_file.clone()), ..options }));
-    sleep(Duration::from_secs(3)).await;
-    cluster.freeze(1);
-    succeed(Command::new("cp").arg("-R").arg(&old).arg(old.with_extension("old")));
-    cluster.thaw(1);
-
-    let mut events = suffer(&mut cluster, FaultKind::Partition, 0..PEERS).await;
-    events.extend(suffer(&mut cluster, FaultKind::Pause, 0..1).await);
-    events.extend(suffer(&mut cluster, FaultKind::OldDisk, 1..2).await);
-    events.extend(suffer(&mut cluster, FaultKind::Replaced, 2..3).await);
-    events.extend(suffer(&mut cluster, FaultKind::Kill, 0..PEERS).await);
-    std::fs::write(stop_file, "").unwrap();
-    recording.await.unwrap().unwrap();
-
-    events.extend(record::read(&[cluster.dir.path().join("file")]).unwrap());
-    let verdict = retract_check::check(&events);
-    println!("{verdict}");
-    let passed = verdict.passed() && Promise::ALL.iter().all(|&promise| verdict.status(promise) == Status::Passed);
-    cluster.dir.disable_cleanup(!passed);
-    assert!(passed, "the record and the disks are in {}", cluster.dir.path().display());
+    let verdict = check_under("--documents 3", &Promise::ALL, async |cluster| {
+        keep_old_disk(cluster, 1);
+        let mut events = suffer(cluster, FaultKind::Partition, 0..PEERS).await;
+        events.extend(suffer(cluster, FaultKind::Pause, 0..1).await);
+        events.extend(suffer(cluster, FaultKind::OldDisk, 1..2).await);
+        events.extend(suffer(cluster, FaultKind::Replaced, 2..3).await);
+        events.extend(suffer(cluster, FaultKind::Kill, 0..PEERS).await);
+        events
+    });
+    let verdict = verdict.await;
     assert!(verdict.occurred(Hazard::Race) > 0 && verdict.occurred(Hazard::PartialRun) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prose_stays_right_through_a_split_a_pause_and_a_kill() {
+    check_under("--documents 0 --prose 2 --seed 1", &Promise::OF_PROSE, async |cluster| {
+        let mut events = Vec::new();
+        for (kind, victims) in
+            [(FaultKind::Partition, &[0, 1][..]), (FaultKind::Pause, &[2]), (FaultKind::Kill, &[3, 4])]
+        {
+            events.extend(inflict(cluster, kind, victims, Duration::from_secs(2)).await);
+            sleep(Duration::from_secs(2)).await;
+        }
+        events
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "takes minutes; SEED, FAULTS and DISKS set it up"]
+async fn every_promise_holds_through_random_faults() {
+    let setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let (seed, faults, disks): (u64, _, _) = (setting("SEED", 1), setting("FAULTS", 20), setting("DISKS", 0));
+    let promises = [&Promise::ALL[..], &Promise::OF_PROSE].concat();
+    check_under(&format!("--documents 2 --prose 6 --seed {seed}"), &promises, async |cluster| {
+        let (mut dice, mut events) = (fastrand::Rng::with_seed(seed), Vec::new());
+        for _ in 0..faults {
+            let kind = dice.choice([FaultKind::Kill, FaultKind::Pause, FaultKind::Partition]).unwrap();
+            let count = dice.choice([1, 1, 1, 2, 2, 2, PEERS]).unwrap();
+            let (victims, time) = (dice.choose_multiple(0..PEERS, count), Duration::from_millis(dice.u64(200..6_000)));
+            events.extend(inflict(cluster, kind, &victims, time).await);
+            // Half of the faults strike peers that are still recovering from the last.
+            sleep(if dice.bool() { CALM } else { Duration::from_millis(dice.u64(..1_500)) }).await;
+        }
+        for kind in (0..disks).flat_map(|_| [FaultKind::OldDisk, FaultKind::Replaced]) {
+            let victim = dice.usize(..PEERS);
+            if kind == FaultKind::OldDisk {
+                keep_old_disk(cluster, victim);
+            }
+            sleep(CALM).await;
+            events.extend(suffer(cluster, kind, victim..victim + 1).await);
+        }
+        events
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
