@@ -11,6 +11,8 @@ use retract_api::{AuthorKind, Code, ErrorReply};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::clock::sleep_ms;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Target {
     /// The plain HTTP addresses of some peers.
@@ -81,6 +83,7 @@ pub(crate) struct Http {
     client: reqwest::Client,
     token: String,
     timeout: Duration,
+    obeys_rate_limits: bool,
 }
 
 impl Http {
@@ -89,7 +92,7 @@ impl Http {
         #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
-        Ok(Self { client: builder.pool_max_idle_per_host(16).build()?, token, timeout })
+        Ok(Self { client: builder.pool_max_idle_per_host(16).build()?, token, timeout, obeys_rate_limits: false })
     }
 
     pub fn with_token(&self, token: String) -> Self {
@@ -98,6 +101,11 @@ impl Http {
 
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Waits when a peer says to slow down, and then asks again.
+    pub fn obeying_rate_limits(self) -> Self {
+        Self { obeys_rate_limits: true, ..self }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, peer: &str, path: &str) -> Result<T, Failure> {
@@ -111,6 +119,20 @@ impl Http {
     }
 
     async fn send<T: DeserializeOwned>(&self, request: reqwest::RequestBuilder) -> Result<T, Failure> {
+        if !self.obeys_rate_limits {
+            return self.send_once(request).await;
+        }
+        loop {
+            match self.send_once(request.try_clone().expect("no body is a stream")).await {
+                Err(Failure::Refused(error)) if error.code == Code::RateLimited => {
+                    sleep_ms(error.retry_after_ms.unwrap_or_default().into()).await;
+                }
+                reply => return reply,
+            }
+        }
+    }
+
+    async fn send_once<T: DeserializeOwned>(&self, request: reqwest::RequestBuilder) -> Result<T, Failure> {
         let unknown =
             |error: reqwest::Error| Failure::Unknown(format!("{:#}", anyhow::Error::new(error.without_url())));
         let reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await.map_err(unknown)?;

@@ -231,7 +231,7 @@ impl Desk {
 
     /// The text, the runs and every report, from every replica.
     pub async fn read_everything(&self) -> Result<()> {
-        let http = self.recorder.reviewer.http.with_timeout(Duration::from_secs(30));
+        let http = self.recorder.reviewer.http.with_timeout(Duration::from_secs(30)).obeying_rate_limits();
         let failed = |peer: &str| format!("cannot read {} on {peer} after all faults ended", self.id);
         // The replicas that were last heard of may have been drained since, and switched off.
         let peer = &self.recorder.target.url[0];

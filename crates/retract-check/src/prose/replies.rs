@@ -12,6 +12,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             Deed::Again { first, outcome } => {
                 let is_kept = match outcome {
                     Outcome::Saved(name) | Outcome::Durable(name) => name == first,
+                    Outcome::Refused(code) if code == "rate_limited" => continue,
                     Outcome::Refused(_) => false,
                     Outcome::Unknown => continue,
                 };
