@@ -53,10 +53,15 @@ impl<'a> Layout<'a> {
                 this.take_gesture(history, key, gesture);
             }
         }
+        // For as long as a line is cut, all its passages are contested.
+        let in_cut_lines = history.marks.iter().filter(|(character, _)| this.was_cut(**character));
+        let cut: BTreeSet<_> = in_cut_lines.map(|(_, mark)| mark.stretch).collect();
         for note in &history.notes {
             match &note.deed {
                 Deed::Choice { run } => {
-                    let met = this.runs.iter().filter(|(_, runs)| runs.len() > 1 && runs.contains(run.as_str()));
+                    let met = this.runs.iter().filter(|(stretch, runs)| {
+                        (runs.len() > 1 || cut.contains(stretch)) && runs.contains(run.as_str())
+                    });
                     this.decided.extend(met.map(|(&stretch, _)| stretch));
                 }
                 Deed::Settlement { around, changes_text: true, .. } => this.decided.extend(stretches(history, around)),
@@ -87,6 +92,10 @@ impl<'a> Layout<'a> {
         }
     }
 
+    fn was_cut(&self, mark: char) -> bool {
+        self.lines.get(&mark).is_some_and(|line| self.cut.contains(line))
+    }
+
     pub fn is_contested(&self, stretch: usize) -> bool {
         self.runs.get(&stretch).is_some_and(|runs| runs.len() > 1)
     }
@@ -100,7 +109,7 @@ impl<'a> Layout<'a> {
         let unsteady = history.marks.iter().filter(|(character, mark)| {
             let Some(writer) = mark.writer else { return false };
             let is_reviewed = history.reverts_of.contains_key(history.edit(writer).run.as_str());
-            self.lines.get(character).is_some_and(|line| self.cut.contains(line))
+            self.was_cut(**character)
                 || self.withdrawals.contains_key(&writer)
                 || self.is_decided(mark.stretch)
                 || (is_reviewed && self.is_contested(mark.stretch))
