@@ -190,6 +190,6 @@ fn live_step(edit: &api::Edit) -> LiveStep {
     match edit {
         api::Edit::Splice(splice) => LiveStep::Splice(splice.clone()),
         api::Edit::Move(moved) => LiveStep::Move(*moved),
-        api::Edit::Quote(_) | api::Edit::Rewrite(_) => unreachable!("a draft for the live socket has only offsets"),
+        _ => unreachable!("a draft for the live socket has only offsets"),
     }
 }
