@@ -1,0 +1,30 @@
+# Checking real words under faults
+
+The recorder wrote only marks, which are not letters. So the rules about values, spaces, pastes and moves never ran under faults, and
+neither did choices, settlements or sharing.
+
+## The choice
+
+A second checker for prose would have repeated the first one's hardest parts: which unanswered writes landed, which way a race of
+reverts went, and what a heal must show. Instead a word stands for a mark. Three syllables spell its number, and a final `x`
+shows that it is whole. `marks_of` reads both, so all the old checks apply to words, and `prose/` holds only the new ones.
+
+The checker does not model the rules. It allows an exception only where two runs edited between the same two never-deleted words, and
+only if a report lists it. In one run of 62 documents, it judged 41,377 words exactly, excused 106 as reported, left 816 to reviewers'
+choices and could not decide 16.
+
+## What it found
+
+None of these needed a fault, only clients at different versions. Each was reduced to a few requests.
+
+- A word that a race had formed lost its `merged` mark when someone overwrote the next word, or cut and pasted the line. That was 11 words
+  in 78 documents.
+- Settling with `restore` inside a cut line brought back a word that a third person had deleted elsewhere in that line.
+- Two people cut one line, and the second pasted after seeing the first's cut but not her paste. The line was torn in two.
+
+Before moves were written as markers, a cut and a paste made a copy. The checker failed that build on doubled words, torn lines and wrong authors.
+
+## Mistakes in the testing
+
+- The final reads ran into the reviewer's rate limit, and the recorder gave up. They now wait as the peer asks.
+- `keep` rightly held a word in a line that someone had just cut. The checker had not counted a cut as contesting its line.
