@@ -67,6 +67,10 @@ engine's new rules, a few thousand seeds found these:
 
 Reading the code for those also showed that a summary which a crash had left old counted as a full answer.
 
+**Four are open.** In a build of about `daf2c17`, of seeds 0 to 999, two ended with replicas whose disks rebuilt to different
+lengths (33, 68), and in two a version's text was not what its client had worked out (209, 779). Three commits later the
+first 500 seeds passed, but seeds play out differently by then, and we did not find the causes.
+
 Two of our checks were wrong. A tunnel whose acceptance was lost left a socket with another peer than the one that the audit
 blamed. And a sweep that begins while servers are silent can part earlier runs from later only by the clocks, so the check
 now leaves out the runs within their error.
