@@ -135,21 +135,20 @@ fn several_splices_that_are_sent_again_are_recognised() {
 }
 
 #[test]
-fn sending_the_end_of_a_long_burst_again_reads_that_burst_once() {
+fn sending_the_end_of_a_burst_again_reads_none_of_the_rest() {
     for keys in [1, 2] {
-        let mut document = created("Fees.");
-        let (run, mut bases) = (document.start("lawyer"), vec![document.version()]);
-        let send = |document: &mut Document, index: usize, base: &crate::Version| {
-            let offsets = index * keys..(index + 1) * keys;
-            let splices: Vec<_> = offsets.map(|at| crate::Splice { at, delete: 0, insert: "x" }).collect();
-            document.splices(run, Some(base), &splices)
-        };
-        (0..2_000).for_each(|index| bases.push(send(&mut document, index, &bases[index]).id.into()));
-        let [one, twenty] = [1_999, 1_980].map(|from| {
-            steps(|| {
-                (from..2_000).for_each(|index| assert!(send(&mut document, index, &bases[index]).change.is_none()))
-            })
+        let [short, long] = [100, 2_000].map(|changes| {
+            let mut document = created("Fees.");
+            let (run, mut bases) = (document.start("lawyer"), vec![document.version()]);
+            let send = |document: &mut Document, index: usize, base: &crate::Version| {
+                let offsets = index * keys..(index + 1) * keys;
+                let splices: Vec<_> = offsets.map(|at| crate::Splice { at, delete: 0, insert: "x" }).collect();
+                document.splices(run, Some(base), &splices)
+            };
+            (0..changes).for_each(|index| bases.push(send(&mut document, index, &bases[index]).id.into()));
+            let is_held = |index: usize| send(&mut document, index, &bases[index]).change.is_none();
+            steps(|| assert!((changes - 20..changes).all(is_held)))
         });
-        assert!(twenty < 2 * one, "{one} steps for the last change, and {twenty} for the last twenty");
+        assert!(long <= short + short / 10, "{short} steps for the last twenty of 100 changes, and {long} of 2,000");
     }
 }
