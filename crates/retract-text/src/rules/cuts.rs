@@ -23,10 +23,10 @@ const AGENT_EDITS: u32 = 10_000;
 #[inline]
 pub(super) fn can_move(text: &str) -> bool {
     let may_end = |c: char| !c.is_ascii() || matches!(c, '.' | '!' | '?') || is_line_end(c);
-    // A caption is a sentence or a line of one word.
+    // Also a line of one word, and a sentence of one, as a caption is.
     let is_caption = || {
-        text.trim_start().starts_with(char::is_uppercase)
-            && text.trim_end_matches(' ').ends_with(|c| c == '.' || is_line_end(c))
+        let starts = text.trim_start().starts_with(|c: char| c.is_alphanumeric() && !c.is_lowercase());
+        (starts && text.trim_end().ends_with('.')) || (text.ends_with(is_line_end) && !text.trim().is_empty())
     };
     text.len() > 3 && text.contains(may_end) && (is_caption() || holds_sentence(&text.chars().collect::<Vec<_>>()))
 }
