@@ -96,11 +96,12 @@ const CHECKS: Record<Why, [label: string, words: (entries: Check[]) => string]> 
 
 /** Why a card is marked, the gravest first. A newer peer may give reasons that this editor has no words for. */
 export function reasonsOf(card: Card): Reason[] {
-  const reasons = keptReasons(card);
-  if (card.check.some(({ moved }) => moved))
+  const kept = card.kept.filter(({ id }) => !id.startsWith("moved-"));
+  const reasons = keptReasons({ ...card, kept });
+  if (kept.length < card.kept.length)
     reasons.push({ label: "Not moved", words: "This is not where a move meant it to be, because of another move." });
   for (const [why, [label, words]] of Object.entries(CHECKS)) {
-    const entries = card.check.filter((entry) => entry.why === why && !entry.moved);
+    const entries = card.check.filter((entry) => entry.why === why);
     if (entries.length) reasons.push({ label, words: words(entries) });
   }
   return reasons.length ? reasons : [{ label: "To check", words: "Someone should read this." }];

@@ -128,8 +128,8 @@ impl View<'_> {
             {
                 markers[at].role = Some((link, pieces.marker(first.start)));
             }
-            let (applies, brought) = (one.fate == Fate::Applied, [first.start..one.to]);
-            for span in if applies { &brought[..] } else { &one.parts[..] } {
+            let (applies, brought) = (one.fate == Fate::Applied, first.start..one.to);
+            for span in if applies { std::slice::from_ref(&brought) } else { &one.parts[..] } {
                 let [start, end] = [span.start, span.end].map(index);
                 for (own, other, opens) in [(start, end, true), (end, start, false)] {
                     let bounds =

@@ -91,7 +91,7 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
     let view = sight.view;
     let Choice { origins, kind, follows_hidden, sides } = choice;
     let (mut left, markers) = (origins.left, view.markers_between(sides[0], sides[1]));
-    if !markers.is_empty() && !(kind == Kind::Joins && follows_hidden) {
+    if !markers.is_empty() && (kind != Kind::Joins || !follows_hidden) {
         let passed = match kind {
             Kind::Joins => 0,
             Kind::Whole(grain) => outside(view, &markers, grain),
