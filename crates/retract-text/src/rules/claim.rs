@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::sight::Sight;
-use crate::checkout::{MarkList, Standing};
+use crate::checkout::{MarkList, Standing, Stretch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 
@@ -75,11 +75,20 @@ impl Claim {
 
     /// Keeps a slot against its writer's revert, and against every other run's deletion that is not hiding it now.
     pub fn keep(&mut self, sight: Sight, slot: Slot, marks: MarkList, shows: bool) {
+        self.keep_marked(sight, slot, (marks, slot.n), shows);
+    }
+
+    /// Keeps a slot of a stretch that a walk gave.
+    pub fn keep_in(&mut self, sight: Sight, slot: Slot, stretch: &Stretch) {
+        self.keep_marked(sight, slot, (stretch.marks, stretch.slots.start), stretch.visible);
+    }
+
+    fn keep_marked(&mut self, sight: Sight, slot: Slot, (marks, n): (MarkList, u32), shows: bool) {
         let view = sight.view;
         let is_idle = |&(kind, op): &(_, Op)| {
             !sight.is_own(op.chain) && view.standing(op) != Standing::Absent && (shows || !view.acts(kind, op))
         };
-        let mut excused: OpList = view.marks().hiders(marks, slot.n).filter(is_idle).map(|(_, op)| op).collect();
+        let mut excused: OpList = view.marks().hiders(marks, n).filter(is_idle).map(|(_, op)| op).collect();
         in_agreed_order(sight, &mut excused);
         if let (Some(Effect::Keep(last)), []) = (self.effects.last_mut(), &excused[..])
             && last.join(slot.into())

@@ -21,6 +21,7 @@ mod site;
 mod spaces;
 mod splice;
 mod value;
+mod walk;
 mod window;
 
 pub(crate) use keystroke::plain_keystroke;

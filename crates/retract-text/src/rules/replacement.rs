@@ -234,17 +234,16 @@ impl Site<'_> {
                 continue;
             }
             for slot in part.stretch.slots.each().filter(|slot| !is_loose(slot)) {
-                claim.keep(sight, slot, part.stretch.marks, part.state.shows());
+                claim.keep_in(sight, slot, &part.stretch);
             }
         }
         // Where the run wrote only part of a value, that part does not stay alone.
         let mut shown = self.new_parts().filter(|part| part.state.shows());
         let (first, last) = (shown.next(), shown.last());
-        for (point, forward) in
-            [(first.map(|part| part.stretch.start()), false), (last.or(first).map(|part| part.stretch.end()), true)]
-        {
-            let rest =
-                point.into_iter().flat_map(|point| sight.rest_of_value(sight.view.offset_of(point).chars, forward));
+        let start = first.map(|part| sight.offset_of(&part.stretch));
+        let end = last.or(first).map(|part| sight.offset_of(&part.stretch) + part.stretch.slots.len());
+        for (offset, forward) in [(start, false), (end, true)] {
+            let rest = offset.into_iter().flat_map(|offset| sight.rest_of_value(offset, forward));
             for (_, slot, stretch) in rest.filter(|&(_, slot, _)| sight.written_at(slot) < self.since) {
                 claim.keep(sight, slot, stretch.marks, true);
             }
@@ -259,11 +258,9 @@ impl Site<'_> {
         }
         claim.inherits.retain(|_| stays_away);
         if let Some((_, slot, part)) = overwritten.filter(|_| claim.lacks_subject()) {
-            claim.keep(sight, slot, part.stretch.marks, false);
+            claim.keep_in(sight, slot, &part.stretch);
         }
-        let earlier_deletion = overwritten
-            .into_iter()
-            .flat_map(|(_, slot, part)| sight.markers(part.stretch.marks, slot.n, MarkKind::Delete));
+        let earlier_deletion = overwritten.into_iter().flat_map(|(.., part)| self.deleters(part));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
     }
 
@@ -280,8 +277,7 @@ impl Site<'_> {
     }
 
     fn deleters(&self, part: &Part) -> impl Iterator<Item = Op> {
-        let ends = [part.stretch.slots.start, part.stretch.slots.end - 1];
-        ends.into_iter().flat_map(move |n| self.sight.markers(part.stretch.marks, n, MarkKind::Delete))
+        self.sight.markers(part.stretch.marks, part.stretch.slots.start, MarkKind::Delete)
     }
 
     /// The operations without which some of the run's words would still stand.
@@ -313,7 +309,7 @@ impl Site<'_> {
         let mut deleted = self.new_parts().filter(is_deleted);
         deleted.find_map(|part| {
             let letter = part.stretch.slots.each().find(|&slot| is_letter(sight.view.history.char(slot)))?;
-            let offset = sight.view.offset_of(part.stretch.start()).chars;
+            let offset = sight.offset_of(&part.stretch);
             // Letters that only end or begin an older word are no word in its place.
             let has_word = |forward| {
                 let mut side = sight.shown_from(offset, forward).take(LONGEST_SENTENCE).peekable();
@@ -355,7 +351,7 @@ impl Site<'_> {
         const SLACK: usize = 200;
         let len: usize = self.old_parts().map(|part| part.stretch.slots.len() as usize).sum();
         let Some(first) = self.old_parts().next() else { return false };
-        let (typed, _) = self.own_text_at(self.sight.view.offset_of(first.stretch.start()).chars, len + SLACK);
+        let (typed, _) = self.own_text_at(self.sight.offset_of(&first.stretch), len + SLACK);
         let old = self.spell(self.old_parts(), 2 * typed.len() + SLACK);
         let [old_words, typed_words] =
             [&old, &typed].map(|text| values(text).map(|value| &text[value]).collect::<Vec<_>>());
@@ -387,14 +383,14 @@ impl Site<'_> {
         }
         for (index, side) in sides.into_iter().enumerate().filter(|&(index, _)| is_sentence || !at_edge[index]) {
             let whole_sentence = at_edge[1 - index] && !is_sentence;
-            for (_, slot, stretch) in side
+            for (.., stretch) in side
                 .take_while(|&(c, ..)| if whole_sentence { !is_stop(c) } else { is_letter(c) })
                 .filter(|(c, ..)| is_letter(*c))
             {
                 if stretch.visible {
                     return false;
                 }
-                deleters.extend(self.sight.markers(stretch.marks, slot.n, MarkKind::Delete));
+                deleters.extend(self.sight.markers(stretch.marks, stretch.slots.start, MarkKind::Delete));
             }
         }
         deleters.iter().any(|op| self.sight.is_own(op.chain))

@@ -186,36 +186,6 @@ impl<'a> Sight<'a> {
         if offset < self.view.size().chars { Some(self.view.slot_at(offset).1) } else { self.view.end() }
     }
 
-    /// The stretches from a place on, each with how many *breaks* lie on the way: where the numbering of slots breaks
-    /// off, and every few slots in text that was erased key by key. Unlike a count of stretches, that is the same on
-    /// every replica, so it can bound a walk.
-    pub fn walk(self, mut point: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32)> + 'a {
-        const KEYS_A_BREAK: u32 = 8;
-        let (view, mut last, mut breaks) = (self.view, None::<Stretch>, 0);
-        let deleters = move |stretch: &Stretch, n| self.markers(stretch.marks, n, MarkKind::Delete);
-        let differ = move |(a, m): (&Stretch, u32), (b, n): (&Stretch, u32)| {
-            deleters(a, m).any(|op| deleters(b, n).all(|other| other != op))
-        };
-        std::iter::from_fn(move || {
-            let mut stretch = view.stretches(point, forward, NOBODY).next()?;
-            let Slots { start, end, .. } = stretch.slots;
-            if !stretch.visible && end > start + 1 && differ((&stretch, start), (&stretch, start + 1)) {
-                match forward {
-                    true => stretch.slots.end = end.min((start + 1).next_multiple_of(KEYS_A_BREAK)),
-                    false => stretch.slots.start = start.max((end - 1) / KEYS_A_BREAK * KEYS_A_BREAK),
-                }
-            }
-            point = if forward { stretch.end() } else { stretch.start() };
-            breaks += u32::from(last.replace(stretch).is_some_and(|last| {
-                let (left, right) = if forward { (&last, &stretch) } else { (&stretch, &last) };
-                let n = right.slots.start;
-                !view.history.follows(left.slots, right.slots)
-                    || (n % KEYS_A_BREAK == 0 && !left.visible && !right.visible && differ((left, n - 1), (right, n)))
-            }));
-            Some((stretch, breaks))
-        })
-    }
-
     /// The stretches that show from an offset on, nearest first. A `point` in the gap there saves a search.
     #[inline(always)]
     pub fn shown_stretches(

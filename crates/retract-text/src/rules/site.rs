@@ -143,11 +143,7 @@ impl<'a> Site<'a> {
                     break;
                 }
                 is_unsure = (is_unsure || starts_spot) && !touch.wrote;
-                since = touch_of(slots.last())
-                    .into_iter()
-                    .chain([touch])
-                    .map(|one| sight.clock(one.op))
-                    .fold(since, u32::min);
+                since = since.min(sight.clock(touch.op));
                 let stood = |part: &Part| self.was_there(part.stretch.slots.first(), &part.stretch, since);
                 let mut passed = self.parts.iter().rev().take_while(|part| part.touch.is_none());
                 if passed.any(|part| {
@@ -202,7 +198,7 @@ impl<'a> Site<'a> {
         sight.written_at(slot) < time
             && (stretch.visible
                 || (stretch.writer == Standing::InEffect
-                    && !view.marks().hiders(stretch.marks, slot.n).any(|one| hid(&one))))
+                    && !view.marks().hiders(stretch.marks, stretch.slots.start).any(|one| hid(&one))))
     }
 
     /// The parts that the run wrote or deleted.

@@ -51,7 +51,10 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
     for (index, right) in cells.iter().enumerate().filter(|(_, cell)| could_show(sight, cell)) {
         let Some(before) = last.replace(index) else { continue };
         let (left, between) = (&cells[before], &cells[before + 1..index]);
-        if between.is_empty() && (left.elides || (left.state == right.state && left.marks == right.marks)) {
+        let are_alike = || sight.are_marked_alike((left.marks, left.slot.n), (right.marks, right.slot.n));
+        if between.is_empty()
+            && (left.elides || (left.state == right.state && (left.marks | right.marks == 0 || are_alike())))
+        {
             continue;
         }
         let ours = [left, right].map(|cell| is_ours(sight, cell));

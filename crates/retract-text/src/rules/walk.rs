@@ -1,0 +1,69 @@
+//! Walks over the slots near an edit in pieces that are the same on every replica.
+//!
+//! The tree's stretches are also cut by changes that the edit's base lacks, and by the order in which changes came. A
+//! rule that looked at those would write other bytes for a retry on another peer.
+
+use super::sight::{NOBODY, Sight};
+use crate::checkout::{Mark, MarkKind, MarkList, Point, Standing, Stretch};
+use crate::local::Slots;
+
+const KEYS_A_BREAK: u32 = 8;
+
+impl<'a> Sight<'a> {
+    /// The longest stretches from a place on whose slots the same operations mark. Their marks are to be read
+    /// at their first slot, and their cursors not at all.
+    ///
+    /// Each comes with how many *breaks* lie on the way: places where the numbering of slots breaks off, and every
+    /// few slots among hidden pieces. That bounds a walk.
+    pub fn walk(self, mut point: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32)> + 'a {
+        let view = self.view;
+        let mut pieces = std::iter::from_fn(move || {
+            let mut piece = view.stretches(point, forward, NOBODY).next()?;
+            let Slots { start, end, .. } = piece.slots;
+            if end > start + 1 && self.present(piece.marks, start).any(|mark| mark.step != 0) {
+                piece.slots = if forward { piece.slots.first() } else { piece.slots.last() }.into();
+            }
+            point = if forward { piece.end() } else { piece.start() };
+            Some(piece)
+        })
+        .peekable();
+        let in_order = move |near: Stretch, far: Stretch| if forward { (near, far) } else { (far, near) };
+        let (mut last, mut breaks) = (None, 0);
+        std::iter::from_fn(move || {
+            let mut stretch = pieces.next()?;
+            while let Some(next) = pieces.next_if(|&next| self.are_one(in_order(stretch, next))) {
+                let (left, right) = in_order(stretch, next);
+                stretch.slots = Slots { end: right.slots.end, ..left.slots };
+            }
+            breaks += u32::from(last.replace(stretch).is_some_and(|last| {
+                let (left, right) = in_order(last, stretch);
+                !view.history.follows(left.slots, right.slots)
+                    || (right.slots.start % KEYS_A_BREAK == 0 && !left.visible && !right.visible)
+            }));
+            Some((stretch, breaks))
+        })
+    }
+
+    /// The offset at which a stretch starts.
+    pub fn offset_of(&self, stretch: &Stretch) -> u32 {
+        self.view.offset_of(self.view.point_before(stretch.slots.first())).chars
+    }
+
+    /// Whether the same operations of this version mark two slots.
+    pub fn are_marked_alike(&self, (left, m): (MarkList, u32), (right, n): (MarkList, u32)) -> bool {
+        let named = |marks, n| self.present(marks, n).map(move |mark| (mark.kind, mark.op(n)));
+        named(left, m).count() == named(right, n).count()
+            && named(left, m).all(|mark| named(right, n).any(|other| other == mark))
+    }
+
+    fn are_one(&self, (left, right): (Stretch, Stretch)) -> bool {
+        (left.slots.chain, left.slots.end) == (right.slots.chain, right.slots.start)
+            && (left.visible, left.form, left.writer) == (right.visible, right.form, right.writer)
+            && self.are_marked_alike((left.marks, left.slots.end - 1), (right.marks, right.slots.start))
+    }
+
+    fn present(self, marks: MarkList, n: u32) -> impl Iterator<Item = Mark> + 'a {
+        let marks = self.view.marks().iter(marks);
+        marks.filter(move |mark| mark.kind != MarkKind::Excuse && self.view.standing(mark.op(n)) != Standing::Absent)
+    }
+}
