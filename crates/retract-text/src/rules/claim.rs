@@ -78,6 +78,13 @@ impl Claim {
         self.keep_marked(sight, slot, (marks, slot.n), shows);
     }
 
+    /// Keeps a slot that shows, unless it does already.
+    pub fn keep_once(&mut self, sight: Sight, slot: Slot, marks: MarkList) {
+        if !self.effects.iter().any(|effect| matches!(effect, Effect::Keep(kept) if kept.overlap(slot.into()) > 0)) {
+            self.keep(sight, slot, marks, true);
+        }
+    }
+
     /// Keeps a slot of a stretch that a walk gave.
     pub fn keep_in(&mut self, sight: Sight, slot: Slot, stretch: &Stretch) {
         self.keep_marked(sight, slot, (stretch.marks, stretch.slots.start), stretch.visible);

@@ -245,7 +245,7 @@ impl Site<'_> {
         for (offset, forward) in [(start, false), (end, true)] {
             let rest = offset.into_iter().flat_map(|offset| sight.rest_of_value(offset, forward));
             for (_, slot, stretch) in rest.filter(|&(_, slot, _)| sight.written_at(slot) < self.since) {
-                claim.keep(sight, slot, stretch.marks, true);
+                claim.keep_once(sight, slot, stretch.marks);
             }
         }
         self.inherit(claim);
@@ -253,7 +253,7 @@ impl Site<'_> {
         for op in claim.inherits.clone().into_iter().filter(|&op| sight.is_claim(op, Aside::Replacement)) {
             let kept = sight.kept(op).flat_map(|slots| sight.view.stretches_in(slots, NOBODY));
             for stretch in kept.filter(|stretch| stretch.visible) {
-                stretch.slots.each().for_each(|slot| claim.keep(sight, slot, stretch.marks, true));
+                stretch.slots.each().for_each(|slot| claim.keep_once(sight, slot, stretch.marks));
             }
         }
         claim.inherits.retain(|_| stays_away);

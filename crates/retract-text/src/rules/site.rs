@@ -139,7 +139,12 @@ impl<'a> Site<'a> {
             if let Some(touch) = touch {
                 // Deleted text lies before what replaced it, so the other order starts another spot.
                 let starts_spot = bridge > 0 || (wrote != touch.wrote && wrote == forward);
-                if starts_spot && (!has_row || (!forward && !touch.wrote)) {
+                // Whole new lines are no part of a replacement at the start of the next.
+                let left = if forward { self.parts.iter().rfind(|part| part.touch.is_some()) } else { Some(&part) };
+                let after_lines = left.is_some_and(|left| {
+                    left.is_new() && is_line_end(sight.view.history.char(left.stretch.slots.last()))
+                });
+                if starts_spot && (!has_row || after_lines || (!forward && !touch.wrote)) {
                     break;
                 }
                 is_unsure = (is_unsure || starts_spot) && !touch.wrote;

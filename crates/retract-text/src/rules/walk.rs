@@ -33,7 +33,7 @@ impl<'a> Sight<'a> {
             let mut stretch = pieces.next()?;
             while let Some(next) = pieces.next_if(|&next| self.are_one(in_order(stretch, next))) {
                 let (left, right) = in_order(stretch, next);
-                stretch.slots = Slots { end: right.slots.end, ..left.slots };
+                stretch = Stretch { slots: Slots { end: right.slots.end, ..left.slots }, ..left };
             }
             breaks += u32::from(last.replace(stretch).is_some_and(|last| {
                 let (left, right) = in_order(last, stretch);
@@ -59,7 +59,7 @@ impl<'a> Sight<'a> {
     fn are_one(&self, (left, right): (Stretch, Stretch)) -> bool {
         (left.slots.chain, left.slots.end) == (right.slots.chain, right.slots.start)
             && (left.visible, left.form, left.writer) == (right.visible, right.form, right.writer)
-            && self.are_marked_alike((left.marks, left.slots.end - 1), (right.marks, right.slots.start))
+            && self.are_marked_alike((left.marks, left.slots.start), (right.marks, right.slots.start))
     }
 
     fn present(self, marks: MarkList, n: u32) -> impl Iterator<Item = Mark> + 'a {

@@ -125,5 +125,7 @@ fn an_original_is_covered_whole_or_comes_back_whole() {
     let editor = document.start("editor");
     (0..100).for_each(|word| _ = document.splice(editor, 5 * word, 4, "term"));
     assert_eq!(overwritten_twice(document.clone(), &"void".repeat(100)), "Gone.");
-    assert_eq!(overwritten_twice(document, "Void"), "term ".repeat(100) + "Gone.");
+    document.splice(editor, 500, 0, "end. ");
+    document.splice(editor, 0, 1, "T");
+    assert_eq!(overwritten_twice(document, "Void"), format!("Term {}end. Gone.", "term ".repeat(99)));
 }
