@@ -217,7 +217,7 @@ pub enum Deed {
     Gesture { key: String, gesture: Gesture },
     /// A revert of this run was asked for with `keep` or `original`.
     Choice { run: String },
-    /// An attempt to settle a place. `around` is its text, with a word on each side.
+    /// An attempt to settle a place. `around` is its text with a word on each side, and its passage's two sides.
     Settlement { around: String, changes_text: bool, outcome: Outcome },
     /// A saved write named `first` was sent again, to a peer that had just shown that it held it.
     Again { first: String, outcome: Outcome },

@@ -74,7 +74,9 @@ async fn settle_one(desk: &Desk) -> Option<()> {
     let action = fastrand::choice(spot.actions).unwrap_or(Settlement::Leave);
     let margin = 2 * WORD_LENGTH + 2;
     let start = (spot.at as usize).saturating_sub(margin);
-    let around: String = text.chars().take((spot.at + spot.len) as usize + WORD_LENGTH + 1).skip(start).collect();
+    let shown: String = text.chars().take((spot.at + spot.len) as usize + WORD_LENGTH + 1).skip(start).collect();
+    // In a line that is cut, only the passage's hidden words tell where the spot is.
+    let around = [shown, spot.original, spot.written].join("\n");
     let (path, key) = (format!("/places/{}/settle", spot.ids.first()?), desk.new_key());
     let body = json!({"action": action, "whole_spot": true, "key": key, "wait_ms": WAIT_MS});
     for attempt in 0..4 {
