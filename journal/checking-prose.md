@@ -30,3 +30,4 @@ Before moves were written as markers, a cut and a paste made a copy. The checker
 - `keep` rightly held a word in a line that someone had just cut. The checker had not counted a cut as contesting its line.
 - A reviewer's settlement rightly deleted two letters that were stranded by a cut. The record placed it only by the words that showed
   around it, which were another line's. It now also has the passage's words.
+- `keep` holds a whole passage, and a passage bridges one unedited word. The checker had stopped at that word.

@@ -58,17 +58,20 @@ impl<'a> Layout<'a> {
         let cut: BTreeSet<_> = in_cut_lines.map(|(_, mark)| mark.stretch).collect();
         for note in &history.notes {
             match &note.deed {
-                Deed::Choice { run } => {
-                    let met = this.runs.iter().filter(|(stretch, runs)| {
-                        (runs.len() > 1 || cut.contains(stretch)) && runs.contains(run.as_str())
-                    });
-                    this.decided.extend(met.map(|(&stretch, _)| stretch));
-                }
+                Deed::Choice { run } => this.decided.extend(this.contested_passages(run, &cut)),
                 Deed::Settlement { around, changes_text: true, .. } => this.decided.extend(stretches(history, around)),
                 _ => {}
             }
         }
         this
+    }
+
+    /// The stretches of the run's passages that another run touched. One passage bridges a word that nobody edited.
+    fn contested_passages(&self, run: &str, cut: &BTreeSet<usize>) -> Vec<usize> {
+        let touched: Vec<_> = self.runs.iter().filter(|(_, runs)| runs.contains(run)).map(|(&it, _)| it).collect();
+        let is_contested = |stretch: &usize| self.is_contested(*stretch) || cut.contains(stretch);
+        let passages = touched.chunk_by(|stretch, next| stretch + 1 == *next);
+        passages.filter(|passage| passage.iter().any(is_contested)).flatten().copied().collect()
     }
 
     fn take_gesture(&mut self, history: &History<'a>, key: &str, gesture: &'a Gesture) {
