@@ -240,7 +240,8 @@ impl<'a> Namer<'a> {
         if target.edits.is_empty() {
             return WireTarget::Run(self.history.run(target.run).id);
         }
-        let (mut spans, mut rest) = (Vec::new(), &target.edits[..]);
+        let edits = in_wire_order(self.history, self.run, &target.edits);
+        let (mut spans, mut rest) = (Vec::new(), &edits[..]);
         while let [first, after @ ..] = rest {
             let (span, taken) = self.span(*first, after.iter().copied());
             spans.push(span);
@@ -248,6 +249,15 @@ impl<'a> Namer<'a> {
         }
         WireTarget::Edits(spans)
     }
+}
+
+/// A target's edits as a change of `run` lists them. Format 1 went by the writer's own numbering of chains.
+fn in_wire_order(history: &History, run: RunIx, edits: &[Ops]) -> SmallVec<[Ops; 1]> {
+    let mut edits = SmallVec::from_slice(edits);
+    if history.runs.get(run as usize).is_some_and(|run| run.opening.format > 1 && run.opening.role.edits_text()) {
+        edits.sort_by_key(|ops| ops.start);
+    }
+    edits
 }
 
 /// Finds what a received operation refers to.
@@ -416,7 +426,7 @@ impl<'a> Resolver<'a> {
             named.extend(self.span(*span)?);
         }
         let edits = Ops::normalize(named.iter().copied());
-        self.irregular |= edits[..] != named[..];
+        self.irregular |= in_wire_order(self.history, self.path.run, &edits)[..] != named[..];
         let target = Target { run: self.run(spans[0].last)?, edits, own };
         Ok(self.history.intern(target))
     }

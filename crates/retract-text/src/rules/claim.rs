@@ -147,7 +147,8 @@ impl Draft<'_> {
     pub(super) fn claim(&mut self, claims: impl IntoIterator<Item = Claim>) -> bool {
         let (before, mut ended, mut upheld) = (self.last(), OpList::new(), OpList::new());
         for mut claim in claims {
-            let replaced = std::mem::take(&mut claim.replaces);
+            let mut replaced = std::mem::take(&mut claim.replaces);
+            in_agreed_order(self.sight(), &mut replaced);
             if let Some(operation) = claim.operation(self.sight()) {
                 let same = replaced.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
                 upheld.push(same.copied().unwrap_or_else(|| self.write(&operation).0));

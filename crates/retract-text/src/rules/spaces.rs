@@ -6,7 +6,6 @@ use super::claim::{Claim, OpList};
 use super::gaps::origins_after;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
-use crate::change::Role;
 use crate::checkout::{Form, MarkKind, MarkList, Standing, takes_space_after, takes_space_before, would_touch};
 use crate::local::{Aside, Effect, Op, Operation, Origins, Slot, Slots};
 
@@ -35,14 +34,9 @@ fn could_show(sight: Sight, cell: &Cell) -> bool {
 
 /// Whether this run wrote or holds a cell, so that it can outlast the text beside it.
 fn is_ours(sight: Sight, cell: &Cell) -> bool {
-    sight.is_own(cell.slot.chain) || sight.markers(cell.marks, 0, MarkKind::Keep).any(|op| sight.is_own(op.chain))
-}
-
-/// Only a revert of the import can hide such a cell without leaving a soft space, and that revert writes its own.
-fn is_firm(sight: Sight, cell: &Cell) -> bool {
-    cell.shows()
-        && sight.view.history.run_of(cell.slot.chain).opening.role == Role::Import
-        && sight.view.marks().hiders(cell.marks, cell.slot.n).all(|(_, op)| sight.view.standing(op) == Standing::Absent)
+    let stands = || cell.shows() || sight.view.standing(sight.view.history.writer(cell.slot)) == Standing::InEffect;
+    (sight.is_own(cell.slot.chain) && stands())
+        || sight.markers(cell.marks, 0, MarkKind::Keep).any(|op| sight.is_own(op.chain))
 }
 
 /// The soft spaces that are missing where this run's words meet other text, and where it has deleted a separator.
@@ -80,7 +74,9 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
             parted_at().is_some() || is_after(own_time(sight.view.history.writer(ours.slot)).max(claimed), other)
         };
         let never_met = |one: &Cell, other: &Cell| {
-            !other.shows() && is_after(Some(sight.written_at(one.slot) + 1).max(parted_at()), other)
+            !other.shows()
+                && sight.touches(other.slot, other.marks).iter().any(|touch| !touch.shows_it)
+                && is_after(Some(sight.written_at(one.slot) + 1).max(parted_at()), other)
         };
         let needed = match ours {
             // The next key goes between this character and the space, so only the end of a line needs none.
@@ -89,8 +85,6 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
             [false, false] => parted_at().is_some(),
             [true, true] => takes_space_after(left.char) && (never_met(left, right) || never_met(right, left)),
         };
-        let firm = (!takes_space_after(left.char) && is_firm(sight, left))
-            || (!takes_space_before(right.char) && is_firm(sight, right));
         let has_one = || {
             between.iter().any(|cell| {
                 cell.is_soft() && (cell.form == Form::Ready || cell.shows()) && sight.is_own(cell.slot.chain)
@@ -101,7 +95,7 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
                 .map(|side| side.map(|index| cells[index].char));
             !between.iter().any(Cell::shows) && matches!(sides, [Some(left), Some(right)] if would_touch(left, right))
         };
-        if needed && !firm && !has_one() && !would_show() {
+        if needed && !has_one() && !would_show() {
             let after = if ours[1] {
                 index - 1
             } else {
@@ -124,8 +118,17 @@ pub(super) fn pins(sight: Sight, window: &Window) -> Vec<Claim> {
     let is_worn = |marks| {
         view.marks().iter(marks).filter(|mark| view.standing(mark.op(0)) != Standing::Absent).nth(MOST_PINS).is_some()
     };
-    let is_worn_out = |cell: &&Cell| cell.is_soft() && !cell.shows() && is_worn(cell.marks);
-    let worn: OpList = cells.iter().filter(is_worn_out).flat_map(|cell| sight.own_claims(cell.marks)).collect();
+    // So does one between letters that others have hidden since, which it would part on their return.
+    let is_inside = |index: usize| {
+        let could_show = |cell: &&Cell| cell.shows() || cell.state == State::Returnable;
+        let sides = [cells[..index].iter().rfind(could_show), cells[index..].iter().find(could_show)];
+        sides.iter().all(|side| side.is_some_and(|cell| !cell.shows()))
+    };
+    let stays = |&(index, cell): &(usize, &Cell)| {
+        cell.is_soft() && !cell.shows() && cell.marks != 0 && (is_worn(cell.marks) || is_inside(index))
+    };
+    let worn: OpList =
+        cells.iter().enumerate().filter(stays).flat_map(|(_, cell)| sight.own_claims(cell.marks)).collect();
     let is_pin = |op: Op| is_pin(op) && !worn.contains(&op);
     let acts = |kind, op| view.acts(kind, op) && !is_pin(op);
     let is_kept = |marks: MarkList| view.marks().of_kind(marks, 0, MarkKind::Keep).any(|op| acts(MarkKind::Keep, op));

@@ -8,6 +8,8 @@ use crate::checkout::{Mark, MarkKind, MarkList, Point, Standing, Stretch};
 use crate::local::Slots;
 
 const KEYS_A_BREAK: u32 = 8;
+/// Text that shows is cut at multiples of this, since a walk seldom needs much of it.
+const SHOWN_A_PIECE: u32 = 32;
 
 impl<'a> Sight<'a> {
     /// The longest stretches from a place on whose slots the same operations mark. Their marks are to be read
@@ -23,6 +25,13 @@ impl<'a> Sight<'a> {
             if end > start + 1 && self.present(piece.marks, start).any(|mark| mark.step != 0) {
                 piece.slots = if forward { piece.slots.first() } else { piece.slots.last() }.into();
             }
+            if piece.visible {
+                let Slots { start, end, .. } = piece.slots;
+                match forward {
+                    true => piece.slots.end = end.min((start + 1).next_multiple_of(SHOWN_A_PIECE)),
+                    false => piece.slots.start = start.max((end - 1) / SHOWN_A_PIECE * SHOWN_A_PIECE),
+                }
+            }
             point = if forward { piece.end() } else { piece.start() };
             Some(piece)
         })
@@ -31,7 +40,12 @@ impl<'a> Sight<'a> {
         let (mut last, mut breaks) = (None, 0);
         std::iter::from_fn(move || {
             let mut stretch = pieces.next()?;
-            while let Some(next) = pieces.next_if(|&next| self.are_one(in_order(stretch, next))) {
+            let is_full = |stretch: &Stretch| {
+                stretch.visible && (if forward { stretch.slots.end } else { stretch.slots.start }) % SHOWN_A_PIECE == 0
+            };
+            while !is_full(&stretch)
+                && let Some(next) = pieces.next_if(|&next| self.are_one(in_order(stretch, next)))
+            {
                 let (left, right) = in_order(stretch, next);
                 stretch = Stretch { slots: Slots { end: right.slots.end, ..left.slots }, ..left };
             }

@@ -129,3 +129,14 @@ fn an_original_is_covered_whole_or_comes_back_whole() {
     document.splice(editor, 0, 1, "T");
     assert_eq!(overwritten_twice(document, "Void"), format!("Term {}end. Gone.", "term ".repeat(99)));
 }
+
+#[test]
+fn words_that_outlast_the_import_are_set_apart() {
+    let mut document = created("Pay within 30 days under Delaware law.");
+    let import = document.runs().next().unwrap().0;
+    let lawyer = document.start("lawyer");
+    document.splice(lawyer, 25, 8, "Texas");
+    document.splice(lawyer, 11, 2, "45");
+    document.take_back(import);
+    assert_eq!(document.text(), "45 Texas");
+}
