@@ -253,7 +253,7 @@ impl<'a> Namer<'a> {
 
 /// A target's edits as a change of `run` lists them. Format 1 went by the writer's own numbering of chains.
 fn in_wire_order(history: &History, run: RunIx, edits: &[Ops]) -> SmallVec<[Ops; 1]> {
-    let mut edits = SmallVec::from_slice(edits);
+    let mut edits = SmallVec::<[Ops; 1]>::from_slice(edits);
     if history.runs.get(run as usize).is_some_and(|run| run.opening.format > 1 && run.opening.role.edits_text()) {
         edits.sort_by_key(|ops| ops.start);
     }

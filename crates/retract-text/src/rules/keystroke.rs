@@ -124,7 +124,7 @@ impl Caret<'_> {
                 _ if is_line_end(c) => Some(true),
                 Some(' ') if is_simple => Some(is_own || is_plain(c) || c.is_whitespace()),
                 _ if !is_simple && blanks == 3 => Some(true),
-                _ => (!is_own && !(is_simple && c == ' ')).then_some(false),
+                _ => (!(is_own || is_simple && c == ' ')).then_some(false),
             }
         })?;
         let parts = erased.is_some_and(|(_, c)| !is_letter(c));

@@ -36,10 +36,10 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
         Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32),
         Step::Typed(splice) | Step::Compared(splice) => {
             let is_typed = matches!(step, Step::Typed(_));
-            if draft.write_if_plain(&splice) {
-                return;
-            }
-            if !cuts::complete(draft, &splice, is_last) && !(is_typed && paste::write(draft, &splice)) {
+            let is_written = draft.write_if_plain(&splice)
+                || cuts::complete(draft, &splice, is_last)
+                || (is_typed && paste::write(draft, &splice));
+            if !is_written {
                 splice::write(draft, &splice);
             }
         }

@@ -12,7 +12,7 @@ use super::sight::{NOBODY, Sight, State, Touch, in_order};
 use super::site::{Part, Reach, Site};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, Stretch};
-use crate::local::{Aside, Effect, Link, Op, RunIx, Slot, Slots};
+use crate::local::{Aside, Effect, Link, Op, RunIx, Slot};
 
 /// How far the search for sites goes on each side of an edit, in breaks and in the editing run's own characters.
 const NEAR_BREAKS: u32 = 40;
