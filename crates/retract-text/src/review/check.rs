@@ -7,9 +7,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lens::{Edits, Lens, Past, When};
 use super::survey::Survey;
-use super::window::{Cells, Reading, Window};
+use super::window::{Cell, Cells, Reading, Window};
 use crate::change::Role;
-use crate::checkout::{Standing, would_touch};
+use crate::checkout::{MarkKind, Standing, would_touch};
 use crate::local::Op;
 use crate::{Size, Why};
 
@@ -102,12 +102,12 @@ impl Survey<'_> {
             // All the cells up to the nearest character of the sentence on each side.
             let start = index.checked_sub(1).map_or(0, |before| now.cells_of(&sentences[before]).end - 1);
             let room = start..sentences.get(index + 1).map_or(window.cells.len(), |next| now.cells_of(next).start + 1);
-            if !self.has_flipped(window, &room) {
-                continue;
+            let (cells, has_flipped) = (now.cells_of(sentence), self.has_flipped(window, &room));
+            if has_flipped {
+                marks.extend(self.unread(window, &now, sentence, &room));
             }
-            marks.extend(self.unread(window, &now, sentence, &room));
-            let cells = now.cells_of(sentence);
-            if window.is_whole(&now, sentence, |cell| later[cell])
+            if later[cells.start]
+                && window.is_whole(&now, sentence, |cell| later[cell])
                 && (self.leans(window, (room.start..cells.start).rev()) || self.leans(window, cells.end..room.end))
             {
                 let by: Vec<Op> = window.cells[cells.clone()]
@@ -162,13 +162,20 @@ impl Survey<'_> {
         marks
     }
 
+    /// Whether a reviewer's choice has brought a character back.
+    fn is_restored(&self, cell: &Cell) -> bool {
+        let view = self.scene.view;
+        let mut keeps = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Keep);
+        cell.visible && keeps.any(|op| self.scene.is_choice(op) && view.acts(MarkKind::Keep, op))
+    }
+
     /// Whether the cells beside a sentence hold text that has gone from its line, or lead to text that has come back.
     fn leans(&self, window: &Window, outwards: impl Iterator<Item = usize>) -> bool {
         let mut same_line = true;
         for cell in outwards.map(|index| &window.cells[index]) {
             let flipped = self.touched(cell).filter(|one| self.scene.has_flipped(one));
             same_line &= !is_line_end(cell.char) || !(cell.visible || flipped.is_some());
-            if flipped.is_some() && (cell.visible || same_line) {
+            if (flipped.is_some() && (cell.visible || same_line)) || self.is_restored(cell) {
                 return true;
             }
         }

@@ -1,13 +1,13 @@
 //! What a reviewer's choice writes. Each operation stands only while its revert does, so an undo needs nothing more.
 
 use retract_prose::joins;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::lens::{When, holds};
+use super::lens::{Edits, When, holds};
 use super::scene::{Scene, Zone};
 use super::survey::{Sides, Survey, Traced};
 use super::window::{Cell, Cells, Reading, Window, whole_values};
-use crate::checkout::{Standing, View, would_touch};
+use crate::checkout::{MarkKind, Standing, View, would_touch};
 use crate::history::{History, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
@@ -167,8 +167,13 @@ impl Survey<'_> {
         let lens = self.scene.lens(When::Without(&self.scene.scope));
         let (mut hides, mut shows) = (Vec::new(), Vec::new());
         let is_left = |index: usize| sides.spares(index) || leave(&window.cells[index]);
+        let (apart, cuts) = self.apart(passage, base);
         for index in passage.reach.clone() {
             let cell = &window.cells[index];
+            if let Some(&returns) = apart.get(&index) {
+                shows.extend(returns.then_some(index));
+                continue;
+            }
             let parts_old_word = || {
                 let at = base.chars_in(&(index..index)).start;
                 joins(&base.chars[..at], &base.chars[at..])
@@ -182,7 +187,44 @@ impl Survey<'_> {
             }
         }
         let shown = |_, cell: &Cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell));
-        finish(window, &passage.margin, (hides, shows), shown, &[base, with])
+        let before = |cut| window.read(&passage.margin, &self.scene.lens(When::Before(Edits::from_elem(cut, 1))));
+        let uncut: Vec<Reading> = cuts.into_iter().map(before).collect();
+        finish(
+            window,
+            &passage.margin,
+            (hides, shows),
+            shown,
+            &[base, with].into_iter().chain(&uncut).collect::<Vec<_>>(),
+        )
+    }
+
+    /// Edits that were made away from a passage are no corrections of it, also once another run has cut the text between.
+    /// Gives the hidden cells that they deleted or wrote, each with whether it returns, and those cuts.
+    fn apart(&self, passage: &Traced, base: &Reading) -> (FxHashMap<usize, bool>, Vec<Op>) {
+        let (view, window, Traced { core, reach, .. }) = (self.scene.view, self.window(passage), passage);
+        let (mut apart, mut cuts) = (FxHashMap::default(), Vec::new());
+        let counts = |op: Op| view.standing(op) == Standing::InEffect && self.is_later(passage, op);
+        let run = |op: Op| view.history.chain(op.chain).run;
+        for outwards in [(reach.start..core.start).rev().collect(), (core.end..reach.end).collect::<Vec<_>>()] {
+            let mut nearer = Edits::new();
+            for index in outwards.into_iter().filter(|&index| !window.cells[index].soft) {
+                let cell = &window.cells[index];
+                let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+                let deleters: Edits = deleters.filter(|&op| !cell.visible && counts(op)).collect();
+                let is_apart = |op: Op| {
+                    !nearer.is_empty() && nearer.iter().all(|&cut| run(cut) != run(op) && !self.scene.past.saw(op, cut))
+                };
+                if deleters.iter().any(|&op| is_apart(op)) {
+                    apart.insert(index, false);
+                } else if base.has(index) {
+                    nearer = if cell.char.is_whitespace() { nearer } else { deleters };
+                } else if !deleters.is_empty() && counts(cell.writer) && is_apart(cell.writer) {
+                    apart.insert(index, true);
+                    cuts.extend(deleters.first().filter(|&cut| cuts.last() != Some(cut)));
+                }
+            }
+        }
+        (apart, cuts)
     }
 
     /// Deletes what shows of some cells, as whole values, unless the text had it before the passage's edits.

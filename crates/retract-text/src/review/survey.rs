@@ -1,7 +1,10 @@
 //! Traces passages in their windows: the words that their edits changed, and how far others' corrections reach.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
+use retract_prose::values;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::lens::{Edits, When};
@@ -53,6 +56,25 @@ impl Sides {
         self.spared
             .get(self.spared.partition_point(|cells| cells.end <= cell))
             .is_some_and(|cells| cells.contains(&cell))
+    }
+}
+
+/// The sentences that a passage's edits changed, as they stood before.
+fn own_sentences(base: &Reading, core: &Cells) -> Option<Range<usize>> {
+    let own = base.chars_in(core);
+    base.sentences().filter(|it| it.start < own.end && own.start < it.end).reduce(|a, b| a.start..b.end)
+}
+
+/// Whether a sentence stands alone in place of a passage's own, with most words the same. Then it is a correction.
+fn restates((base, own): (&Reading, &Range<usize>), (with, sentence): (&Reading, &Range<usize>)) -> bool {
+    fn words(text: &[char]) -> FxHashSet<&[char]> {
+        values(text).map(|value| &text[value]).collect()
+    }
+    let (old, new) = (base.cells_of(own), with.cells_of(sentence));
+    let mut there = with.chars_in(&(old.start.min(new.start)..old.end.max(new.end)));
+    there.all(|at| sentence.contains(&at) || with.chars[at].is_whitespace()) && {
+        let (old, new) = (words(&base.chars[own.clone()]), words(&with.chars[sentence.clone()]));
+        2 * old.intersection(&new).count() > old.len().max(new.len())
     }
 }
 
@@ -158,7 +180,9 @@ impl<'v> Survey<'v> {
         let is_theirs = |cell: usize| !base.has(cell) && self.is_later(passage, window.cells[cell].writer);
         let is_their_blank = |&at: &usize| with.chars[at].is_whitespace() && is_theirs(with.cells[at] as usize);
         let mut spared = Vec::new();
-        for Range { start, end } in with.sentences().filter(|sentence| window.is_whole(&with, sentence, is_theirs)) {
+        let own = LazyCell::new(|| own_sentences(&base, &passage.core));
+        let is_new = |sentence: &_| !own.as_ref().is_some_and(|own| restates((&base, own), (&with, sentence)));
+        for Range { start, end } in with.sentences().filter(|it| window.is_whole(&with, it, is_theirs) && is_new(it)) {
             let start = (0..start).rev().take_while(is_their_blank).last().unwrap_or(start);
             let end = (end..with.chars.len()).take_while(is_their_blank).last().map_or(end, |at| at + 1);
             spared.push(with.cells_of(&(start..end)));
@@ -171,10 +195,7 @@ impl<'v> Survey<'v> {
         let (sides, window, core) = (self.sides(passage), self.window(passage), passage.core.clone());
         let Sides { base, with, without, .. } = &sides;
         // What others deleted belongs to the passage only within its own sentence.
-        let own = base.chars_in(&core);
-        let sentence =
-            base.sentences().filter(|it| it.start < own.end && own.start < it.end).reduce(|a, b| a.start..b.end);
-        let sentence = sentence.map_or(0..0, |it| base.cells_of(&it));
+        let sentence = own_sentences(base, &core).map_or(0..0, |it| base.cells_of(&it));
         let outwards = |cells: &mut dyn Iterator<Item = usize>| {
             let (mut last, mut lost_words) = (None, false);
             for cell in cells.filter(|&cell| !window.cells[cell].soft) {

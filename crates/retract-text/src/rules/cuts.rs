@@ -88,7 +88,7 @@ fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> bool {
         return false;
     }
     let is_exact = was.is_empty() && only_difference(draft, cut, true) == Some(was.start);
-    if !is_exact && !may_adjust {
+    if !is_exact && (!may_adjust || is_lost(draft, cut, &was)) {
         return false;
     }
     // The character before the place is not in the cut, so it still tells the place when the text is back.
@@ -101,12 +101,20 @@ fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> bool {
         } else {
             before.map_or(0, |before| view.offset_of(view.point_after(before)).chars)
         };
-        Plan { range: range(view), to, destination: None, is_edit: false }.write(draft);
+        Plan { range: range(view), ends: Some([first, last]), to, destination: None, is_edit: false }.write(draft);
     }
     if !is_exact {
         draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
     }
     true
+}
+
+/// Whether reverts and others' deletions have left only scraps of a cut. Moving those would make the paste vanish.
+fn is_lost(draft: &mut Draft, cut: Half, shown: &Range<u32>) -> bool {
+    let mut left = draft.view().slice(shown.start as usize..shown.end as usize);
+    let target = cut.target(draft.view());
+    left.extend(draft.rewrites_without(&target).iter().map(|hunk| &hunk.removed[..]));
+    !can_move(&left) && 2 * left.chars().count() < cut.len as usize
 }
 
 /// Whether a cut's slots are still in their order, with nothing among them that other moves have put there.
@@ -130,8 +138,8 @@ fn move_to_copy(draft: &mut Draft, copy: Half, range: Range<u32>) -> Option<u32>
     let chosen = destination(draft, at + copy.len, &copy.text(draft.view()));
     withdraw(draft, copy);
     let (len, shift) = (range.len() as u32, if at < range.start { copy.len } else { 0 });
-    Plan { range: range.start - shift..range.end - shift, to: at, destination: Some(chosen), is_edit: false }
-        .write(draft);
+    let range = range.start - shift..range.end - shift;
+    Plan { range, ends: None, to: at, destination: Some(chosen), is_edit: false }.write(draft);
     Some(if shift > 0 { at } else { at - len })
 }
 

@@ -14,11 +14,13 @@ use crate::local::{Aside, Effect, Link, Operation, Origins, Slot};
 
 /// Moves a range of the text to offset `to`, which is outside it.
 pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32) {
-    Plan { range, to, destination: None, is_edit: true }.write(draft);
+    Plan { range, ends: None, to, destination: None, is_edit: true }.write(draft);
 }
 
 pub(super) struct Plan {
     pub range: Range<u32>,
+    /// The first and last slot of a cut, which others may have hidden since. They travel all the same.
+    pub ends: Option<[Slot; 2]>,
     pub to: u32,
     /// Where in the gap at `to`, if that is known.
     pub destination: Option<Origins>,
@@ -34,7 +36,7 @@ pub(super) fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
 
 impl Plan {
     pub fn write(self, draft: &mut Draft) {
-        let Self { range, to, destination: chosen, mut is_edit } = self;
+        let Self { range, ends, to, destination: chosen, mut is_edit } = self;
         if range.is_empty() || (range.start..=range.end).contains(&to) {
             return;
         }
@@ -44,7 +46,7 @@ impl Plan {
         let grain = if starts_line && text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
         // Each goes into a gap of its own, so none disturbs the origins of another.
         let mut markers = vec![(Link::Destination, chosen.unwrap_or_else(|| destination(draft, to, &text)))];
-        for (opening, closing) in parts::parts(draft.sight(), range.clone(), grain) {
+        for (opening, closing) in parts::parts(draft.sight(), range.clone(), ends, grain) {
             markers.push((Link::Opens, leaning_after(view, opening, leans::opens(grain, len))));
             markers.push((Link::Closes, leaning_after(view, closing, leans::CLOSES)));
         }

@@ -18,11 +18,14 @@ pub(super) type Part = (Option<Slot>, Option<Slot>);
 
 /// One part for each stretch of the range that has one owner. An earlier move that the range encloses is gone around,
 /// so that only its destination travels, but one of exactly the same text is gone inside.
-pub(super) fn parts(sight: Sight, range: Range<u32>, grain: Grain) -> Vec<Part> {
+pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, grain: Grain) -> Vec<Part> {
     let view = sight.view;
     let char_at = |offset: u32| (offset < view.size().chars).then(|| view.slot_at(offset).0);
     let [before, first, last, after] =
         [range.start.wrapping_sub(1), range.start, range.end - 1, range.end].map(char_at);
+    let place = |slot: &Slot| view.order(view.point_before(*slot));
+    let first = first.into_iter().chain(ends.map(|ends| ends[0])).min_by_key(place);
+    let last = last.into_iter().chain(ends.map(|ends| ends[1])).max_by_key(place);
     let markers = view.markers_between(before, after);
     // The markers among the range's own characters.
     let inner = view.markers_between(before, first).len()..markers.len() - view.markers_between(last, after).len();

@@ -62,6 +62,51 @@ fn a_paste_brings_what_was_reverted_since_the_cut_only_as_a_last_step() {
 }
 
 #[test]
+fn a_paste_is_typing_once_a_revert_has_taken_what_was_cut() {
+    let mut document = three();
+    let ([agent, lee], added) = (["agent", "lee"].map(|author| document.start(author)), " Late sums bear interest.");
+    document.splice(agent, FEES.len() - 1, 0, added);
+    document.splice(lee, FEES.len() - 1, added.len(), "");
+    let revert = document.take_back(agent);
+    let pasted = document.splices(lee, None, &[Splice { at: FEES.len() + DATA.len() - 1, delete: 0, insert: added }]);
+    let wanted = [FEES, DATA.trim_end(), added, "\n", LAW].concat();
+    assert_eq!((document.text(), document.is_adjusted(&pasted.id)), (wanted.clone(), false));
+    document.bring_back(revert);
+    assert_eq!(document.text(), wanted);
+}
+
+#[test]
+fn a_line_that_two_have_cut_is_pasted_whole_and_shows_once() {
+    let mut here = three();
+    let [cy, ben, ana] = ["cy", "ben", "ana"].map(|author| here.start(author));
+    let (mut there, longer) = (here.clone(), DATA.replace("Keep", "Keep all"));
+    here.splice(cy, here.find(" backups"), 0, " all");
+    here.splice(ben, FEES.len(), longer.len(), "");
+    there.splice(ana, FEES.len(), DATA.len(), "");
+    here.pull(&there);
+    there.splice(ana, there.text().len(), 0, DATA);
+    here.splices(ben, None, &[Splice { at: 0, delete: 0, insert: &longer }]);
+    assert_eq!(here.text(), [&longer, FEES, LAW].concat());
+    here.pull(&there);
+    assert_eq!(here.text(), [&longer, FEES, LAW].concat());
+}
+
+#[test]
+fn the_ends_of_a_cut_travel_although_others_have_deleted_them() {
+    for end in ["Data. ", "ups.\n"] {
+        let mut here = three();
+        let [ben, ana] = ["ben", "ana"].map(|author| here.start(author));
+        let mut there = here.clone();
+        here.splice(ben, FEES.len(), DATA.len(), "");
+        there.splice(ana, there.find(end), end.len(), "");
+        here.pull(&there);
+        here.splices(ben, None, &[Splice { at: 0, delete: 0, insert: DATA }]);
+        here.take_back(ana);
+        assert_eq!(here.text(), [DATA, FEES, LAW].concat());
+    }
+}
+
+#[test]
 fn a_cut_and_a_paste_are_a_move_across_two_runs_and_at_most_fifty_keys() {
     for (keys, is_move) in [(50, true), (51, false)] {
         let mut document = three();

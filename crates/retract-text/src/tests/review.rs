@@ -183,6 +183,44 @@ fn an_undo_that_changes_nothing_and_an_edit_with_the_revert_in_view_raise_no_pla
 }
 
 #[test]
+fn a_sentence_pasted_over_the_passages_own_is_a_correction_or_else_is_marked() {
+    let text = "Ask first. Any assignment of it is null and void. Heirs are bound.";
+    let other = "No transfer has effect.";
+    for pasted in ["Any assignment of it is voidable.", "Any purported assignment of it is voidable.", other] {
+        let paste = format!("[Any assignment of it is voidable.|{pasted}]");
+        let (mut chosen, agent, _) = story(text, &["[null and void|voidable]"], &[&paste]);
+        let preview = chosen.preview(&Selection::Runs(vec![agent])).unwrap();
+        let removes = preview.contested[0].readings.clone().unwrap().removes;
+        let mut settled = chosen.clone();
+        chosen.choose(agent, Choice::Original);
+        settled.take_back(agent);
+        settled.decide(KeptKind::NotRestored, Action::Restore).unwrap();
+        for document in [chosen, settled] {
+            let marks: Vec<_> = document.places().check.into_iter().map(|it| (it.why, it.text)).collect();
+            if pasted == other {
+                assert_eq!((marks, removes.len()), (vec![(Why::Beside, other.into())], 0));
+            } else {
+                assert_eq!((document.text(), marks), (text.into(), vec![]));
+                assert_eq!(removes, [("lawyer".into(), pasted.into())]);
+            }
+        }
+    }
+}
+
+#[test]
+fn restoring_a_cut_line_keeps_what_others_did_away_from_the_passage() {
+    for edit in ["fees[ monthly|]", "[monthly|yearly]", "all [|undisputed ]late"] {
+        let (mut document, agent, _) =
+            story("One.\nThe Buyer pays all late fees monthly in cash.\nTwo.\n", &["[Buyer|Seller]"], &[edit]);
+        let (text, cy) = (document.text(), document.start("cy"));
+        document.splice(cy, 5, text.len() - 11, "");
+        document.take_back(agent);
+        document.decide(KeptKind::AlreadyRemoved, Action::Restore).unwrap();
+        assert_eq!(document.text(), text.replace("Seller", "Buyer"));
+    }
+}
+
+#[test]
 fn a_contested_passage_says_how_each_choice_reads_and_each_then_does() {
     let (mut document, agent, _) = polished();
     let [passage] = &document.preview(&Selection::Runs(vec![agent])).unwrap().contested[..] else { panic!() };
