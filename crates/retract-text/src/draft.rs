@@ -5,7 +5,7 @@ use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
 use crate::local::{Op, Operation, RunIx, Slots, Target};
-use crate::rules::plain_keystroke;
+use crate::rules::{pin_gaps, plain_keystroke};
 use crate::{Change, Hash, Key, Patches, Splice};
 
 /// Nothing can be taken out again, so a request is checked before its draft begins.
@@ -52,10 +52,12 @@ impl<'a> Draft<'a> {
         self.history.intern(target)
     }
 
-    /// Writes operations while every soft space stays as it is, so that they can pin those that would come or go.
+    /// Writes operations while every soft space stays as it is, and then pins any that would still come or go.
     pub fn holding_spaces(&mut self, write: impl FnOnce(&mut Self)) {
         self.checkout.hold_spaces(self.history, true, &mut self.watch);
         write(self);
+        let gaps = self.checkout.restless_gaps(self.history);
+        pin_gaps(self, &gaps);
         self.checkout.hold_spaces(self.history, false, &mut self.watch);
     }
 

@@ -29,7 +29,7 @@ pub(crate) use fragment::{Form, Fragment};
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
 pub(crate) use settle::Unsettled;
-pub(crate) use spaces::{takes_space_after, takes_space_before, would_touch};
+pub(crate) use spaces::{SoftGap, takes_space_after, takes_space_before, would_touch};
 pub(crate) use standings::Standing;
 use standings::Standings;
 pub(crate) use stretch::{OpSet, Point, Stretch};

@@ -1,9 +1,18 @@
 //! Soft spaces: the first that is ready in a gap shows, if the characters on its two sides would touch.
 
+use smallvec::SmallVec;
+
 use super::rearrange::Flip;
 use super::{Checkout, Cursor, Form, Fragment, View, Watch};
 use crate::history::History;
 use crate::local::Slots;
+
+/// The soft spaces that are ready and show between two other characters, and the one that should.
+pub(crate) struct SoftGap {
+    start: u32,
+    pub shown: Vec<Slots>,
+    pub wanted: Option<Slots>,
+}
 
 /// Blanks, marks that sit tight on either side, scripts without spaces, and the empty planes. These three tests are
 /// part of the format: replicas that differed on them would show different texts.
@@ -70,6 +79,22 @@ impl Checkout {
         self.respace(history, watch);
     }
 
+    /// While spaces are held, the gaps in which one would come or go if they were not, in shown order.
+    pub fn restless_gaps(&mut self, history: &History) -> Vec<SoftGap> {
+        let (stirred, view) = (std::mem::take(&mut self.stirred), self.view(history));
+        let ends = stirred.iter().flat_map(|slots| [view.point_before(slots.first()), view.point_after(slots.last())]);
+        let mut offsets: SmallVec<[u32; 8]> = ends.map(|point| view.offset_of(point).chars).collect();
+        offsets.sort_unstable();
+        offsets.dedup();
+        let gaps = offsets.into_iter().map(|offset| view.soft_gap(offset));
+        let mut gaps: Vec<SoftGap> = gaps.filter(|gap| gap.shown != gap.wanted.as_slice()).collect();
+        gaps.dedup_by_key(|gap| gap.start);
+        self.stirred = stirred;
+        self.stirred.clear();
+        self.stirred.extend(gaps.iter().flat_map(|gap| gap.shown.iter().chain(&gap.wanted)));
+        gaps
+    }
+
     /// Applies the rule to the gaps at both ends of all slots that were stirred.
     pub(super) fn respace(&mut self, history: &History, watch: &mut Watch) {
         if self.holds_spaces {
@@ -89,17 +114,7 @@ impl Checkout {
 
     /// Returns the offset at which the gap now ends.
     fn respace_at(&mut self, history: &History, offset: u32, watch: &mut Watch) -> u32 {
-        let (view, len) = (self.view(history), self.size().chars);
-        let is_soft = |offset: &u32| self.tree.get(view.slot_at(*offset).1.at).form() == Form::Ready;
-        let start = offset - (0..offset).rev().take_while(is_soft).count() as u32;
-        let end = offset + (offset..len).take_while(is_soft).count() as u32;
-        let wanted =
-            (start > 0 && end < len).then(|| [view.slot_at(start - 1), view.slot_at(end)]).and_then(|[left, right]| {
-                let apart = left.0.n + 1 == self.tree.get(left.1.at).slots.end;
-                (apart && would_touch(history.char(left.0), history.char(right.0)))
-                    .then(|| view.first_ready(left.1.at))?
-            });
-        let shown: Vec<Slots> = (start..end).map(|offset| view.slot_at(offset).0.into()).collect();
+        let SoftGap { start, shown, wanted } = self.view(history).soft_gap(offset);
         for &soft in shown.iter().filter(|&&soft| Some(soft) != wanted) {
             self.flip(history, soft, false, watch);
         }
@@ -118,6 +133,20 @@ impl Checkout {
 }
 
 impl View<'_> {
+    fn soft_gap(&self, offset: u32) -> SoftGap {
+        let (history, len) = (self.history, self.size().chars);
+        let is_soft = |offset: &u32| self.tree.get(self.slot_at(*offset).1.at).form() == Form::Ready;
+        let start = offset - (0..offset).rev().take_while(is_soft).count() as u32;
+        let end = offset + (offset..len).take_while(is_soft).count() as u32;
+        let wanted =
+            (start > 0 && end < len).then(|| [self.slot_at(start - 1), self.slot_at(end)]).and_then(|[left, right]| {
+                let apart = left.0.n + 1 == self.tree.get(left.1.at).slots.end;
+                (apart && would_touch(history.char(left.0), history.char(right.0)))
+                    .then(|| self.first_ready(left.1.at))?
+            });
+        SoftGap { start, shown: (start..end).map(|offset| self.slot_at(offset).0.into()).collect(), wanted }
+    }
+
     /// The first soft space that is ready in the gap after a fragment.
     pub(crate) fn first_ready(&self, mut at: Cursor) -> Option<Slots> {
         loop {

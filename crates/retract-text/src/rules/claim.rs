@@ -159,7 +159,7 @@ impl Draft<'_> {
         in_agreed_order(self.sight(), &mut ended);
         for op in ended {
             let target = Target { run: self.run(), edits: [Ops::from(op)].into(), own: true };
-            if self.sight().is_claim(op, Aside::Pin) || self.can_do_without(&target) {
+            if self.can_do_without(&target) {
                 self.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Release, op)]));
             }
         }

@@ -20,11 +20,13 @@ mod sight;
 mod site;
 mod spaces;
 mod splice;
+mod steady;
 mod value;
 mod walk;
 mod window;
 
 pub(crate) use keystroke::plain_keystroke;
+pub(crate) use steady::pin_gaps;
 
 use crate::Step;
 use crate::draft::Draft;
