@@ -107,7 +107,7 @@ impl Document {
     }
 
     #[inline(never)]
-    fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit) -> Written {
+    pub(crate) fn write_by_the_rules(&mut self, footing: &Footing, edit: &Edit) -> Written {
         let (first, mut patches) = (Op { chain: footing.path.chain, seq: footing.path.seq }, Patches::new());
         let base = self.base(footing);
         let splice = base.only_splice(edit).filter(|_| edit.key.is_none()).map(|splice| (splice, base.around(&splice)));
@@ -125,6 +125,11 @@ impl Document {
             });
             edit.key.or_else(|| (!is_plain).then(|| footing.fingerprint(view.history, edit)))
         });
+        if splice.is_some_and(|(splice, _)| footing.has_second_copy(&self.history, &splice, change.id())) {
+            // A draft cannot be taken out, and a history with one change twice cannot be sent. A replay skips it.
+            *self = self.replayed().expect("a held history can be replayed");
+            return Written::retry(change.id());
+        }
         match footing.seat {
             Some(spare) => self.pool.note_draft(spare, &self.history),
             None if self.present.has_guessed() => (self.present, at_present) = (Checkout::of(&self.history), false),

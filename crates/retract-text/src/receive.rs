@@ -10,6 +10,8 @@ use crate::history::{Path, Resolver};
 use crate::local::{Lv, Operation};
 use crate::{Change, ChangeId, Document, Error, Key, Patches, Received};
 
+const DAMAGED: Error = Error::Malformed("the stored state does not follow from the stored history");
+
 /// A change whose names have been found in this replica.
 pub(crate) struct Resolved<'a> {
     pub id: &'a ChangeId,
@@ -93,15 +95,21 @@ impl Document {
         self.pool.age(self.history.graph.len);
     }
 
-    /// Rehashes the whole history, replays it, and compares the result with this state.
-    pub fn verify(&self) -> Result<(), Error> {
-        const DAMAGED: Error = Error::Malformed("the stored state does not follow from the stored history");
+    /// A new replica that has received all of this one's changes, in the same order.
+    #[cold]
+    pub(crate) fn replayed(&self) -> Result<Self, Error> {
         let (mut replayed, mut backlog) = (Self::new(), self.backlog(&[]));
         while !backlog.is_empty() {
             for change in self.next_changes(&mut backlog, 1 << 20) {
                 replayed.receive(&Change::decode(change.bytes())?).map_err(|_| DAMAGED)?;
             }
         }
+        Ok(replayed)
+    }
+
+    /// Rehashes the whole history, replays it, and compares the result with this state.
+    pub fn verify(&self) -> Result<(), Error> {
+        let replayed = self.replayed()?;
         let same = replayed.version() == self.version() && replayed.present.shows_as(&self.present);
         if same { Ok(()) } else { Err(DAMAGED) }
     }

@@ -63,6 +63,16 @@ impl Footing {
         let first = rivals.find(|&op| spells(history, op, &splice) && self.is_footing_of(history, op));
         Ok(first.map(|op| history.id(history.lv(op))))
     }
+
+    /// Whether the change just drafted here was held already. It takes a rule that [`Self::first_copy`] does not foresee.
+    pub fn has_second_copy(&self, history: &History, splice: &Splice, id: ChangeId) -> bool {
+        let is_copy =
+            |op: Op| op.chain != self.path.chain && spells(history, op, splice) && history.id(history.lv(op)) == id;
+        self.path.forks() && {
+            let site = history.site(Op { chain: self.path.chain, seq: self.path.seq });
+            self.rivals(history, site..=site).any(is_copy)
+        }
+    }
 }
 
 /// Whether an operation inserts and deletes as much as a splice, and does nothing else.

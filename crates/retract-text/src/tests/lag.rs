@@ -2,10 +2,10 @@
 
 use fastrand::Rng;
 
-use super::replica::{created, fresh};
+use super::replica::{created, fresh, typed};
 use super::{STEPS, steps};
 use crate::local::{Operation, Origins};
-use crate::{ChangeId, Document, RunId, Splice, Version};
+use crate::{ChangeId, Document, Edit, RunId, Splice, Unit, Version};
 
 struct Writer {
     run: RunId,
@@ -222,5 +222,22 @@ fn a_spare_survives_a_faulty_change_that_names_what_its_writer_had_not_seen() {
     document.keep(spare);
     assert_eq!(document.text_at(&version), wanted);
     assert!(document.pool.checkouts().any(|spare| spare.size().chars == 9));
+    document.assert_invariants();
+}
+
+#[test]
+fn a_resend_that_is_planned_by_mistake_is_still_held_once() {
+    let mut document = created("Pay now.\n");
+    let (run, base) = (document.start("lawyer"), document.version());
+    let steps = typed(&[Splice { at: 0, delete: 0, insert: "T" }]);
+    let edit = Edit { run, base: Some(&base), steps: &steps, unit: Unit::Scalar, key: None };
+    let first = document.edit(&edit).unwrap().id;
+    document.splice(run, 1, 0, "o");
+    let (version, operations) = (document.version(), document.operations());
+    let footing = document.footing(document.find_edit_run(run).unwrap(), Some(&base)).unwrap();
+    let again = document.write_by_the_rules(&footing, &edit);
+    assert!(again.id == first && again.change.is_none());
+    assert_eq!((document.version(), document.operations()), (version, operations));
+    assert_eq!(document.text(), "ToPay now.\n");
     document.assert_invariants();
 }

@@ -110,7 +110,7 @@ impl World {
         for splices in splices.chunks([1, 1, 3, 100][self.rng.usize(..4)]) {
             let edit = Edit { run, base: Some(&base), steps: &typed(splices), unit: Unit::Scalar, key: None };
             let written = self.replicas[peer].document.edit(&edit).unwrap();
-            self.retry_elsewhere(&edit, written.id);
+            self.retry(peer, &edit, written.id);
             self.runs[index].2.push(written.id);
             base = self.wrote(peer, written).into();
         }
@@ -144,7 +144,7 @@ impl World {
         for steps in steps.chunks(self.rng.usize(1..3)) {
             let edit = Edit { run, base: Some(&base), steps, unit: Unit::Scalar, key: None };
             let written = self.replicas[peer].document.edit(&edit).unwrap();
-            self.retry_elsewhere(&edit, written.id);
+            self.retry(peer, &edit, written.id);
             self.runs[index].2.push(written.id);
             base = self.wrote(peer, written).into();
             if self.replicas[peer].document.is_adjusted(self.runs[index].2.last().unwrap()) {
@@ -156,8 +156,10 @@ impl World {
         assert_eq!(self.replicas[peer].document.text(), text.iter().collect::<String>(), "a move shows as asked");
     }
 
-    /// The same request gives the same change on a replica that got all changes in another order.
-    fn retry_elsewhere(&mut self, edit: &Edit, id: ChangeId) {
+    /// A peer knows its own edit again. One that got all earlier changes in another order builds the same change.
+    fn retry(&mut self, peer: usize, edit: &Edit, id: ChangeId) {
+        let again = self.replicas[peer].document.clone().edit(edit).unwrap();
+        assert!(again.id == id && again.change.is_none(), "a resend writes nothing");
         if self.rng.u8(..3) == 0 {
             match self.shuffled().edit(edit) {
                 Err(Error::RunClosed(_) | Error::RunReverted(_)) => {}
