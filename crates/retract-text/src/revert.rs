@@ -74,7 +74,9 @@ impl Document {
     pub fn preview_with(&mut self, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
         let contested = self.view().contested(&targets);
-        let (report, hunks) = if self.view().decisions(&targets, choices)?.is_empty() {
+        // Earlier choices stand or fall with a revert, which supposing one does not follow.
+        let has_choices = targets.iter().any(|target| !self.history.choices(target.run).is_empty());
+        let (report, hunks) = if self.view().decisions(&targets, choices)?.is_empty() && !has_choices {
             let is_odd = |&target: &u32| self.present.level(target) % 2 == 1;
             let lifted = self.lifted_by(selection, &targets).into_iter().filter(is_odd);
             let lifted: Vec<Target> = lifted.map(|target| self.history.targets[target as usize].clone()).collect();

@@ -59,9 +59,11 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
         let own_time = |op: Op| sight.is_own(op.chain).then(|| sight.clock(op));
         let removed_at = |cell: &Cell| {
             let is_separator = !retract_prose::is_letter(cell.char) && cell.form != Form::Marker;
+            let is_pin = |kind| cell.is_soft() && (kind == MarkKind::Cover || sight.is_own(cell.slot.chain));
             let hiders = sight.view.marks().hiders(cell.marks, cell.slot.n);
-            let times =
-                hiders.filter(|&(kind, op)| is_separator && sight.view.acts(kind, op)).map(|(_, op)| own_time(op));
+            let times = hiders
+                .filter(|&(kind, op)| is_separator && !is_pin(kind) && sight.view.acts(kind, op))
+                .map(|(_, op)| own_time(op));
             if cell.elides { Some(u32::MAX) } else { times.max().flatten() }
         };
         let parted_at = || between.iter().filter_map(removed_at).max();
@@ -118,17 +120,8 @@ pub(super) fn pins(sight: Sight, window: &Window) -> Vec<Claim> {
     let is_worn = |marks| {
         view.marks().iter(marks).filter(|mark| view.standing(mark.op(0)) != Standing::Absent).nth(MOST_PINS).is_some()
     };
-    // So does one between letters that others have hidden since, which it would part on their return.
-    let is_inside = |index: usize| {
-        let could_show = |cell: &&Cell| cell.shows() || cell.state == State::Returnable;
-        let sides = [cells[..index].iter().rfind(could_show), cells[index..].iter().find(could_show)];
-        sides.iter().all(|side| side.is_some_and(|cell| !cell.shows()))
-    };
-    let stays = |&(index, cell): &(usize, &Cell)| {
-        cell.is_soft() && !cell.shows() && cell.marks != 0 && (is_worn(cell.marks) || is_inside(index))
-    };
-    let worn: OpList =
-        cells.iter().enumerate().filter(stays).flat_map(|(_, cell)| sight.own_claims(cell.marks)).collect();
+    let is_worn_out = |cell: &&Cell| cell.is_soft() && !cell.shows() && is_worn(cell.marks);
+    let worn: OpList = cells.iter().filter(is_worn_out).flat_map(|cell| sight.own_claims(cell.marks)).collect();
     let is_pin = |op: Op| is_pin(op) && !worn.contains(&op);
     let acts = |kind, op| view.acts(kind, op) && !is_pin(op);
     let is_kept = |marks: MarkList| view.marks().of_kind(marks, 0, MarkKind::Keep).any(|op| acts(MarkKind::Keep, op));

@@ -177,6 +177,10 @@ impl Spot<'_> {
                 }
             });
         }
+        // While letters were missing, the word had soft spaces at its ends.
+        let is_inside = |cell: &&Cell| cell.form == Form::Ready && self.is_new(cell);
+        let softs = self.window.cells[extent(old)].iter().filter(is_inside);
+        operation.effects.extend(softs.map(|cell| Effect::Delete(cell.slot.into())));
         let plain = |op: &Op| {
             !history.effects(*op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _) | Effect::Target(..)))
         };
