@@ -83,6 +83,17 @@ impl Cues {
         cues
     }
 
+    /// Adds one row of each of some sentences, which is enough to find a copy of all of it.
+    pub fn with_rows<'a>(mut self, sentences: impl Iterator<Item = &'a str>) -> Self {
+        for sentence in sentences {
+            let (mut scanner, mut last) = (Scanner::default(), None);
+            // A row is found after a name that ends with it.
+            sentence.chars().chain([' ']).for_each(|c| scanner.push(c, WRITTEN_ROW, |digest| last = Some(digest)));
+            self.known.extend(last);
+        }
+        self
+    }
+
     /// A slot of each cue in what some edits wrote and left standing, or deleted of older text.
     pub fn find(&self, history: &History, edits: &OpSet) -> Vec<Slot> {
         let mut deleted = Vec::new();

@@ -9,6 +9,7 @@ use retract_prose::is_line_end;
 
 use super::check::Mark;
 use super::cues::Cues;
+use super::repeats::Repeats;
 use super::scene::{Scene, Scope, Touched, without};
 use super::window::size_at;
 use crate::Why;
@@ -25,7 +26,11 @@ const FEW_EDITS: u32 = if cfg!(test) { 24 } else { 1_000 };
 struct Since<'a> {
     scene: &'a Scene<'a>,
     revert: &'a [Hunk],
+    /// The revert's hunks, with the run's words that others had deleted already.
+    written: &'a [Hunk],
     others: OnceCell<Scope>,
+    repeats: OnceCell<Repeats>,
+    all: OnceCell<Vec<Edit>>,
 }
 
 /// An edit with the oldest operation of each chain in it.
@@ -50,13 +55,23 @@ fn extend(scene: &Scene, last: Option<&mut Hunk>, one: &Touched) -> Option<Hunk>
 }
 
 impl Scene<'_> {
-    pub fn breaks(&self) -> Vec<Mark> {
+    fn hunks(&self, counts: impl Fn(&Touched) -> bool) -> Vec<Hunk> {
         let mut hunks: Vec<Hunk> = Vec::new();
-        for one in self.touched.iter().filter(|one| self.has_flipped(one)) {
+        for one in self.touched.iter().filter(|one| counts(one)) {
             let new = extend(self, hunks.last_mut(), one);
             hunks.extend(new);
         }
-        let since = Since { scene: self, revert: &hunks, others: OnceCell::new() };
+        hunks
+    }
+
+    pub fn breaks(&self) -> Vec<Mark> {
+        let revert = &self.hunks(|one| self.has_flipped(one));
+        let was_cut = |one: &Touched| self.taken && one.wrote && !one.deleted && !one.stretch.visible;
+        let has_cuts = self.touched.iter().any(|one| was_cut(one) && !self.has_flipped(one));
+        let written = has_cuts.then(|| self.hunks(|one| was_cut(one) || self.has_flipped(one)));
+        let (written, others, repeats, all) =
+            (written.as_ref().unwrap_or(revert), OnceCell::new(), OnceCell::new(), OnceCell::new());
+        let since = Since { scene: self, revert, written, others, repeats, all };
         let mark = |distance::Mark { why, range }| {
             let why = match why {
                 distance::Why::Copied => Why::Copied,
@@ -69,7 +84,14 @@ impl Scene<'_> {
             let by = since.within(once(start.chars..end.chars)).into_iter().flat_map(|(_, ops)| ops).collect();
             Mark::new(why, (start, end - start), by)
         };
-        distance::breaks(&hunks, &since).into_iter().map(mark).collect()
+        let mut marks = distance::breaks(revert, &since);
+        if has_cuts {
+            let is_copy = |mark: &distance::Mark| mark.why == distance::Why::Copied && !mark.range.is_empty();
+            marks.retain(|mark| !is_copy(mark));
+            marks.extend(distance::breaks(written, &since).into_iter().filter(is_copy));
+        }
+        let repeated = since.repeated(&marks);
+        marks.into_iter().chain(repeated).map(mark).collect()
     }
 
     /// The edits in effect that the first of the scope had not seen, and that are not in it.
@@ -96,12 +118,37 @@ impl Since<'_> {
         self.others.get_or_init(|| self.scene.others())
     }
 
-    fn all(&self) -> Vec<Made> {
+    fn repeats(&self) -> &Repeats {
+        self.repeats.get_or_init(|| Repeats::of(self.scene.view, self.revert))
+    }
+
+    /// Others' copies of whole sentences that the revert has changed, but for those among some marks.
+    fn repeated(&self, marks: &[distance::Mark]) -> Vec<distance::Mark> {
+        let why = distance::Why::Copied;
+        if !self.scene.taken || self.scope().edits.written.is_empty() || self.repeats().sentences().next().is_none() {
+            return Vec::new();
+        }
+        let mut known: Vec<_> = marks.iter().filter(|it| it.why == why).map(|it| it.range.clone()).collect();
+        // A sentence in which the revert changed something is no copy of itself.
+        let own: Vec<_> = self.revert.iter().map(|hunk| hunk.range.clone()).collect();
+        known.sort_by_key(|it| it.end);
+        let meets = |sorted: &[Range<usize>], found: &Range<usize>| {
+            sorted.get(sorted.partition_point(|it| it.end <= found.start)).is_some_and(|it| it.start < found.end)
+        };
+        let found = self.all().iter().flat_map(|edit| self.repeats().find(edit));
+        found.filter(|it| !meets(&known, it) && !meets(&own, it)).map(|range| distance::Mark { why, range }).collect()
+    }
+
+    fn all(&self) -> &[Edit] {
+        self.all.get_or_init(|| self.sifted().into_iter().map(|(edit, _)| edit).collect())
+    }
+
+    fn sifted(&self) -> Vec<Made> {
         let (view, others) = (self.scene.view, self.scope());
         if others.edits.ops.iter().map(|ops| ops.len()).sum::<u32>() <= FEW_EDITS {
             return self.gather(others.touched(view));
         }
-        let cues = Cues::of(self.revert).find(view.history, &others.edits);
+        let cues = Cues::of(self.written).with_rows(self.repeats().sentences()).find(view.history, &others.edits);
         let mut offsets: Vec<u32> =
             cues.into_iter().map(|slot| view.offset_of(view.point_before(slot)).chars).collect();
         offsets.sort_unstable();
@@ -176,8 +223,9 @@ impl Aftermath for Since<'_> {
     }
 
     fn others(&self, range: Range<usize>) -> Vec<Edit> {
-        let is_all = range.len() == self.length();
-        let edits = if is_all { self.all() } else { self.within(once(range.start as u32..range.end as u32)) };
-        edits.into_iter().map(|(edit, _)| edit).collect()
+        if range.len() == self.length() {
+            return self.all().to_vec();
+        }
+        self.within(once(range.start as u32..range.end as u32)).into_iter().map(|(edit, _)| edit).collect()
     }
 }

@@ -21,6 +21,7 @@ mod names;
 mod passages;
 mod places;
 mod redline;
+mod repeats;
 mod report;
 mod scene;
 mod spots;

@@ -221,6 +221,25 @@ fn restoring_a_cut_line_keeps_what_others_did_away_from_the_passage() {
 }
 
 #[test]
+fn a_copy_of_an_altered_a_cut_or_a_restored_sentence_is_marked() {
+    let text = "Pay now. Late sums bear 1.5% a month.\nHeirs are bound.\n";
+    let (fee, changed) = (" The buyer shall pay a fee of 500.", " The buyer must pay a fee of 500.");
+    let stories = [
+        ("[1.5|3]%", None, " Late sums bear 3% a month.", "Late sums bear 3% a month."),
+        (&format!("month.[|{fee}]"), Some(format!("[{fee}|]")), changed, "pay a fee of 500"),
+        ("[ Late sums bear 1.5% a month.|]", None, " Late sums bear 1.5% a month.", "Late sums bear 1.5% a month."),
+    ];
+    for ((by_agent, cut, pasted, wanted), keys) in stories.iter().flat_map(|it| [(it, 0), (it, 60)]) {
+        let (mut document, agent, lawyer) = story(text, &[by_agent], cut.as_deref().as_slice());
+        document.change(lawyer, &format!("bound.[|{pasted}]"));
+        (0..keys).for_each(|_| _ = document.splice(lawyer, document.text().len(), 0, "x"));
+        let revert = document.take_back(agent);
+        let marks: Vec<_> = document.report(revert).unwrap().check.into_iter().map(|it| (it.why, it.text)).collect();
+        assert_eq!(marks, [(Why::Copied, wanted.to_string())]);
+    }
+}
+
+#[test]
 fn a_contested_passage_says_how_each_choice_reads_and_each_then_does() {
     let (mut document, agent, _) = polished();
     let [passage] = &document.preview(&Selection::Runs(vec![agent])).unwrap().contested[..] else { panic!() };
