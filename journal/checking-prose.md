@@ -15,12 +15,14 @@ choices and could not decide 16.
 
 ## What it found
 
-None of these needed a fault, only clients at different versions. Each was reduced to a few requests.
+The first three needed no fault, only clients at different versions, and each was reduced to a few requests. Only the first is fixed.
 
 - A word that a race had formed lost its `merged` mark when someone overwrote the next word, or cut and pasted the line. That was 11 words
   in 78 documents.
 - Settling with `restore` inside a cut line brought back a word that a third person had deleted elsewhere in that line.
+  A revert with `original` does the same, and deleted a third person's word.
 - Two people cut one line, and the second pasted after seeing the first's cut but not her paste. The line was torn in two.
+- Two letters, typed while `original` deleted the start of their word, were not listed as stranded. A plain replay did mark them.
 
 Before moves were written as markers, a cut and a paste made a copy. The checker failed that build on doubled words, torn lines and wrong authors.
 
