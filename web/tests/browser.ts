@@ -99,6 +99,13 @@ export class Tab {
     return this.page.keyboard.type(text, { delay });
   }
 
+  /** Types what one Ctrl-Z takes back. The date stands still, or a busy machine's pause would begin a new step. */
+  async typeOneStep(text: string, delay = 0): Promise<void> {
+    await this.page.clock.setFixedTime(Date.now());
+    await this.type(text, delay);
+    await this.page.clock.setSystemTime(Date.now());
+  }
+
   press(keys: string): Promise<void> {
     return this.page.keyboard.press(keys);
   }

@@ -16,7 +16,7 @@ test("at a long round trip the editor stays with its peer, and Ctrl-Z takes back
   await ana.saved();
   const connections = ana.network.connections;
   await ana.place("within");
-  await ana.type(" thirty", 80);
+  await ana.typeOneStep(" thirty", 80);
   await world.agreeOn("Pay within thirty", doc, [ana]);
   await ana.saved();
   expect(ana.network.connections).toBe(connections);

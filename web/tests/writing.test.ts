@@ -14,7 +14,7 @@ test.for(["stays", "was moved"])("typing right after Ctrl-Z stays whole when the
   const { doc, ana } = await opened("Start. Pay within. End.", true);
   ana.network.delayMs = 80;
   await ana.place("Pay within");
-  await ana.type(" thirty");
+  await ana.typeOneStep(" thirty");
   await ana.saved();
   await world.agreeOn("Start. Pay within thirty. End.", doc, [ana]);
   if (caret === "was moved") await ana.place("Start.");
