@@ -221,6 +221,23 @@ fn resuming_a_sweep_takes_back_the_runs_that_its_first_replica_lacked() {
 }
 
 #[test]
+fn a_sweep_is_not_complete_through_a_replica_that_is_cut_off_from_the_work() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "drafter", Kind::Agent));
+        let quote = |find: &str| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": "x"}]}));
+        agent.require::<EditReply>(0, &quote("30")).await.unwrap();
+        // A survey from peer 0 still reaches peer 1, by way of peer 2.
+        sim.world().block(&[(0, 1), (1, 0)], 1);
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "drafter"}));
+        let sweep: Sweep = ada.require(0, &start).await.unwrap();
+        assert!(!sweep.complete && sweep.unreachable.is_empty(), "{sweep:?}");
+        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
+        assert!(ada.require::<Sweep>(2, &resume).await.unwrap().complete);
+    });
+}
+
+#[test]
 fn a_list_carries_no_access_lists_between_peers() {
     play(async |sim, ada| {
         let authors: Vec<String> = (0..4_000).map(|number| format!("lawyer{number}@ledgerline.example")).collect();

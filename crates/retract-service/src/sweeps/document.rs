@@ -33,7 +33,24 @@ pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) ->
     Reply::written(swept.saved || swept.revert.is_none(), swept)
 }
 
+/// A home that this replica could not ask may hold more of the author's work, and `error` then says so.
 pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAction, wait: u64) -> Result<SweptDoc> {
+    let mut swept = visit_this_copy(handle, plan, bound, action, wait).await?;
+    let replicas = handle.api.core.with(|node, _| node.replicas(handle.doc));
+    if action == SweepAction::Revert && replicas.iter().any(|replica| !replica.pinned && !replica.in_touch) {
+        let why = "a replica that may hold more of this author's work is out of reach; resume the sweep";
+        swept.error.get_or_insert(*Failure::new(Code::Unavailable, why).0);
+    }
+    Ok(swept)
+}
+
+async fn visit_this_copy(
+    handle: &Handle,
+    plan: &Plan,
+    bound: &Bound,
+    action: SweepAction,
+    wait: u64,
+) -> Result<SweptDoc> {
     if action != SweepAction::Look {
         rights::require_taking_back(&handle.caller, &plan.author)?;
     }

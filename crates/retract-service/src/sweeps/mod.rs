@@ -147,7 +147,7 @@ impl Sweeper {
         let (name, action) = (self.plan.name(), self.action);
         // A task of its own goes on after the wait runs out or the client hangs up.
         let (core, account) = (self.api.core.clone(), self.api.pace.account(&self.caller));
-        let visits = self.visit_all(steps, progress.clone());
+        let visits = self.visit_all(steps, unreachable.is_empty(), progress.clone());
         let work = core.spawn(async move { account.meter(0, visits).await });
         let patience = if action == SweepAction::Look { limits::WAIT_MS } else { wait_ms(wait) };
         let finished = core.within(Duration::from_millis(patience), work).await.is_some();
@@ -155,7 +155,7 @@ impl Sweeper {
             progress.lock().expect("no holder of the lock panics").iter().flatten().cloned().collect();
         let is_done = |doc: &SweptDoc| match doc.state {
             SweptState::Pending => action == SweepAction::Undo,
-            SweptState::Reverted | SweptState::Restored => doc.saved,
+            SweptState::Reverted | SweptState::Restored => doc.saved && doc.error.is_none(),
             SweptState::Failed => false,
         };
         let complete = finished && unreachable.is_empty() && docs.iter().all(is_done);
@@ -165,13 +165,17 @@ impl Sweeper {
         )
     }
 
-    async fn visit_all(self, steps: Vec<(DocId, Bound)>, progress: Arc<Mutex<Vec<Option<SweptDoc>>>>) {
+    async fn visit_all(self, steps: Vec<(DocId, Bound)>, heard_all: bool, progress: Arc<Mutex<Vec<Option<SweptDoc>>>>) {
         let (sweeper, progress) = (&self, &progress);
         let visit = |(index, (doc, bound)): (usize, (DocId, Bound))| async move {
             let result = sweeper.visit(doc, bound).await;
             let entry = &mut progress.lock().expect("no holder of the lock panics")[index];
             *entry = match result {
-                Ok(swept) => Some(swept).filter(|swept| !swept.runs.is_empty() || !swept.lifts.is_empty()),
+                Ok(mut swept) => {
+                    // The reply names silent servers once, and not for each of their documents.
+                    swept.error.take_if(|_| !heard_all && swept.state != SweptState::Failed);
+                    Some(swept).filter(|it| !it.runs.is_empty() || !it.lifts.is_empty() || it.error.is_some())
+                }
                 // It was found through an old copy, from before it was restricted.
                 Err(failure) if failure.code() == Code::Forbidden => None,
                 Err(failure) => entry.take().map(|doc| failed(doc, failure)),
