@@ -67,9 +67,24 @@ engine's new rules, a few thousand seeds found these:
 
 Reading the code for those also showed that a summary which a crash had left old counted as a full answer.
 
-**Four are open.** In a build of about `daf2c17`, of seeds 0 to 999, two ended with replicas whose disks rebuilt to different
-lengths (33, 68), and in two a version's text was not what its client had worked out (209, 779). Three commits later the
-first 500 seeds passed, but seeds play out differently by then, and we did not find the causes.
+**Four seeds, one cause.** Of seeds 0 to 999, two ended with replicas whose disks rebuilt to different lengths (33, 68), and in
+two a version's text was not what its client had worked out (209, 779). We suspected soft spaces, and then changes that encode
+differently a second time. In fact a resent key went unrecognised, since its slot lay outside the gap that the search by site
+looks at, and the history took the same change twice. A probe for that fired in all four, on traces that were otherwise
+the same bytes. `a4f9f78` had already given such keys a fingerprint. Now a draft is also compared with its rivals before it
+is kept, and the random histories resend every edit, which they had never done.
+
+The suspicion was right about another bug. Three typists in a few lines (`tests/crowd.rs`) showed a soft space that appeared
+some ten characters from an edit, in 18 of roughly 80 long histories. Pins were worked out only inside a window. Now the checkout
+says which gaps would change at the end of each edit, and those are pinned wherever they are.
+
+At `8c4fed2`, 3 of seeds 0 to 4,999 failed:
+
+| Seed | What happened | State |
+| --- | --- | --- |
+| 731 | A sweep heard from every server by way of others, but its step ran on a stale replica that reached no home. It found nothing, and said complete. | Fixed. Our first guess, a roster that had given up on the holders, changed nothing. |
+| 4466 | A span that is all of a closed run is written as a revert of the whole run, so that two names are one revert. An unsaved edit that had raced the close arrived later, and was taken back too. | Open |
+| 4871 | After three machines had joined in bad weather, a replica still lacked changes 5 s after the heal. It knew that it was behind. | Open |
 
 Two of our checks were wrong. A tunnel whose acceptance was lost left a socket with another peer than the one that the audit
 blamed. And a sweep that begins while servers are silent can part earlier runs from later only by the clocks, so the check
