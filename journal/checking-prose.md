@@ -15,7 +15,8 @@ choices and could not decide 16.
 
 ## What it found
 
-The first three needed no fault, only clients at different versions, and each was reduced to a few requests. Only the first is fixed.
+The first three needed no fault, only clients at different versions, and each was reduced to a few requests. Their replays now pass,
+but for the second where the cut had not seen the third person's word.
 
 - A word that a race had formed lost its `merged` mark when someone overwrote the next word, or cut and pasted the line. That was 11 words
   in 78 documents.
