@@ -24,7 +24,7 @@ The judge's stories of typing and whole reverts, 960 stories and about 4,600 tan
 | A hop moves only the last burst; a value is read as it stood at one time | 26 | 15 | 5 | 0 | 12 |
 | Sides and sentences read without the run's own words | 12 | 9 | 4 | 0 | 9 |
 | A splice tells a replacement from a cut beside it, for people too | 13 | 8 | 4 | 0 | 34 |
-| Bounded walks, and soft spaces beside imported text | 11 | 14 | 3 | 0 | 42 |
+| Bounded walks | 11 | 14 | 3 | 0 | 42 |
 
 What mattered most:
 
@@ -37,8 +37,8 @@ What mattered most:
 
 ## Wrong guesses
 
-- **That imported blanks need no soft space.** It saved two operations on most edits, and we meant the revert of an import to
-  write its own. Two overwritten words then read `45Texas`. They get their spaces now.
+- **That every edit can afford its soft spaces.** Leaving them out beside imported blanks gave `45Texas` when the import was taken
+  back, so we wrote them everywhere (3c72cd0). That broke three tests of work and one of moves. Now the revert of an import writes them.
 - **That a person's splice should count like keys,** so that the way of typing never matters. It cut that kind of fault from 34 to
   9, but lost `not` from `shall not pay` when it was cut beside a replaced word. Backspacing over a cut and a replacement gives the
   very keys of one longer replacement, so no rule can satisfy both. We kept the word, and the judge counts the difference.
@@ -53,7 +53,8 @@ What mattered most:
 ## What it costs
 
 Judging every key ran at 90,000 keys a second, against 1,327,000 before. Keys in a run's own words now skip the rules, and a key that
-only carries on the one before it reads nothing, which gave back about 1,000,000. An edit in another run's text still takes tens of
+only carries on the one before it reads nothing. That gave back about 1,000,000, before walks were made the same on
+every replica. An edit in another run's text still takes tens of
 microseconds, and the claims double what a recording takes on disk. [docs/speed.md](../docs/speed.md) has the figures.
 
 We tried none of these, and expect most from the first:
@@ -71,5 +72,5 @@ The stories that still fail are mostly of three kinds.
 - Four or more runs have worked in one phrase, and it is unclear which words are one replacement.
 - A hop writes typed letters again, so it undoes a deletion of them that raced it.
 
-A revert could write the missing spaces itself, as a net under the origin's. That would also mend runs that the first release stored,
+Any revert could write the missing spaces itself, as that of an import does. That would also mend runs that the first release stored,
 which have no soft spaces. We did not build it.

@@ -31,6 +31,7 @@ impl Document {
             let (targets, mut levels) = (document.select(selection)?, Operation::default());
             let (lifted, decisions) =
                 (document.lifted_by(selection, &targets), document.view().decisions(&targets, choices)?);
+            let spaces = document.spaces_for_import(&targets);
             for target in targets {
                 let target = document.history.intern(target);
                 levels.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
@@ -41,7 +42,7 @@ impl Document {
                 .effects
                 .extend(document.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
             let decisions = decisions.into_iter().map(|decision| decision.intern(&mut document.history));
-            let operations: Vec<Operation> = [levels].into_iter().chain(decisions).collect();
+            let operations: Vec<Operation> = [levels].into_iter().chain(decisions).chain(spaces).collect();
             document.open(Role::Revert, signature, &operations, key)
         })
     }
@@ -76,7 +77,9 @@ impl Document {
         let contested = self.view().contested(&targets);
         // Earlier choices stand or fall with a revert, which supposing one does not follow.
         let has_choices = targets.iter().any(|target| !self.history.choices(target.run).is_empty());
-        let (report, hunks) = if self.view().decisions(&targets, choices)?.is_empty() && !has_choices {
+        let is_plain =
+            self.view().decisions(&targets, choices)?.is_empty() && self.spaces_for_import(&targets).is_empty();
+        let (report, hunks) = if is_plain && !has_choices {
             let is_odd = |&target: &u32| self.present.level(target) % 2 == 1;
             let lifted = self.lifted_by(selection, &targets).into_iter().filter(is_odd);
             let lifted: Vec<Target> = lifted.map(|target| self.history.targets[target as usize].clone()).collect();

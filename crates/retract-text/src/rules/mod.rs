@@ -12,6 +12,7 @@ mod keystroke;
 mod leans;
 mod moves;
 mod original;
+mod outlasting;
 mod parts;
 mod paste;
 mod place;

@@ -6,6 +6,7 @@ use super::claim::{Claim, OpList};
 use super::gaps::origins_after;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
+use crate::change::Role;
 use crate::checkout::{Form, MarkKind, MarkList, Standing, takes_space_after, takes_space_before, would_touch};
 use crate::local::{Aside, Effect, Op, Operation, Origins, Slot, Slots};
 
@@ -37,6 +38,13 @@ fn is_ours(sight: Sight, cell: &Cell) -> bool {
     let stands = || cell.shows() || sight.view.standing(sight.view.history.writer(cell.slot)) == Standing::InEffect;
     (sight.is_own(cell.slot.chain) && stands())
         || sight.markers(cell.marks, 0, MarkKind::Keep).any(|op| sight.is_own(op.chain))
+}
+
+/// Only a revert of the import can hide such a cell without leaving a soft space, and that revert writes its own.
+fn is_firm(sight: Sight, cell: &Cell) -> bool {
+    cell.shows()
+        && sight.view.history.run_of(cell.slot.chain).opening.role == Role::Import
+        && sight.view.marks().hiders(cell.marks, cell.slot.n).all(|(_, op)| sight.view.standing(op) == Standing::Absent)
 }
 
 /// The soft spaces that are missing where this run's words meet other text, and where it has deleted a separator.
@@ -87,6 +95,8 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
             [false, false] => parted_at().is_some(),
             [true, true] => takes_space_after(left.char) && (never_met(left, right) || never_met(right, left)),
         };
+        let firm = (!takes_space_after(left.char) && is_firm(sight, left))
+            || (!takes_space_before(right.char) && is_firm(sight, right));
         let has_one = || {
             between.iter().any(|cell| {
                 cell.is_soft() && (cell.form == Form::Ready || cell.shows()) && sight.is_own(cell.slot.chain)
@@ -97,7 +107,7 @@ pub(super) fn missing(sight: Sight, window: &Window) -> SmallVec<[Space; 2]> {
                 .map(|side| side.map(|index| cells[index].char));
             !between.iter().any(Cell::shows) && matches!(sides, [Some(left), Some(right)] if would_touch(left, right))
         };
-        if needed && !has_one() && !would_show() {
+        if needed && !firm && !has_one() && !would_show() {
             let after = if ours[1] {
                 index - 1
             } else {
@@ -151,7 +161,7 @@ pub(super) fn pins(sight: Sight, window: &Window) -> Vec<Claim> {
             let next = |slot: &Slot| view.first_ready(view.point_before(*slot).at).map(Slots::first);
             let is_left_out = |slot: &Slot| gap.iter().all(|cell| cell.slot != *slot);
             let mut others: Vec<Slot> =
-                std::iter::successors(next(&gap[cut].slot), next).take_while(is_left_out).collect();
+                std::iter::successors(touch.and_then(|_| next(&gap[cut].slot)), next).take_while(is_left_out).collect();
             for &effect in claim.replaces.iter().flat_map(|&op| view.history.effects(op)) {
                 if let Effect::Cover(slots) = effect {
                     others.extend(

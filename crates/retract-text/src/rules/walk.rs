@@ -3,6 +3,8 @@
 //! The tree's stretches are also cut by changes that the edit's base lacks, and by the order in which changes came. A
 //! rule that looked at those would write other bytes for a retry on another peer.
 
+use smallvec::SmallVec;
+
 use super::sight::{NOBODY, Sight};
 use crate::checkout::{Mark, MarkKind, MarkList, Point, Standing, Stretch};
 use crate::local::Slots;
@@ -22,15 +24,22 @@ impl<'a> Sight<'a> {
         let mut pieces = std::iter::from_fn(move || {
             let mut piece = view.stretches(point, forward, NOBODY).next()?;
             let Slots { start, end, .. } = piece.slots;
-            if end > start + 1 && self.present(piece.marks, start).any(|mark| mark.step != 0) {
-                piece.slots = if forward { piece.slots.first() } else { piece.slots.last() }.into();
-            }
-            if piece.visible {
-                let Slots { start, end, .. } = piece.slots;
-                match forward {
-                    true => piece.slots.end = end.min((start + 1).next_multiple_of(SHOWN_A_PIECE)),
-                    false => piece.slots.start = start.max((end - 1) / SHOWN_A_PIECE * SHOWN_A_PIECE),
-                }
+            let is_keyed = end > start + 1
+                && self.view.marks().iter(piece.marks).any(|mark| mark.step != 0 && self.is_present(mark, start));
+            let is_slip = || {
+                let erases = |mark: Mark| mark.kind == MarkKind::Delete && self.is_own(mark.op(start).chain);
+                self.is_own(piece.slots.chain) && !piece.visible && self.present(piece.marks, start).all(erases)
+            };
+            // No rule tells the run's own slips apart.
+            let most = match is_keyed {
+                true if is_slip() => Some(KEYS_A_BREAK),
+                true => Some(1),
+                false => piece.visible.then_some(SHOWN_A_PIECE),
+            };
+            match most {
+                Some(most) if forward => piece.slots.end = end.min((start + 1).next_multiple_of(most)),
+                Some(most) => piece.slots.start = start.max((end - 1) / most * most),
+                None => {}
             }
             point = if forward { piece.end() } else { piece.start() };
             Some(piece)
@@ -66,8 +75,14 @@ impl<'a> Sight<'a> {
     /// Whether the same operations of this version mark two slots.
     pub fn are_marked_alike(&self, (left, m): (MarkList, u32), (right, n): (MarkList, u32)) -> bool {
         let named = |marks, n| self.present(marks, n).map(move |mark| (mark.kind, mark.op(n)));
-        named(left, m).count() == named(right, n).count()
-            && named(left, m).all(|mark| named(right, n).any(|other| other == mark))
+        if left == right && self.view.marks().iter(left).all(|mark| mark.step == 0) {
+            return true;
+        }
+        let [mut left, mut right] = [named(left, m), named(right, n)].map(SmallVec::<[_; 4]>::from_iter);
+        [&mut left, &mut right]
+            .into_iter()
+            .for_each(|marks| marks.sort_unstable_by_key(|&(kind, op)| (op, kind as u8)));
+        left == right
     }
 
     fn are_one(&self, (left, right): (Stretch, Stretch)) -> bool {
@@ -77,7 +92,10 @@ impl<'a> Sight<'a> {
     }
 
     fn present(self, marks: MarkList, n: u32) -> impl Iterator<Item = Mark> + 'a {
-        let marks = self.view.marks().iter(marks);
-        marks.filter(move |mark| mark.kind != MarkKind::Excuse && self.view.standing(mark.op(n)) != Standing::Absent)
+        self.view.marks().iter(marks).filter(move |&mark| self.is_present(mark, n))
+    }
+
+    fn is_present(&self, mark: Mark, n: u32) -> bool {
+        mark.kind != MarkKind::Excuse && self.view.standing(mark.op(n)) != Standing::Absent
     }
 }
