@@ -84,7 +84,7 @@ At `8c4fed2`, 3 of seeds 0 to 4,999 failed:
 | --- | --- | --- |
 | 731 | A sweep heard from every server by way of others, but its step ran on a stale replica that reached no home. It found nothing, and said complete. | Fixed. Our first guess, a roster that had given up on the holders, changed nothing. |
 | 4466 | A span that is all of a closed run is written as a revert of the whole run, so that two names are one revert. An unsaved edit that had raced the close arrived later, and was taken back too. | Open |
-| 4871 | After three machines had joined in bad weather, a replica still lacked changes 5 s after the heal. It knew that it was behind. | Open |
+| 4871 | After three machines had joined in bad weather, a replica still lacked changes 5 s after the heal. It knew that it was behind. | Probably fixed. A sender kept its four places for snapshots for 10 s if their last acknowledgements were lost. A story shows that, and the seed passes now, but it plays out differently. |
 
 Two of our checks were wrong. A tunnel whose acceptance was lost left a socket with another peer than the one that the audit
 blamed. And a sweep that begins while servers are silent can part earlier runs from later only by the clocks, so the check

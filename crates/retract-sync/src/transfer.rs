@@ -21,6 +21,8 @@ const AT_ONCE: usize = 4;
 /// So many parts are on their way at once, for the sake of long links.
 const WINDOW_PARTS: usize = 8;
 const REPEAT_MS: u64 = 500;
+/// A receiver that still wants its snapshot asks several times in this long.
+const IDLE_MS: u64 = 3 * REPEAT_MS;
 const ABANDON_MS: u64 = 10_000;
 
 enum Stage {
@@ -219,6 +221,10 @@ impl Node {
 
     pub(crate) fn on_ask_part(&mut self, from: PeerId, doc: DocId, mark: Mark, offset: u64) {
         let used_ms = self.now.steady_ms;
+        if offset == 0 && self.transfers.outgoing.len() >= AT_ONCE {
+            // The question that ends a transfer is sent only once, and one that was lost must not keep others waiting.
+            self.transfers.outgoing.retain(|key, it| *key == (doc, from) || used_ms - it.used_ms < IDLE_MS);
+        }
         let others = self.transfers.outgoing.len() - usize::from(self.transfers.outgoing.contains_key(&(doc, from)));
         if let Some(outgoing) = self.transfers.outgoing.get_mut(&(doc, from)).filter(|outgoing| outgoing.mark == mark) {
             outgoing.used_ms = used_ms;

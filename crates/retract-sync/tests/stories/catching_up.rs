@@ -243,3 +243,23 @@ fn a_snapshot_does_not_erase_an_opening_that_the_empty_copy_had_stored() {
     let now = cluster.now();
     assert_eq!(cluster.node("cyd").read(now, doc, |document| document.holds(&opening.into())), Ok(true));
 }
+
+#[test]
+fn snapshots_whose_last_word_was_lost_do_not_hold_up_others() {
+    for lost_at_ms in 0..60 {
+        let mut cluster = Cluster::tuned(&TRIO, Tuning { transfer_operations: 1, ..Tuning::default() });
+        let docs: Vec<DocId> = (0..8).map(|_| cluster.create("ada", "Pay.")).collect();
+        cluster.pass(100);
+        cluster.power_off("ben");
+        cluster.restart_with("cyd", MemoryDisk::default());
+        while cluster.node("cyd").counters().pulls == 0 {
+            cluster.pass(1);
+        }
+        cluster.pass(lost_at_ms);
+        cluster.cut("ada", "cyd");
+        cluster.pass(1);
+        cluster.heal();
+        cluster.pass(4_500);
+        assert!(docs.iter().all(|&doc| cluster.holders(doc).contains(&"cyd")), "lost at {lost_at_ms} ms");
+    }
+}
