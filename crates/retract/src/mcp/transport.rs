@@ -44,7 +44,16 @@ pub fn routes(own_url: &str, api: Router) -> Router {
         .with_legacy_session_mode(false)
         .with_json_response(true)
         .with_max_request_body_bytes(api::limits::REQUEST_BYTES);
-    Router::new().route("/mcp", axum::routing::any(async move |request| serve(&pool, config.clone(), request).await))
+    let handler = async move |request| closing_if_refused(serve(&pool, config.clone(), request).await);
+    Router::new().route("/mcp", axum::routing::any(handler))
+}
+
+/// A refusal can come before the body has, and the connection then ends. The client must know not to use it again.
+fn closing_if_refused(mut response: Response) -> Response {
+    if !response.status().is_success() {
+        response.headers_mut().insert(header::CONNECTION, header::HeaderValue::from_static("close"));
+    }
+    response
 }
 
 async fn call(api: Router, request: Request<Bytes>) -> Response<Bytes> {
