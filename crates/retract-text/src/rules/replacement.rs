@@ -240,8 +240,8 @@ impl Site<'_> {
         // Where the run wrote only part of a value, that part does not stay alone.
         let mut shown = self.new_parts().filter(|part| part.state.shows());
         let (first, last) = (shown.next(), shown.last());
-        let start = first.map(|part| sight.offset_of(&part.stretch));
-        let end = last.or(first).map(|part| sight.offset_of(&part.stretch) + part.stretch.slots.len());
+        let start = first.map(|part| sight.offset_of(part.stretch.slots.first()));
+        let end = last.or(first).map(|part| sight.offset_of(part.stretch.slots.first()) + part.stretch.slots.len());
         for (offset, forward) in [(start, false), (end, true)] {
             let rest = offset.into_iter().flat_map(|offset| sight.rest_of_value(offset, forward));
             for (_, slot, stretch) in rest.filter(|&(_, slot, _)| sight.written_at(slot) < self.since) {
@@ -309,7 +309,7 @@ impl Site<'_> {
         let mut deleted = self.new_parts().filter(is_deleted);
         deleted.find_map(|part| {
             let letter = part.stretch.slots.each().find(|&slot| is_letter(sight.view.history.char(slot)))?;
-            let offset = sight.offset_of(&part.stretch);
+            let offset = sight.offset_of(part.stretch.slots.first());
             // Letters that only end or begin an older word are no word in its place.
             let has_word = |forward| {
                 let mut side = sight.shown_from(offset, forward).take(LONGEST_SENTENCE).peekable();
@@ -351,7 +351,7 @@ impl Site<'_> {
         const SLACK: usize = 200;
         let len: usize = self.old_parts().map(|part| part.stretch.slots.len() as usize).sum();
         let Some(first) = self.old_parts().next() else { return false };
-        let (typed, _) = self.own_text_at(self.sight.offset_of(&first.stretch), len + SLACK);
+        let (typed, _) = self.own_text_at(self.sight.offset_of(first.stretch.slots.first()), len + SLACK);
         let old = self.spell(self.old_parts(), 2 * typed.len() + SLACK);
         let [old_words, typed_words] =
             [&old, &typed].map(|text| values(text).map(|value| &text[value]).collect::<Vec<_>>());

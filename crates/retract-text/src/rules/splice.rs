@@ -163,7 +163,7 @@ fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, deleted: Option<(Slot, 
         }
     }
     for slot in held {
-        let offset = draft.view().offset_of(draft.view().point_before(slot)).chars;
+        let offset = draft.sight().offset_of(slot);
         set_apart(draft, None, offset, 0);
     }
 }
@@ -181,23 +181,20 @@ fn judge_values(draft: &mut Draft, edit: Op, offset: u32, behind: u32) -> Window
         behind > 0 && window.shown_before(window.gap.start).is_some_and(|last| is_line_end(window.cells[last].char));
     let whole_line = ends_line.then(|| Window::new(draft.sight(), offset, place::burst(draft.sight(), offset)));
     let spots = value::spots(draft.sight(), &window, edited(&window), edit);
-    let (mending, mut claims) =
-        (spots.iter().find_map(value::Spot::mending), spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>());
-    let correction = match mending {
-        Some((edits, mut operation)) => {
-            operation.effects.push(Effect::Target(Link::Restates, draft.intern(edits)));
-            Some(operation)
-        }
-        None => place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window)),
-    };
+    let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
     // Writing characters again outlives a racing deletion of them, which only keeping a word whole is worth.
-    let is_worth_it = |it: &Operation| it.text.is_empty() || it.text.chars().any(retract_prose::is_letter);
-    if let Some(operation) = correction.filter(is_worth_it) {
-        draft.write(&operation);
-        window = read(draft);
-        claims =
-            value::spots(draft.sight(), &window, edited(&window), edit).iter().flat_map(value::Spot::claims).collect();
-    }
+    let is_worth_it = |hop: &Operation| hop.text.chars().any(retract_prose::is_letter);
+    let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window)).filter(is_worth_it);
+    let mending = spots.iter().find_map(value::Spot::mending).map(|(edits, operation)| (Some(edits), operation));
+    let claims = match mending.or_else(|| Some((None, hop()?))) {
+        None => claims_of(&spots),
+        Some((restated, mut operation)) => {
+            operation.effects.extend(restated.map(|edits| Effect::Target(Link::Restates, draft.intern(edits))));
+            draft.write(&operation);
+            window = read(draft);
+            claims_of(&value::spots(draft.sight(), &window, edited(&window), edit))
+        }
+    };
     if draft.claim(claims) { read(draft) } else { window }
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::sight::{NOBODY, Sight};
 use crate::checkout::{Mark, MarkKind, MarkList, Point, Standing, Stretch};
-use crate::local::Slots;
+use crate::local::{Slot, Slots};
 
 const KEYS_A_BREAK: u32 = 8;
 /// Text that shows is cut at multiples of this, since a walk seldom needs much of it.
@@ -67,9 +67,9 @@ impl<'a> Sight<'a> {
         })
     }
 
-    /// The offset at which a stretch starts.
-    pub fn offset_of(&self, stretch: &Stretch) -> u32 {
-        self.view.offset_of(self.view.point_before(stretch.slots.first())).chars
+    /// The offset of a slot, or of the gap that hides it.
+    pub fn offset_of(&self, slot: Slot) -> u32 {
+        self.view.offset_of(self.view.point_before(slot)).chars
     }
 
     /// Whether the same operations of this version mark two slots.
