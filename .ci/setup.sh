@@ -45,7 +45,7 @@ run_part() {
 }
 
 # Runs each named function, goes on after a failure, and ends with one line for each. With eight cores or more they run
-# side by side, and print in turn.
+# side by side, and print in turn. Those named in $in_turn need the cores, so each waits for all that come before it.
 run_all() {
     local part folder
     local -A job
@@ -56,6 +56,7 @@ run_all() {
         # Each job gets a process group, so that all of it can be ended.
         set -m
         for part in "${@:2}"; do
+            [[ " ${in_turn-} " != *" $part "* ]] || continue
             run_part "$part" "$folder/$part" </dev/null >"$folder/$part.log" 2>&1 &
             job[$part]=$!
         done

@@ -1,0 +1,123 @@
+"""For scripts that drive single peers. Exit 1: the fault is there. 0: it is gone. 2: the set-up failed."""
+
+import atexit
+import contextlib
+import errno
+import http.client
+import itertools
+import json
+import os
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+R = os.path.abspath(os.environ.get("RETRACT", ROOT / "target/debug/retract"))
+TMP = tempfile.mkdtemp(prefix="retract-repro-")
+KIDS = []
+
+
+@atexit.register
+def cleanup():
+    """By SIGKILL, since a peer whose loop is held, or that is paused, does not answer SIGTERM."""
+    for child in KIDS:
+        if child.poll() is None:
+            with contextlib.suppress(OSError):
+                for task in Path(f"/proc/{child.pid}/task").iterdir():
+                    for pid in (task / "children").read_text().split():
+                        os.kill(int(pid), signal.SIGKILL)
+        child.kill()
+        child.wait()
+    shutil.rmtree(TMP, ignore_errors=True)
+
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+
+def claim_network():
+    """Gives the start of 254 loopback addresses that no other script uses, and the socket that holds them."""
+    while True:
+        net = f"127.{20 + os.urandom(1)[0] % 200}.{os.urandom(1)[0]}."
+        try:
+            return net, socket.create_server((net + "254", 17299))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+
+
+NET, CLAIM = claim_network()
+PORTS = itertools.count(17400)
+
+
+def free():
+    """An address to listen on. Its port is below those that the system hands out."""
+    return f"{NET}1:{next(PORTS)}"
+
+
+def up(n=3, cap=2 << 30):
+    """A cluster of our own; each peer may allocate `cap` bytes."""
+    KIDS.append(
+        subprocess.Popen(
+            [R, "up", "--port", "0", "--dir", TMP, "--peers", str(n)],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (cap, cap)),  # noqa: PLW1509
+        )
+    )
+    for _ in range(600):
+        if os.path.exists(TMP + "/cluster.json"):
+            return json.load(open(TMP + "/cluster.json"))["peers"]
+        time.sleep(0.05)
+    print("the cluster did not start")
+    sys.exit(2)
+
+
+def token(name, kind="person", *more):
+    return subprocess.check_output(
+        [R, "token", "--key", TMP + "/key", "--author", name, "--kind", kind, *more], text=True
+    ).strip()
+
+
+def call(peer, tok, path, body=None, timeout=60):
+    c = http.client.HTTPConnection(peer["url"][7:], timeout=timeout)
+    try:
+        c.request(
+            "GET" if body is None else "POST",
+            "/v1" + path,
+            None if body is None else json.dumps(body),
+            {"Authorization": "Bearer " + tok},
+        )
+        r = c.getresponse()
+        return r.status, json.loads(r.read() or "{}")
+    except (OSError, http.client.HTTPException) as e:
+        return 0, {"error": repr(e)}
+    finally:
+        c.close()
+
+
+def ok(peer, tok, path, body=None):
+    for _ in range(100):
+        status, reply = call(peer, tok, path, body)
+        if status != 429:
+            break
+        time.sleep(0.3)
+    if not 200 <= status < 300:
+        print("setup failed:", path, status, reply)
+        sys.exit(2)
+    return reply
+
+
+def new(peer, tok, text, **more):
+    x = ok(peer, tok, "/docs", {"title": "t", "text": text, **more})
+    return "/docs/" + x["id"], x["version"]
+
+
+def verdict(bad):
+    print("FAULT" if bad else "ok")
+    sys.exit(1 if bad else 0)

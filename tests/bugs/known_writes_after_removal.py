@@ -1,0 +1,42 @@
+"""A removed user and a revoked token write on a server that restarted alone, and their edits enter every replica
+unmarked.
+"""
+
+# open: known-10
+
+import time
+
+from _known import ADMIN, cluster, cut, give_up, heal, settle, text
+from _peers import call, new, ok, token, verdict
+
+a, b, c = peers = cluster(3)
+ada, eve, bot = token("ada"), token("eve"), token("bot", "agent")
+doc, _ = new(a, ada, "Pay 100 within 30 days.", authors=["ada", "eve", "bot"])
+settle(peers)
+c.stop()
+ok(a, ada, doc + "/share", {"authors": ["ada", "bot"]})["saved"] and ok(a, ADMIN, "/tokens/revoke", {"token": bot})[
+    "saved"
+] or give_up("not saved")
+cut([c], [a, b])
+c.start()
+time.sleep(4)
+codes = [
+    call(c, who, doc + "/edits?stale=true", {"wait_ms": 100, "edits": [{"find": old, "replace": now}]})[0]
+    for who, old, now in ((eve, "100", "999"), (bot, "30", "3"))
+]
+heal()
+settle(peers)
+time.sleep(1)
+end, marks = text(a, doc), ok(a, ada, doc + "/places")
+print(
+    "after the saved removal and revocation, their edits got",
+    codes,
+    "| every replica now reads",
+    repr(end),
+    "| marks:",
+    len(marks["places"] + marks["check"]),
+)
+verdict(
+    (end != "Pay 100 within 30 days." and not marks["places"] + marks["check"])
+    or not ok(c, ada, doc + "/edits", {"edits": [{"find": "Pay", "replace": "Settle"}]})["saved"]
+)

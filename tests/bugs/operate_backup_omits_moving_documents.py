@@ -1,0 +1,42 @@
+"""A backup leaves out the documents that its peer hands on while it runs, and exits 0."""
+
+# needs: release
+# open, shows sometimes: operate-5
+
+import os
+import re
+import signal
+import subprocess
+import time
+
+from _operate import ADA, cluster, end, need, ready, run, safe, server, start, stop
+from _peers import KIDS, TMP, R, new
+
+P = cluster()
+[new(P[0], ADA, os.urandom(150_000).hex()) for _ in range(60)]
+safe(P[0], 3)
+p = P[0]
+number = lambda result: int(re.search(r"\d+", result or "0")[0])
+# Restoring puts each document in a snapshot, where those of an older peer are.
+run("backup", "--dir", p["dir"], TMP + "/first")
+stop(p)
+need(number(run("restore", "--dir", p["dir"], TMP + "/first").stdout) == 60, "no restore")
+start([p], P)
+ready(p)
+safe(p, 3)
+os.mkdir(TMP + "/out")
+backup = subprocess.Popen([R, "backup", "--dir", p["dir"], TMP + "/out/second"], stdout=subprocess.PIPE, text=True)
+KIDS.append(backup)
+while backup.poll() is None and not any(entry.stat().st_size > 1000 for entry in os.scandir(TMP + "/out")):
+    pass
+need(backup.poll() is None, "the backup was too quick")
+backup.send_signal(signal.SIGSTOP)  # The backup of a large peer takes this long by itself.
+more = [server(i) for i in (4, 5, 6)]
+start(more, P)
+ready(*more)
+safe(p, 6)
+time.sleep(4)
+backup.send_signal(signal.SIGCONT)
+said = backup.communicate()[0]
+print(f"The peer held 60 documents when the backup began, and three machines joined.\n{said}exit {backup.returncode}")
+end("" if number(said) == 60 else "documents are missing")

@@ -1,0 +1,55 @@
+"""After a new key, the servers refuse a connected laptop's offline work, its owner's too, and status says that no edit
+is held up.
+"""
+
+# open: operate-7
+
+from _operate import (
+    ADA,
+    cli,
+    cluster,
+    edit,
+    end,
+    health,
+    init,
+    laptop,
+    mint,
+    need,
+    ready,
+    safe,
+    start,
+    stop,
+    text,
+    until,
+)
+from _peers import new
+
+P = cluster()
+L, lee = laptop(9, "lee")
+start([L], P[:1])
+ready(L)
+D, _ = new(P[0], ADA, "Pay in 30 days. Fee 10.")
+need(cli(L, lee, "pin", D[6:]).returncode == 0, "no pin")
+safe(P[0], 3)
+stop(*P)
+need(until(lambda: health(L).get("reason") == "cut_off", 10), "the laptop is not offline")
+need(
+    [edit(L, mint("bot", "agent"), D, "30", "45", wait_ms=0)[0], edit(L, lee, D, "10", "77", wait_ms=0)[0]]
+    == [202, 202],
+    "no offline edits",
+)
+stop(L)
+key = init("new.key")
+ops = mint("ops", "admin", key=key)
+L, lee = laptop(9, "lee", key)
+for p in P:
+    p["key"] = key
+start(P, P)
+ready(*P)
+safe(P[0], 3, ops)
+start([L], P[:1])
+ready(L)
+arrived = until(lambda: text(P[0], D, ops) == "Pay in 45 days. Fee 77.", 10)
+result = cli(P[0], ops, "status")
+print(f"laptop: {text(L, D, lee)!r}\nserver: {text(P[0], D, ops)!r}\n{result.stdout.splitlines()[0]}")
+end("" if arrived or result.returncode == 3 else "the edits are held up, and status says Safe")

@@ -1,0 +1,49 @@
+"""The commands refuse a certificate made by `openssl req -x509`, though SSL_CERT_FILE names it. Needs `openssl`."""
+
+# needs: openssl
+# open: operate-16
+
+import http.client
+import os
+import ssl
+import subprocess
+import time
+
+from _operate import OPS, cli, end, need, server, start
+from _peers import NET, TMP
+
+P = [server(i, url=f"https://{NET}{i}:17301") for i in (1, 2, 3)]
+cert, key = TMP + "/cert.pem", TMP + "/cert.key"
+need(
+    subprocess.run(
+        [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-keyout",
+            key,
+            "-out",
+            cert,
+            "-subj",
+            "/CN=retract",
+            "-addext",
+            f"subjectAltName=IP:{NET}1,IP:{NET}2,IP:{NET}3",
+        ],
+        check=False,
+        capture_output=True,
+    ).returncode
+    == 0,
+    "no certificate",
+)
+start(P, P, "--tls-cert", cert, "--tls-key", key)
+time.sleep(2)
+os.environ["SSL_CERT_FILE"] = cert
+c = http.client.HTTPSConnection(NET + "1", 17301, timeout=5, context=ssl.create_default_context())
+c.request("GET", "/v1/health")
+print("Python:", c.getresponse().read())
+result = cli(P[0], OPS, "status")
+print("retract status:", result.returncode, (result.stdout + result.stderr).split("\n")[0])
+end("" if result.returncode in (0, 3) else "the command cannot reach the cluster")

@@ -1,0 +1,32 @@
+"""The Python client's documents() drops the reply's `unreachable`, so a short list passes for the whole."""
+
+# open: user-16
+
+import warnings
+
+from _known import cluster
+from _peers import token
+from _user import Cases, give_up, python_client
+
+retract = python_client()
+peers = cluster(6, relayed=False)
+ada = token("ada")
+cases = Cases()
+client = retract.Client(peers[5]["url"], ada)
+made = {client.create("Lease %d" % n, "x").id for n in range(120)}
+cases.check("control", len(made), {doc.id for doc in client.documents("Lease")} == made)
+for peer in peers[2:]:
+    peer.stop()
+with warnings.catch_warnings(record=True) as told:
+    warnings.simplefilter("always")
+    try:
+        listed = retract.Client(peers[0]["url"], ada).documents("Lease")
+        found = {doc.id for doc in listed}
+    except retract.RetractError as error:
+        listed, found, told = None, set(), [error]
+told = [it for it in told if getattr(it, "category", None) is not ResourceWarning] or getattr(
+    listed, "unreachable", None
+)
+found != made or give_up("every document still had a replica in reach")
+cases.check("four of six peers are down", "%d of %d listed, told: %s" % (len(found), len(made), bool(told)), bool(told))
+cases.end()
