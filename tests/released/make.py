@@ -2,6 +2,7 @@
 
 The archive holds three servers' folders, a laptop's, a backup, their throwaway key, and `record.json` with what that binary
 said of them. crates/retract/tests/end_to_end/released.rs opens it with the present one. Linux only, for its addresses.
+The script follows the newest release. An earlier archive was made by the script of the commit that added it.
 """
 
 from __future__ import annotations
@@ -16,7 +17,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable
 from functools import cache
-from itertools import product
+from itertools import cycle, product
 from pathlib import Path
 from typing import Any
 
@@ -60,7 +61,7 @@ class Cluster:
 
     def make_token(self, author: str) -> str:
         kind = author if author in ("agent", "admin") else "person"
-        return self.command("token", "--key", "key", "--author", author, "--kind", kind)
+        return self.command("token", "--key", "key", "--author", author, "--kind", kind, "--expires", "100y")
 
     def start(self, *peers: int) -> None:
         for peer in peers:
@@ -101,6 +102,7 @@ class Doc:
         self.cluster, self.id, self.versions = cluster, made["id"], [made["version"]]
         self.runs: dict[str, str] = {}
         self.reverts: list[str] = []
+        self.keyed: list[Json] = []
 
     def call(self, path: str = "", body: Json | None = None, by: str = "admin") -> Json:
         reply = self.cluster.call(f"/docs/{self.id}{path}", body, by)
@@ -146,6 +148,21 @@ class Doc:
         self.reverts.append(self.call(f"/reverts/{revert}/undo", {}, "rae")["revert"])
         return self.reverts[-1]
 
+    def with_key(self, path: str, request: Json, by: str) -> Json:
+        """Makes a keyed write, and notes what its receipt names."""
+        request = request | {"key": f"key-{len(self.keyed)}"}
+        reply = self.call(path, request, by)
+        receipt = {name: reply[name] for name in ("change", "run", "revert") if name in reply}
+        self.keyed.append({"path": f"/docs/{self.id}{path}", "by": by, "request": request, "receipt": receipt})
+        return reply
+
+    def cut_and_paste(self, by: str, text: str, before: str) -> None:
+        self.edit(by, self.splice(f"[{text}|]"))
+        self.edit(by, self.splice(f"[|{text}]{before}"))
+
+    def line(self, number: int) -> str:
+        return str(self.call()["text"].splitlines(keepends=True)[number])
+
     def record(self) -> Json:
         runs = self.call("/runs")["runs"]
         # A peer closes an automatic run whenever it next can.
@@ -160,6 +177,8 @@ class Doc:
             "runs": [{key: value for key, value in run.items() if value is not None} for run in runs],
             "reverts": self.call("/reverts")["reverts"],
             "authorship": self.call("/authorship")["stretches"],
+            "access": {key: self.call("/access")[key] for key in ("authors", "creator", "changes")},
+            "keyed": self.keyed,
             "has_places": bool(self.call("/places")["places"]),
         }
 
@@ -224,6 +243,53 @@ def sharing(doc: Doc) -> None:
     doc.call("/rename", {"title": "Shared with a few"}, "importer")
     doc.call("/share", {"authors": ["lee", "rae"]}, "importer")
     doc.type("lee", "[Law|Courts]. ")
+    doc.call("/share", {"authors": ["eve", "kim", "lee", "rae"]}, "importer")
+    doc.call("/share", {"authors": ["importer", "kim", "rae"]}, "lee")
+
+
+def moves(doc: Doc) -> None:
+    doc.edit("agent", {"move": {"clause": "3"}, "before": {"clause": "1"}})
+    doc.quote("not liable", "wholly liable")
+    doc.edit("agent", {"move": {"find": "Late sums bear interest."}, "after": {"find": "the fees paid."}})
+    doc.type("lee", "[English|Scots] law")
+    doc.type("kim", "bear [|no ]interest")
+    doc.revert(run=doc.close("agent"))
+
+
+def cuts_and_pastes(doc: Doc) -> None:
+    doc.quote("30 days", "90 days")
+    doc.quote("for delay", "for any delay")
+    doc.cut_and_paste("lee", doc.line(1), "1. Fees")
+    doc.run("kim"), doc.run("sam")
+    base, typed = doc.call()["version"], doc.splice("the [|first ]invoice")
+    doc.cut_and_paste("kim", doc.line(1), "2. Liability")
+    doc.edit("sam", typed, base=base)
+    doc.revert(run=doc.close("agent"))
+    doc.revert(run=doc.close("lee"))
+
+
+def keyed_writes(doc: Doc) -> None:
+    doc.with_key("/rename", {"title": "Keyed writes, renamed"}, "importer")
+    run = doc.with_key("/runs", {"label": "Keyed"}, "agent")["run"]
+    edits = [{"find": "30 days", "replace": "60 days"}]
+    doc.with_key("/edits", {"run": run, "base": doc.call()["version"], "edits": edits}, "agent")
+    doc.with_key("/edits", {"edits": [{"find": "English", "replace": "Welsh"}]}, "sam")
+    doc.call(f"/runs/{run}/close", {}, "agent")
+    doc.reverts.append(doc.with_key("/reverts", {"run": run, "reason": "Not agreed"}, "rae")["revert"])
+    doc.reverts.append(doc.with_key(f"/reverts/{doc.reverts[0]}/undo", {}, "rae")["revert"])
+
+
+def chosen(choice: str) -> Callable[[Doc], None]:
+    def story(doc: Doc) -> None:
+        doc.revert(run=contested(doc), contested=choice)
+
+    return story
+
+
+def mixed_choices(doc: Doc) -> None:
+    run = contested(doc)
+    passages = [each["id"] for each in doc.call(f"/runs/{run}/passages")["passages"] if each["contested"]]
+    doc.revert(run=run, choices=dict(zip(passages, cycle(["original", "keep", "exact"]))))
 
 
 def settled(action: str) -> Callable[[Doc], None]:
@@ -243,7 +309,13 @@ STORIES = {
     "Partial reverts": partial_reverts,
     "Forks and Ctrl-Z": forks_and_ctrl_z,
     "Sharing": sharing,
-} | {f"Settled with {action}": settled(action) for action in ("leave", "remove", "restore")}
+    "Moves": moves,
+    "Cuts and pastes": cuts_and_pastes,
+    "Keyed writes": keyed_writes,
+    "Mixed choices": mixed_choices,
+    **{f"Chosen: {choice}": chosen(choice) for choice in ("keep", "original")},
+    **{f"Settled with {action}": settled(action) for action in ("leave", "remove", "restore", "keep")},
+}
 
 
 def last_request(cluster: Cluster, by: str, form: str, keyed: bool) -> tuple[Doc, Json]:
@@ -286,11 +358,14 @@ def make(cluster: Cluster, archive: tarfile.TarFile) -> Json:
         *product(["agent"], ["splice", "splices", "quote"], [False, True]),
         *product(["lee"], ["splice", "splices"], [False]),
     ]
+    revoked, spared = [cluster.token("eve"), cluster.token("max")], cluster.make_token("max")
+    cluster.call("/tokens/revoke", {"author": "eve"})
+    cluster.call("/tokens/revoke", {"token": revoked[1]})
     waiting = [(by, *last_request(cluster, by, form, keyed)) for by, form, keyed in ways]
     wait_for("everything is saved", lambda: cluster.call("/cluster")["safe"])
     time.sleep(2)  # Saved is two replicas, and the third should have it all too.
     record: Json = {"docs": [doc.record() for doc in docs], "in_flight": []}
-    record |= {"pin": docs[0].id, "laptop_token": cluster.laptop_token}
+    record |= {"pin": docs[0].id, "laptop_token": cluster.laptop_token, "revoked": revoked, "spared": [spared]}
 
     # The last requests reach peer 0 alone.
     cluster.kill(1, 2, LAPTOP)

@@ -1,4 +1,4 @@
-//! Opens what the first release stored, and compares with what that release said of it. `tests/released/make.py` made both.
+//! Opens what each release stored, and compares with what that release said of it. `tests/released/make.py` made both.
 
 use std::collections::BTreeMap;
 use std::process::Command;
@@ -9,7 +9,34 @@ use serde_json::{Value, json};
 use crate::claims::*;
 use crate::cluster::{Cluster, SOON, eventually, retract, succeed};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/ab9a881.tar.gz");
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
+const FIRST: &str = "ab9a881";
+
+/// Makes each of these a test for each release.
+macro_rules! for_each_release {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test(flavor = "multi_thread")]
+            async fn of_ab9a881() {
+                super::$test(super::FIRST).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn of_099a588() {
+                super::$test("099a588").await;
+            }
+        }
+    )*};
+}
+
+for_each_release!(
+    old_folders_open_whole_and_their_reverts_can_be_undone,
+    an_old_backup_restores_whole_and_its_reverts_can_be_undone,
+    an_old_laptop_keeps_its_pin_with_no_server_in_reach,
+    an_old_laptop_keeps_its_pin_under_a_new_credential,
+    a_request_that_the_old_release_took_shows_once_when_it_is_sent_again,
+    it_shows_once_also_when_the_old_copy_turns_up_after_the_new,
+);
 
 #[derive(Deserialize)]
 struct Record {
@@ -17,6 +44,11 @@ struct Record {
     in_flight: Vec<InFlight>,
     pin: String,
     laptop_token: String,
+    /// Tokens that were revoked, and others of the same authors that were not.
+    #[serde(default)]
+    revoked: Vec<String>,
+    #[serde(default)]
+    spared: Vec<String>,
     sweep: String,
     /// Each document's text once its `undos` and then the sweep are undone.
     after_its_undo: BTreeMap<String, String>,
@@ -30,8 +62,19 @@ struct Stored {
     runs: Value,
     reverts: Value,
     authorship: Value,
+    access: Option<Value>,
+    #[serde(default)]
+    keyed: Vec<Keyed>,
     has_places: bool,
     undos: Vec<Undo>,
+}
+
+#[derive(Deserialize)]
+struct Keyed {
+    path: String,
+    by: String,
+    request: Value,
+    receipt: Value,
 }
 
 #[derive(Deserialize)]
@@ -50,9 +93,10 @@ struct InFlight {
 }
 
 /// A cluster that has the old key and folders, none of whose peers runs yet.
-async fn unpacked() -> (Cluster, Record) {
+async fn unpacked(release: &str) -> (Cluster, Record) {
     let cluster = Cluster::plan(3, &[]).await;
-    succeed(Command::new("tar").args(["-xzf", ARCHIVE, "--no-same-owner", "-C"]).arg(cluster.dir.path()));
+    let archive = format!("{ARCHIVES}/{release}.tar.gz");
+    succeed(Command::new("tar").args(["-xzf", &archive, "--no-same-owner", "-C"]).arg(cluster.dir.path()));
     let record = serde_json::from_slice(&std::fs::read(cluster.dir.path().join("record.json")).unwrap()).unwrap();
     (cluster, record)
 }
@@ -88,6 +132,14 @@ fn says(now: &Value, then: &Value) -> bool {
 async fn is_as_recorded(cluster: &Cluster, peer: usize, stored: &Stored) {
     let get = async |path: &str| get(cluster, peer, &format!("/docs/{}{path}", stored.id)).await;
     let title = &stored.doc["title"];
+    for Keyed { path, by, request, receipt } in &stored.keyed {
+        let again = call(&cluster.peers[peer].url, &cluster.token(by), path, Some(request)).await;
+        assert!(says(&again, receipt), "{request} on peer {peer} gives\n{again}\nand gave\n{receipt}");
+    }
+    if let Some(then) = &stored.access {
+        let now = get("/access").await;
+        assert!(says(&now, then), "{title} on peer {peer} has\n{now}\nand had\n{then}");
+    }
     for (now, then) in [
         (&get("").await, &stored.doc),
         (&get("/runs").await["runs"], &stored.runs),
@@ -137,9 +189,8 @@ async fn each_request_shows_once(cluster: &Cluster, record: &Record) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn old_folders_open_whole_and_their_reverts_can_be_undone() {
-    let (mut cluster, record) = unpacked().await;
+async fn old_folders_open_whole_and_their_reverts_can_be_undone(release: &str) {
+    let (mut cluster, record) = unpacked(release).await;
     for peer in &cluster.peers {
         succeed(retract().args(["verify", "--dir"]).arg(&peer.dir));
     }
@@ -149,12 +200,19 @@ async fn old_folders_open_whole_and_their_reverts_can_be_undone() {
             is_as_recorded(&cluster, peer, stored).await;
         }
     }
+    for peer in &cluster.peers {
+        for token in &record.revoked {
+            assert_eq!(attempt(&peer.url, token, "/me", None).await["error"]["code"], "unauthorized");
+        }
+        for token in &record.spared {
+            call(&peer.url, token, "/me", None).await;
+        }
+    }
     undos_give_the_old_texts(&cluster, &record).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_old_backup_restores_whole_and_its_reverts_can_be_undone() {
-    let (old, record) = unpacked().await;
+async fn an_old_backup_restores_whole_and_its_reverts_can_be_undone(release: &str) {
+    let (old, record) = unpacked(release).await;
     let mut cluster = Cluster::plan(3, &[]).await;
     succeed(retract().args(["restore", "--dir"]).arg(&cluster.peers[0].dir).arg(old.dir.path().join("backup")));
     cluster.start_all().await;
@@ -168,9 +226,8 @@ async fn an_old_backup_restores_whole_and_its_reverts_can_be_undone() {
     undos_give_the_old_texts(&cluster, &record).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_old_laptop_keeps_its_pin_with_no_server_in_reach() {
-    let (mut cluster, record) = unpacked().await;
+async fn an_old_laptop_keeps_its_pin_with_no_server_in_reach(release: &str) {
+    let (mut cluster, record) = unpacked(release).await;
     let laptop = cluster.plan_laptop(&cluster.dir.path().join("laptop.key"));
     cluster.spawn(laptop);
     eventually(SOON, async || cluster.only(laptop, "lee").health().await).await;
@@ -179,9 +236,8 @@ async fn an_old_laptop_keeps_its_pin_with_no_server_in_reach() {
     assert!(says(&doc, &record.docs[0].doc), "{doc}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_old_laptop_keeps_its_pin_under_a_new_credential() {
-    let (mut cluster, record) = unpacked().await;
+async fn an_old_laptop_keeps_its_pin_under_a_new_credential(release: &str) {
+    let (mut cluster, record) = unpacked(release).await;
     cluster.start_all().await;
     let (credential, token) = cluster.enrol("lee");
     let laptop = cluster.plan_laptop(&credential);
@@ -191,9 +247,8 @@ async fn an_old_laptop_keeps_its_pin_under_a_new_credential() {
     cluster.status_where(0, |status| status.safe && status.peers.len() == 4).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_request_that_the_old_release_took_shows_once_when_it_is_sent_again() {
-    let (mut cluster, record) = unpacked().await;
+async fn a_request_that_the_old_release_took_shows_once_when_it_is_sent_again(release: &str) {
+    let (mut cluster, record) = unpacked(release).await;
     cluster.start_all().await;
     each_request_shows_once(&cluster, &record).await;
     for peer in 0..3 {
@@ -202,9 +257,8 @@ async fn a_request_that_the_old_release_took_shows_once_when_it_is_sent_again() 
     each_request_shows_once(&cluster, &record).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new() {
-    let (mut cluster, record) = unpacked().await;
+async fn it_shows_once_also_when_the_old_copy_turns_up_after_the_new(release: &str) {
+    let (mut cluster, record) = unpacked(release).await;
     cluster.spawn(1);
     cluster.spawn(2);
     cluster.ready(1).await;
@@ -253,7 +307,7 @@ async fn answers(cluster: &Cluster, peer: usize, sent: &InFlight) -> Vec<Value> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_run_is_called_closed_only_when_no_replica_can_hold_the_edit() {
-    let (mut cluster, mut record) = unpacked().await;
+    let (mut cluster, mut record) = unpacked(FIRST).await;
     (1..3).for_each(|peer| cluster.spawn(peer));
     cluster.ready(1).await;
     cluster.ready(2).await;
@@ -291,7 +345,7 @@ async fn an_old_run_is_called_closed_only_when_no_replica_can_hold_the_edit() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn old_folders_are_trusted_no_further_than_their_evidence() {
-    let (mut cluster, record) = unpacked().await;
+    let (mut cluster, record) = unpacked(FIRST).await;
     let (admin, late) = (cluster.only(1, "admin"), &record.in_flight[0]);
     let docs: Vec<String> = record.docs.iter().map(|stored| stored.id.clone()).collect();
     let claims = async || {
