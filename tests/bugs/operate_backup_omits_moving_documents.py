@@ -3,13 +3,15 @@
 # needs: release
 # open, shows sometimes: operate-5
 
+import contextlib
 import os
 import re
 import signal
 import subprocess
+import tempfile
 import time
 
-from _operate import ADA, cluster, end, need, ready, run, safe, server, start, stop
+from _operate import ADA, cluster, end, need, ready, run, safe, server, start, stop, until
 from _peers import KIDS, TMP, R, new
 
 P = cluster()
@@ -24,13 +26,25 @@ need(number(run("restore", "--dir", p["dir"], TMP + "/first").stdout) == 60, "no
 start([p], P)
 ready(p)
 safe(p, 3)
-os.mkdir(TMP + "/out")
-backup = subprocess.Popen([R, "backup", "--dir", p["dir"], TMP + "/out/second"], stdout=subprocess.PIPE, text=True)
-KIDS.append(backup)
-while backup.poll() is None and not any(entry.stat().st_size > 1000 for entry in os.scandir(TMP + "/out")):
-    pass
-need(backup.poll() is None, "the backup was too quick")
-backup.send_signal(signal.SIGSTOP)  # The backup of a large peer takes this long by itself.
+
+
+def has_begun(folder):
+    with contextlib.suppress(FileNotFoundError):
+        return any(entry.stat().st_size > 1000 for entry in os.scandir(folder))
+
+
+def paused_backup():
+    """A backup that is paused soon after its first bytes, or None if this script was too slow to catch it there."""
+    folder = tempfile.mkdtemp(dir=TMP)
+    backup = subprocess.Popen([R, "backup", "--dir", p["dir"], folder + "/second"], stdout=subprocess.PIPE, text=True)
+    KIDS.append(backup)
+    while backup.poll() is None and not has_begun(folder):
+        pass
+    backup.send_signal(signal.SIGSTOP)  # The backup of a large peer takes this long by itself.
+    return backup if backup.poll() is None else None
+
+
+backup = need(until(paused_backup, 30), "the backup was too quick")
 more = [server(i) for i in (4, 5, 6)]
 start(more, P)
 ready(*more)

@@ -3,13 +3,14 @@
 # needs: openssl
 # open: operate-16
 
+import contextlib
 import http.client
+import json
 import os
 import ssl
 import subprocess
-import time
 
-from _operate import OPS, cli, end, need, server, start
+from _operate import OPS, cli, end, need, server, start, until
 from _peers import NET, TMP
 
 P = [server(i, url=f"https://{NET}{i}:17301") for i in (1, 2, 3)]
@@ -39,11 +40,18 @@ need(
     "no certificate",
 )
 start(P, P, "--tls-cert", cert, "--tls-key", key)
-time.sleep(2)
 os.environ["SSL_CERT_FILE"] = cert
-c = http.client.HTTPSConnection(NET + "1", 17301, timeout=5, context=ssl.create_default_context())
-c.request("GET", "/v1/health")
-print("Python:", c.getresponse().read())
+
+
+def is_ready():
+    """Python takes the certificate."""
+    c = http.client.HTTPSConnection(NET + "1", 17301, timeout=5, context=ssl.create_default_context())
+    with contextlib.suppress(ConnectionError, TimeoutError):
+        c.request("GET", "/v1/health")
+        return json.load(c.getresponse()).get("ready")
+
+
+need(until(is_ready, 20), "the peer is not ready")
 result = cli(P[0], OPS, "status")
 print("retract status:", result.returncode, (result.stdout + result.stderr).split("\n")[0])
 end("" if result.returncode in (0, 3) else "the command cannot reach the cluster")
