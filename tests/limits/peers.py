@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import os
 import resource
 import socket
 import struct
@@ -13,27 +14,30 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any, NamedTuple
 
 CAP_BYTES = 2 << 30
 PEERS = 3
+Address = tuple[str, int]
 
 
-def _free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])
+def _own_addresses(first_port: int) -> list[Address]:
+    """One for each peer, on a loopback address that is this process's alone, so that trials can run side by side."""
+    host = str(IPv4Address("127.1.0.0") + os.getpid())
+    return [(host, first_port + index) for index in range(PEERS)]
 
 
 class Client:
-    def __init__(self, port: int, token: str) -> None:
-        self.port, self.token = port, token
-        self._connection = http.client.HTTPConnection("127.0.0.1", port, timeout=120)
+    def __init__(self, address: Address, token: str) -> None:
+        self.address, self.token = address, token
+        self._connection = http.client.HTTPConnection(*address, timeout=120)
         self._used = time.monotonic()
 
     def copy(self) -> Client:
         """For another thread."""
-        return Client(self.port, self.token)
+        return Client(self.address, self.token)
 
     def send(self, path: str, body: Any = None) -> tuple[int, Any]:
         """A GET without a body, or else a POST. It waits out a peer that asks it to slow down."""
@@ -74,7 +78,7 @@ class Live:
     """A live socket, which reads only when it is asked to."""
 
     def __init__(self, client: Client, doc: str, hello: dict[str, Any]) -> None:
-        self._socket = socket.create_connection(("127.0.0.1", client.port), timeout=120)
+        self._socket = socket.create_connection(client.address, timeout=120)
         self._incoming = self._socket.makefile("rb")
         fields = "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: a2V5"
         self._socket.sendall(f"GET {doc}/live HTTP/1.1\r\nHost: peer\r\n{fields}\r\n\r\n".encode())
@@ -110,6 +114,8 @@ class Strain(NamedTuple):
     """For a health call."""
     work_s: float
     """The event loop's processor time during one such wait, which other programs on the machine hardly lengthen."""
+    held_s: float
+    """That work, or the wait less the time that the peer and the asker spent waiting for a core, if that is more."""
     peak_bytes: int | None
     """None if a peer died."""
 
@@ -119,36 +125,30 @@ class Cluster:
 
     def __init__(self, binary: str, folder: Path) -> None:
         self._binary, self._key = binary, str(folder / "key")
-        self.ports = [_free_port() for _ in range(PEERS)]
+        self._addresses = _own_addresses(18400)
         subprocess.run([binary, "init", self._key], check=True, capture_output=True)
-        links = [f"127.0.0.1:{_free_port()}" for _ in range(PEERS)]
+        links = [f"{host}:{port}" for host, port in _own_addresses(18300)]
         self._peers: list[subprocess.Popen[bytes]] = []
-        for index, port in enumerate(self.ports):
+        for index, (host, port) in enumerate(self._addresses):
             where = ["--dir", str(folder / str(index)), "--machine", f"m{index}", "--join", links[0]]
-            command = [
-                binary,
-                "peer",
-                "--key",
-                self._key,
-                *where,
-                "--listen",
-                links[index],
-                "--http",
-                f"127.0.0.1:{port}",
-            ]
+            command = [binary, "peer", "--key", self._key, *where, "--listen", links[index], "--http", f"{host}:{port}"]
             self._peers.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
             resource.prlimit(self._peers[-1].pid, resource.RLIMIT_DATA, (CAP_BYTES, CAP_BYTES))
-        while not all(self._is_ready(port) for port in self.ports):
+        deadline = time.monotonic() + 60
+        while not all(self._is_ready(address) for address in self._addresses):
+            if time.monotonic() > deadline:
+                self._kill()
+                raise TimeoutError("the peers did not start")
             time.sleep(0.1)
         self.ada, self.ben, self.agent = self.client("ada"), self.client("ben"), self.client("drafter", "agent")
 
     def client(self, author: str, kind: str = "person", peer: int = 0) -> Client:
         command = [self._binary, "token", "--key", self._key, "--author", author, "--kind", kind]
-        return Client(self.ports[peer], subprocess.check_output(command, text=True).strip())
+        return Client(self._addresses[peer], subprocess.check_output(command, text=True).strip())
 
-    def _is_ready(self, port: int) -> bool:
+    def _is_ready(self, address: Address) -> bool:
         try:
-            health = Client(port, "").call("/v1/health")
+            health = Client(address, "").call("/v1/health")
             return bool(health["ready"] and health["peers"] == PEERS)
         except OSError:
             return False
@@ -157,45 +157,60 @@ class Cluster:
         """The asking is done by other processes, which this one's own work cannot hold up."""
         self._watchers = [
             subprocess.Popen(
-                [sys.executable, __file__, str(port), str(peer.pid)],
+                [sys.executable, __file__, host, str(port), str(peer.pid)],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
             )
-            for port, peer in zip(self.ports, self._peers, strict=True)
+            for (host, port), peer in zip(self._addresses, self._peers, strict=True)
         ]
 
     def stop(self) -> Strain:
-        waits, works = zip(*(map(float, watcher.communicate()[0].split()) for watcher in self._watchers), strict=True)
+        seen = [map(float, watcher.communicate()[0].split()) for watcher in self._watchers]
+        wait_s, work_s, held_s = map(max, zip(*seen, strict=True))
         peaks = [_peak_bytes(peer.pid) for peer in self._peers if peer.poll() is None]
+        self._kill()
+        return Strain(wait_s, work_s, held_s, max(peaks) if len(peaks) == PEERS else None)
+
+    def _kill(self) -> None:
         for peer in self._peers:
             peer.kill()
             peer.wait()
-        return Strain(max(waits), max(works), max(peaks) if len(peaks) == PEERS else None)
 
 
 def _peak_bytes(pid: int) -> int:
     return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
 
 
-def _watch(port: int, pid: int) -> None:
-    """Once standard input ends, prints the longest wait, and the most work of the event loop during one."""
+def _ran_and_queued_s(task: Path) -> tuple[float, float]:
+    """How long a thread has had a core, and how long it has waited for one."""
+    ran, queued, _ = (task / "schedstat").read_text().split()
+    return int(ran) / 1e9, int(queued) / 1e9
+
+
+def _watch(address: Address, pid: int) -> None:
+    """Once standard input ends, prints this peer's times, as in `Strain`."""
     reader = threading.Thread(target=open(0).read)  # noqa: SIM115
     reader.start()
-    client, wait_s, work_s = Client(port, ""), 0.0, 0.0
+    client, wait_s, work_s, held_s = Client(address, ""), 0.0, 0.0, 0.0
     with contextlib.suppress(OSError, http.client.HTTPException):
         loop = next(task for task in Path(f"/proc/{pid}/task").iterdir() if (task / "comm").read_text() == "peer\n")
 
-        def worked_s() -> float:
-            return int((loop / "schedstat").read_text().split()[0]) / 1e9
+        def times_s() -> tuple[float, float]:
+            worked, queued = _ran_and_queued_s(loop)
+            return worked, queued + _ran_and_queued_s(Path("/proc/thread-self"))[1]
 
         while reader.is_alive():
-            began, worked = time.monotonic(), worked_s()
-            client.call("/v1/health")
-            wait_s, work_s = max(wait_s, time.monotonic() - began), max(work_s, worked_s() - worked)
+            before, began = times_s(), time.monotonic()
+            # A call that is never answered is a wait too.
+            with contextlib.suppress(TimeoutError):
+                client.call("/v1/health")
+            waited, after = time.monotonic() - began, times_s()
+            worked, queued = after[0] - before[0], after[1] - before[1]
+            wait_s, work_s, held_s = max(wait_s, waited), max(work_s, worked), max(held_s, worked, waited - queued)
             time.sleep(0.005)
-    print(wait_s, work_s, flush=True)
+    print(wait_s, work_s, held_s, flush=True)
 
 
 if __name__ == "__main__":
-    _watch(int(sys.argv[1]), int(sys.argv[2]))
+    _watch((sys.argv[1], int(sys.argv[2])), int(sys.argv[3]))

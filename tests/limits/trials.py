@@ -2,19 +2,21 @@
 
     python3 tests/limits/trials.py target/release/retract [TRIAL...]
 
-It fails if a peer dies, leaves a health call unanswered for a second, or answers wrongly. It needs Linux.
+It fails if a peer dies, answers wrongly, or leaves a health call unanswered for a second. Time spent waiting for a core
+does not count, so a busy machine raises no alarm. It needs Linux.
 """
 
 from __future__ import annotations
 
 import json
+import os
 import random
 import signal
 import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -305,13 +307,18 @@ def attempt(binary: str, each: Callable[[Cluster], None]) -> bool:
             problem = repr(error)
         finally:
             signal.alarm(0)
-            wait_s, work_s, peak_bytes = cluster.stop()
+            wait_s, work_s, held_s, peak_bytes = cluster.stop()
     memory = "a peer died" if peak_bytes is None else f"{peak_bytes >> 20} MiB"
-    held = f"loop held {wait_s:5.2f} s, at work {work_s:5.2f} s"
+    held = f"waited {wait_s:5.2f} s, loop held {held_s:5.2f} s, at work {work_s:5.2f} s"
     print(f"{each.__name__:28}{time.monotonic() - began:6.1f} s, {held}, {memory:>11} {problem}", flush=True)
-    return wait_s < 1 and peak_bytes is not None and not problem
+    return held_s < 1 and peak_bytes is not None and not problem
 
 
 if __name__ == "__main__":
     chosen = [each for each in TRIALS if each.__name__ in sys.argv[2:] or len(sys.argv) == 2]
-    sys.exit(0 if all([attempt(sys.argv[1], each) for each in chosen]) else 1)  # noqa: C419
+    if unknown := set(sys.argv[2:]) - {each.__name__ for each in TRIALS}:
+        sys.exit(f"There is no trial named {', '.join(unknown)}.")
+    with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 8), max_tasks_per_child=1) as trials:
+        results = list(trials.map(attempt, [sys.argv[1]] * len(chosen), chosen))
+    print(f"{results.count(True)} passed, {results.count(False)} failed")
+    sys.exit(not all(results))
