@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::net::{TcpStream, UdpSocket};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use retract_client::Client;
@@ -12,11 +14,23 @@ use retract_client::Client;
 use crate::clock::sleep_ms;
 
 /// A port below those that the system hands out, so that it stays free while its peer restarts.
+///
+/// Ports come in blocks, which a process claims by holding the UDP port of the first. So two processes never take the
+/// same. They are tried by connecting: a trial listener can linger in a child that another thread is starting.
 pub fn free_address() -> String {
-    static TAKEN: AtomicU32 = AtomicU32::new(0);
-    let candidate = || 10_000 + (std::process::id() * 101 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 22_000;
-    let mut addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", candidate()));
-    addresses.find(|address| std::net::TcpListener::bind(address).is_ok()).expect("the candidates never end")
+    const BLOCK: u16 = 100;
+    static CLAIMS: Mutex<(Vec<UdpSocket>, Range<u16>)> = Mutex::new((Vec::new(), 0..0));
+    let (claims, ports) = &mut *CLAIMS.lock().expect("no holder of the lock panics");
+    loop {
+        let mut addresses = ports.map(|port| format!("127.0.0.1:{port}"));
+        if let Some(address) = addresses.find(|address| TcpStream::connect(address).is_err()) {
+            return address;
+        }
+        let claim = |first| UdpSocket::bind(("127.0.0.1", first)).ok().map(|claim| (claim, first));
+        let (claim, first) = (10_000..32_000).step_by(BLOCK.into()).find_map(claim).expect("a block of ports is free");
+        claims.push(claim);
+        *ports = first..first + BLOCK;
+    }
 }
 
 /// Kills its process when dropped.

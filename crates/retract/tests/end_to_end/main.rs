@@ -9,6 +9,7 @@ mod commands;
 mod complete;
 mod crashes;
 mod current;
+mod dialler;
 mod draining;
 mod files;
 mod forwarding;

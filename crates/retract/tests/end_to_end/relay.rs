@@ -1,7 +1,6 @@
 //! A TCP relay in front of a peer's link port. Cutting it makes a partition without root, and it can slow a link too.
 
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use futures_util::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -10,6 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::dialler::Dialler;
 use crate::line::{Line, Way};
 
 /// A line, and the only process whose connections take it, or `None` if all do.
@@ -59,11 +59,8 @@ async fn carry(
     slowing: watch::Receiver<Slowing>,
 ) -> std::io::Result<()> {
     let callee = TcpStream::connect(target).await?;
-    let ports = (caller.peer_addr()?.port(), caller.local_addr()?.port());
-    let (accepted, socket) = (Instant::now(), OnceLock::new());
-    let is_dialled_by = |processes: &[u32]| {
-        socket.get_or_init(|| socket_of(ports, accepted)).as_ref().is_some_and(|socket| has_open(processes, socket))
-    };
+    let dialler = Dialler::between(caller.peer_addr()?.port(), caller.local_addr()?.port());
+    let is_dialled_by = |processes: &[u32]| dialler.as_ref().is_some_and(|dialler| dialler.is_one_of(processes));
     let passes =
         |callers: Option<Vec<u32>>| callers.is_none_or(|callers| !callers.is_empty() && is_dialled_by(&callers));
     let admitted = callers.borrow_and_update().clone();
@@ -88,25 +85,6 @@ async fn carry(
         ended = pump(from_caller, to_callee, gate.clone(), || line().map(|line| line.out.clone())) => ended,
         ended = pump(from_callee, to_caller, gate, || line().map(|line| line.back.clone())) => ended,
     }
-}
-
-/// All peers dial from one address, so only Linux's table of sockets tells them apart. Elsewhere, every link is cut.
-fn socket_of((from, to): (u16, u16), accepted: Instant) -> Option<PathBuf> {
-    // On a busy machine a reading takes longer than a peer waits to dial again, so all who are waiting share one.
-    static TABLE: Mutex<Option<(Instant, String)>> = Mutex::new(None);
-    tokio::task::block_in_place(|| {
-        let mut table = TABLE.lock().unwrap();
-        table.take_if(|(read, _)| *read < accepted);
-        let read = || (Instant::now(), std::fs::read_to_string("/proc/net/tcp").unwrap_or_default());
-        let rows = &table.get_or_insert_with(read).1;
-        let row = &rows[rows.find(&format!(":{from:04X} 0100007F:{to:04X} "))?..];
-        Some(format!("socket:[{}]", row.split_whitespace().nth(8)?).into())
-    })
-}
-
-fn has_open(processes: &[u32], socket: &Path) -> bool {
-    let files = processes.iter().flat_map(|process| std::fs::read_dir(format!("/proc/{process}/fd"))).flatten();
-    files.flatten().any(|file| std::fs::read_link(file.path()).is_ok_and(|target| target == socket))
 }
 
 async fn pump(

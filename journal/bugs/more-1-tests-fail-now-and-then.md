@@ -1,0 +1,20 @@
+# more-1: tests fail now and then
+
+**How it showed.** On a busy machine the end-to-end tests of `slow_links` failed in most runs, with "link down" about three seconds after
+the start. Two runs at a load of 35 to 60 failed six and three tests, one of them `documents_in_use_do_not_wait_behind_a_backlog`.
+
+**Causes.**
+
+1. The tests' relay found out which process had dialled it by reading `/proc/net/tcp`, under one lock for all tests, and carried none of
+   that connection's bytes meanwhile. One reading takes 20 ms on a quiet machine, and took up to 1.2 s under that load. A few in a row
+   outlast the link's timeout of 2.5 s. The peers were right to close the link: no byte was arriving.
+2. `free_address` chose ports from the process ID, and tried each by listening on it for a moment. Two test processes could choose the
+   same port, and a trial listener can linger in a child that another thread is starting. A peer then ended with "Address already in use".
+
+**Fixes.** The relay asks the kernel for the one socket (`dialler.rs`). A process claims a block of ports for itself, and tries a port by
+connecting. No limit, timing, workload or assertion of a test changed.
+
+**Wrong guess.** That a starved peer lets its timer ring before it reads its sockets. With the new relay and the same peers, the failures were gone.
+A first timing of the table, at 20 ms, seemed to clear the relay too, but it was taken while nothing else read the table.
+
+**Tests.** The `slow_links` tests themselves, under load, and `a_connection_is_traced_to_its_process_and_no_other`.
