@@ -1,6 +1,5 @@
 """Colleagues' clients send their tokens, an admin's too, to whatever --url a laptop that pinned the document has named."""
 
-# open: operate-9
 
 import time
 

@@ -318,6 +318,9 @@ export interface Replica {
   in_touch: boolean;
   machine: string;
   peer: string;
+  /**
+   * Empty for a laptop other than the peer that answers, and for a server that has not run under the present key.
+   */
   url: string;
 }
 export interface DocCreated {

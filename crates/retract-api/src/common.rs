@@ -98,6 +98,7 @@ pub struct Receipt {
 pub struct Replica {
     pub peer: String,
     pub machine: String,
+    /// Empty for a laptop other than the peer that answers, and for a server that has not run under the present key.
     pub url: String,
     /// False if the answering peer may lack edits that this one had saved two seconds ago.
     pub in_touch: bool,

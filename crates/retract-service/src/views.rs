@@ -39,7 +39,11 @@ pub fn replicas(node: &mut Node, now: retract_sync::Time, doc: DocId) -> Vec<api
 pub fn holders(node: &Node, replicas: Vec<retract_sync::Holder>) -> Vec<api::Replica> {
     let view = |replica: retract_sync::Holder| {
         let profile = &node.member(replica.peer)?.profile;
-        let (peer, machine, url) = (profile.name.clone(), profile.machine.clone(), profile.url.clone());
+        let (peer, machine, url) = (
+            profile.name.clone(),
+            profile.machine.clone(),
+            node.url_for_clients(replica.peer).unwrap_or_default().to_owned(),
+        );
         Some(api::Replica { peer, machine, url, in_touch: replica.in_touch })
     };
     replicas.into_iter().filter_map(view).collect()

@@ -227,7 +227,7 @@ impl World {
         self.peers.push(Peer {
             id: me.id,
             is_twin: false,
-            config: Config { me, join, seed: 0, tuning: setup.tuning.clone() },
+            config: Config { me, join, key_mark: [0; 8], seed: 0, tuning: setup.tuning.clone() },
             machine,
             disk: MemoryDisk::default(),
             copies: Copies::default(),

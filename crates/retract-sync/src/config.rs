@@ -1,6 +1,7 @@
 //! What a node is told at its start.
 
 use crate::Profile;
+use crate::member::KeyMark;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -8,6 +9,7 @@ pub struct Config {
     pub me: Profile,
     /// Addresses of existing peers. The node's own is ignored. With none, and no stored roster, it founds a cluster.
     pub join: Vec<String>,
+    pub key_mark: KeyMark,
     /// The source of nonces and jitter. It must differ at every start.
     pub seed: u64,
     pub tuning: Tuning,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use retract_store::Request;
 
 use crate::identity::Identity;
+use crate::member::KeyMark;
 use crate::revocations::Revocations;
 use crate::roster;
 use crate::wire::{Message, RosterTrust};
@@ -85,10 +86,16 @@ impl Node {
         self.member(self.me).expect("a peer is in its own roster")
     }
 
-    pub(crate) fn start_membership(&mut self, profile: Profile, join: Vec<String>, blobs: &BTreeMap<String, Vec<u8>>) {
+    pub(crate) fn start_membership(
+        &mut self,
+        profile: Profile,
+        key_mark: KeyMark,
+        join: Vec<String>,
+        blobs: &BTreeMap<String, Vec<u8>>,
+    ) {
         self.contacts.set_seeds(join.into_iter().filter(|address| *address != profile.address).collect(), self.me.0);
         self.gossip.joined = self.roster.len() > 1;
-        self.begin_life(profile, blobs);
+        self.begin_life(profile, key_mark, blobs);
         self.start_briefing();
         self.gossip.hasten_ring();
         self.gossip.hasten_store();

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::member::KeyMark;
 use crate::roster::Roster;
 use crate::{DiskId, Life, Member, MemberState, Node, PeerId, Profile, Time};
 
@@ -65,6 +66,14 @@ impl Node {
         self.own_entry().twin_of.is_some()
     }
 
+    /// Where this peer's clients may take their tokens for that member. A laptop's owner chooses its URL, and so did
+    /// whoever joined with a key that has since been replaced.
+    pub fn url_for_clients(&self, peer: PeerId) -> Option<&str> {
+        let has_the_key = |member: &Member| !member.is_laptop() && member.key_mark() == self.own_entry().key_mark();
+        let member = self.member(peer).filter(|member| peer == self.me || has_the_key(member))?;
+        Some(&member.profile.url)
+    }
+
     /// The twins that are running within this peer's reach.
     pub(crate) fn linked_twins(&self) -> Vec<PeerId> {
         let is_twin = |peer: &PeerId| self.member(*peer).is_some_and(|member| member.twin_of.is_some());
@@ -78,7 +87,7 @@ impl Node {
         self.roster.get(id).map_or_else(has_room, is_owners)
     }
 
-    pub(crate) fn begin_life(&mut self, profile: Profile, blobs: &BTreeMap<String, Vec<u8>>) {
+    pub(crate) fn begin_life(&mut self, profile: Profile, key_mark: KeyMark, blobs: &BTreeMap<String, Vec<u8>>) {
         let stored = stored_id(&self.roster, blobs, &profile);
         let is_new = stored.is_none();
         self.gossip.identity =
@@ -87,13 +96,14 @@ impl Node {
         self.roster.me = Some(self.me);
         let (profile, life) =
             (self.under(self.me, profile), Life { started_ms: self.now.unix_ms, nonce: self.random() });
+        let more = key_mark.to_vec();
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
                 let moved = stored.profile != profile;
-                let entry = Member { down: false, profile, life, ..stored.clone() };
+                let entry = Member { down: false, profile, life, more, ..stored.clone() };
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
-            None => Member { disk: DiskId(self.random() | 1), life, ..Member::new(profile, self.now.unix_ms) },
+            None => Member { disk: DiskId(self.random() | 1), life, more, ..Member::new(profile, self.now.unix_ms) },
         };
         self.adopt(entry);
     }

@@ -29,6 +29,9 @@ impl Profile {
     }
 }
 
+/// Tells a cluster's key from its earlier ones.
+pub type KeyMark = [u8; 8];
+
 /// Names a folder, and so also its copies. Zero for one that the first release made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskId(#[serde(with = "postcard::fixint::le")] pub u64);
@@ -67,7 +70,8 @@ pub struct Member {
     pub rival: u64,
     /// Set for a process that has stepped aside, with the member whose identity it had.
     pub twin_of: Option<PeerId>,
-    /// The fields of later releases, which this one stores and passes on unread.
+    /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
+    /// passes on unread.
     pub more: Vec<u8>,
 }
 
@@ -89,8 +93,13 @@ impl Member {
 
     /// The two differ at most as a plain restart makes them.
     pub(crate) fn is_but_for_life(&self, other: &Self) -> bool {
-        (self.incarnation, self.state, self.down, self.joined_ms, &self.profile, self.disk)
-            == (other.incarnation, other.state, other.down, other.joined_ms, &other.profile, other.disk)
+        (self.incarnation, self.state, self.down, self.joined_ms, &self.profile, self.disk, &self.more)
+            == (other.incarnation, other.state, other.down, other.joined_ms, &other.profile, other.disk, &other.more)
+    }
+
+    /// `None` for an entry of an earlier release.
+    pub(crate) fn key_mark(&self) -> Option<&KeyMark> {
+        self.more.first_chunk()
     }
 
     pub fn id(&self) -> PeerId {

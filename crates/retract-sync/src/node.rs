@@ -69,7 +69,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Config { me, join, seed, tuning } = config;
+        let Config { me, join, key_mark, seed, tuning } = config;
         let mut node = Self {
             me: me.id,
             links: Links::new(now.steady_ms, &tuning),
@@ -103,7 +103,7 @@ impl Node {
         };
         node.clock = Clock::starting_at(node.random() >> 9);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
-        node.start_membership(me, join, &recovered.blobs);
+        node.start_membership(me, key_mark, join, &recovered.blobs);
         node.examine_some();
         node
     }

@@ -128,6 +128,15 @@ impl Credential {
         }
     }
 
+    /// The same for a cluster's servers and its laptops, and no secret.
+    pub(crate) fn key_mark(&self) -> [u8; 8] {
+        let public_key = match self {
+            Self::Cluster(key) => key.token_public_key(),
+            Self::Laptop(key) => key.token_public_key,
+        };
+        std::array::from_fn(|at| public_key[at])
+    }
+
     /// With which a server vets what laptops send.
     pub(crate) fn notary(&self) -> Option<retract_sync::Notary> {
         let Self::Cluster(key) = self else { return None };

@@ -96,7 +96,7 @@ impl Cluster {
         };
         adjust(&mut me);
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
-        let config = Config { me, join, seed: 0, tuning: self.tuning.clone() };
+        let config = Config { me, join, key_mark: [0; 8], seed: 0, tuning: self.tuning.clone() };
         let (disk, done, changed) = Default::default();
         self.peers.insert(
             name,

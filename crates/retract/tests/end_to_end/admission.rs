@@ -1,5 +1,7 @@
 //! Who gets in: peers with the key, tokens until they are revoked, and laptops as their owners.
 
+use std::collections::BTreeMap;
+
 use retract_client::{Client, api};
 
 use crate::cluster::{Cluster, SOON, eventually, fail, replace, retract, succeed};
@@ -124,6 +126,43 @@ async fn a_new_key_keeps_the_documents_and_voids_the_tokens() {
     cluster.start_all().await;
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 30 days.");
     refused_by(&cluster, 0, &old_token).await;
+}
+
+/// The URL that this peer gives for each machine that holds the document.
+async fn urls_given(cluster: &Cluster, peer: usize, doc: &str) -> BTreeMap<String, String> {
+    let about = eventually(SOON, async || cluster.only(peer, "admin").doc(doc).brief().await).await;
+    about.replicas.into_iter().map(|replica| (replica.machine, replica.url)).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_laptop_itself_tells_clients_where_it_is() {
+    let mut cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", "Pay within 30 days.").await;
+    let (laptop, _, token) = cluster.start_laptop().await;
+    with_token(&cluster, laptop, &token).pin(doc.id(), true).await.unwrap();
+    let mut urls: BTreeMap<_, _> = (0..4).map(|peer| (format!("m{peer}"), cluster.peers[peer].url.clone())).collect();
+    assert_eq!(urls_given(&cluster, laptop, doc.id()).await, urls);
+    urls.insert(format!("m{laptop}"), String::new());
+    cluster.agreed(doc.id(), 0..4, SOON).await;
+    assert_eq!(urls_given(&cluster, 0, doc.id()).await, urls);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_sends_no_client_to_a_server_until_that_has_it_too() {
+    let mut cluster = Cluster::start(3).await;
+    let doc = cluster.import("Terms", "Pay within 30 days.").await;
+    cluster.status_where(0, |status| status.safe).await;
+    cluster.kill(0..3);
+    std::fs::remove_file(cluster.key()).unwrap();
+    succeed(retract().arg("init").arg(cluster.key()));
+    (0..2).for_each(|peer| cluster.spawn(peer));
+    let gives = async |cluster: &Cluster, last: &str| {
+        let urls = urls_given(cluster, 0, doc.id()).await;
+        urls.values().eq([&cluster.peers[0].url, &cluster.peers[1].url, last]).then_some(()).ok_or(urls)
+    };
+    eventually(SOON, async || gives(&cluster, "").await).await;
+    cluster.spawn(2);
+    eventually(SOON, async || gives(&cluster, &cluster.peers[2].url).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
