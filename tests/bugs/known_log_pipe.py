@@ -1,7 +1,6 @@
 """A peer whose standard error is a full pipe stops answering at its next log line, and ignores SIGTERM."""
 
 # needs: time
-# open: known-13
 
 import os
 import time

@@ -3,7 +3,6 @@ hang while it says ready.
 """
 
 # needs: release, sockets
-# open: known-12
 
 import resource
 import time

@@ -3,7 +3,6 @@ that peer meanwhile.
 """
 
 # needs: release
-# open, shows sometimes: more-4
 
 import socket
 import sys

@@ -1,7 +1,6 @@
 """A server whose clock has fallen back to 1970 refuses every link, as if it had the wrong key. Needs `cc`."""
 
 # needs: cc
-# open: operate-14
 
 import time
 

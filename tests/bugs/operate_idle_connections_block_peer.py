@@ -1,7 +1,6 @@
 """16,384 idle connections from one address, with no token, leave a peer answering nobody."""
 
 # needs: release, sockets
-# open, shows sometimes: operate-15
 
 import resource
 import socket

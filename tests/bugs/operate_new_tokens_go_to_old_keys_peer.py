@@ -1,6 +1,5 @@
 """After the steps for a leaked key, clients send their new tokens to the peer that joined with the old key."""
 
-
 from _operate import ADA, Agent, cluster, end, init, listener, mint, need, ready, safe, server, start, stop
 from _peers import NET, new
 

@@ -1,7 +1,6 @@
 """With a ping between its fragments, a socket without a token holds 30 MiB where 256 KiB is the limit."""
 
 # needs: release
-# open, shows sometimes: operate-12
 
 import resource
 import socket

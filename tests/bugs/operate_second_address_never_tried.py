@@ -1,7 +1,6 @@
 """A name in --join or --advertise never connects if its first address is silent. Needs `cc`."""
 
 # needs: cc
-# open: operate-13
 
 import socket
 

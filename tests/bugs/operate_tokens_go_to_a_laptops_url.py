@@ -1,6 +1,5 @@
 """Colleagues' clients send their tokens, an admin's too, to whatever --url a laptop that pinned the document has named."""
 
-
 import time
 
 from _operate import ADA, OPS, Agent, cli, cluster, end, health, laptop, listener, need, safe, start, stop, until

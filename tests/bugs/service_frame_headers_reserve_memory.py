@@ -3,7 +3,6 @@ allocate 2 GiB.
 """
 
 # needs: release
-# open: service-18
 
 import struct
 

@@ -2,8 +2,6 @@
 tunnelled sockets.
 """
 
-# open: service-12
-
 import base64
 import os
 import socket

@@ -1,7 +1,6 @@
 """One request with a URL of about 65,530 bytes, and no token, kills each peer that has to pass it on."""
 
 # needs: release
-# open: service-12
 
 import os
 import socket

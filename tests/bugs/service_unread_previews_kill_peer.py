@@ -3,7 +3,6 @@ kills the peer.
 """
 
 # needs: release, memory
-# open, shows sometimes: service-18
 
 import time
 

@@ -4,6 +4,10 @@
 pub const DOCUMENT_CHARS: usize = 10_000_000;
 /// The bytes in a request's body or a live frame.
 pub const REQUEST_BYTES: usize = 32 << 20;
+/// The bytes in a request's path and query.
+pub const URL_BYTES: usize = 32 << 10;
+/// The bytes in its URL and headers together, and so in a token with a long list of documents.
+pub const HEAD_BYTES: usize = 128 << 10;
 /// The edits in one request.
 pub const EDITS_PER_REQUEST: usize = 100_000;
 /// The characters in a title, a label, a reason, a key, an author's name or a search.

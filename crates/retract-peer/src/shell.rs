@@ -131,10 +131,7 @@ impl Host for Tokio {
 
     fn accept(&self, core: &Core, request: &Parts) -> Result<(Response, Task<Option<Socket>>), Failure> {
         let ((upgrade, accepted), core) = (socket::accept(request)?, core.clone());
-        Ok((
-            accepted.map(payload),
-            Box::pin(async move { Some(socket::open(upgrade.await.ok()?, core.rooms()).await) }),
-        ))
+        Ok((accepted.map(payload), Box::pin(async move { Some(socket::open(upgrade.await.ok()?, core.rooms())) })))
     }
 }
 

@@ -42,7 +42,11 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
         let is_read = parts.method == Method::GET;
         let response = (route.handler)(api.clone(), parts).await?;
         if !is_read {
-            return Ok(response);
+            return hold_until_sent(response, held).await.map_err(|_| {
+                // A 429 would promise that nothing was written.
+                let message = "the call was carried out, but its author has too many replies unread on this peer";
+                Failure::new(Code::Unavailable, message)
+            });
         }
         api.core.recheck(&caller.0)?;
         hold_until_sent(response, held).await

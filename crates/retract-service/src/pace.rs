@@ -52,6 +52,7 @@ pub struct Pace {
     core: Core,
     accounts: Mutex<Accounts>,
     everyone: Arc<Everyone>,
+    strangers: Arc<Account>,
     /// Work off the event loop still shares the peer's core. Agents queue apart, so that they never hold up a person.
     agents_lane: Arc<Lane>,
     peoples_lane: Arc<Lane>,
@@ -74,7 +75,13 @@ struct Accounts {
 impl Pace {
     pub fn new(core: Core) -> Self {
         let (agents_lane, peoples_lane) = (Lane::new(1), Lane::new(2));
-        Self { core, accounts: Mutex::default(), everyone: Arc::default(), agents_lane, peoples_lane }
+        let strangers = Arc::new(Account::for_crowd(core.clock()));
+        Self { core, accounts: Mutex::default(), everyone: Arc::default(), strangers, agents_lane, peoples_lane }
+    }
+
+    /// For all who have shown no token yet. What they hold takes nothing from the authors' share.
+    pub fn strangers(&self) -> Arc<Account> {
+        self.strangers.clone()
     }
 
     pub fn account(&self, caller: &Caller) -> Arc<Account> {
@@ -265,17 +272,26 @@ impl Held {
         Ok(())
     }
 
-    pub fn release(&mut self) {
-        if self.bytes > 0 {
-            self.account.everyone.bytes_held.fetch_sub(self.bytes, Ordering::Relaxed);
-            self.account.state().bytes_held -= std::mem::take(&mut self.bytes);
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        if bytes > self.bytes {
+            return self.grow(bytes - self.bytes);
+        }
+        self.give_back(self.bytes - bytes);
+        Ok(())
+    }
+
+    fn give_back(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.account.everyone.bytes_held.fetch_sub(bytes, Ordering::Relaxed);
+            self.account.state().bytes_held -= bytes;
+            self.bytes -= bytes;
         }
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.release();
+        self.give_back(self.bytes);
     }
 }
 

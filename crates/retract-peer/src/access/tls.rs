@@ -4,10 +4,12 @@
 //! names its token and is good only for dialling, so a laptop can never pose as a server.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +26,18 @@ pub(super) struct Identity {
     private_key: Vec<u8>,
 }
 
+/// Certificates are checked as of one day on which all are valid, so that a wrong clock cannot split the cluster.
+/// A laptop's token expires.
+#[derive(Debug)]
+struct FixedDay;
+
+impl TimeProvider for FixedDay {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
+    }
+}
+
 /// A new identity for a server, or for the laptop whose token has this ID.
-///
-/// Certificates are valid at any date, so that a wrong clock cannot split the cluster. A laptop's token expires.
 pub(super) fn issue(authority_seed: &[u8; 32], laptop: Option<&str>) -> Identity {
     let issue = || -> Result<Identity, rcgen::Error> {
         let pkcs8 = PrivatePkcs8KeyDer::from([&PKCS8_PREFIX[..], authority_seed].concat());
@@ -86,7 +97,7 @@ impl LinkTls {
         let chain = || vec![CertificateDer::from(identity.certificate.clone())];
         let key = || PrivatePkcs8KeyDer::from(identity.private_key.clone()).into();
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDay))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain(), key())?;
@@ -96,7 +107,7 @@ impl LinkTls {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(|error| rustls::Error::General(error.to_string()))?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedDay))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain(), key())?;

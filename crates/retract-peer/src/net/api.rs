@@ -2,10 +2,13 @@
 
 use axum::body::Body;
 use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
 use http_body_util::BodyExt;
-use retract_service::{IntoResponse, Payload, Service, no_such_route};
+use retract_api::{Code, limits};
+use retract_service::{Failure, IntoResponse, Payload, Service, no_such_route};
 
 use super::headers;
 
@@ -16,7 +19,22 @@ pub fn router(service: Service, extra: impl FnOnce(Router) -> Router) -> Router 
     extra(routes.clone())
         .merge(routes)
         .fallback(async || no_such_route().into_response())
+        .layer(middleware::from_fn(limit_head))
         .layer(middleware::from_fn(headers::secure))
+}
+
+/// Comes before all else, so that a head which one peer takes is one that it can pass on, and that the next takes too.
+async fn limit_head(request: Request, next: Next) -> Response {
+    let url = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let headers: usize = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    let message = if url > limits::URL_BYTES {
+        format!("a URL may be {} KiB", limits::URL_BYTES >> 10)
+    } else if url + headers > limits::HEAD_BYTES {
+        format!("a request's URL and headers may be {} KiB", limits::HEAD_BYTES >> 10)
+    } else {
+        return next.run(request).await;
+    };
+    Failure::new(Code::TooLarge, message).into_response().map(Body::new)
 }
 
 pub fn payload(body: Body) -> Payload {

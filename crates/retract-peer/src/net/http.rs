@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use retract_api::limits;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
 
+use super::idle::{Idlers, Seat};
 use super::listen::{accept_each, bind};
 use crate::{StartError, Transport};
 
@@ -23,8 +25,9 @@ const MAX_CONNECTIONS: usize = 16_384;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Bounds a request's head, and so a token with a long list of documents.
-const MAX_BUFFER: usize = 128 << 10;
+/// A client that takes no byte of what waits for it for this long is given up, and with it the memory of its reply.
+#[cfg(target_os = "linux")]
+const STALL_MS: u32 = 30_000;
 
 pub struct HttpServer {
     listener: TcpListener,
@@ -53,31 +56,49 @@ impl HttpServer {
     }
 
     pub async fn serve(self, router: Router) {
-        accept_each(self.listener, MAX_CONNECTIONS, |socket, permit| {
-            let (tls, router) = (self.tls.clone(), router.clone());
-            async move {
-                socket.set_nodelay(true).ok();
-                match tls {
-                    None => converse(socket, router).await,
-                    Some(tls) => {
-                        if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-                            converse(stream, router).await;
+        let idlers = Idlers::default();
+        accept_each(
+            self.listener,
+            MAX_CONNECTIONS,
+            || idlers.dismiss_longest(),
+            |socket, permit| {
+                let (tls, router, seat) = (self.tls.clone(), router.clone(), idlers.seat());
+                async move {
+                    socket.set_nodelay(true).ok();
+                    #[cfg(target_os = "linux")]
+                    rustix::net::sockopt::set_tcp_user_timeout(&socket, STALL_MS).ok();
+                    let served = async {
+                        match tls {
+                            None => converse(socket, router, &seat).await,
+                            Some(tls) => {
+                                if let Ok(Ok(stream)) =
+                                    tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await
+                                {
+                                    converse(stream, router, &seat).await;
+                                }
+                            }
                         }
+                    };
+                    tokio::select! {
+                        biased;
+                        () = served => {}
+                        () = seat.dismissal() => {}
                     }
+                    drop(permit);
                 }
-                drop(permit);
-            }
-        })
+            },
+        )
         .await;
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router, seat: &Seat) {
+    let service = hyper::service::service_fn(|request| seat.busy(router.clone().oneshot(request)));
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(MAX_BUFFER)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .max_buf_size(limits::HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     if let Err(error) = served.await {
         tracing::debug!(%error, "a client's connection ended");

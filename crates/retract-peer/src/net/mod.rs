@@ -4,8 +4,10 @@ pub mod api;
 mod channels;
 pub mod forward;
 mod frames;
+mod gauge;
 mod headers;
 pub mod http;
+mod idle;
 pub mod links;
 pub mod listen;
 pub mod secure;
@@ -23,7 +25,9 @@ const MAX_HANDSHAKES: usize = 1_024;
 
 /// Answers other peers: their replication links, and the requests that they pass on to `api`.
 pub async fn serve_peers(shell: Shell, listener: TcpListener, secure: Secure, api: Router) {
-    listen::accept_each(listener, MAX_HANDSHAKES, |socket, permit| {
+    // Each handshake ends within its time, and cutting one short for another would let none of a crowd finish.
+    let make_room = || {};
+    listen::accept_each(listener, MAX_HANDSHAKES, make_room, |socket, permit| {
         let (shell, secure, api) = (shell.clone(), secure.clone(), api.clone());
         async move {
             let from = socket.peer_addr().map(|address| address.to_string()).unwrap_or_default();

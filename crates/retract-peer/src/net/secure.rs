@@ -1,8 +1,10 @@
 //! Opens and accepts the TLS connections between peers. All uses share the `--listen` port.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -95,9 +97,9 @@ impl Secure {
     ) -> io::Result<Stream> {
         // A slow name server should not count against the short limit on connecting.
         let resolved: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        let gap = if eager { ATTEMPT_GAP } else { Duration::MAX };
+        let turn = AtomicUsize::new(0);
         let shake_hands = || async {
-            let mut connecting = pin!(first_to_end(gap, || TcpStream::connect(&resolved[..])));
+            let mut connecting = pin!(connect(&resolved, &turn, eager));
             let socket = match timeout(CONNECT_WAIT, &mut connecting).await {
                 Ok(socket) => socket?,
                 Err(_) => {
@@ -128,6 +130,22 @@ impl Secure {
         let purpose = Purpose::ALL.into_iter().find(|purpose| Some(purpose.protocol()) == session.alpn_protocol());
         Ok(Admitted { purpose: purpose.ok_or_else(|| refusal("it named no protocol"))?, stream: stream.into(), laptop })
     }
+}
+
+/// Any of a name's addresses may be silent, so each attempt begins with the next. One that is not `eager` makes one
+/// attempt for each address.
+async fn connect(addresses: &[SocketAddr], turn: &AtomicUsize, eager: bool) -> io::Result<TcpStream> {
+    let first = turn.fetch_add(1, Ordering::Relaxed);
+    let made = AtomicUsize::new(0);
+    let attempt = || async {
+        let number = made.fetch_add(1, Ordering::Relaxed);
+        if !eager && number >= addresses.len().max(1) {
+            return std::future::pending().await;
+        }
+        let in_turn: Vec<_> = addresses.iter().cycle().skip(first + number).take(addresses.len()).copied().collect();
+        TcpStream::connect(&in_turn[..]).await
+    };
+    first_to_end(ATTEMPT_GAP, attempt).await
 }
 
 /// Starts another attempt after each `gap`, and gives the result of whichever ends first.
@@ -183,6 +201,20 @@ mod tests {
                 }
             };
             assert_eq!(first_to_end(ATTEMPT_GAP, attempt).await, answered);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_name_whose_first_address_is_silent_connects_by_its_second() {
+        // A port whose queue is full drops new connections in silence, as a dead machine does.
+        let silent = tokio::net::TcpSocket::new_v4().unwrap();
+        silent.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (silent, working) = (silent.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = [&silent, &working].map(|listener| listener.local_addr().unwrap());
+        let _filler = TcpStream::connect(addresses[0]).await.unwrap();
+        for eager in [false, true] {
+            let connected = timeout(10 * CONNECT_TIMEOUT, connect(&addresses, &AtomicUsize::new(0), eager)).await;
+            assert_eq!(connected.unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
         }
     }
 

@@ -1,29 +1,29 @@
-//! Opens the WebSocket, and bounds what its unfinished frames may hold.
+//! Opens the WebSocket, and bounds what its unfinished messages may hold.
 //!
-//! The library takes one size limit for a connection's whole life. That must fit a large paste, and so would let
-//! anyone without a token fill the peer's memory. Here the bytes are counted on their way to the library.
+//! The library takes one size limit for a connection's whole life. That must fit a large paste, and the library sets
+//! room aside on a frame header's word. So the frames are measured on their way to it, and that room is charged for.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use retract_api::{Code, limits};
 use retract_service::Failure;
 use retract_service::live::{FREE_BYTES, Frames, Intake, Outbox, Reading, Rooms, Socket, Writing};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf, WriteHalf};
-use tokio_tungstenite::WebSocketStream;
 use tungstenite::Message;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
-use tungstenite::protocol::{Role, WebSocketConfig};
+use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
+
+use super::gauge::Gauge;
 
 /// The library clears its whole read buffer before each read, so a large one costs time as well as memory.
 const READ_BUFFER_BYTES: usize = FREE_BYTES;
@@ -46,42 +46,69 @@ pub fn accept(parts: &Parts) -> Result<(OnUpgrade, Response), Failure> {
     accepted().ok_or_else(|| Failure::bad("this route takes only a WebSocket"))
 }
 
-pub async fn open(stream: Upgraded, rooms: &Rooms) -> Socket {
+pub fn open(stream: Upgraded, rooms: &Rooms) -> Socket {
+    let intake = Arc::new(Intake::default());
+    let (stream, writing) = tokio::io::split(TokioIo::new(stream));
+    let outbox = rooms.outbox(Framing(writing));
+    let source = Source { stream, outbox: outbox.clone(), intake: intake.clone(), gauge: Gauge::default(), room: 0 };
+    Socket { outbox, frames: Frames::new(Messages { library: library(), source, is_broken: false }, intake) }
+}
+
+fn library() -> WebSocketContext {
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .write_buffer_size(0)
         .max_frame_size(Some(limits::REQUEST_BYTES))
         .max_message_size(Some(limits::REQUEST_BYTES));
-    let intake = Arc::new(Intake::default());
-    let (stream, writing) = tokio::io::split(TokioIo::new(stream));
-    let outbox = rooms.outbox(Framing(writing));
-    let counted = Counted { stream, outbox: outbox.clone(), intake: intake.clone() };
-    let messages = WebSocketStream::from_raw_socket(counted, Role::Server, Some(config)).await;
-    Socket { outbox, frames: Frames::new(Messages(messages), intake) }
+    WebSocketContext::new(Role::Server, Some(config))
 }
 
-struct Messages(WebSocketStream<Counted>);
+struct Messages {
+    library: WebSocketContext,
+    source: Source,
+    is_broken: bool,
+}
+
+impl Messages {
+    /// The library never gives a buffer back that has grown, but between messages it has nothing else to remember.
+    fn free_room(&mut self) {
+        if self.source.room > FREE_BYTES && self.source.gauge.is_between_messages() && self.library.can_write() {
+            (self.library, self.source.room) = (library(), 0);
+            self.source.intake.reset();
+        }
+    }
+}
 
 impl Reading for Messages {
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Failure>> {
-        loop {
-            return Poll::Ready(match ready!(self.0.poll_next_unpin(context)) {
-                Some(Ok(Message::Text(text))) => Ok(Some(text.into())),
-                Some(Ok(Message::Binary(_))) => Err(Failure::bad("frames must be text")),
-                Some(Err(tungstenite::Error::Capacity(_))) => {
-                    Err(Failure::new(Code::TooLarge, format!("a frame may be {} MiB", limits::REQUEST_BYTES >> 20)))
+        while !self.is_broken {
+            match self.library.read(&mut Polled(&mut self.source, context)) {
+                Ok(Message::Text(text)) => {
+                    self.source.gauge.deliver(text.len());
+                    return Poll::Ready(Ok(Some(text.into())));
                 }
-                Some(Ok(Message::Close(_)) | Err(_)) | None => Ok(None),
-                Some(Ok(_)) => {
-                    self.0.get_ref().intake.reset();
-                    continue;
+                Ok(Message::Binary(_)) => return Poll::Ready(Err(Failure::bad("frames must be text"))),
+                Ok(Message::Close(_)) => break,
+                Ok(_) => {}
+                Err(tungstenite::Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.free_room();
+                    return Poll::Pending;
                 }
-            });
+                Err(error) => {
+                    (self.library, self.is_broken) = (library(), true);
+                    if let tungstenite::Error::Capacity(_) = error {
+                        let message = format!("a frame may be {} MiB", limits::REQUEST_BYTES >> 20);
+                        return Poll::Ready(Err(Failure::new(Code::TooLarge, message)));
+                    }
+                }
+            }
         }
+        Poll::Ready(Ok(None))
     }
 
     fn poll_close(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        self.0.poll_close_unpin(context).map(drop)
+        self.library.close(&mut Polled(&mut self.source, context), None).ok();
+        Poll::Ready(())
     }
 }
 
@@ -103,35 +130,37 @@ impl Writing for Framing {
     }
 }
 
-/// The library's view of the socket. It reads every frame, but writes only control frames, and those to the outbox.
-struct Counted {
+struct Source {
     stream: ReadHalf<TokioIo<Upgraded>>,
     outbox: Arc<Outbox>,
     intake: Arc<Intake>,
+    gauge: Gauge,
+    /// The most that the library has set aside.
+    room: usize,
 }
 
-impl AsyncRead for Counted {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        Poll::Ready(self.intake.count(buffer.filled().len() - before))
+/// The library's view of the socket. It reads every frame, but writes only control frames, and those to the outbox.
+struct Polled<'a, 'b>(&'a mut Source, &'a mut Context<'b>);
+
+impl Read for Polled<'_, '_> {
+    /// The library reads only when it holds no whole message, so all that has been announced is of the next one.
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let (Self(source, context), mut buffer) = (self, ReadBuf::new(bytes));
+        source.room = source.room.max(source.gauge.announced());
+        source.intake.reserve(source.room)?;
+        if Pin::new(&mut source.stream).poll_read(context, &mut buffer)?.is_pending() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        source.intake.count(source.gauge.measure(buffer.filled())).map(|()| buffer.filled().len())
     }
 }
 
-impl AsyncWrite for Counted {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, frames: &[u8]) -> Poll<io::Result<usize>> {
-        Poll::Ready(self.outbox.control(frames).map(|()| frames.len()))
+impl Write for Polled<'_, '_> {
+    fn write(&mut self, frames: &[u8]) -> io::Result<usize> {
+        self.0.outbox.control(frames).map(|()| frames.len())
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -38,6 +38,10 @@ impl Watch {
         Use(self.clone())
     }
 
+    pub fn use_count(&self) -> usize {
+        self.uses().count
+    }
+
     /// When a silence that began at `heard` starts to count.
     fn counts_from(&self, heard: Instant) -> Instant {
         let uses = self.uses();

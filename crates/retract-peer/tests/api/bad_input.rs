@@ -208,3 +208,51 @@ fn replies_that_nobody_reads_use_up_their_readers_share_and_no_other() {
     drop(stalled);
     eventually("the share comes back", || (ada.get(&doc).code == 200).then_some(()));
 }
+
+#[test]
+fn a_long_head_gets_the_same_answer_from_a_replica_and_from_a_peer_that_passes_it_on() {
+    let cluster = Cluster::start(4);
+    let doc = cluster.document(CONTRACT);
+    let (holders, others) = cluster.holders(&doc);
+    let mut live = cluster.person(others[0], "ben").live(&doc);
+    for ada in [holders[0], others[0]].map(|peer| cluster.person(peer, "ada")) {
+        ada.send("GET", &doc, &[("cookie", &"~".repeat(limits::HEAD_BYTES - 2_000))], b"").ok();
+        let with_url_of = |bytes: usize| ada.get(&format!("{doc}/search?q={}", "a".repeat(bytes - doc.len() - 10)));
+        with_url_of(limits::URL_BYTES).refused(400, "bad_request");
+        with_url_of(limits::URL_BYTES + 1).refused(413, "too_large");
+    }
+    live.open_run(0);
+}
+
+/// A client's frame, with a mask of zeros, that claims to have `length` bytes.
+fn raw_frame(first: u8, length: usize, bytes: &[u8]) -> Vec<u8> {
+    [&[first, 0xff][..], &(length as u64).to_be_bytes(), &[0; 4], bytes].concat()
+}
+
+#[test]
+fn neither_pings_nor_a_bare_header_get_a_first_message_past_its_limit() {
+    let cluster = Cluster::start(3);
+    let doc = cluster.document(CONTRACT);
+    let (part, ping) = (vec![b' '; limits::HELLO_BYTES * 2 / 3], [0x89, 0x80, 0, 0, 0, 0]);
+    let fragments = [&raw_frame(0x01, part.len(), &part)[..], &ping, &raw_frame(0x00, part.len(), b" ")].concat();
+    for bytes in [fragments, raw_frame(0x81, limits::REQUEST_BYTES, b"{")] {
+        let mut live = cluster.person(0, "ada").socket(&doc);
+        live.socket.get_mut().write_all(&bytes).unwrap();
+        assert_eq!(live.expect("error")["code"], "too_large");
+    }
+}
+
+#[test]
+fn the_room_that_frame_headers_claim_counts_against_their_author() {
+    let cluster = Cluster::start(3);
+    let (doc, ada) = (cluster.document(CONTRACT), cluster.person(0, "ada"));
+    let claim = |_| {
+        let mut live = ada.live(&doc);
+        live.socket.get_mut().write_all(&raw_frame(0x81, limits::REQUEST_BYTES, b"{")).unwrap();
+        // The answer to a later request shows that the peer has had its turn at the header.
+        ada.get(&doc).ok();
+        live
+    };
+    let mut sockets: Vec<_> = (0..limits::BYTES_IN_FLIGHT / limits::REQUEST_BYTES).map(claim).collect();
+    assert_eq!(sockets.last_mut().unwrap().expect("error")["code"], "rate_limited");
+}

@@ -56,6 +56,7 @@ pub(super) async fn connect(api: Api, parts: Parts) -> Result<Response> {
 
 async fn serve(api: Api, doc: Result<DocId>, socket: Task<Option<Socket>>) {
     let Some(Socket { outbox, mut frames }) = socket.await else { return };
+    frames.await_hello(api.pace.strangers());
     let read = async {
         let first = frames.next_unless_stalled(&api.core, &outbox, HELLO_WAIT).await;
         // It may be stuck on a bad link, which says nothing about its token.

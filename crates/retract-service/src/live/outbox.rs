@@ -42,7 +42,7 @@ struct State {
     written: Written,
     closed: bool,
     pieces: bool,
-    /// For the messages over [`KEPT_BYTES`], until all is written. Each counts twice: as a line, and in its frame.
+    /// For all that waits, once that is over [`KEPT_BYTES`].
     held: Option<Held>,
     task: Option<Waker>,
 }
@@ -100,7 +100,6 @@ impl State {
                 self.seal();
             }
             if self.sending.is_empty() {
-                self.held.iter_mut().for_each(Held::release);
                 return Poll::Ready(Ok(()));
             }
             while self.sent < self.sending.len() {
@@ -113,7 +112,14 @@ impl State {
             self.sent = 0;
             self.sending.clear();
             self.sending.shrink_to(KEPT_BYTES);
+            self.hold(0).ok();
         }
+    }
+
+    /// Charges for what waits and for so many bytes more. Those count twice: as lines, and in their frame.
+    fn hold(&mut self, more: usize) -> Result<(), Failure> {
+        let bytes = self.sending.len() + 2 * (self.next.len() + more);
+        self.held.as_mut().map_or(Ok(()), |held| held.resize(if bytes > 2 * KEPT_BYTES { bytes } else { 0 }))
     }
 
     fn seal(&mut self) {
@@ -159,7 +165,7 @@ impl Outbox {
         Arc::new(Self { post, state: Mutex::new(state) })
     }
 
-    /// Large messages count against this author's memory from now on.
+    /// Waiting messages count against this author's memory from now on.
     pub(super) fn charge_to(&self, account: &Arc<Account>) {
         self.state().held = Some(account.hold_nothing());
     }
@@ -242,8 +248,8 @@ impl Outbox {
         }
         let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
         let is_behind = state.next.len() > limits::LIVE_BACKLOG_BYTES;
-        if is_behind || (bytes > KEPT_BYTES && state.held.as_mut().is_some_and(|held| held.grow(2 * bytes).is_err())) {
-            state.next = Frame::default();
+        if is_behind || state.hold(bytes).is_err() {
+            (state.next, state.held) = (Frame::default(), None);
             drop(state);
             return self.fail(Failure::new(Code::Unavailable, "this client fell too far behind; connect again"));
         }
@@ -400,6 +406,18 @@ mod tests {
         let frames = frames(&outbox, &socket);
         let [first, second, last] = frames.as_slice() else { panic!("{} frames", frames.len()) };
         assert_eq!([first.strip_prefix('+').unwrap(), second.strip_prefix('+').unwrap(), last].concat(), line);
+    }
+
+    #[test]
+    fn small_messages_that_nobody_reads_count_against_their_reader() {
+        let (account, line) = (Arc::new(Account::for_crowd(&test_clock())), "x".repeat(10_000));
+        let outboxes: Vec<_> = (0..200).map(|_| connected().0).collect();
+        outboxes.iter().for_each(|outbox| outbox.charge_to(&account));
+        for _ in 0..300 {
+            outboxes.iter().for_each(|outbox| outbox.push(Urgency::News, &line));
+        }
+        let waiting: usize = outboxes.iter().map(|outbox| outbox.state().next.len()).sum();
+        assert!((limits::BYTES_IN_FLIGHT / 4..=limits::BYTES_IN_FLIGHT / 2).contains(&waiting), "{waiting}");
     }
 
     #[test]

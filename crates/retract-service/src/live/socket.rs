@@ -54,9 +54,15 @@ impl Frames {
         Self { reading: Box::new(reading), intake }
     }
 
+    /// The first frame is at the expense of all who have shown no token yet.
+    pub(super) fn await_hello(&self, strangers: Arc<Account>) {
+        self.intake.state().account = Some(strangers);
+    }
+
     /// Allows frames of full size from now on, at this author's expense.
     pub(super) fn charge_to(&self, account: Arc<Account>) {
-        self.intake.state().account = Some(account);
+        let mut state = self.intake.state();
+        (state.account, state.is_greeted) = (Some(account), true);
     }
 
     pub(super) async fn close(&mut self) {
@@ -112,33 +118,46 @@ pub struct Intake(Mutex<IntakeState>);
 struct IntakeState {
     /// Since the last whole frame.
     bytes: usize,
+    /// How much of the room for that frame is in `held`.
+    room: usize,
     account: Option<Arc<Account>>,
+    is_greeted: bool,
     held: Option<Held>,
     refusal: Option<Failure>,
+}
+
+impl IntakeState {
+    fn reserve(&mut self, bytes: usize) -> io::Result<()> {
+        let Some(account) = self.account.as_ref().filter(|_| bytes > self.room.max(FREE_BYTES)) else { return Ok(()) };
+        let counted = if self.is_greeted || bytes <= limits::HELLO_BYTES {
+            self.held.get_or_insert_with(|| account.hold_nothing()).grow(bytes - self.room)
+        } else {
+            Err(Failure::new(Code::TooLarge, format!("the first frame may be {} KiB", limits::HELLO_BYTES >> 10)))
+        };
+        counted.map(|()| self.room = bytes).map_err(|refusal| {
+            self.refusal = Some(refusal);
+            io::ErrorKind::QuotaExceeded.into()
+        })
+    }
 }
 
 impl Intake {
     pub fn reset(&self) {
         let mut state = self.state();
-        (state.bytes, state.held) = (0, None);
+        (state.bytes, state.room, state.held) = (0, 0, None);
     }
 
+    /// So many more bytes of the frame have arrived.
     pub fn count(&self, bytes: usize) -> io::Result<()> {
-        let state = &mut *self.state();
+        let mut state = self.state();
         state.bytes += bytes;
-        let counted = match (&state.account, &mut state.held) {
-            _ if state.bytes <= FREE_BYTES => Ok(()),
-            (None, _) if state.bytes <= limits::HELLO_BYTES => Ok(()),
-            (None, _) => {
-                Err(Failure::new(Code::TooLarge, format!("the first frame may be {} KiB", limits::HELLO_BYTES >> 10)))
-            }
-            (Some(_), Some(held)) => held.grow(bytes),
-            (Some(account), held) => account.hold().map(|new| *held = Some(new)),
-        };
-        counted.map_err(|refusal| {
-            state.refusal = Some(refusal);
-            io::ErrorKind::QuotaExceeded.into()
-        })
+        let arrived = state.bytes;
+        state.reserve(arrived)
+    }
+
+    /// So many bytes in all are set aside for the frame, whether or not they have arrived.
+    pub fn reserve(&self, bytes: usize) -> io::Result<()> {
+        self.state().reserve(bytes)
     }
 
     fn state(&self) -> MutexGuard<'_, IntakeState> {

@@ -4,6 +4,7 @@ mod admin;
 mod archive;
 mod keys;
 mod local;
+mod logging;
 mod peer;
 mod settings;
 mod signals;

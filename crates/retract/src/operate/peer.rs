@@ -6,9 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use retract_peer::Peer;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
+use super::logging::Log;
 use super::settings::Settings;
 use super::signals::Signals;
 
@@ -30,7 +29,7 @@ impl Args {
             Some(path) => self.settings.or_file(path)?,
             None => self.settings,
         };
-        log_to_stderr(settings.log_level()?);
+        let _log = Log::start(settings.log_level()?)?;
         allow_many_connections();
         let config = settings.into_config()?;
         let owner = config.credential.laptop_token().map(str::to_owned);
@@ -48,14 +47,6 @@ impl Args {
         }
         Ok(())
     }
-}
-
-/// One JSON object to a line. Libraries are held to warnings, since their detailed logs may quote requests.
-fn log_to_stderr(level: tracing::Level) {
-    let filter = Targets::new().with_target("retract_peer", level).with_default(level.min(tracing::Level::WARN));
-    // A full disk or a closed pipe must cost the log line, not the peer.
-    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).log_internal_errors(false);
-    tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(filter).init();
 }
 
 /// The usual soft limit of 1,024 open files is fewer than a busy peer's clients.

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use retract_client::api;
 
-use crate::cluster::{Cluster, fail, free_address, replace, retract, succeed};
+use crate::cluster::{Cluster, SOON, eventually, fail, free_address, replace, retract, succeed};
 
 #[tokio::test]
 async fn unsafe_or_unusable_settings_are_refused_with_the_remedy() {
@@ -78,7 +78,11 @@ async fn metrics_need_a_token_and_neither_they_nor_the_logs_hold_text() {
     assert!(metrics.contains("\nretract_documents 1\n") && metrics.contains("\nretract_members 3\n"), "{metrics}");
     assert!(!metrics.contains("Zanzibar") && !metrics.contains(doc.id()));
 
-    let log = std::fs::read_to_string(cluster.peers[0].dir.with_extension("log")).unwrap();
+    let log = eventually(SOON, async || {
+        let log = std::fs::read_to_string(cluster.peers[0].dir.with_extension("log")).unwrap();
+        if log.matches("/metrics").count() == 2 && log.ends_with('\n') { Ok(log) } else { Err(log) }
+    })
+    .await;
     let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["route"] == "/v1/docs/{doc}/search"), "{log}");
     assert!(!log.contains("Zanzibar") && !log.contains("rt1."), "{log}");

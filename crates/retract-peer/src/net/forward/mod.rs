@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderValue, Method, Request, Response, StatusCode, Version, header};
+use axum::http::{HeaderValue, Method, Request, Response, StatusCode, Uri, Version, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -24,6 +24,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2::SendRequest;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use retract_api::limits;
 use retract_service::{Attempt, ForwardError, Forwarded, Forwarding, Payload, Repeat};
 use tokio::sync::OnceCell;
 use tower::ServiceExt;
@@ -52,7 +53,10 @@ const IDLE_FOR: Duration = Duration::from_secs(60);
 /// What a stalled client can leave buffered here. The connection's window is so much larger that it blocks no other.
 const STREAM_WINDOW: u32 = 256 << 10;
 const CONNECTION_WINDOW: u32 = 1 << 30;
+/// For one connection. When it fills up, another is opened.
 const MAX_STREAMS: u32 = 4_096;
+/// HTTP/2 counts some bytes more for each header.
+const MAX_HEAD: u32 = 2 * limits::HEAD_BYTES as u32;
 
 pub struct Forwarder {
     secure: Secure,
@@ -70,6 +74,13 @@ struct Route {
 struct Connection {
     sender: SendRequest<Body>,
     watch: Watch,
+}
+
+impl Connection {
+    /// The far end may go on counting streams for a moment after they have ended here, so half are left for those.
+    fn is_full(&self) -> bool {
+        self.watch.use_count() >= MAX_STREAMS as usize / 2
+    }
 }
 
 impl Forwarder {
@@ -91,6 +102,10 @@ impl Forwarder {
         untried.sort_by_cached_key(|address| self.is_suspect(address));
         let mut forwarding = Forwarding::new(request.method(), repeat);
         while let Some((address, mut connection)) = self.connect_to_any(&mut untried, &round_trip).await {
+            if connection.is_full() {
+                untried.insert(0, address);
+                continue;
+            }
             let (round_trip, to) = (round_trip.clone(), address.to_owned());
             let in_use = connection.watch.begin_use(move || 2 * round_trip(&to));
             let attempt = match connection.sender.try_send_request(copy_for_link(&request, upgrade.is_some())).await {
@@ -155,7 +170,8 @@ impl Forwarder {
             let mut routes = self.routes();
             let fresh = || Route { connection: Arc::default(), used: Instant::now(), failed: None };
             let route = routes.entry(address.to_owned()).or_insert_with(fresh);
-            if route.connection.get().is_some_and(|open| open.as_ref().is_none_or(|open| open.sender.is_closed())) {
+            let is_spent = |open: &Connection| open.sender.is_closed() || open.is_full();
+            if route.connection.get().is_some_and(|open| open.as_ref().is_none_or(is_spent)) {
                 route.connection = Arc::default();
             }
             route.used = Instant::now();
@@ -220,6 +236,9 @@ pub async fn serve(stream: Stream, router: Router, welcome: impl Fn() -> bool) {
         .keep_alive_timeout(PING_TIMEOUT)
         .enable_connect_protocol()
         .max_concurrent_streams(MAX_STREAMS)
+        // Any number of clients may give up while this peer pauses, which must not end the others' sockets.
+        .max_pending_accept_reset_streams(usize::MAX)
+        .max_header_list_size(MAX_HEAD)
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .serve_connection(TokioIo::new(Watched::new(Reassuring::new(stream), IDLE_FOR / 3, None)), service)
@@ -232,8 +251,9 @@ pub async fn serve(stream: Stream, router: Router, welcome: impl Fn() -> bool) {
 /// The request in HTTP/2's form, where a WebSocket opens with CONNECT (RFC 8441).
 fn copy_for_link(request: &Request<Bytes>, websocket: bool) -> Request<Body> {
     let mut copy = Request::new(Body::from(request.body().clone()));
-    let target = request.uri().path_and_query().map_or("/", |target| target.as_str());
-    *copy.uri_mut() = format!("https://peer{target}").parse().expect("the target came from a valid URI");
+    let mut uri = Uri::from_static("https://peer/").into_parts();
+    uri.path_and_query = request.uri().path_and_query().cloned().or(uri.path_and_query);
+    *copy.uri_mut() = Uri::from_parts(uri).expect("it has all three parts");
     *copy.version_mut() = Version::HTTP_2;
     *copy.method_mut() = if websocket { Method::CONNECT } else { request.method().clone() };
     *copy.headers_mut() = request.headers().clone();

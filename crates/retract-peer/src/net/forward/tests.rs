@@ -28,6 +28,7 @@ struct Replica {
 
 impl Replica {
     /// Answers `POST /` with `status` and its name, `/slow` after longer than a dead peer is waited for, and echoes `/live`.
+    /// The reply to `/endless` never ends.
     async fn start(key: &ClusterKey, name: &'static str, status: StatusCode) -> Self {
         let requests = Arc::new(AtomicUsize::new(0));
         let counter = requests.clone();
@@ -47,6 +48,8 @@ impl Replica {
         };
         let slow = async || tokio::time::sleep(SILENCE * 2).await;
         let router = Router::new().route("/", post(answer)).route("/slow", post(slow)).route("/live", any(echo));
+        let endless = async || Body::from_stream(futures_util::stream::pending::<io::Result<Bytes>>());
+        let router = router.route("/endless", post(endless));
 
         let (inner, secure, gate) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), secure(key), key.gate());
         let (address, silent) = wire(inner.local_addr().unwrap()).await;
@@ -214,4 +217,20 @@ async fn a_round_trip_that_grows_during_a_request_lengthens_the_silence_that_it_
         ended = forwarder.forward(&addresses, round_trip, request, Repeat::Never) => panic!("{:?}", ended.err()),
         () = go_silent => {}
     }
+}
+
+#[tokio::test]
+async fn requests_that_stay_open_never_leave_another_without_a_way() {
+    let key = ClusterKey::generate();
+    let replica = Replica::start(&key, "a", StatusCode::OK).await;
+    let (forwarder, addresses) = (Forwarder::new(secure(&key)), [replica.address.clone()]);
+    // A busy machine is not what this is about.
+    let pass_on = |path| {
+        forwarder.forward(&addresses, |_| PING_TIMEOUT, Request::post(path).body(Bytes::new()).unwrap(), Repeat::Never)
+    };
+    let mut open = Vec::new();
+    for path in std::iter::repeat_n("/endless", MAX_STREAMS as usize).chain(["/"]) {
+        open.push(tokio::time::timeout(IDLE_FOR, pass_on(path)).await.unwrap().unwrap());
+    }
+    assert!(open.iter().all(|response| response.status() == StatusCode::OK));
 }

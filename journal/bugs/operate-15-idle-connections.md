@@ -1,0 +1,9 @@
+# operate-15: idle connections silence a peer
+
+**How it showed.** With 16,384 idle connections and no token, a read had no answer.
+
+**Cause.** A full peer stopped accepting, and each connection may idle for 120 s.
+
+**Fix.** When the peer is full, or out of descriptors, the connection that has been longest without a request makes way. One with a request open never does.
+
+**Tests.** `the_longest_idle_goes_first_and_one_with_a_request_open_stays`, `operate_idle_connections_block_peer.py`.

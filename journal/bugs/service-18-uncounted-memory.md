@@ -1,0 +1,7 @@
+# service-18: memory that counts against nobody
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 100 unread dry runs took 1.5 GiB | Only replies to GET were counted | Every large reply is. If there is no room, a POST gets 503, since a 429 would promise that nothing was written. | `service_unread_previews_kill_peer.py` |
+| 600 sockets that did not read killed the peer | Only messages over 16 KiB were counted | All that waits for a socket is, once that is over 16 KiB | `small_messages_that_nobody_reads_count_against_their_reader`, `service_stalled_sockets_kill_peer.py` |
+| 64 frame headers killed it | The library sets room aside on a header's word | That room is charged: see [operate-12](operate-12-pings-lift-a-sockets-limit.md). Sockets without a token share one account of 256 MiB. | `the_room_that_frame_headers_claim_counts_against_their_author`, `service_frame_headers_reserve_memory.py` |
