@@ -30,6 +30,16 @@ class Cluster:
         connection = ["--url", self.urls[-1], "--token", self.token(author)]
         return subprocess.check_output([BINARY, *arguments, *connection], input=stdin, encoding="utf-8")
 
+    def freeze(self) -> None:
+        """Stops every peer. A process's threads run on for a moment after the signal, so this waits for them."""
+        for pid in self.pids:
+            os.kill(pid, signal.SIGSTOP)
+        for pid in self.pids:
+            for thread in Path(f"/proc/{pid}/task").glob("*/status"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    while "State:\tT" not in thread.read_text():
+                        time.sleep(0.001)
+
 
 @contextlib.contextmanager
 def running(folder: Path) -> Iterator[Cluster]:

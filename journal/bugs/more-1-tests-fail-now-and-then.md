@@ -10,8 +10,10 @@ the start. Two runs at a load of 35 to 60 failed six and three tests, one of the
    outlast the link's timeout of 2.5 s. The peers were right to close the link: no byte was arriving.
 2. `free_address` chose ports from the process ID, and tried each by listening on it for a moment. Two test processes could choose the
    same port, and a trial listener can linger in a child that another thread is starting. A peer then ended with "Address already in use".
+3. `test_a_cancelled_edit_is_not_made` took two things for granted. A peer's threads run on after SIGSTOP is sent, for up to 17 ms in 300 tries
+   under that load, which is time enough for the edit. And the SDK can answer `list_tools` from its cache, so that did not show that the cancellation had arrived.
 
-**Fixes.** The relay asks the kernel for the one socket (`dialler.rs`). A process claims a block of ports for itself, and tries a port by
+**Fixes.** The tests wait until a peer has stopped, and that one bypasses the cache. The relay asks the kernel for the one socket (`dialler.rs`). A process claims a block of ports for itself, and tries a port by
 connecting. No limit, timing, workload or assertion of a test changed.
 
 **Wrong guess.** That a starved peer lets its timer ring before it reads its sockets. With the new relay and the same peers, the failures were gone.

@@ -216,6 +216,8 @@ impl Cluster {
     /// SIGSTOP: its connections stay open, and nothing answers.
     pub fn freeze(&self, index: usize) {
         self.signal(index, rustix::process::Signal::STOP);
+        // Its threads run on for a moment after the signal.
+        rustix::process::waitpid(Some(self.pid(index)), rustix::process::WaitOptions::UNTRACED).unwrap();
     }
 
     pub fn thaw(&self, index: usize) {
