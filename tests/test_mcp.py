@@ -374,3 +374,80 @@ async def test_an_edit_is_made_again_once_the_run_has_undone_it_and_retries_stil
         assert not await repeated("90", "60")
         assert [(await agent.call("rewrite_clause", **rewrite))["repeated"] for _ in range(2)] == [False, True]
         assert (await agent.call("read"))["text"] == "1. Remit in 90 days.\n\n2. No fraud or theft.\n"
+
+
+@pytest.mark.parametrize("meanwhile", ["corrected", "deleted", "old words elsewhere", "taken back"])
+async def test_what_others_do_to_an_edit_never_makes_its_repeat_new(cluster: Cluster, meanwhile: str) -> None:
+    async with agent_on(cluster, "stdio", "1. Fees. Pay in 30 days.\n2. Term. One year.\n3. Law. Ohio.\n") as agent:
+        run, edits = await agent.start(), change("30 days.", "60 days. Interest is 5% a year.")
+        await agent.call("edit", run=run, edits=edits)
+        await agent.call("edit", run=run, edits=change("Ohio", "Utah"))
+        command, *arguments = {
+            "corrected": ["edit", "60 days. Interest is 5%", "30 days. Interest is 4%"],
+            "deleted": ["edit", "60 days. Interest is 5% a year.", "30 days."],
+            "old words elsewhere": ["edit", "One year.", "One year. Notice is 30 days."],
+            "taken back": ["revert", run, "--clause", "1"],
+        }[meanwhile]
+        done = json.loads(cluster.command("Lee", command, agent.doc, *arguments, "--json"))
+        await agent.call("changes_since", version=done["version"])
+        before = (await agent.call("read"))["text"]
+        assert (await agent.call("edit", run=run, edits=edits))["repeated"]
+        assert (await agent.call("read"))["text"] == before
+
+
+async def test_a_move_is_made_again_only_once_the_run_has_moved_it_back(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio", "1. Fees. Pay.\n2. Term. One year.\n3. Law. Ohio.\n") as agent:
+        run = await agent.start()
+        await agent.call("move_clause", run=run, clause="3", before="2")
+        await agent.call("move_clause", run=run, find="3. Law. Ohio.", after_text="One year.")
+        assert not (await agent.call("move_clause", run=run, clause="3", before="2"))["repeated"]
+        await agent.call("edit", run=run, edits=change("3. Law", "2. Law") + change("2. Term", "3. Term"))
+        await agent.call("move_clause", run=run, clause="2", before="1")
+        await agent.call("edit", run=run, edits=change("2. Law", "1. Law") + change("1. Fees", "2. Fees"))
+        assert (await agent.call("move_clause", run=run, clause="2", before="1"))["repeated"]
+        assert (await agent.call("read"))["text"] == "1. Law. Ohio.\n2. Fees. Pay.\n3. Term. One year.\n"
+
+
+async def test_a_repeated_revert_never_overrides_a_persons_undo(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio", "1. Pay in 30 days.\n2. Ohio.\n") as agent:
+        run = await agent.start()
+        for wrong in ("60", "90"):
+            await agent.call("edit", run=run, edits=change("30", wrong))
+            assert "repeated" not in await agent.call("revert", run=run, clause="1")
+            assert "30" in (await agent.call("read"))["text"]
+        await agent.call("edit", run=run, edits=change("Ohio", "Utah"))
+        first = await agent.call("revert", run=run)
+        await agent.call("undo_revert", revert=first["revert"])
+        second = await agent.call("revert", run=run)
+        assert "Ohio" in (await agent.call("read"))["text"]
+        undone = json.loads(cluster.command("Rosa", "undo", agent.doc, second["revert"], "--json"))
+        await agent.call("changes_since", version=undone["version"])
+        assert "Rosa has undone" in (await agent.call("revert", run=run))["note"]
+        assert "Utah" in (await agent.call("read"))["text"]
+
+
+async def test_a_name_that_was_read_before_a_renumbering_is_refused(cluster: Cluster) -> None:
+    async with agent_on(cluster, "stdio", "1. Fees. Pay in 30 days.\n2. Term. Give 30 days.\n") as agent:
+        run, version = await agent.start(), (await agent.call("outline"))["version"]
+        cluster.command("Lee", "edit", agent.doc, "2. Term", "3. Term")
+        done = json.loads(cluster.command("Lee", "edit", agent.doc, "1. Fees", "1. Scope. All.\n2. Fees", "--json"))
+        await agent.call("changes_since", version=done["version"])
+        refused = await agent.refused("move_clause", run=run, clause="2", before="Fees", version=version)
+        assert [passage["clause"] for passage in refused["passages"]] == ["3", "2"]
+
+
+@pytest.mark.parametrize("clause", [None, "Terms"])
+async def test_pages_are_of_one_text_or_say_that_it_changed(cluster: Cluster, clause: str | None) -> None:
+    text = "# Terms\n\n" + "\n".join(f"{number}. Fees. Item {number} is due on delivery." for number in range(1, 901))
+    async with agent_on(cluster, "http", text) as agent:
+        pages, outline = [await agent.call("read", clause=clause)], (await agent.call("outline"))["clauses"]
+        second = {"from": outline["next_from"]}
+        done = json.loads(cluster.command("Lee", "edit", agent.doc, "Item 2 is due", "Item 2 is not yet due", "--json"))
+        await agent.call("changes_since", version=done["version"])
+        while "next_from" in pages[-1]:
+            pages.append(await agent.call("read", clause=clause, **{"from": pages[-1]["next_from"]}))
+        assert "".join(page["text"] for page in pages) == text and "has changed" in pages[-1]["note"]
+        assert "warning" not in (await agent.call("outline", **second))["clauses"]
+        done = json.loads(cluster.command("Lee", "edit", agent.doc, "# Terms", "# Terms\n\n## Preamble", "--json"))
+        await agent.call("changes_since", version=done["version"])
+        assert "warning" in (await agent.call("outline", **second))["clauses"]

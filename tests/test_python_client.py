@@ -284,3 +284,30 @@ def test_the_built_package_runs_the_readme(cluster: Cluster, tmp_path: Path) -> 
     printed = subprocess.check_output([sys.executable, "-c", blocks["python"]], cwd=tmp_path, env=env, encoding="utf-8")
     assert printed == blocks["text"]
     assert (tmp_path / "site/retract/py.typed").exists()
+
+
+def test_a_renumbered_clause_is_refused_once_and_then_goes_by_its_new_name(cluster: Cluster) -> None:
+    doc = Client(cluster.urls[0], cluster.token("drafter", "agent")).create("Terms", TEXT)
+    renumbered = "1. Scope. All.\n" + TEXT.replace("2. ", "3. ").replace("1. ", "2. ")
+    with doc.run("Lengthen") as run:
+        lees = Client(cluster.urls[0], cluster.token("Lee")).document(doc.id)
+        with lees.run("Renumber") as theirs:
+            theirs.rewrite(lees.read(), renumbered)
+        with pytest.raises(Refused) as refused:
+            run.replace("30", "60", clause="2")
+        assert (refused.value.code, [passage.clause for passage in refused.value.passages]) == ("conflict", ["3", "2"])
+        run.replace("30", "60", clause="2")
+        with pytest.raises(Refused):
+            run.edit([Splice(0, 1)])
+    assert doc.read().text == renumbered.replace("within 30", "within 60")
+
+
+def test_a_repeated_key_gets_its_receipt_and_leaves_the_runs_base(cluster: Cluster) -> None:
+    doc = Client(cluster.urls[0], cluster.token("drafter", "agent")).create("Terms", TEXT)
+    with doc.run("Lengthen") as run:
+        run.edit([Splice(0, 0, "Terms\n")], key="a")
+        run.replace("post", "email", key="b")
+        last = run.edit([Splice(0, 0, "Our ")])
+        assert run.edit([Splice(0, 0, "Terms\n")], key="a").repeated and run.replace("post", "email", key="b").repeated
+        assert run.version == last.version
+    assert doc.read().text == "Our Terms\n" + TEXT.replace("post", "email")

@@ -3,7 +3,6 @@ over 2 GiB.
 """
 
 # needs: release, memory
-# open, shows sometimes: service-16
 
 import http.client
 import json

@@ -3,7 +3,6 @@ waits behind it.
 """
 
 # needs: release
-# open, shows sometimes: service-16
 
 import time
 

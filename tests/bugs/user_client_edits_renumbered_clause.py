@@ -2,8 +2,6 @@
 reports success.
 """
 
-# open: user-3
-
 from _user import Cases, Firm, give_up, python_client
 
 retract = python_client()

@@ -1,7 +1,6 @@
 """`retract mcp` never answers a call whose text holds half an emoji, as JavaScript's slice and JSON.stringify produce."""
 
 # needs: time
-# open: user-14
 
 from _user import Cases, Firm, Mcp, quote
 

@@ -2,8 +2,6 @@
 another edit since.
 """
 
-# open: user-2
-
 from _user import Cases, Firm, Mcp, give_up, quote
 
 firm, cases = Firm(), Cases()

@@ -2,8 +2,6 @@
 into $750,000.
 """
 
-# open: user-1
-
 from _user import Cases, Firm, clause, quote
 
 firm, cases = Firm(), Cases()

@@ -1,7 +1,5 @@
 """A client run's base can go back behind the run's own edits, so its next whole text writes them a second time."""
 
-# open: user-5
-
 from _user import Cases, Firm, python_client
 
 retract = python_client()

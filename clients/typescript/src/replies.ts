@@ -375,6 +375,10 @@ export interface EditReply {
   run: string;
   saved: boolean;
   /**
+   * For a repeat by `key` with quotes or whole texts: later edits of its own run have put back all that it changed.
+   */
+  undone?: boolean;
+  /**
    * Names the text at `base` with these edits applied, so it can be the next `base`.
    */
   version: string;

@@ -1,4 +1,4 @@
-import { Refused, Unsaved } from "./errors.js";
+import { Refused, RetractError, Unsaved } from "./errors.js";
 import type { ClauseText, Doc, EditReply, RunClosed } from "./replies.js";
 
 /** A clause with its sub-clauses, or a quote that occurs once, or with both a quote in that clause. */
@@ -25,6 +25,8 @@ export class Run {
   #queue: Promise<unknown> = Promise.resolve();
   /** `version`, while its text is not what this run's edits add up to. */
   #adjusted?: string;
+  /** For each of the caller's keys, `version` when it was first sent. A repeat must be the same request. */
+  readonly #keyed = new Map<string | undefined, string>();
 
   constructor(
     write: Write,
@@ -52,24 +54,30 @@ export class Run {
   }
 
   /**
-   * Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`. After an `adjusted` reply they
-   * need a `base` that was read, since a paste arrived with others' changes.
+   * Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`. After an `adjusted` reply or a
+   * `conflict` over a clause's name they need a `base` that was read, since the run's own has taken in others' changes.
    */
-  edit(edits: Edit[], { base, key }: { base?: string; key?: string } = {}): Promise<EditReply> {
+  async edit(given: Edit[], { base, key }: { base?: string; key?: string } = {}): Promise<EditReply> {
+    // The caller may reuse its objects while this call waits for its turn.
+    const edits = JSON.parse(JSON.stringify(given)) as Edit[];
     return this.#inTurn(async () => {
       const onlyQuotes = edits.every((edit) => "find" in edit || "before" in edit || "after" in edit);
-      const unread = base === undefined && this.#adjusted === this.version;
+      const start = this.#keyed.get(key) ?? this.version;
+      const unread = base === undefined && this.#adjusted === start;
       if (unread && !onlyQuotes) {
-        const message = "pasted text arrived with others' changes; read the text again, and pass its version as `base`";
+        const message =
+          "this run's text has others' changes in it; read the text again, and pass its version as `base`";
         throw new Refused({ code: "conflict", message, version: this.version }, false);
       }
       try {
-        return await this.#send(edits, base ?? this.version, key, unread);
+        return await this.#send(edits, base ?? start, key, start, unread);
       } catch (error) {
+        if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
+        // The caller has now been told that clauses have other names, and uses those from here on.
+        if (error.code === "conflict") this.version = this.#adjusted = error.version;
         // A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
-        const moved = error instanceof Refused && error.code === "no_match" && error.edit === undefined;
-        if (!(moved && error.version && !error.uncertain && onlyQuotes)) throw error;
-        return this.#send(edits, error.version, key, unread);
+        if (error.code !== "no_match" || error.edit !== undefined) throw error;
+        return this.#send(edits, error.version, key, start, unread);
       }
     });
   }
@@ -84,17 +92,22 @@ export class Run {
     return result;
   }
 
-  async #send(edits: Edit[], base: string, key: string | undefined, unread: boolean): Promise<EditReply> {
+  async #send(edits: Edit[], base: string, key: string | undefined, start: string, unread: boolean) {
     const advance = ({ version = this.version, adjusted }: Partial<EditReply>) => {
+      // The receipt of an earlier edit must not take the run back behind its later ones.
+      if (this.version !== start) return;
       this.version = version;
       this.#adjusted = unread || adjusted ? version : undefined;
     };
+    const isNew = !this.#keyed.has(key);
+    if (key) this.#keyed.set(key, start);
     try {
       const reply = await this.#write<EditReply>(["edits"], { edits, run: this.id, base, key, unit: "utf16" });
       advance(reply);
       return reply;
     } catch (error) {
       if (error instanceof Unsaved) advance(error.reply);
+      else if (isNew && error instanceof RetractError && !error.uncertain) this.#keyed.delete(key);
       throw error;
     }
   }

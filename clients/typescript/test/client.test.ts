@@ -204,3 +204,37 @@ test("the packed package type-checks and runs the README", async () => {
   run(join(home, "node_modules/.bin/tsc"), "--strict", "--module", "nodenext", ...types, "example.ts");
   expect(run(process.execPath, "example.js")).toBe(block("text"));
 });
+
+test("a queued call has the arguments that it was made with", async () => {
+  const { doc } = await start();
+  await doc.withRun("Number", async (run) => {
+    const [edit, calls] = [{ at: 0, insert: "" }, [] as Promise<unknown>[]];
+    const edits = [edit];
+    for (edit.insert of ["a", "b", "c"]) calls.push(run.edit(edits));
+    edits.length = 0;
+    await Promise.all(calls);
+  });
+  expect((await doc.read()).text).toBe(`cba${TEXT}`);
+});
+
+test("a repeated key gets its receipt and leaves the run's base", async () => {
+  const { doc } = await start();
+  await doc.withRun("Lengthen", async (run) => {
+    await run.edit([{ at: 0, insert: "Terms\n" }], { key: "a" });
+    const last = await run.replace("post", "email");
+    expect((await run.edit([{ at: 0, insert: "Terms\n" }], { key: "a" })).repeated).toBe(true);
+    expect(run.version).toBe(last.version);
+  });
+});
+
+test("a renumbered clause is refused once, and then goes by its new name", async () => {
+  const { doc, lawyer } = await start();
+  const renumbered = `1. Scope. All.\n${TEXT.replace("2. ", "3. ").replace("1. ", "2. ")}`;
+  await doc.withRun("Lengthen", async (run) => {
+    const theirs = lawyer(0).document(doc.id);
+    await theirs.withRun("Renumber", async (own) => own.rewrite(await theirs.read(), renumbered));
+    await expect(run.replace("30", "60", { clause: "2" })).rejects.toMatchObject({ code: "conflict" });
+    await run.replace("30", "60", { clause: "2" });
+  });
+  expect((await doc.read()).text).toBe(renumbered.replace("within 30", "within 60"));
+});

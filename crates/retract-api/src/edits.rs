@@ -121,6 +121,9 @@ pub struct EditReply {
     pub changed: bool,
     /// The peer already held this write, so this request added nothing.
     pub repeated: bool,
+    /// For a repeat by `key` with quotes or whole texts: later edits of its own run have put back all that it changed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub undone: bool,
     /// The last edit pasted text that others had changed since it was cut, and it arrived with their changes. Read the
     /// text at `version` before you send offsets into it.
     #[serde(default, skip_serializing_if = "is_default")]

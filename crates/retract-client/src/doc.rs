@@ -192,15 +192,24 @@ pub struct Run {
 }
 
 impl Run {
-    /// After an `adjusted` reply, offsets and whole texts are refused until [`Self::read`] or another `base`.
+    /// After an `adjusted` reply or a `conflict` over a clause's name, offsets and whole texts are refused until
+    /// [`Self::read`] or another `base`.
     pub async fn edit(&mut self, edits: Vec<api::Edit>) -> Result<api::EditReply> {
         let is_unread = self.adjusted.as_ref() == Some(&self.base);
-        if is_unread && !edits.iter().all(|edit| matches!(edit, api::Edit::Quote(_) | api::Edit::Relocate(_))) {
+        let only_quotes = edits.iter().all(|edit| matches!(edit, api::Edit::Quote(_) | api::Edit::Relocate(_)));
+        if is_unread && !only_quotes {
             return Err(Error::adjusted());
         }
         let (run, base) = (Some(self.id.clone()), Some(self.base.clone()));
         let reply = match self.doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await {
             Err(error) if error.is_lacking() => return Err(self.explain(error).await),
+            // The caller is now told that clauses have other names, and uses those from here on.
+            Err(Error::Peer(error)) if only_quotes && error.code == api::Code::Conflict => {
+                if let Some(version) = &error.version {
+                    (self.base, self.adjusted) = (version.clone(), Some(version.clone()));
+                }
+                return Err(Error::Peer(error));
+            }
             reply => reply?,
         };
         self.base.clone_from(&reply.version);

@@ -66,7 +66,8 @@ impl Error {
 
     /// As a peer refuses a live edit that builds on an adjusted one.
     pub(crate) fn adjusted() -> Self {
-        let message = "pasted text arrived with others' changes; read the text again before you send offsets into it";
+        let message =
+            "this writer's text has others' changes in it; read the text again before you send offsets into it";
         api::Error::new(api::Code::Conflict, message).into()
     }
 

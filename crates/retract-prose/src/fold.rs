@@ -13,7 +13,8 @@ const LONGEST_EMPHASIS: usize = 3;
 pub(crate) struct Folded {
     pub text: String,
     /// Each stretch of `text` that is not as long as the original that it stands for, or not character for character.
-    pieces: Vec<(Range<usize>, Range<usize>)>,
+    /// Any character may need one, so they are kept small.
+    pieces: Vec<(Range<u32>, Range<u32>)>,
 }
 
 /// What a character is compared as. Letters and digits are always themselves.
@@ -28,9 +29,11 @@ fn plain(c: char) -> Option<char> {
     }
 }
 
-/// Ligatures, wide and narrow forms and the ellipsis. Raised digits and fractions are not: 10² is not 102.
+/// Ligatures, wide and narrow forms and the ellipsis. Raised digits and fractions are not: 10² is not 102. Nor are the
+/// two signs for whole Arabic phrases, so that no text folds to more than three times its bytes.
 fn is_variant(c: char) -> bool {
     matches!(c, '…' | 'Ĳ' | 'ĳ' | '\u{2f00}'..='\u{2fdf}' | '\u{fb00}'..='\u{fdff}' | '\u{fe70}'..='\u{ffef}')
+        && !matches!(c, '\u{fdfa}' | '\u{fdfb}')
 }
 
 /// The length of the Markdown mark at `at`, which a reader does not see: emphasis, a code span's tick, an escape.
@@ -107,7 +110,7 @@ impl Folded {
             let len = part.map_or_else(|| folded.push(original, at, c, caseless), ExactSizeIterator::len);
             let added = &folded.text[start..];
             if added.len() != len || len > 1 && (len > c.len_utf8() || added.chars().nth(1).is_some()) {
-                folded.pieces.push((start..folded.text.len(), at..at + len));
+                folded.pieces.push((start as u32..folded.text.len() as u32, at as u32..(at + len) as u32));
             }
             at += len;
         }
@@ -138,21 +141,23 @@ impl Folded {
 
     /// Where what begins at `folded` begins in the original, after any marks.
     pub fn start(&self, folded: usize) -> usize {
-        let passed = self.pieces.partition_point(|(own, _)| own.end <= folded);
+        let passed = self.pieces.partition_point(|(own, _)| own.end as usize <= folded);
         match self.pieces.get(passed) {
-            Some((own, original)) if own.start < folded => original.start,
+            Some((own, original)) if (own.start as usize) < folded => original.start as usize,
             _ => self.after(passed, folded),
         }
     }
 
     /// Where what ends at `folded` ends in the original, before any marks.
     pub fn end(&self, folded: usize) -> usize {
-        let begun = self.pieces.partition_point(|(own, _)| own.start < folded);
+        let begun = self.pieces.partition_point(|(own, _)| (own.start as usize) < folded);
         self.after(begun, folded)
     }
 
     fn after(&self, pieces: usize, folded: usize) -> usize {
-        self.pieces[..pieces].last().map_or(folded, |(own, original)| original.end + folded.saturating_sub(own.end))
+        self.pieces[..pieces]
+            .last()
+            .map_or(folded, |(own, original)| original.end as usize + folded.saturating_sub(own.end as usize))
     }
 
     pub fn original_range(&self, folded: Range<usize>) -> Range<usize> {
@@ -160,7 +165,9 @@ impl Folded {
     }
 
     pub fn folded_offset(&self, original: usize) -> usize {
-        let begun = self.pieces.partition_point(|(_, theirs)| theirs.start < original);
-        self.pieces[..begun].last().map_or(original, |(own, theirs)| own.end + original.saturating_sub(theirs.end))
+        let begun = self.pieces.partition_point(|(_, theirs)| (theirs.start as usize) < original);
+        self.pieces[..begun]
+            .last()
+            .map_or(original, |(own, theirs)| own.end as usize + original.saturating_sub(theirs.end as usize))
     }
 }

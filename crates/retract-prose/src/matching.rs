@@ -9,6 +9,8 @@ use crate::links::{links_near, marks_in};
 use crate::words::{VALUE_CONTEXT, is_letter, is_line_end, joins};
 
 const CHINESE_NUMERALS: &str = "〇零一二三四五六七八九十百千万萬億亿";
+/// The bytes on each side of a place that hold all that decides whether a match may end there.
+const EDGE_REACH: usize = 16 * VALUE_CONTEXT;
 
 /// A text that is ready to be searched.
 pub(crate) struct Haystack<'a> {
@@ -52,30 +54,30 @@ impl<'a> Haystack<'a> {
         let core = wanted.text.trim_matches([' ', '\n']).to_owned();
         let skipped = wanted.text.len() - wanted.text.trim_start_matches([' ', '\n']).len();
         let seen = if core.is_empty() { 0..0 } else { wanted.original_range(skipped..skipped + core.len()) };
-        let (lead, trail, len) = (&words[..seen.start], &words[seen.end..], core.len());
+        let (lead, trail, len) = (Edge::new(&words[..seen.start]), Edge::new(&words[seen.end..]), core.len());
         let whole = starts(&self.folded.text, core)
             .filter(move |&at| self.is_bound(at, true) && self.is_bound(at + len, false));
-        whole.filter_map(move |at| self.with_edges(self.folded.original_range(at..at + len), lead, trail))
+        whole.filter_map(move |at| self.with_edges(self.folded.original_range(at..at + len), &lead, &trail))
     }
 
     /// The places where `words` stand letter for letter, for a quote of marks and blank space that no reader sees.
     pub fn find_literally<'b>(&'b self, words: &'b str) -> impl Iterator<Item = Range<usize>> + 'b {
-        let is_bound = |at, start| {
-            let seen = self.folded.folded_offset(at);
-            self.folded.end(seen) <= at && self.is_bound(seen, start)
-        };
+        let has_letters = words.contains(is_letter);
         let places = starts(self.original, words.to_owned()).map(|at| at..at + words.len());
-        places.filter(move |place| {
-            !words.contains(is_letter) || is_bound(place.start, true) && is_bound(place.end, false)
-        })
+        places.filter(move |place| !has_letters || self.is_edge(place.start, true) && self.is_edge(place.end, false))
+    }
+
+    /// Whether a match may `start`, or else end, at this offset of the original.
+    fn is_edge(&self, at: usize, start: bool) -> bool {
+        let seen = self.folded.folded_offset(at);
+        self.folded.end(seen) <= at && self.is_bound(seen, start)
     }
 
     /// Takes in the marks and blank space that the quote has around its words. The text must have such space too.
-    fn with_edges(&self, place: Range<usize>, lead: &str, trail: &str) -> Option<Range<usize>> {
+    fn with_edges(&self, place: Range<usize>, lead: &Edge, trail: &Edge) -> Option<Range<usize>> {
         let (before, after) = (&self.original[..place.start], &self.original[place.end..]);
-        let left = if before.ends_with(lead) { lead.len() } else { edge(before.chars().rev(), lead)? };
-        let right = if after.starts_with(trail) { trail.len() } else { edge(after.chars(), trail)? };
-        Some(place.start - left..place.end + right)
+        let left = lead.reach(before.chars().rev(), lead.text.chars().rev())?;
+        Some(place.start - left..place.end + trail.reach(after.chars(), trail.text.chars())?)
     }
 
     /// Whether a match may `start`, or else end, at this folded offset.
@@ -132,16 +134,41 @@ fn is_between_groups(before: &[char], after: &[char]) -> bool {
     (1..=3).contains(&digits) && stands_alone && right.iter().take_while(is_digit).count() == 3
 }
 
-/// How much of the text beside a match goes with the quote's `edge`: the blank space there, if the edge has any.
-fn edge(beside: impl Iterator<Item = char>, edge: &str) -> Option<usize> {
-    if !edge.contains(char::is_whitespace) {
-        return Some(0);
+/// The marks and blank space on one side of a quote's words. It is read once, however many places match.
+struct Edge<'a> {
+    text: &'a str,
+    has_blank: bool,
+    has_line_end: bool,
+}
+
+impl<'a> Edge<'a> {
+    fn new(text: &'a str) -> Self {
+        Self { text, has_blank: text.contains(char::is_whitespace), has_line_end: text.contains(is_line_end) }
     }
-    let mut beside = beside.peekable();
-    let marks: String = std::iter::from_fn(|| beside.next_if(|c| "*_`".contains(*c))).collect();
-    let blank: String = beside.take_while(|c| c.is_whitespace()).collect();
-    let fits = !blank.is_empty() && (blank.contains(is_line_end) || !edge.contains(is_line_end));
-    fits.then_some(marks.len() + blank.len())
+
+    /// How much of the text beside a match goes with it: the same characters, or else the blank space there if it has
+    /// any. Both are read from the match outwards.
+    fn reach(&self, beside: impl Iterator<Item = char> + Clone, mut own: impl Iterator<Item = char>) -> Option<usize> {
+        let mut same = beside.clone();
+        if own.all(|c| same.next() == Some(c)) {
+            return Some(self.text.len());
+        } else if !self.has_blank {
+            return Some(0);
+        }
+        let mut beside = beside.peekable();
+        let marks: String = std::iter::from_fn(|| beside.next_if(|c| "*_`".contains(*c))).collect();
+        let blank: String = beside.take_while(|c| c.is_whitespace()).collect();
+        let fits = !blank.is_empty() && (blank.contains(is_line_end) || !self.has_line_end);
+        fits.then_some(marks.len() + blank.len())
+    }
+}
+
+/// Whether a quote may begin at the start of `part`, and whether it may end at its end: neither cuts a word or number.
+pub fn has_whole_ends(text: &str, part: &Range<usize>) -> [bool; 2] {
+    [(part.start, true), (part.end, false)].map(|(at, start)| {
+        let from = text.floor_char_boundary(at.saturating_sub(EDGE_REACH));
+        Haystack::for_quotes(&text[from..text.floor_char_boundary(at + EDGE_REACH)]).is_edge(at - from, start)
+    })
 }
 
 /// Where `needle` starts, overlaps included. Knuth, Morris and Pratt's search stays linear when the text repeats itself.

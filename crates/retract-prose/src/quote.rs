@@ -51,6 +51,7 @@ pub fn find_quote(text: &str, quote: &str, within: Option<&Span>) -> Result<Span
     if let Some(place) = places.next() {
         return Ok(ruler.span(place));
     }
+    drop(haystack);
     let near =
         part.find(quote).map_or_else(|| similar(part, quote), |at| std::iter::once(at..at + quote.len()).collect());
     let excerpt = |place: Range<usize>| ruler.excerpt(place.clone(), with_context(text, &place, CONTEXT, &scope));

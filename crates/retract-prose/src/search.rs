@@ -12,6 +12,8 @@ use crate::matching::Haystack;
 use crate::span::{CONTEXT, Ruler, with_context};
 
 const MOST_SIMILAR: usize = 3;
+/// Similar passages are only advice, so a text that holds the quote's words more often than this is not read to its end.
+const MOST_HITS: usize = 1_000_000;
 /// Words count as alike if they start with this many equal characters, which forgives endings and most typing slips.
 const STEM: usize = 5;
 
@@ -20,11 +22,6 @@ pub struct Matches {
     pub total: usize,
     /// At most `limit`, in document order.
     pub first: Vec<Excerpt>,
-}
-
-/// How often some words stand in a text, matched as a quote is.
-pub fn occurrences(text: &str, words: &str) -> usize {
-    apart(Haystack::for_quotes(text).find(words)).count()
 }
 
 /// Where a phrase stands in whole words, whatever its case. What looks the same matches, as in a quote.
@@ -73,7 +70,7 @@ pub(crate) fn similar(text: &str, quote: &str) -> Vec<Range<usize>> {
     let hit = |(place, (at, word)): (usize, (usize, &str))| {
         Some(Hit { place, bytes: at..at + word.len(), word: *numbers.get(stem(word))? })
     };
-    let hits: Vec<Hit> = folded.text.unicode_word_indices().enumerate().filter_map(hit).collect();
+    let hits: Vec<Hit> = folded.text.unicode_word_indices().enumerate().filter_map(hit).take(MOST_HITS).collect();
 
     let mut windows = score_windows(&hits, &wanted);
     let mut chosen = Vec::new();

@@ -92,3 +92,13 @@ fn whatever_is_found_is_the_text_and_is_replaced() {
         }
     }
 }
+
+/// With a pass over the quote at each match, these would take hours.
+#[test]
+fn a_long_quote_is_not_read_again_at_each_match() {
+    let (blanks, letters) = (" ".repeat(500_000), "a ".repeat(500_000));
+    let found = find_quote(&format!("a{blanks}{blanks}b"), &blanks, None);
+    assert!(matches!(found, Err(QuoteError::Ambiguous { count: 500_001, .. })));
+    let found = find_quote(&format!("{blanks}{letters}"), &format!("{blanks}a"), None);
+    assert!(matches!(found, Err(QuoteError::Ambiguous { count: 500_000, .. })));
+}

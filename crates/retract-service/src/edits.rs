@@ -9,7 +9,7 @@ use retract_text::{ChangeId, Document, Key, OwnUndo, Splice, Step, Unit, Version
 use super::extract::{Body, Reply, parse_change, parse_run, parse_version, to_json, wait_ms};
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::wording::Wording;
+use super::wording::{self, Wording};
 use super::{taken_back, views, write};
 
 /// What a write did, before it is known to be saved.
@@ -30,6 +30,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     handle.caller.require_writer()?;
     let moves = request.edits.iter().filter(|edit| matches!(edit, Edit::Move(_) | Edit::Relocate(_)));
     check_count(request.edits.len(), moves.count())?;
+    wording::check_quotes(&request.edits)?;
     let run = request.run.as_deref().map(parse_run).transpose()?;
     let base = request.base.as_deref().map(|base| parse_version("base", base)).transpose()?;
     let content = ("edit", &request.edits, &base, run, request.unit);
@@ -48,7 +49,9 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
         return Err(Failure::bad("the `unit` of an edit's offsets belongs in its body"));
     }
     if let Some(first) = handle.first_copy(key).await? {
-        return reply(&handle, Outcome::repeat(first), key, wait).await;
+        let undone = wording::is_worded(&request.edits) && wording::is_undone(&handle, first).await?;
+        let Reply(status, receipt) = reply(&handle, Outcome::repeat(first), key, wait).await?;
+        return Ok(Reply(status, EditReply { undone, ..receipt }));
     }
     let splices = request.edits.iter().map(|edit| match edit {
         Edit::Splice(each) => Some(splice(each)),
@@ -158,7 +161,17 @@ async fn reply(handle: &Handle, outcome: Outcome, key: Option<Key>, wait: u64) -
     let (run, version) = (change.run.to_string(), Version::from(change).to_string());
     Reply::written(
         saved,
-        EditReply { change: change.to_string(), run, version, saved, changed, repeated, adjusted, reverted_by },
+        EditReply {
+            change: change.to_string(),
+            run,
+            version,
+            saved,
+            changed,
+            repeated,
+            undone: false,
+            adjusted,
+            reverted_by,
+        },
     )
 }
 

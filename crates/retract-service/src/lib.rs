@@ -32,6 +32,7 @@ mod router;
 mod routes;
 mod runs;
 mod sharing;
+mod since;
 mod spec;
 mod sweeps;
 mod taken_back;

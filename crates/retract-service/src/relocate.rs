@@ -6,9 +6,8 @@ use retract_text::Unit;
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
-use super::resolve::{Placed, quote_failure};
+use super::resolve::{Naming, Placed, quote_failure};
 
-/// Only a quote is relied on, since what others type in a clause travels with it.
 pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
     let (side, target) = match (&edit.before, &edit.after) {
         (Some(target), None) => (Side::Before, target),
@@ -28,8 +27,9 @@ pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
             }
         }
     };
-    let passage = span(&edit.moved)?;
-    let moves = retract_prose::relocate(text, &outline, &passage, (side, &span(target)?))
+    let (passage, place) = (span(&edit.moved)?, span(target)?);
+    let moves = retract_prose::relocate(text, &outline, &passage, (side, &place))
         .map_err(|error| Failure::bad(error.to_string()))?;
-    Ok((moves, edit.moved.find.is_some().then_some(passage)))
+    let naming = |named: &Named| if named.find.is_some() { Naming::Quote } else { Naming::Bounds };
+    Ok((moves, vec![(naming(&edit.moved), passage), (naming(target), place)]))
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use retract_api::{Code, Edit, Move, Quote, Rewrite};
 use retract_prose::{Difference, Excerpt, QuoteError, RewriteError, Span, Splice, Styles};
-use retract_text::{Hunk, Step, Unit};
+use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
@@ -17,26 +17,29 @@ use super::views::Text;
 pub struct Resolved {
     /// In scalar values. Each sees the text as those before it left it. The flag says that the writer spelt it out.
     differences: Vec<(Difference, bool)>,
-    /// For each quote and clause: its edit's index, and the stretch of the base that the writer relied on.
-    relied_on: Vec<(usize, Range<usize>)>,
+    /// The stretches of the base that the writer named.
+    pub relied_on: Vec<Reliance>,
+}
+
+/// What a writer named, and so what must still hold of it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Naming {
+    /// Nobody has edited these words, nor made them a part of a longer word or number.
+    Quote,
+    /// Nobody has edited the clause, nor added to it.
+    Rewritten,
+    /// The clause begins and ends where it did. What others type inside it travels with it.
+    Bounds,
+}
+
+pub struct Reliance {
+    pub edit: usize,
+    pub naming: Naming,
+    /// In scalar values.
+    pub passage: Range<usize>,
 }
 
 impl Resolved {
-    /// The first edit whose passage `since_base` touches. Text added at either end of a passage leaves it whole.
-    pub fn first_stale(&self, since_base: &[Hunk]) -> Option<usize> {
-        let ends: Vec<usize> =
-            since_base.iter().map(|hunk| hunk.at.chars as usize + hunk.removed.chars().count()).collect();
-        let touched = |passage: &Range<usize>| {
-            let next = ends.partition_point(|&end| end <= passage.start);
-            since_base.get(next).is_some_and(|hunk| (hunk.at.chars as usize) < passage.end)
-        };
-        self.relied_on.iter().find(|(_, passage)| touched(passage)).map(|(edit, _)| *edit)
-    }
-
-    pub fn relies_on_passages(&self) -> bool {
-        !self.relied_on.is_empty()
-    }
-
     pub fn steps(&self) -> Vec<Step<'_>> {
         let steps = self.differences.iter().map(|(difference, is_typed)| match *difference {
             Difference::Splice(Splice { at, delete, ref insert })
@@ -50,12 +53,12 @@ impl Resolved {
     }
 
     /// Notes a stretch of the text as the steps so far have left it.
-    fn rely_on(&mut self, edit: usize, span: &Span) {
+    fn rely_on(&mut self, edit: usize, naming: Naming, span: &Span) {
         let mut parts = vec![span.chars.clone()];
         for (difference, _) in self.differences.iter().rev() {
             parts = parts.into_iter().flat_map(|part| before(part, difference)).collect();
         }
-        self.relied_on.extend(parts.into_iter().map(|part| (edit, part)));
+        self.relied_on.extend(parts.into_iter().map(|passage| Reliance { edit, naming, passage }));
     }
 }
 
@@ -87,46 +90,88 @@ fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Vec<Ra
 
 /// The refusal that these edits would get in this text, for a client that would otherwise open a run for nothing.
 pub fn check_edits(text: String, edits: &[Edit]) -> Result<()> {
-    resolve(text, edits, Unit::Scalar).map(drop)
+    Resolver::new(text, Unit::Scalar).go_on(edits, usize::MAX).map(drop)
 }
 
-pub fn resolve(mut text: String, edits: &[Edit], unit: Unit) -> Result<Resolved> {
-    let mut resolved = Resolved::default();
-    for (index, edit) in edits.iter().enumerate() {
-        let placed = match edit {
-            Edit::Splice(splice) => scalar_splice(&text, splice, unit, index).map(|splice| (vec![splice], None)),
-            Edit::Move(edit) => scalar_move(&text, edit.moved, unit, index).map(|moved| (vec![moved], None)),
-            Edit::Relocate(edit) => super::relocate::place(&text, edit, unit),
-            Edit::Quote(quote) => replace_quote(&text, quote, unit),
-            Edit::Rewrite(rewrite) => replace_whole(&text, rewrite, unit),
-        };
-        let (differences, passage) = placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
-        if let Some(passage) = passage {
-            resolved.rely_on(index, &passage);
-        }
-        if index + 1 < edits.len() {
-            text = retract_prose::apply(&text, &differences);
-        }
-        let is_typed = matches!(edit, Edit::Splice(_));
-        resolved.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
+/// Resolves a request's edits a few at a time, so that others get their turn, and nothing is done for a caller who has gone.
+pub struct Resolver {
+    /// As the edits so far have left it.
+    text: String,
+    unit: Unit,
+    pub done: usize,
+    pub resolved: Resolved,
+}
+
+impl Resolver {
+    pub fn new(text: String, unit: Unit) -> Self {
+        Self { text, unit, done: 0, resolved: Resolved::default() }
     }
-    Ok(resolved)
+
+    /// Resolves the next edit, and more until it has searched `bytes` of text.
+    pub fn go_on(mut self, edits: &[Edit], mut bytes: usize) -> Result<Self> {
+        while let Some(edit) = edits.get(self.done).filter(|_| bytes > 0) {
+            let (text, unit, index) = (&self.text, self.unit, self.done);
+            bytes = bytes.saturating_sub(text.len() + own_bytes(edit));
+            let placed = match edit {
+                Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
+                Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
+                Edit::Relocate(edit) => super::relocate::place(text, edit, unit),
+                Edit::Quote(quote) => replace_quote(text, quote, unit),
+                Edit::Rewrite(rewrite) => replace_whole(text, rewrite, unit),
+            };
+            let (differences, named) =
+                placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+            named.iter().for_each(|(naming, span)| self.resolved.rely_on(index, *naming, span));
+            self.done += 1;
+            if self.done < edits.len() {
+                self.text = retract_prose::apply(text, &differences);
+            }
+            let is_typed = matches!(edit, Edit::Splice(_));
+            self.resolved.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
+        }
+        Ok(self)
+    }
 }
 
-/// What an edit comes to, and the passage that it relies on.
-pub type Placed = (Vec<Difference>, Option<Span>);
+/// The clause's name and the quote of each thing that an edit names.
+pub fn named_by(edit: &Edit) -> Vec<(Option<&str>, Option<&str>)> {
+    match edit {
+        Edit::Quote(quote) => vec![(quote.clause.as_deref(), Some(&quote.find))],
+        Edit::Rewrite(rewrite) => vec![(rewrite.clause.as_deref(), None)],
+        Edit::Relocate(edit) => {
+            let all = [&edit.moved].into_iter().chain(&edit.before).chain(&edit.after);
+            all.map(|named| (named.clause.as_deref(), named.find.as_deref())).collect()
+        }
+        Edit::Splice(_) | Edit::Move(_) => Vec::new(),
+    }
+}
+
+/// The bytes of an edit's quotes and new text.
+pub fn own_bytes(edit: &Edit) -> usize {
+    let quoted: usize = named_by(edit).into_iter().filter_map(|(_, quote)| quote).map(str::len).sum();
+    quoted
+        + match edit {
+            Edit::Splice(splice) => splice.insert.len(),
+            Edit::Quote(quote) => quote.replace.len(),
+            Edit::Rewrite(rewrite) => rewrite.text.len(),
+            Edit::Move(_) | Edit::Relocate(_) => 0,
+        }
+}
+
+/// What an edit comes to, and the passages that it named.
+pub type Placed = (Vec<Difference>, Vec<(Naming, Span)>);
 
 fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
     let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
     let within: Result<Option<Span>> = quote.clause.as_deref().map(span).transpose();
     let passage = retract_prose::find_quote(text, &quote.find, within?.as_ref())
         .map_err(|error| quote_failure(text, error, unit))?;
-    Ok((retract_prose::replace_match(text, &passage, &quote.find, &quote.replace), Some(passage)))
+    Ok((retract_prose::replace_match(text, &passage, &quote.find, &quote.replace), vec![(Naming::Quote, passage)]))
 }
 
 fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
     let Some(name) = &rewrite.clause else {
-        return Ok((retract_prose::compare(text, &rewrite.text, Styles::Keep), None));
+        return Ok((retract_prose::compare(text, &rewrite.text, Styles::Keep), Vec::new()));
     };
     let outline = retract_prose::outline(text);
     let clause = find_clause_to_write(text, &outline, name, unit)?;
@@ -136,7 +181,7 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
         | RewriteError::OtherClause(excerpts)) = &error;
         with_passages(Failure::new(Code::Ambiguous, error.to_string()), text, excerpts, unit)
     })?;
-    Ok((splices, Some(clause.span.clone())))
+    Ok((splices, vec![(Naming::Rewritten, clause.span.clone())]))
 }
 
 pub fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
@@ -189,36 +234,23 @@ fn scalar_move(text: &str, Move { at, len, to }: Move, unit: Unit, edit: usize) 
 
 #[cfg(test)]
 mod tests {
-    use retract_text::Size;
-
     use super::*;
 
     fn quote(find: &str, replace: &str) -> Edit {
         Edit::Quote(Quote { find: find.into(), replace: replace.into(), clause: None })
     }
 
-    fn hunk(at: u32, removed: &str, inserted: &str) -> Hunk {
-        Hunk { at: Size { chars: at, utf16: at }, removed: removed.into(), inserted: inserted.into() }
+    fn resolve(text: String, edits: &[Edit], unit: Unit) -> Result<Resolved> {
+        Ok(Resolver::new(text, unit).go_on(edits, usize::MAX)?.resolved)
     }
 
     #[test]
-    fn only_a_change_inside_a_quoted_passage_makes_it_stale() {
-        let edits = [quote("Pay", "The Customer shall pay"), quote("30 days", "60 days")];
-        let resolved = resolve("Pay within 30 days of notice.".into(), &edits, Unit::Scalar).unwrap();
-        assert_eq!(resolved.first_stale(&[hunk(4, "within", "in"), hunk(18, "", " net")]), None);
-        assert_eq!(resolved.first_stale(&[hunk(11, "", "a full ")]), None);
-        assert_eq!(resolved.first_stale(&[hunk(14, "", "business ")]), Some(1));
-        assert_eq!(resolved.first_stale(&[hunk(2, "y w", "")]), Some(0));
-    }
-
-    #[test]
-    fn a_quote_across_the_seam_of_a_move_relies_on_both_its_old_places() {
-        let moved = Edit::Move(retract_api::MoveEdit { moved: Move { at: 0, len: 5, to: 17 } });
-        let resolved =
-            resolve("One. Two. Three. ".into(), &[moved, quote("Three. One", "Four. One")], Unit::Scalar).unwrap();
-        assert_eq!(resolved.first_stale(&[hunk(5, "Two", "Six")]), None);
-        assert_eq!(resolved.first_stale(&[hunk(1, "n", "")]), Some(1));
-        assert_eq!(resolved.first_stale(&[hunk(11, "h", "")]), Some(1));
+    fn one_turn_searches_only_its_share() {
+        let edits = [quote("one", "two"), quote("two", "six"), quote("six", "ten")];
+        let first = Resolver::new("Pay one.".into(), Unit::Scalar).go_on(&edits, 15).unwrap();
+        assert_eq!(first.done, 2);
+        let whole = resolve("Pay one.".into(), &edits, Unit::Scalar).unwrap();
+        assert_eq!(first.go_on(&edits, 1).unwrap().resolved.steps(), whole.steps());
     }
 
     #[test]

@@ -2,17 +2,22 @@
 
 use std::sync::Arc;
 
-use retract_api::{Code, Edit, Excerpt, limits};
+use retract_api::{Code, Edit, Rewrite, limits};
 use retract_sync::{Need, Node};
-use retract_text::{Key, RunId, Unit, Version};
+use retract_text::{ChangeId, Key, RunId, Unit, Version};
 
 use super::edits::{Outcome, only_quotes, write};
 use super::extract::wait_ms;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::reading::{Outlined, find_clause};
-use super::resolve::{Resolved, resolve};
+use super::resolve::{Resolved, Resolver, named_by, own_bytes};
+use super::since::Since;
 use super::taken_back;
+
+/// How many bytes a request searches before the next in line gets a turn.
+const TURN_BYTES: usize = 4 << 20;
+/// The characters in one quote.
+const QUOTE_CHARS: usize = 1_000_000;
 
 /// A request with quotes or whole texts in it.
 pub struct Wording<'a> {
@@ -37,7 +42,7 @@ impl Wording<'_> {
         self.check_run().await?;
         let placed = match base.clone() {
             Some(base) => self.place_at_base(base).await,
-            None => self.place(None).await,
+            None => self.place_now().await,
         };
         let (base, resolved) = match placed {
             Ok(placed) => placed,
@@ -72,57 +77,86 @@ impl Wording<'_> {
             .await
     }
 
-    /// Resolves the edits in the text at `base`, or in the present one.
-    async fn place(&self, base: Option<Version>) -> Result<(Version, Resolved)> {
-        let (text, base) = match base {
-            Some(base) => (self.handle.text_at(&base).await?, base),
-            None => self.handle.read(|document| Ok((self.handle.text(document)?, document.version()))).await?,
-        };
-        let new_bytes = |edit: &Edit| match edit {
-            Edit::Splice(splice) => splice.insert.len(),
-            Edit::Quote(quote) => quote.replace.len(),
-            Edit::Rewrite(rewrite) => rewrite.text.len(),
-            Edit::Move(_) | Edit::Relocate(_) => 0,
-        };
-        let (edits, unit) = (self.edits.clone(), self.unit);
-        let work = (text.len() + edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(edits.len());
-        if edits.len() > limits::QUOTES_PER_REQUEST || work > limits::QUOTE_WORK {
-            return Err(Failure::new(Code::TooLarge, "too many quotes at once for this document; send them in parts"));
+    async fn place_now(&self) -> Result<(Version, Resolved)> {
+        let (text, version) =
+            self.handle.read(|document| Ok((self.handle.text(document)?, document.version()))).await?;
+        self.place(text, version).await
+    }
+
+    /// Resolves the edits in `text`, which is that at `version`.
+    async fn place(&self, text: String, version: Version) -> Result<(Version, Resolved)> {
+        let work = (text.len() + self.edits.iter().map(own_bytes).sum::<usize>()).saturating_mul(self.edits.len());
+        if work > limits::QUOTE_WORK {
+            return Err(too_many_quotes());
         }
-        match self.handle.compute(work, move || resolve(text, &edits, unit)).await {
+        let mut resolver = Resolver::new(text, self.unit);
+        while resolver.done < self.edits.len() {
+            let edits = self.edits.clone();
+            let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await;
+            resolver = turn.map_err(|failure| failure.with(|error| error.version = Some(version.to_string())))?;
+        }
+        Ok((version, resolver.resolved))
+    }
+
+    /// Places the edits at `base` if all that they name means the same text now. Failing that, quotes get a second
+    /// chance in the present text, which also makes an error show passages as they are now. A clause's name gets none.
+    async fn place_at_base(&self, base: Version) -> Result<(Version, Resolved)> {
+        self.check_whole_text(&base).await?;
+        let only_quotes = only_quotes(&self.edits);
+        let may_be_new = |failure: &Failure| matches!(failure.code(), Code::NoMatch | Code::Ambiguous | Code::NotFound);
+        let text = self.handle.text_at(&base).await?;
+        let resolved = match self.place(text.clone(), base.clone()).await {
+            Ok((_, resolved)) if resolved.relied_on.is_empty() => return Ok((base, resolved)),
+            Ok((_, resolved)) => Some(resolved),
+            Err(failure) if only_quotes && may_be_new(&failure) => None,
+            Err(failure) => return Err(failure),
+        };
+        let since = base.clone();
+        let look =
+            move |document: &mut retract_text::Document| Ok((document.rewrites_since(&since)?, document.version()));
+        let (hunks, version) = self.handle.look_back(&base, look).await?;
+        let (edits, unit, now) = (self.edits.clone(), self.unit, version.to_string());
+        let work =
+            if hunks.is_empty() { 0 } else { text.len() + hunks.iter().map(|it| it.inserted.len()).sum::<usize>() };
+        let judge = move || {
+            let since = Since::new(text, &hunks);
+            let stale = resolved.as_ref().and_then(|resolved| since.first_stale(&resolved.relied_on));
+            let refusal = since
+                .renamed(&edits, unit)
+                .or_else(|| Some(since.changed(&edits, stale.filter(|_| !only_quotes)?, unit)));
+            match refusal {
+                Some(refusal) => Err(refusal.with(|error| error.version = Some(now))),
+                None => Ok(resolved.filter(|_| stale.is_none()).ok_or_else(|| since.into_present())),
+            }
+        };
+        match self.handle.compute(work, judge).await? {
             Ok(resolved) => Ok((base, resolved)),
-            Err(failure) => Err(failure.with(|error| error.version = Some(base.to_string()))),
+            Err(present) => self.place_in_present(present, version).await,
         }
     }
 
-    /// Places the edits at `base` if nobody has touched their passages since. Failing that, quotes get a second
-    /// chance in the present text, which also makes an error show passages as they are now.
-    async fn place_at_base(&self, base: Version) -> Result<(Version, Resolved)> {
-        let only_quotes = only_quotes(&self.edits);
-        let (base, resolved) = match self.place(Some(base)).await {
-            Err(failure)
-                if only_quotes && matches!(failure.code(), Code::NoMatch | Code::Ambiguous | Code::NotFound) =>
-            {
-                return self.place_in_present().await;
+    /// A whole text that was made from a version without its run's own edits would write those a second time if it has
+    /// them, and would not take them out if it has not.
+    async fn check_whole_text(&self, base: &Version) -> Result<()> {
+        let is_whole = |edit: &Edit| matches!(edit, Edit::Rewrite(Rewrite { clause: None, .. }));
+        let Some((run, edit)) = self.run.zip(self.edits.iter().position(is_whole)) else { return Ok(()) };
+        let base_lacks = {
+            let base = base.clone();
+            move |document: &mut retract_text::Document| {
+                Ok(document.lacks_edits_of(&base, run)?.then(|| document.version()))
             }
-            placed => placed?,
         };
-        if !resolved.relies_on_passages() {
-            return Ok((base, resolved));
-        }
-        let since = base.clone();
-        let since_base = self.handle.look_back(&base, move |document| Ok(document.rewrites_since(&since)?)).await?;
-        match resolved.first_stale(&since_base) {
-            None => Ok((base, resolved)),
-            Some(_) if only_quotes => self.place_in_present().await,
-            Some(edit) => Err(self.stale(edit).await?),
-        }
+        let Some(version) = self.handle.look_back(base, base_lacks).await? else { return Ok(()) };
+        let message = "this run has edited the document since the version that was sent; \
+                       read it again, and make the whole text from that";
+        Err(Failure::new(Code::Conflict, message)
+            .with(|error| (error.edit, error.version) = (Some(edit as u32), Some(version.to_string()))))
     }
 
     /// The change then depends on what this peer holds, so a copy of the request that another peer took would not
     /// be the same change. It goes ahead only if every replica has answered, which lets the key find such a copy.
-    async fn place_in_present(&self) -> Result<(Version, Resolved)> {
-        let (version, resolved) = self.place(None).await?;
+    async fn place_in_present(&self, text: String, version: Version) -> Result<(Version, Resolved)> {
+        let (version, resolved) = self.place(text, version).await?;
         if self.run.is_none() {
             return Ok((version, resolved));
         }
@@ -138,30 +172,39 @@ impl Wording<'_> {
         let message = "the quote is in the present text, but not as it was at `base`; send it with this `version`";
         Err(Failure::new(Code::NoMatch, message).with(|error| error.version = Some(version.to_string())))
     }
+}
 
-    /// The refusal of an edit whose passage has changed, with its clause as it is now.
-    async fn stale(&self, edit: usize) -> Result<Failure> {
-        let clause = match &self.edits[edit] {
-            Edit::Rewrite(rewrite) => rewrite.clause.clone(),
-            Edit::Quote(_) | Edit::Splice(_) | Edit::Move(_) | Edit::Relocate(_) => None,
-        };
-        let unit = self.unit;
-        let describe = move |Outlined { version, text, outline }, ()| {
-            let found = clause.and_then(|name| find_clause(&text.string, &outline, &name, unit).ok());
-            let passage = found.map(|clause| Excerpt {
-                at: text.offset(clause.span.chars.start, unit),
-                text: text.string[clause.span.bytes.clone()].to_owned(),
-                before: String::new(),
-                after: String::new(),
-                clause: Some(clause.name.clone()),
-            });
-            let message = "this passage has changed since the version that was sent, by your edit or another's; \
-                           check it as it is now, and send the edit again with this reply's `version`";
-            Ok(Failure::new(Code::NoMatch, message).with(|error| {
-                (error.edit, error.version) = (Some(edit as u32), Some(version));
-                error.passages.extend(passage);
-            }))
-        };
-        Outlined::read(self.handle, |_| Ok(()), describe).await
+/// Whether any edit is by quote, by name or by whole text.
+pub fn is_worded(edits: &[Edit]) -> bool {
+    !edits.iter().all(|edit| matches!(edit, Edit::Splice(_) | Edit::Move(_)))
+}
+
+/// The limits that need no look at the document.
+pub fn check_quotes(edits: &[Edit]) -> Result<()> {
+    if !is_worded(edits) {
+        return Ok(());
+    } else if edits.len() > limits::QUOTES_PER_REQUEST {
+        return Err(too_many_quotes());
     }
+    let is_long = |(_, quote): &(_, Option<&str>)| quote.is_some_and(|it| it.chars().nth(QUOTE_CHARS).is_some());
+    let Some(edit) = edits.iter().position(|edit| named_by(edit).iter().any(is_long)) else { return Ok(()) };
+    let message = format!("a quote may have {} characters; name its clause, or send the whole text", QUOTE_CHARS);
+    Err(Failure::new(Code::TooLarge, message).with(|error| error.edit = Some(edit as u32)))
+}
+
+fn too_many_quotes() -> Failure {
+    Failure::new(Code::TooLarge, "too many quotes at once for this document; send them in parts")
+}
+
+/// Whether later edits of its own run have put back all that a change altered. What others did to it does not count.
+pub async fn is_undone(handle: &Handle, change: ChangeId) -> Result<bool> {
+    if !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
+        return Ok(false);
+    }
+    handle
+        .on_copy(move |copy| {
+            let [before, after] = copy.texts_around(&change)?;
+            Ok(retract_prose::is_undone(&before, &after, &copy.text()))
+        })
+        .await
 }

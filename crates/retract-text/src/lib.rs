@@ -40,6 +40,7 @@ mod finger;
 mod history;
 mod ids;
 mod local;
+mod own_edits;
 mod own_undo;
 mod pool;
 mod quota;

@@ -247,6 +247,7 @@ class EditReply:
     repeated: bool
     adjusted: bool
     reverted_by: list[Signed]
+    undone: bool
 
 
 @dataclass(frozen=True)

@@ -74,6 +74,8 @@ class Run:
         self._write = write
         self._adjusted: str | None = None
         """`version`, while its text is not what this run's edits add up to."""
+        self._keyed: dict[str, str] = {}
+        """For each of the caller's keys, `version` when it was first sent. A repeat must be the same request."""
 
     def __enter__(self) -> Self:
         return self
@@ -113,35 +115,50 @@ class Run:
     def edit(self, edits: Sequence[Edit], *, base: str | None = None, key: str | None = None) -> EditReply:
         """Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`.
 
-        After an `adjusted` reply they need a `base` that was read, since a paste arrived with others' changes.
+        After an `adjusted` reply or a `conflict` over a clause's name they need a `base` that was read, since the run's
+        own has then taken in others' changes.
         """
         only_quotes = all(isinstance(edit, Quote | Relocate) for edit in edits)
-        unread = base is None and self._adjusted == self.version
+        start = self._keyed.get(key or "", self.version)
+        unread = base is None and self._adjusted == start
         if unread and not only_quotes:
-            message = "pasted text arrived with others' changes; read the text again, and pass its version as `base`"
+            message = "this run's text has others' changes in it; read the text again, and pass its version as `base`"
             raise Refused({"code": "conflict", "message": message, "version": self.version})
         try:
-            return self._send(edits, base or self.version, key, unread)
+            return self._send(edits, base or start, key, start, unread)
         except Refused as error:
-            # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
-            moved = error.code == "no_match" and error.edit is None and not error.uncertain
-            if not (moved and error.version and only_quotes):
+            if error.uncertain or not (error.version and only_quotes):
                 raise
-            return self._send(edits, error.version, key, unread)
+            # The caller has now been told that clauses have other names, and uses those from here on.
+            if error.code == "conflict":
+                self.version = self._adjusted = error.version
+            # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
+            if error.code != "no_match" or error.edit is not None:
+                raise
+            return self._send(edits, error.version, key, start, unread)
 
-    def _send(self, edits: Sequence[Edit], base: str, key: str | None, unread: bool) -> EditReply:
+    def _send(self, edits: Sequence[Edit], base: str, key: str | None, start: str, unread: bool) -> EditReply:
+        def advance(reply: Json) -> None:
+            # The receipt of an earlier edit must not take the run back behind its later ones.
+            if self.version == start:
+                self.version = reply["version"]
+                self._adjusted = self.version if unread or reply.get("adjusted") else None
+
         forms = [{"move": asdict(edit)} if isinstance(edit, Move) else asdict(edit) for edit in edits]
+        is_new = key not in self._keyed
+        if key:
+            self._keyed[key] = start
         try:
             reply = self._write("edits", edits=forms, run=self.id, base=base, key=key)
         except Unsaved as error:
-            self._advance(error.reply, unread)
+            advance(error.reply)
             raise
-        self._advance(reply, unread)
+        except RetractError as error:
+            if key and is_new and not error.uncertain:
+                del self._keyed[key]
+            raise
+        advance(reply)
         return decode(EditReply, reply)
-
-    def _advance(self, reply: Json, unread: bool) -> None:
-        self.version = reply["version"]
-        self._adjusted = self.version if unread or reply.get("adjusted") else None
 
     def close(self) -> RunClosed:
         return decode(RunClosed, self._write("runs", self.id, "close"))

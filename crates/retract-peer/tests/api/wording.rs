@@ -77,3 +77,98 @@ fn a_title_is_found_without_its_accents_and_curly_quotes() {
         assert_eq!(column(&found["docs"], "title"), json!(["Société Hirer’s Terms"]), "{typed}");
     }
 }
+
+/// The reply to an agent's edit at a version from before a lawyer replaced `typed[0]` with `typed[1]`, key by key.
+fn after_a_lawyer(cluster: &Cluster, text: &str, typed: &[[&str; 2]], edit: Value) -> (crate::support::Reply, String) {
+    let (doc, agent, lee) = (cluster.document(text), cluster.agent(0), cluster.person(0, "lee"));
+    let (run, base) = (agent.open_run(&doc), agent.version(&doc));
+    for [old, new] in typed {
+        let same = old.bytes().zip(new.bytes()).take_while(|(old, new)| old == new).count();
+        let at = cluster.settled_text(&doc).find(old).unwrap() + same;
+        let splice = json!({"at": at, "delete": old.len() - same, "insert": new[same..]});
+        lee.post(&format!("{doc}/edits"), json!({"base": lee.version(&doc), "edits": [splice]})).ok();
+    }
+    let reply = agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": [edit]}));
+    (reply, cluster.settled_text(&doc))
+}
+
+#[test]
+fn typing_at_the_edge_of_a_quote_or_clause_makes_it_stale_if_it_now_means_more() {
+    let cluster = Cluster::start(3);
+    let text = "1. Fees. The cap is $500 in all.\n(a) one.\n2. Law. Ohio.\n";
+    let sum = json!({"find": "$500", "replace": "$750"});
+    let (rewrite, delete) = (json!({"clause": "2", "text": "Utah."}), json!({"clause": "1", "text": ""}));
+    for (typed, edit) in [
+        (["$500", "$500,000"], &sum),
+        (["$500", "$500 million"], &sum),
+        (["$500", "$500.50"], &json!({"move": {"find": "in all"}, "after": {"find": "is $500"}})),
+        (["Ohio.", "Ohio. And no other."], &rewrite),
+        (["Ohio.\n", "Ohio.\nAnd no other.\n"], &rewrite),
+        (["one.", "one.\n(b) two."], &delete),
+    ] {
+        let (reply, now) = after_a_lawyer(&cluster, text, &[typed], edit.clone());
+        reply.refused(409, "no_match");
+        assert_eq!(now, text.replace(typed[0], typed[1]));
+    }
+    for (typed, edit, made) in [
+        (["$500", "$500 a year"], &sum, ["$500", "$750"]),
+        (["Ohio.", "Ohio.\n3. Term. One year."], &rewrite, ["Ohio", "Utah"]),
+        (["one.", "one.\n(b) two."], &rewrite, ["Ohio", "Utah"]),
+    ] {
+        let (reply, now) = after_a_lawyer(&cluster, text, &[typed], edit.clone());
+        reply.ok();
+        assert_eq!(now, text.replace(typed[0], typed[1]).replace(made[0], made[1]));
+    }
+    let moved = json!({"move": {"clause": "1"}, "after": {"clause": "2"}});
+    let (reply, now) = after_a_lawyer(&cluster, text, &[["Ohio.\n", "Ohio.\nAnd no other.\n"]], moved);
+    reply.ok();
+    assert_eq!(now, "2. Law. Ohio.\nAnd no other.\n1. Fees. The cap is $500 in all.\n(a) one.\n");
+}
+
+#[test]
+fn a_name_that_has_passed_to_another_clause_is_refused_with_both() {
+    let cluster = Cluster::start(3);
+    let text = "1. Fees. Pay in 30 days.\n2. Term. Give 30 days.\n3. Law. Ohio.\n";
+    let renumbered = [["3. Law", "4. Law"], ["2. Term", "2. Scope. Allow 30 days.\n3. Term"]];
+    let quote = json!({"find": "30 days", "replace": "60 days", "clause": "2"});
+    let only_now = json!({"find": "Allow", "replace": "Take", "clause": "2"});
+    let moved = json!({"move": {"clause": "1"}, "after": {"clause": "2"}});
+    for edit in [&quote, &only_now, &moved] {
+        let (reply, now) = after_a_lawyer(&cluster, text, &renumbered, edit.clone());
+        assert_eq!(column(&reply.refused(409, "conflict")["passages"], "clause"), json!(["3", "2"]));
+        assert_eq!(now, "1. Fees. Pay in 30 days.\n2. Scope. Allow 30 days.\n3. Term. Give 30 days.\n4. Law. Ohio.\n");
+    }
+    let deleted = [["2. Term. Give 30 days.\n3. ", "2. "]];
+    after_a_lawyer(&cluster, text, &deleted, moved).0.refused(409, "conflict");
+    let by_title = json!({"find": "30 days", "replace": "60 days", "clause": "Term"});
+    for (typed, edit) in [(&renumbered[..], by_title), (&[["Term. Give", "Notice. Send"]], quote)] {
+        let (reply, now) = after_a_lawyer(&cluster, text, typed, edit);
+        reply.ok();
+        assert!(now.contains("Give 60 days") || now.contains("Send 60 days"), "{now}");
+    }
+}
+
+#[test]
+fn a_whole_text_is_refused_if_its_base_lacks_the_runs_own_edits() {
+    let cluster = Cluster::start(3);
+    let (doc, agent) = (cluster.document("Pay in 30 days.\nWrite by post.\n"), cluster.agent(0));
+    let (read, run) = (json!(agent.version(&doc)), agent.open_run(&doc));
+    let send = |base: &Value, text| {
+        agent.post(&format!("{doc}/edits"), json!({"run": run, "base": base, "edits": [{"text": text}]}))
+    };
+    let first = send(&read, "Pay in 60 days.\nWrite by post.\n").ok();
+    send(&read, "Pay in 60 days.\nWrite by email.\n").refused(409, "conflict");
+    assert_eq!(send(&read, "Pay in 60 days.\nWrite by post.\n").ok()["change"], first["change"]);
+    send(&first["version"], "Pay in 60 days.\nWrite by email.\n").ok();
+    assert_eq!(cluster.settled_text(&doc), "Pay in 60 days.\nWrite by email.\n");
+}
+
+#[test]
+fn a_quote_past_its_limit_is_refused_wherever_it_stands() {
+    let cluster = Cluster::start(3);
+    let (doc, ada) = (cluster.document("Pay now."), cluster.person(0, "ada"));
+    let long = "\u{fdfa}".repeat(1_000_001);
+    for edit in [json!({"find": long, "replace": ""}), json!({"move": {"find": "Pay"}, "after": {"find": long}})] {
+        ada.post(&format!("{doc}/edits"), json!({"edits": [edit]})).refused(413, "too_large");
+    }
+}

@@ -9,6 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
+use super::paging::Start;
 use crate::choice::{Choice, Settlement};
 
 /// Agents often send clause 14 as a number. A fraction is refused, since 14.10 would arrive as 14.1.
@@ -42,7 +43,7 @@ pub struct Outline {
     /// Only this many levels; 1 is the outermost.
     pub depth: Option<u32>,
     /// The `next_from` of the reply before.
-    pub from: Option<u32>,
+    pub from: Option<Start>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -53,8 +54,8 @@ pub struct Read {
     /// A clause's number, such as "14" or "14.2(a)", or its heading. Without it, the whole document.
     #[serde(default, deserialize_with = "optional_clause")]
     pub clause: Option<String>,
-    /// How many characters to skip: the `next_from` of the reply before.
-    pub from: Option<u32>,
+    /// The `next_from` of the reply before, or how many characters to skip.
+    pub from: Option<Start>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -65,7 +66,7 @@ pub struct Search {
     /// Found in any case, and with any style of quotation marks and spaces.
     pub phrase: String,
     /// The `next_from` of the reply before.
-    pub from: Option<u32>,
+    pub from: Option<Start>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -76,7 +77,7 @@ pub struct ChangesSince {
     /// The `version` of an earlier reply.
     pub version: String,
     /// The `next_from` of the reply before.
-    pub from: Option<u32>,
+    pub from: Option<Start>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -112,6 +113,8 @@ pub struct Edit {
     pub run: String,
     /// Applied in order, and all or none.
     pub edits: Vec<Replacement>,
+    /// The `version` of the reply in which you read the names of these clauses. A name that has since passed to another clause is then refused.
+    pub version: Option<String>,
     /// Needed only to apply an edit a second time on top of its own result. Any new text will do.
     pub key: Option<String>,
 }
@@ -156,6 +159,8 @@ pub struct MoveClause {
     pub before_text: Option<String>,
     /// Put it after these words, which must match once in the document, or in the clause `after`.
     pub after_text: Option<String>,
+    /// The `version` of the reply in which you read the names of these clauses. A name that has since passed to another clause is then refused.
+    pub version: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
 }
@@ -188,7 +193,7 @@ pub struct ShowRun {
     /// From list_runs or start_run.
     pub run: String,
     /// The `next_from` of the reply before.
-    pub from: Option<u32>,
+    pub from: Option<Start>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -214,7 +219,7 @@ pub struct Revert {
     /// The `version` of the preview. The reply says if the text has changed there since.
     pub previewed: Option<String>,
     /// For a preview, the `next_from` of one of its lists.
-    pub from: Option<u32>,
+    pub from: Option<Start>,
     /// Why. History shows it, and the run's writer is told.
     #[serde(default)]
     pub reason: String,
@@ -242,7 +247,7 @@ pub struct ListPlaces {
     /// The document's ID or whole title.
     pub doc: String,
     /// The `next_from` of the reply before.
-    pub from: Option<u32>,
+    pub from: Option<Start>,
 }
 
 #[derive(Deserialize, JsonSchema)]

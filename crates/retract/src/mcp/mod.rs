@@ -1,10 +1,12 @@
 //! The MCP server: tools for agents, as a thin layer over the HTTP API. It keeps nothing between calls.
 
 mod arguments;
+mod paging;
 mod reading;
 mod repeats;
 mod reviewing;
 mod settling;
+mod stdio;
 mod transport;
 mod writing;
 
@@ -19,6 +21,7 @@ use rmcp::{ErrorData, RoleServer, ServerHandler, tool_handler};
 use serde_json::{Value, json};
 
 use crate::connect::find_doc;
+use paging::page;
 pub use transport::{Serve, routes};
 
 /// The most characters of a document's text in one reply, so that no reply floods a context window.
@@ -120,6 +123,9 @@ fn failure(error: &api::Error) -> Value {
         }
         NoMatch => "Nothing was changed. Read the clause again, and quote it exactly.",
         NotFound | Ambiguous => "Nothing was changed. list_documents, outline and list_runs give the names to use.",
+        Conflict if !error.passages.is_empty() => {
+            "Nothing was changed. Clauses have been renumbered or renamed. Find yours among these passages, and name it as it is called now."
+        }
         RunClosed => "Nothing was changed. Call start_run, and send the edit in the new run.",
         RunReverted => "Nothing was changed. Stop, and tell your user that the run was taken back.",
         KeyReused => "Nothing was changed. Use a new key for a different request.",
@@ -161,29 +167,6 @@ fn clipped_to(most: usize, text: &str) -> String {
         Some((end, _)) => format!("{}… [{} more characters]", &text[..end], text[end..].chars().count()),
         None => text.into(),
     }
-}
-
-/// The entries from `from` on that fit the budget, with the total and where the next page starts.
-fn page(entries: impl ExactSizeIterator<Item = Value>, from: Option<u32>) -> Value {
-    page_in(BUDGET, entries, from)
-}
-
-/// The same in `room` characters, for a list that shares a reply with others.
-fn page_in(room: usize, entries: impl ExactSizeIterator<Item = Value>, from: Option<u32>) -> Value {
-    let from = from.unwrap_or(0) as usize;
-    page_of(room, entries.len(), from, entries.skip(from))
-}
-
-/// The same, given only the entries from `from` on.
-fn page_of(room: usize, total: usize, from: usize, entries: impl Iterator<Item = Value>) -> Value {
-    let mut spent = 0;
-    let fits = |entry: &Value| {
-        let has_room = spent < room;
-        spent += entry.to_string().chars().count();
-        has_room
-    };
-    let items: Vec<_> = entries.take_while(fits).collect();
-    json!({ "total": total, "next_from": Some(from + items.len()).filter(|&next| next < total), "items": items })
 }
 
 /// An absent field costs the agent no tokens.

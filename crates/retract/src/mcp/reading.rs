@@ -1,12 +1,17 @@
 //! The tools that read. Each reply is bounded, and says how to go on.
 
-use retract_client::api;
+use anyhow::Result;
+use retract_client::{Doc, api};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::json;
 
-use super::{BUDGET, Tools, arguments, excerpt, hunk, page, page_of, reply};
+use super::paging::{Start, next_from, page, page_of};
+use super::{BUDGET, Tools, arguments, excerpt, hunk, reply};
+
+/// More entries than fit on a page.
+const FETCHED: u32 = 400;
 
 #[tool_router(router = reading, vis = "pub(super)")]
 impl Tools {
@@ -33,7 +38,7 @@ impl Tools {
                 let title = (clause.title != clause.name).then_some(&clause.title);
                 json!({ "clause": clause.name, "title": title, "level": clause.level, "length": clause.len })
             };
-            let clauses = page(clauses.iter().map(entry), call.from);
+            let clauses = page(clauses.iter().map(entry), call.from.as_ref());
             Ok(json!({ "doc": doc.id(), "title": title, "version": version, "length": len, "clauses": clauses }))
         })
         .await
@@ -42,15 +47,16 @@ impl Tools {
     /// Read one clause with its sub-clauses, or the whole document, up to 12,000 characters at a time.
     #[tool(annotations(read_only_hint = true))]
     async fn read(&self, Parameters(call): Parameters<arguments::Read>) -> CallToolResult {
-        self.on_doc(&call.doc, async |doc, _| {
-            let (clause, version, text) = match &call.clause {
-                Some(name) => doc.clause(name).await.map(|read| (Some(read.clause.name), read.version, read.text))?,
-                None => doc.read().await.map(|read| (None, read.version, read.text))?,
-            };
-            let (from, length) = (call.from.unwrap_or(0) as usize, text.chars().count());
-            let part: String = text.chars().skip(from).take(BUDGET).collect();
-            let next = Some(from + BUDGET).filter(|&next| next < length);
-            Ok(json!({ "clause": clause, "version": version, "length": length, "text": part, "next_from": next }))
+        self.on_doc(&call.doc, async |doc, about| {
+            let Start { skip, seen } = call.from.unwrap_or_default();
+            let is_continued = seen.is_some();
+            let Reading { clause, version, text } = text_at(&doc, call.clause.as_deref(), seen).await?;
+            let (part, length) = (text.chars().skip(skip).take(BUDGET).collect::<String>(), text.chars().count());
+            let next = (skip + BUDGET < length).then(|| next_from(skip + BUDGET, &version));
+            let note = (is_continued && version != about.version).then_some(
+                "This page is from the same version as the first. The document has changed since; changes_since says how.",
+            );
+            Ok(json!({ "clause": clause, "version": version, "length": length, "text": part, "next_from": next, "note": note }))
         })
         .await
     }
@@ -59,11 +65,14 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn search(&self, Parameters(call): Parameters<arguments::Search>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let limit = call.from.unwrap_or(0).saturating_add(200).min(api::limits::PAGE);
+            let limit = fetched(call.from.as_ref()).min(api::limits::PAGE);
             let found = doc.search(&api::Search { q: call.phrase, limit: Some(limit) }).await?;
-            let mut matches = page(found.matches.iter().map(excerpt), call.from);
+            let listed = found.total.min(api::limits::PAGE);
+            let mut matches = page_of(BUDGET, listed as usize, found.matches.iter().map(excerpt), call.from.as_ref());
             matches["total"] = found.total.into();
-            Ok(json!({ "version": found.version, "matches": matches }))
+            let note = (listed < found.total)
+                .then(|| format!("Only the first {listed} matches are listed. Search for more words."));
+            Ok(json!({ "version": found.version, "matches": matches, "note": note }))
         })
         .await
     }
@@ -72,11 +81,40 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn changes_since(&self, Parameters(call): Parameters<arguments::ChangesSince>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let query = api::ReadChanges { since: call.version, skip: call.from, limit: Some(api::limits::PAGE) };
+            let query = api::ReadChanges { since: call.version, skip: None, limit: Some(fetched(call.from.as_ref())) };
             let api::Changes { version, hunks, total } = doc.changes_with(&query).await?;
-            let changes = page_of(BUDGET, total as usize, call.from.unwrap_or(0) as usize, hunks.iter().map(hunk));
+            let changes = page_of(BUDGET, total as usize, hunks.iter().map(hunk), call.from.as_ref());
             Ok(json!({ "version": version, "changes": changes }))
         })
         .await
     }
+}
+
+/// How many entries to ask for, so that they hold the page at `from`.
+fn fetched(from: Option<&Start>) -> u32 {
+    from.map_or(0, |from| from.skip as u32).saturating_add(FETCHED)
+}
+
+pub(super) struct Reading {
+    /// Its name in the outline.
+    clause: Option<String>,
+    version: String,
+    pub text: String,
+}
+
+/// A clause or the whole text, at a version or now.
+pub(super) async fn text_at(doc: &Doc, clause: Option<&str>, at: Option<String>) -> Result<Reading> {
+    if let (Some(name), None) = (clause, &at) {
+        let read = doc.clause(name).await?;
+        return Ok(Reading { clause: Some(read.clause.name), version: read.version, text: read.text });
+    }
+    let api::Doc { version, text, .. } = doc.read_with(&api::ReadDoc { at, ..Default::default() }).await?;
+    let Some(name) = clause.map(str::to_owned) else { return Ok(Reading { clause: None, version, text }) };
+    let find = move || {
+        let outline = retract_prose::outline(&text);
+        let found = retract_prose::find_clause(&outline, &name)?;
+        Ok(Reading { clause: Some(found.name.clone()), version, text: text[found.span.bytes.clone()].to_owned() })
+    };
+    // At `/mcp` this is the peer's event loop.
+    tokio::task::spawn_blocking(find).await?
 }

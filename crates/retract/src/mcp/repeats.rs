@@ -1,61 +1,79 @@
-//! Tells an agent's retry from its making the same edit again, when it gives no key.
+//! Tells an agent's retry from its making the same write again, when it gives no key.
 //!
-//! Agents seldom choose keys, and they repeat calls that timed out. So equal arguments count as one call, until the
-//! run has gone on and the first call's result is no longer there.
+//! Agents seldom choose keys, and they repeat calls that timed out. So equal arguments count as one call, until history
+//! shows that the agent itself has undone it. What anyone else did to its result makes no difference.
 
 use anyhow::Result;
 use retract_client::{Doc, api};
 
 /// Sends an edit that names its run and base, under a key that a retry finds again on any peer.
 pub async fn edit(doc: &Doc, mut request: api::EditRequest) -> Result<api::EditReply> {
-    // A quote means the same at any base, and each call reads a fresh one.
+    // A quote means the same at any base, and a call that names none reads a fresh one.
     let is_rewrite = matches!(request.edits[..], [api::Edit::Rewrite(_)]);
     let mut key = key_of(&(&request.run, &request.edits, request.base.as_ref().filter(|_| is_rewrite)));
     loop {
         let reply = doc.edit(api::EditRequest { key: Some(key.clone()), ..request.clone() }).await?;
-        if !reply.repeated || doc.after(&reply.version).run(&reply.run).await?.last.as_ref() == Some(&reply.change) {
+        if !reply.undone {
             return Ok(reply);
         }
-        let (then, now) = tokio::try_join!(text_at(doc, &reply.version), async { Ok(doc.read().await?) })?;
-        if !request.edits.iter().any(|edit| is_undone(edit, &then, &now.text)) {
-            return Ok(reply);
-        }
-        if !is_rewrite || reads_as_at_base(doc, &request).await? {
-            request.base = Some(now.version);
-        }
+        request.base = version_as_read(doc, &request).await?.or(request.base);
         key = key_of(&(key, &reply.change, request.base.as_ref().filter(|_| is_rewrite)));
     }
 }
 
-fn key_of(arguments: &impl serde::Serialize) -> String {
-    blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
+/// The present version, if the clause to rewrite is back to what the agent read, so that the rewrite is not stale.
+async fn version_as_read(doc: &Doc, request: &api::EditRequest) -> Result<Option<String>> {
+    let [api::Edit::Rewrite(api::Rewrite { clause: Some(clause), .. })] = &request.edits[..] else { return Ok(None) };
+    let (then, now) =
+        (super::reading::text_at(doc, Some(clause), request.base.clone()).await?, doc.clause(clause).await?);
+    Ok((then.text == now.text).then_some(now.version))
 }
 
-async fn text_at(doc: &Doc, version: &str) -> Result<String> {
-    Ok(doc.read_with(&api::ReadDoc { at: Some(version.into()), ..Default::default() }).await?.text)
+/// The keys for a revert, an undo or a settlement, one for each time that the agent has meant it.
+pub struct Decision {
+    pub key: String,
+    /// The agent chose the key, and with that whether this is a repeat.
+    is_given: bool,
+    author: String,
+    /// Its latest decisions before this call.
+    earlier: Vec<api::Revert>,
 }
 
-/// Whether the words that an edit wrote have gone since the text was `then`, or those that it replaced are back.
-fn is_undone(edit: &api::Edit, then: &str, now: &str) -> bool {
-    let growth = |words: &str| retract_prose::occurrences(now, words).cmp(&retract_prose::occurrences(then, words));
-    match edit {
-        // An edit that only adds words leaves its quote standing, so more copies of that say nothing.
-        api::Edit::Quote(api::Quote { find, replace, .. }) => {
-            growth(replace).is_lt() || (!replace.contains(find) && growth(find).is_gt())
+impl Decision {
+    pub async fn new(doc: &Doc, author: &str, key: Option<String>, arguments: &impl serde::Serialize) -> Result<Self> {
+        let own = api::Page { author: Some(author.into()), limit: Some(api::limits::PAGE), ..Default::default() };
+        let (is_given, earlier) = (key.is_some(), doc.reverts(&own).await?.reverts);
+        Ok(Self { key: key.unwrap_or_else(|| key_of(arguments)), is_given, author: author.into(), earlier })
+    }
+
+    /// The decision that a receipt names, if it is from before this call.
+    pub fn repeated(&self, revert: Option<&String>) -> Option<&api::Revert> {
+        self.earlier.iter().find(|earlier| Some(&earlier.revert) == revert)
+    }
+
+    /// Moves on to the next key if the receipt is an old one that the agent has undone, or that stands but `is_outgrown`.
+    pub fn is_meant_again(&mut self, revert: Option<&String>, is_outgrown: bool) -> bool {
+        let is_spent =
+            |earlier: &api::Revert| earlier.undone_by.as_ref().map_or(is_outgrown, |by| by.author == self.author);
+        let is_meant = !self.is_given && self.repeated(revert).is_some_and(is_spent);
+        if is_meant {
+            self.key = key_of(&(&self.key, revert));
         }
-        api::Edit::Rewrite(rewrite) => growth(&rewrite.text).is_lt(),
-        // A move that stands changes nothing when it is made again.
-        api::Edit::Relocate(_) => true,
-        api::Edit::Splice(_) | api::Edit::Move(_) => false,
+        is_meant
+    }
+
+    /// What to tell the agent about an old receipt.
+    pub fn note(&self, revert: Option<&String>) -> Option<String> {
+        Some(match &self.repeated(revert)?.undone_by {
+            Some(by) => format!("{} has undone this since. Do not redo it unless asked. {REPEATED}", by.author),
+            None => REPEATED.into(),
+        })
     }
 }
 
-/// Whether the clause to rewrite is back to what the agent read, so that the rewrite is not stale.
-async fn reads_as_at_base(doc: &Doc, request: &api::EditRequest) -> Result<bool> {
-    let ([api::Edit::Rewrite(api::Rewrite { clause: Some(clause), .. })], Some(base)) =
-        (&request.edits[..], &request.base)
-    else {
-        return Ok(false);
-    };
-    Ok(text_at(doc, base).await?.contains(&doc.clause(clause).await?.text))
+pub const REPEATED: &str =
+    "This is the receipt of an earlier, identical call. Nothing was applied again; to do that, pass a new key.";
+
+fn key_of(arguments: &impl serde::Serialize) -> String {
+    blake3::hash(&serde_json::to_vec(arguments).expect("arguments are plain data")).to_string()
 }

@@ -6,7 +6,9 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{BUDGET, Tools, arguments, clipped, hunk, page, page_in, settling};
+use super::paging::{Start, page, page_in, share_warning};
+use super::repeats::Decision;
+use super::{BUDGET, Tools, arguments, clipped, hunk, settling};
 use crate::connect::{find_revert, find_run};
 
 #[tool_router(router = reviewing, vis = "pub(super)")]
@@ -28,7 +30,7 @@ impl Tools {
     async fn show_run(&self, Parameters(call): Parameters<arguments::ShowRun>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let redline = doc.redline(&find_run(&doc, &call.run).await?).await?;
-            Ok(json!({ "run": run(&redline.run), "changes": page(redline.passages.iter().map(passage), call.from) }))
+            Ok(json!({ "run": run(&redline.run), "changes": page(redline.passages.iter().map(passage), call.from.as_ref()) }))
         })
         .await
     }
@@ -51,8 +53,15 @@ impl Tools {
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn undo_revert(&self, Parameters(call): Parameters<arguments::UndoRevert>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let request = api::UndoRevert { reason: call.reason, key: call.key, ..Default::default() };
-            Ok(receipt(&doc.undo(&find_revert(&doc, &call.revert).await?.revert, request).await?, None))
+            let revert = find_revert(&doc, &call.revert).await?.revert;
+            let mut decision = Decision::new(&doc, &self.author, call.key, &("undo", &revert, &call.reason)).await?;
+            loop {
+                let (reason, key) = (call.reason.clone(), Some(decision.key.clone()));
+                let reply = doc.undo(&revert, api::UndoRevert { reason, key, ..Default::default() }).await?;
+                if !decision.is_meant_again(reply.revert.as_ref(), false) {
+                    return Ok(receipt(&reply, None, decision.note(reply.revert.as_ref())));
+                }
+            }
         })
         .await
     }
@@ -65,8 +74,23 @@ impl Tools {
         self.on_doc(&doc, async |doc, _| {
             let run = Some(find_run(&doc, &run).await?);
             let request = api::RevertRequest { run, clause, passages, include_unseen, ..Default::default() };
-            let request = api::RevertRequest { contested, choices, previewed, dry_run, reason, key, ..request };
-            Ok(receipt(&doc.revert(request).await?, call.from.filter(|_| dry_run)))
+            let request = api::RevertRequest { contested, choices, previewed, reason, ..request };
+            let preview = api::RevertRequest { dry_run: true, ..request.clone() };
+            if dry_run {
+                return Ok(receipt(&doc.revert(preview).await?, call.from.as_ref(), None));
+            }
+            let mut decision = Decision::new(&doc, &self.author, key, &request).await?;
+            loop {
+                let reply =
+                    doc.revert(api::RevertRequest { key: Some(decision.key.clone()), ..request.clone() }).await?;
+                let revert = reply.revert.as_ref();
+                // The run may have written in that clause again.
+                let may_be_outgrown = request.clause.is_some() && decision.repeated(revert).is_some();
+                let is_outgrown = may_be_outgrown && doc.revert(preview.clone()).await.is_ok_and(|rest| rest.changed);
+                if !decision.is_meant_again(revert, is_outgrown) {
+                    return Ok(receipt(&reply, None, decision.note(revert)));
+                }
+            }
         })
         .await
     }
@@ -117,13 +141,15 @@ fn contested(passage: &api::Passage) -> Value {
     })
 }
 
-fn receipt(reply: &api::RevertReply, from: Option<u32>) -> Value {
+fn receipt(reply: &api::RevertReply, from: Option<&Start>, repeated: Option<String>) -> Value {
     // The lists share one reply's budget.
     let lengths =
         [reply.hunks.as_ref().map_or(0, Vec::len), reply.contested.len(), reply.kept.len(), reply.spots.len()];
     let room = BUDGET / lengths.into_iter().filter(|&length| length > 0).count().max(1);
     let outvoted = |lost: &api::Outvoted| json!({ "id": lost.passage, "stands": lost.stands, "by": lost.by.author });
-    json!({
+    let unchanged = (!reply.changed).then(|| "No text changes: those edits already stand that way.".into());
+    let mut receipt = json!({
+        "repeated": repeated.is_some().then_some(true),
         "revert": reply.revert,
         "state": reply.state,
         "changed": reply.changed,
@@ -136,6 +162,8 @@ fn receipt(reply: &api::RevertReply, from: Option<u32>) -> Value {
         "outvoted": (!reply.outvoted.is_empty()).then(|| page(reply.outvoted.iter().map(outvoted), None)),
         "warning": reply.moved.then_some("The text had changed there since the preview, so the result differs from it."),
         "undone_by": reply.undone_by.as_ref().map(|by| &by.author),
-        "note": (!reply.changed).then_some("No text changes: those edits already stand that way."),
-    })
+        "note": repeated.or(unchanged),
+    });
+    share_warning(&mut receipt, &["changes", "contested", "kept", "places"]);
+    receipt
 }

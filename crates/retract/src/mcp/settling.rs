@@ -8,7 +8,9 @@ use rmcp::model::CallToolResult;
 use rmcp::{tool, tool_router};
 use serde_json::{Value, json};
 
-use super::{BUDGET, Tools, arguments, clipped, page_in};
+use super::paging::{Start, page_in};
+use super::repeats::Decision;
+use super::{BUDGET, Tools, arguments, clipped};
 
 #[tool_router(router = settling, vis = "pub(super)")]
 impl Tools {
@@ -17,7 +19,7 @@ impl Tools {
     async fn list_places(&self, Parameters(call): Parameters<arguments::ListPlaces>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
             let api::Places { version, places: kept, check, spots } = doc.places().await?;
-            let places = places(BUDGET, &spots, kept.iter().map(|place| &place.kept), &check, call.from);
+            let places = places(BUDGET, &spots, kept.iter().map(|place| &place.kept), &check, call.from.as_ref());
             Ok(json!({ "version": version, "places": places }))
         })
         .await
@@ -27,10 +29,16 @@ impl Tools {
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
     async fn settle(&self, Parameters(call): Parameters<arguments::Settle>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {
-            let request =
-                api::Settle { action: call.action.into(), whole_spot: true, key: call.key, ..Default::default() };
-            let api::Settled { version, saved, revert } = doc.settle(&call.place, request).await?;
-            Ok(json!({ "revert": revert, "saved": saved, "version": version }))
+            let request = api::Settle { action: call.action.into(), whole_spot: true, ..Default::default() };
+            let mut decision = Decision::new(&doc, &self.author, call.key, &(&call.place, &request)).await?;
+            loop {
+                let keyed = api::Settle { key: Some(decision.key.clone()), ..request.clone() };
+                let api::Settled { version, saved, revert, .. } = doc.settle(&call.place, keyed).await?;
+                if !decision.is_meant_again(Some(&revert), false) {
+                    let note = decision.note(Some(&revert));
+                    return Ok(json!({ "revert": revert, "saved": saved, "version": version, "note": note }));
+                }
+            }
         })
         .await
     }
@@ -42,7 +50,7 @@ pub(super) fn places<'a>(
     spots: &[api::Spot],
     left_alone: impl IntoIterator<Item = &'a api::Kept>,
     to_check: &[api::Check],
-    from: Option<u32>,
+    from: Option<&Start>,
 ) -> Value {
     let left_alone: HashMap<_, _> = left_alone.into_iter().map(|entry| (&entry.id, entry)).collect();
     let to_check: HashMap<_, _> = to_check.iter().map(|entry| (&entry.id, entry)).collect();

@@ -27,7 +27,9 @@ impl Serve {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.connection.client(retract_peer::access::Kind::Agent)?;
         let tools = Tools::new(client).await.context("cannot sign in to the cluster")?;
-        tools.serve(rmcp::transport::stdio()).await?.waiting().await?;
+        let (pipe, carry) = super::stdio::pipe();
+        let serve = async { anyhow::Ok(tools.serve(pipe).await?.waiting().await?) };
+        tokio::try_join!(serve, async { Ok(carry.await?) })?;
         Ok(())
     }
 }

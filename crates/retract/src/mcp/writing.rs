@@ -29,7 +29,7 @@ impl Tools {
         self.on_doc(&call.doc, async |doc, about| {
             let quote = |arguments::Replacement { find, replace, clause }| api::Quote { find, replace, clause };
             let edits = call.edits.into_iter().map(quote).map(api::Edit::Quote).collect();
-            self.write(&doc, &call.run, edits, about.version, call.key).await
+            self.write(&doc, &call.run, edits, call.version.unwrap_or(about.version), call.key).await
         })
         .await
     }
@@ -56,7 +56,14 @@ impl Tools {
                 before: place(call.before, call.before_text),
                 after: place(call.after, call.after_text),
             };
-            self.write(&doc, &call.run, vec![api::Edit::Relocate(edit)], about.version, call.key).await
+            self.write(
+                &doc,
+                &call.run,
+                vec![api::Edit::Relocate(edit)],
+                call.version.unwrap_or(about.version),
+                call.key,
+            )
+            .await
         })
         .await
     }
@@ -90,9 +97,7 @@ impl Tools {
         let request = api::EditRequest { edits, run, base, key, ..Default::default() };
         let reply = if request.key.is_some() { doc.edit(request).await? } else { repeats::edit(doc, request).await? };
         let note = match reply {
-            api::EditReply { repeated: true, .. } => Some(
-                "This is the receipt of an earlier, identical call. Nothing was applied again; to do that, pass a new key.",
-            ),
+            api::EditReply { repeated: true, .. } => Some(repeats::REPEATED),
             api::EditReply { changed: false, .. } => Some("Nothing changed: the text already says that."),
             api::EditReply { saved: false, .. } => {
                 Some("The edit is on one machine so far, and will spread. Do not redo it.")
