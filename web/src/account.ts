@@ -1,24 +1,24 @@
 // Who is signed in. The token is kept in the browser's storage and never in a cookie, so no other site can use it.
 
 import { signal } from "@preact/signals";
-import { Client, messageOf, randomId } from "./api/client";
+import { Client, messageOf } from "./api/client";
 import type { ClusterStatus, Me } from "./api/types";
+import { endEra, type Era, isPresent, presentEra } from "./era";
+import { forgetExpired, forgetIfRefused, noteReader } from "./readers";
 import { local, perTab, type Store } from "./storage";
 import { Courier } from "./sync/courier";
 import { Shelf } from "./sync/shelf";
+import { clearNotices, warn } from "./ui/notices";
 
 const KEY = "retract.account.v1";
-/** Changes at each sign-out. An account that a tab stored before then is void, also if that tab was closed or asleep. */
-const ERA = "retract.era.v1";
 const SPARE_PEERS = 3;
-const EXPIRY_CHECK_MS = 1000;
+const WATCH_MS = 1000;
 
-interface Stored {
+interface Stored extends Era {
   token: string;
   me: Me;
   /** Where to go when the peer that served the page is gone. */
   peers: string[];
-  era?: string | null;
 }
 
 export interface Account {
@@ -36,7 +36,7 @@ let watch: ReturnType<typeof setInterval> | undefined;
 
 function read(storage: Store): Stored | undefined {
   const stored = storage.read<Stored>(KEY);
-  if (stored && (stored.era ?? undefined) === local.text(ERA)) return stored;
+  if (stored && isPresent(stored)) return stored;
   storage.remove(KEY);
 }
 
@@ -46,9 +46,9 @@ function stored(): Stored | undefined {
 
 function enter({ token, me, peers }: Stored): void {
   leave("", account.peek()?.me.author === me.author);
-  const era = local.text(ERA);
+  const era = presentEra();
   const store = (storage: Store, known: string[]) =>
-    storage.write(KEY, JSON.stringify({ token, me, peers: known, era } satisfies Stored));
+    storage.write(KEY, JSON.stringify({ token, me, peers: known, ...era } satisfies Stored));
   const client: Client = new Client(token, [...new Set([location.origin, ...peers])], {
     peersChanged(known) {
       for (const storage of stores) if (read(storage)?.token === token) store(storage, known);
@@ -62,12 +62,16 @@ function enter({ token, me, peers }: Stored): void {
   account.value = { me, client, courier: new Courier(client, me.author) };
   if (client.peers.length < 2)
     void client.get<ClusterStatus>("/cluster").then((all) => learnPeers(client, all), String);
+  noteReader(me);
+  let expired = false;
   // No peer can say so to a tab that is offline or idle. One that can be reached decides, since this clock may be wrong.
   watch = setInterval(() => {
-    if (Date.now() < (me.expires_ms ?? Infinity)) return;
-    clearInterval(watch);
+    if (!isPresent(era)) return signedOut();
+    forgetExpired(me.author);
+    if (expired || Date.now() < (me.expires_ms ?? Infinity)) return;
+    expired = true;
     client.get("/me").catch(() => client.hooks.refused!("Your token has expired."));
-  }, EXPIRY_CHECK_MS);
+  }, WATCH_MS);
 }
 
 /** Notes a few servers to fall back on. */
@@ -81,6 +85,10 @@ export function learnPeers(client: Client, { peers }: ClusterStatus): void {
 function leave(reason = "", renewing = false): void {
   clearInterval(watch);
   void account.value?.courier.stop(renewing);
+  if (!renewing) {
+    account.value?.client.close();
+    clearNotices();
+  }
   signInProblem.value = reason;
   account.value = undefined;
 }
@@ -91,14 +99,34 @@ export function resume(): void {
   else void Shelf.dropCopies();
 }
 
+async function identify(token: string): Promise<Me> {
+  if (!/^[!-~]+$/.test(token)) throw new Error("That is not a token. Paste the whole token or sign-in link.");
+  return new Client(token, [location.origin]).get<Me>("/me");
+}
+
+/** A token that does not work changes nothing for whoever is signed in. */
 export async function signIn(token: string): Promise<void> {
-  if (stored()?.token === token) return account.value ? undefined : resume();
+  const hadAccount = stores.some((storage) => storage.text(KEY));
+  const accounts = stores.flatMap((storage) => read(storage) ?? []);
+  if (accounts[0]?.token === token) return account.value ? undefined : resume();
+  // It was signed out at another address, while no tab was open at this one.
+  if (hadAccount && !accounts.length) void Shelf.dropCopies();
   try {
-    if (!/^[!-~]+$/.test(token)) throw new Error("That is not a token. Paste the whole token or sign-in link.");
-    enter({ token, me: await new Client(token, [location.origin]).get<Me>("/me"), peers: [] });
+    const me = await identify(token);
+    for (const other of accounts) if (other.me.author !== me.author) void forgetIfRefused(other.token, other.me);
+    enter({ token, me, peers: [] });
   } catch (error) {
-    leave(messageOf(error));
+    if (!account.value && stored()) resume();
+    const still = account.value?.me.author;
+    if (still) warn(`That sign-in link did not work. ${messageOf(error)} You are still signed in as ${still}.`);
+    else signInProblem.value = messageOf(error);
   }
+}
+
+/** Someone has signed out in another tab. An account that is stored now was signed in since. */
+function signedOut(): void {
+  leave();
+  if (!stored()) void Shelf.dropCopies();
 }
 
 /** Signs out every tab of this browser. */
@@ -107,7 +135,7 @@ export function signOut(): void {
   leave();
   void Shelf.dropCopies();
   // Last, since storage that was full has room by now.
-  local.write(ERA, randomId());
+  endEra();
 }
 
 addEventListener("storage", ({ key, oldValue, newValue }) => {

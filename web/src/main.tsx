@@ -4,10 +4,12 @@ import { account, resume, signIn } from "./account";
 import { ClusterPage } from "./pages/cluster";
 import { DocumentPage } from "./pages/document";
 import { HomePage } from "./pages/home";
+import { UnstoredTyping } from "./pages/saving";
 import { SignInPage } from "./pages/signIn";
 import { SweepPage } from "./pages/sweep";
 import { replace, route } from "./route";
 import "./styles/index.css";
+import { Shelf } from "./sync/shelf";
 import { guardDoubleClicks } from "./ui/clicks";
 import { Notices } from "./ui/notices";
 
@@ -38,13 +40,17 @@ effect(() => {
   });
 });
 
+addEventListener("beforeunload", (event) => Shelf.unstored.peek().length && event.preventDefault());
+addEventListener("pagehide", () => Shelf.unstored.peek().forEach((shelf) => shelf.part()));
 // Documents close when the page goes, so one that the browser brings back from its cache starts afresh.
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 render(
   <>
     <Page />
-    <Notices />
+    <Notices>
+      <UnstoredTyping />
+    </Notices>
   </>,
   document.body.appendChild(Object.assign(document.createElement("div"), { id: "app" })),
 );

@@ -41,8 +41,7 @@ test("signing out keeps only the unsaved keys, which go out at the next sign-in"
   await ana.page.reload();
   await keepsNothing(ana);
   await ana.network.setDown(false);
-  await ana.page.getByLabel("Token or sign-in link").fill(world.cluster.token("Ana"));
-  await ana.press("Enter");
+  await ana.signIn(world.cluster.token("Ana"));
   await world.agreeOn(`${TEXT} Mine.`, doc, [ana]);
 });
 
@@ -142,4 +141,19 @@ test("Share refuses a garbled name, and warns of an unknown one", async () => {
   }
   await save("Ben\nZed");
   await ines.shows("nobody is known by the name “Zed”", "dialog .problem");
+});
+
+test("editor-28: “Download what I typed” has the words as they read, in the document's order", async () => {
+  const doc = await create();
+  const ana = await world.open("Ana", 0, { doc }, true);
+  await ana.network.setDown(true);
+  await ana.place(TEXT);
+  await ana.type(" Pay in thirty days.");
+  await ana.place("The");
+  await ana.type(" agreed");
+  await ana.place("thirty", "select");
+  await ana.type("sixty");
+  await restrict(doc, []);
+  await ana.network.setDown(false);
+  expect(await ana.download("Download what I typed")).toBe(" agreed\n\n Pay in sixty days.");
 });

@@ -108,6 +108,22 @@ export class Tab {
     await this.page.clock.setSystemTime(Date.now());
   }
 
+  /** Presses keys and then types in one go, so that no answer of a peer can come between. */
+  async pressAndType(
+    keys: { key: string; keyCode: number; ctrlKey: boolean }[],
+    text: string,
+    userEvent = "input.type",
+  ): Promise<void> {
+    await this.content.evaluate(
+      (content: Content, [keys, text, userEvent]) => {
+        const { view } = content.cmTile;
+        for (const key of keys) content.dispatchEvent(new KeyboardEvent("keydown", { ...key, bubbles: true }));
+        view.dispatch(view.state.replaceSelection(text), { userEvent });
+      },
+      [keys, text, userEvent] as const,
+    );
+  }
+
   async paste(text: string): Promise<void> {
     await this.content.evaluate((content, text) => {
       const clipboardData = new DataTransfer();
@@ -199,6 +215,27 @@ export class Tab {
         return send(url, request);
       };
     }, route);
+  }
+
+  /** Holds the page's writes to a route that ends so. Resolves, once one is held, to what lets them go. */
+  async hold(route: string, act: () => Promise<unknown>): Promise<() => void> {
+    let [arrive, release] = [() => {}, () => {}];
+    const [arrived, released] = [new Promise<void>((go) => (arrive = go)), new Promise<void>((go) => (release = go))];
+    await this.overtake(route, () => (arrive(), released));
+    await act();
+    await arrived;
+    return release;
+  }
+
+  /** Leaves the site no room in IndexedDB. */
+  async fillStorage(): Promise<void> {
+    const tools = await this.page.context().newCDPSession(this.page);
+    await tools.send("Storage.overrideQuotaForOrigin", { origin: new URL(this.page.url()).origin, quotaSize: 1 });
+  }
+
+  async signIn(token: string): Promise<void> {
+    await this.page.getByLabel("Token or sign-in link").fill(token);
+    await this.press("Enter");
   }
 
   async signOut(): Promise<void> {

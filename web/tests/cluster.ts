@@ -3,6 +3,7 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect } from "vitest";
@@ -17,6 +18,8 @@ interface Peer {
   dir: string;
   pid: number;
   key: string;
+  /** Where the others dial it, if not at `listen`. */
+  advertise?: string;
 }
 
 const QUIET = { stdio: "pipe" } as const;
@@ -26,6 +29,11 @@ function binary(): string {
   const path = process.env.RETRACT_BIN ?? BUILDS.find(existsSync);
   if (!path) throw new Error("Build the retract binary first, or name it in RETRACT_BIN.");
   return path;
+}
+
+async function listening(server: Server): Promise<number> {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return (server.address() as AddressInfo).port;
 }
 
 export class Cluster {
@@ -44,11 +52,15 @@ export class Cluster {
     const cluster = new Cluster(grace);
     execFileSync(binary(), ["init", cluster.key]);
     for (let added = 0; added < machines; added++) await cluster.addMachine();
-    for (const { url } of cluster.peers) {
-      const health = () => fetch(`${url}/v1/health`).then((reply) => reply.json());
-      await expect.poll(health).toMatchObject({ ready: true, peers: machines });
-    }
+    await cluster.ready(cluster.peers);
     return cluster;
+  }
+
+  private async ready(peers: Peer[]): Promise<void> {
+    for (const { url } of peers) {
+      const health = () => fetch(`${url}/v1/health`).then((reply) => reply.json());
+      await expect.poll(health).toMatchObject({ ready: true, peers: peers.length });
+    }
   }
 
   token(author: string, kind: AuthorKind = "person", ...flags: string[]): string {
@@ -71,6 +83,13 @@ export class Cluster {
 
   signal(index: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT"): void {
     process.kill(this.peers[index]!.pid, signal);
+  }
+
+  /** Resolves once the process is gone. */
+  async kill(index: number): Promise<void> {
+    const child = this.children.find(({ pid }) => pid === this.peers[index]!.pid)!;
+    child.kill("SIGKILL");
+    await once(child, "exit");
   }
 
   /** Starts a killed peer again, on its old disk and addresses. */
@@ -99,6 +118,33 @@ export class Cluster {
     this.peers.push(peer);
   }
 
+  /**
+   * Adds a server, and returns what cuts it off from the other servers but not from clients: the relay through which
+   * they dial it closes, and they move to addresses that it does not know.
+   */
+  async addSeverable(): Promise<() => Promise<void>> {
+    const [others, sockets, spare] = [[...this.peers], new Set<Socket>(), createServer()];
+    const port = await listening(spare);
+    const relay = createServer((near) => {
+      const far = connect(port, "127.0.0.1");
+      for (const socket of [near, far]) sockets.add(socket.setNoDelay().on("error", String).unref());
+      near.pipe(far).pipe(near);
+    }).unref();
+    const [name, advertise, listen] = ["severable", `127.0.0.1:${await listening(relay)}`, `127.0.0.1:${port}`];
+    await once(spare.close(), "close");
+    const peer = { name, machine: name, url: "", listen, advertise, dir: join(this.dir, name), pid: 0, key: this.key };
+    await this.run(peer);
+    this.peers.push(peer);
+    await this.ready(this.peers);
+    return async () => {
+      relay.close();
+      for (const socket of sockets) socket.destroy();
+      await Promise.all(others.map((_, index) => this.kill(index)));
+      for (const [index, other] of others.entries())
+        await this.run(Object.assign(other, { listen: "127.0.0.1:0" }), others.slice(0, index));
+    };
+  }
+
   /** Adds an author's laptop, with a document pinned. Returns its token. */
   async addLaptop(author: string, doc: string): Promise<string> {
     const credential = join(this.dir, "credential");
@@ -112,11 +158,21 @@ export class Cluster {
   }
 
   private async run(peer: Peer, known = this.peers): Promise<void> {
-    const { dir, name, machine, listen, url, key } = peer;
+    const { dir, name, machine, listen, url, key, advertise } = peer;
     const http = url ? new URL(url).host : "127.0.0.1:0";
     const servers = known.filter((other) => other.key === this.key);
     const others: Record<string, string> = servers.length ? { join: servers.map((other) => other.listen).join() } : {};
-    const flags = { dir, name, machine, listen, http, key, grace: this.grace, ...others };
+    const flags = {
+      dir,
+      name,
+      machine,
+      listen,
+      http,
+      key,
+      grace: this.grace,
+      ...others,
+      ...(advertise && { advertise }),
+    };
     const list = Object.entries(flags).flatMap(([flag, value]) => [`--${flag}`, value]);
     const child = spawn(binary(), ["peer", "--supervised", ...list], { stdio: ["pipe", "pipe", "ignore"] });
     this.children.push(child);

@@ -126,8 +126,7 @@ test("with IndexedDB full, typing that outlived a reload is sent once, also if t
   const ana = await world.open("Ana", 0, { doc }, true);
   const other = await ana.sibling();
   await Promise.all([ana.cached(), other.saved()]);
-  const tools = await other.page.context().newCDPSession(other.page);
-  await tools.send("Storage.overrideQuotaForOrigin", { origin: world.cluster.peers[0]!.url, quotaSize: 1 });
+  await other.fillStorage();
   await ana.network.setDown(true);
   await ana.place("One.");
   await ana.type(" Two.");
@@ -266,4 +265,23 @@ test("typing on a laptop stays on screen when the document is reopened and the l
   await world.cluster.restart(LAPTOP);
   await ana.saved();
   await world.agreeOn("Pay within 60 days net", doc, [ana]);
+});
+
+test("editor-10: two offline tabs that reload together each keep their own typing", async () => {
+  const doc = await create();
+  const first = await world.open("Ana", 0, { doc }, true);
+  const second = await first.sibling();
+  await Promise.all([first.cached(), second.saved()]);
+  await first.network.setDown(true);
+  const tabs = Object.entries({ " First.": first, " Second.": second });
+  for (const [words, tab] of tabs) {
+    await tab.place("One.");
+    await tab.type(words);
+    await tab.shows("Offline", ".save-state");
+  }
+  for (const [, tab] of tabs) await tab.page.goto("about:blank");
+  for (const [words, tab] of tabs) {
+    await tab.page.goBack();
+    expect(await tab.text()).toBe(`One.${words}`);
+  }
 });

@@ -1,6 +1,7 @@
 // A cluster that comes back from a backup is behind the editors that stayed open. They say so, and lose nothing.
 
 import { expect, test } from "vitest";
+import { Client } from "../src/api/client";
 import { type Tab, World } from "./browser";
 
 const world = World.forEachTest();
@@ -88,4 +89,18 @@ test("a document that was made after the backup can still be downloaded, also af
   await ana.shows(BEHIND, "main");
   await ana.page.reload();
   expect(await ana.download("Download my version")).toContain("Pay in 30 days.");
+});
+
+test("editor-27: a link that does not work leaves the kept version, and its user signed in", async () => {
+  const { ana, typed } = await typeAndLose();
+  await world.cluster.restore();
+  await ana.shows(BEHIND, "main");
+  const [link, expired] = [ana.page.url(), world.cluster.token("Ana", "person", "--expires", "1s")];
+  await expect.poll(() => new Client(expired, [new URL(link).origin]).get("/me").catch(String)).toMatch(/expired/);
+  await ana.page.goto(`${link}&token=${expired}`);
+  for (const tab of [ana, await ana.sibling(`${link}&token=${expired}`)]) {
+    await tab.shows(/did not work[^]*still signed in as Ana/, ".notices");
+    await tab.page.reload();
+    expect(await tab.download("Download my version")).toBe(typed);
+  }
 });

@@ -97,3 +97,44 @@ test("a paste from a web page keeps its numbers, nesting, headings and emphasis"
   };
   for (const [html, markdown] of Object.entries(pages)) expect.soft(await pasteFrom(html, ana)).toBe(markdown);
 });
+
+test("editor-9: struck words and footnote marks in a paste do not join the numbers beside them", async () => {
+  const { ana } = await opened("");
+  const pages = {
+    "<p>In <del>30</del><ins>45</ins> days</p>": "In ~~30~~45 days",
+    '<p>In <span style="text-decoration: line-through">30 long</span> 45 **days**</p>': "In ~~30 long~~ 45 **days**",
+    "<p>Pay 500<sup><a href=#n>1</a></sup> by the 3<sup>rd</sup></p>": "Pay 500¹ by the 3rd",
+    '<p>Pay 500<span style="vertical-align: super">a</span> for CO<sub>2</sub></p>': "Pay 500^a^ for CO₂",
+  };
+  for (const [html, markdown] of Object.entries(pages)) expect.soft(await pasteFrom(html, ana)).toBe(markdown);
+});
+
+test("editor-9: a paste that begins inside a numbered list says that its numbers may differ", async () => {
+  const { ana } = await opened("");
+  await pasteFrom("<p>Terms</p><ol><li>Pay<li>Keep</ol>", ana);
+  expect(await ana.page.locator(".notices").innerText()).toBe("");
+  await pasteFrom("<ol><li>Pay<li>Keep</ol>", ana);
+  await ana.shows("Check the numbers", ".notices");
+});
+
+test("editor-10: a line that is cut with no selection is pasted as a line, in a Windows file", async () => {
+  const { doc, ana } = await opened("First.\r\nSecond.\r\nThird line.\r\n");
+  await ana.place("Fir");
+  await ana.press("Control+x");
+  await ana.place("Third");
+  await ana.press("Control+v");
+  await world.agreeOn("Second.\r\nFirst.\r\nThird line.\r\n", doc, [ana]);
+});
+
+test("editor-10: a byte order mark stays first", async () => {
+  const { doc, ana } = await opened("\uFEFFOne.\nTwo.\n");
+  await ana.type("A ");
+  await ana.press("Control+Home");
+  await ana.press("Backspace");
+  await ana.type("B ");
+  await world.agreeOn("\uFEFFB A One.\nTwo.\n", doc, [ana]);
+  await ana.press("Control+x");
+  await ana.press("Control+End");
+  await ana.press("Control+v");
+  await world.agreeOn("\uFEFFTwo.\nB A One.\n", doc, [ana]);
+});

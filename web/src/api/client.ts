@@ -49,6 +49,7 @@ export class Client {
   private readonly stale = new Map<string, string>();
   /** The keys of writes that may or may not have taken effect, by what they asked for. */
   private readonly inDoubt = new Map<string, string>();
+  private readonly closing = new AbortController();
 
   constructor(
     readonly token: string,
@@ -57,6 +58,16 @@ export class Client {
   ) {
     const onPeers = () => hooks.peersChanged?.(this.peers);
     this.transport = new Transport(peers, token, { patienceMs: PATIENCE_MS, acceptUnsaved: true, onPeers }, line);
+  }
+
+  /** Its user has signed out. */
+  get isClosed(): boolean {
+    return this.closing.signal.aborted;
+  }
+
+  /** No call begins after this. */
+  close(): void {
+    this.closing.abort(new Error("you are signed out"));
   }
 
   /** The first is asked first. */
@@ -99,6 +110,8 @@ export class Client {
       return reply;
     } catch (error) {
       if (error instanceof Refused && error.code === "key_reused") this.inDoubt.delete(request);
+      if (error instanceof Unreachable && error.uncertain)
+        throw new Error(`${messageOf(error)} It is not known whether this was done.`, { cause: error });
       throw error;
     }
   }
@@ -111,6 +124,7 @@ export class Client {
 
   /** As on the live socket, a peer's own copy of a document is the last resort. */
   private async call<Reply>(route: string, send: (parts: string[], extra: Query) => Promise<Reply>): Promise<Reply> {
+    this.closing.signal.throwIfAborted();
     const parts = route.split("/").slice(1).map(decodeURIComponent);
     const doc = parts[0] === "docs" ? parts[1] : undefined;
     const stale = doc !== undefined && this.stale.get(doc) === this.peers[0];

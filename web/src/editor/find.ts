@@ -18,6 +18,9 @@ import { readerPattern, replacementFor } from "./reading";
 /** Counting reads the whole text, so after others' edits it waits. */
 const RECOUNT_MS = 1000;
 
+/** The keys of this scope undo in the document, unless the user was last typing in one of the panel's fields. */
+export const UNDO_SCOPE = "undo";
+
 /** What was typed for each query that this panel made. Any other query came from the selection. */
 const typedFor = new WeakMap<SearchQuery, { words: string; pattern: boolean }>();
 
@@ -37,6 +40,7 @@ export class FindPanel implements Panel {
   private readonly pattern = this.box();
   private readonly wholeWords = this.box();
   private readonly status = element("span", { className: "cm-count", role: "status" });
+  private isTyping = true;
   private recounting?: ReturnType<typeof setTimeout>;
 
   constructor(private readonly view: EditorView) {
@@ -87,7 +91,7 @@ export class FindPanel implements Panel {
 
   private field(name: string): HTMLInputElement {
     const field = element("input", { className: "cm-textfield", placeholder: name, ariaLabel: name });
-    field.oninput = () => this.commit();
+    field.oninput = () => ((this.isTyping = true), this.commit());
     return field;
   }
 
@@ -143,6 +147,7 @@ export class FindPanel implements Panel {
   }
 
   private replaceOne(): void {
+    this.isTyping = false;
     const { from, to } = this.view.state.selection.main;
     if (this.pattern.checked) replaceNext(this.view);
     else {
@@ -154,6 +159,7 @@ export class FindPanel implements Panel {
 
   private replaceAll(): void {
     if (this.view.state.readOnly) return;
+    this.isTyping = false;
     const matches = this.matches();
     const before = this.view.state.doc;
     if (this.pattern.checked) replaceAll(this.view);
@@ -162,7 +168,9 @@ export class FindPanel implements Panel {
   }
 
   private press(event: KeyboardEvent): void {
-    if (runScopeHandlers(this.view, event, "search-panel")) event.preventDefault();
+    const inField = this.isTyping && [this.words, this.replacement].some((field) => field === event.target);
+    const scopes = inField ? ["search-panel"] : ["search-panel", UNDO_SCOPE];
+    if (scopes.some((scope) => runScopeHandlers(this.view, event, scope))) event.preventDefault();
     else if (event.key !== "Enter" || event.isComposing) return;
     else if (event.target === this.words) (event.shiftKey ? findPrevious : findNext)(this.view);
     else if (event.target === this.replacement) this.replaceOne();

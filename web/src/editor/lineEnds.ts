@@ -1,5 +1,6 @@
 // Windows line ends. The editor splits lines at "\n" alone, so that its offsets equal the peer's and no byte of an
 // imported file changes. A "\r" before a break is thus a character of its line: hidden, and moved with the break.
+// A byte order mark likewise stays where it is, before all that is typed.
 
 import { EditorSelection, EditorState, type Extension, type Text, Transaction } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
@@ -13,6 +14,11 @@ function insideBreak(doc: Text, at: number): boolean {
   return at > 0 && doc.sliceString(at - 1, at + 1) === "\r\n";
 }
 
+/** Where the text begins, after any byte order mark. */
+function startOf(doc: Text): number {
+  return doc.sliceString(0, 1) === "\uFEFF" ? 1 : 0;
+}
+
 /** Rewrites a user's edit so that it never splits a break, and so that the breaks it inserts are the document's. */
 function wholeBreaks(tr: Transaction) {
   const doc = tr.startState.doc;
@@ -20,8 +26,8 @@ function wholeBreaks(tr: Transaction) {
   let rewritten = false;
   tr.changes.iterChanges((from, to, _from, _to, inserted) => {
     const text = inserted.toString();
-    const start = insideBreak(doc, from) ? from - 1 : from;
-    const end = !insideBreak(doc, to) ? to : !text && from === to - 1 ? to + 1 : to - 1;
+    const start = Math.max(startOf(doc), insideBreak(doc, from) ? from - 1 : from);
+    const end = Math.max(start, !insideBreak(doc, to) ? to : !text && from === to - 1 ? to + 1 : to - 1);
     // Half a surrogate pair, which a paste can bring, is no character, and every peer would refuse it.
     const insert = text.replace(/\r?\n/g, breakOf(doc)).replace(/\p{Surrogate}/gu, "\uFFFD");
     rewritten ||= start !== from || end !== to || insert !== text;
@@ -36,8 +42,8 @@ function wholeBreaks(tr: Transaction) {
 /** A caret that lands between "\r" and "\n", as End puts it, belongs before both. */
 function outsideBreaks(tr: Transaction) {
   const { anchor, head } = tr.newSelection.main;
-  if (!insideBreak(tr.newDoc, anchor) && !insideBreak(tr.newDoc, head)) return tr;
-  const move = (at: number) => (insideBreak(tr.newDoc, at) ? at - 1 : at);
+  const move = (at: number) => Math.max(startOf(tr.newDoc), insideBreak(tr.newDoc, at) ? at - 1 : at);
+  if (move(anchor) === anchor && move(head) === head) return tr;
   return [tr, { selection: EditorSelection.single(move(anchor), move(head)), sequential: true }];
 }
 
@@ -50,6 +56,8 @@ function nextBreak({ state }: EditorView): DecorationSet {
 export const lineEnds: Extension = [
   EditorState.lineSeparator.of("\n"),
   EditorView.clipboardInputFilter.of((text) => text.replace(/\r\n?/g, "\n")),
+  // A line that was copied with no selection is pasted as a line only if it comes back just as it went.
+  EditorView.clipboardOutputFilter.of((text) => text.replace(/^\uFEFF|\r$/g, "")),
   EditorView.atomicRanges.of(nextBreak),
   // Filters run from the last to the first.
   EditorState.transactionFilter.of(outsideBreaks),

@@ -22,6 +22,7 @@ const SPANS = [
   { pattern: /(\*\*)(?=\S)((?:[^*]|\*(?!\*)){1,500}?)(?<=\S)(\*\*)/g, name: "md-strong" },
   { pattern: /(?<![*\w\\])(\*)(?=[^\s*])([^*]{1,500})(?<=\S)(\*)(?![*\w])/g, name: "md-emphasis" },
   { pattern: /(?<![\w\\])(_)(?=[^\s_])([^_]{1,500})(?<=\S)(_)(?!\w)/g, name: "md-emphasis" },
+  { pattern: /(~~)(?=\S)([^~]{1,500})(?<=\S)(~~)/g, name: "md-struck" },
   { pattern: /(`)([^`]{1,500})(`)/g, name: "md-code" },
   { pattern: /(\[)([^\][]{1,300})(\]\([^\s()]{1,500}\))/g, name: "md-link" },
 ].map(({ pattern, name }) => ({ pattern, style: Decoration.mark({ class: name }) }));

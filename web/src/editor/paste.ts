@@ -2,16 +2,22 @@
 // contract needs, so those are read from its HTML and written as Markdown. Nothing of the HTML ever reaches the page.
 
 import { EditorView } from "@codemirror/view";
+import { warn } from "../ui/notices";
 
 const BLOCKS =
   /^(address|article|aside|blockquote|d[dlt]|div|figcaption|figure|footer|h[1-6r]|header|li|main|nav|[ou]l|p|pre|section|table|tr)$/;
 const UNSEEN = /^(head|script|style|template|title|noscript)$/;
 const ROMAN = { m: 1000, cm: 900, d: 500, cd: 400, c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 };
 const LIST_TYPES: Record<string, string> = { a: "lower-alpha", A: "upper-alpha", i: "lower-roman", I: "upper-roman" };
+const DIGITS = { super: "⁰¹²³⁴⁵⁶⁷⁸⁹", sub: "₀₁₂₃₄₅₆₇₈₉" };
+const UNSURE_START =
+  "Check the numbers of the list that you pasted. Browsers count from the first item that is copied, whichever number it had.";
 
 interface Look {
   bold: boolean;
   italic: boolean;
+  struck: boolean;
+  script?: keyof typeof DIGITS;
   /** Spaces and line ends are meant. */
   verbatim: boolean;
   heading: boolean;
@@ -32,6 +38,19 @@ function numeral(n: number, type: string): string {
   return type.includes("upper") ? text.toUpperCase() : text;
 }
 
+/** A raised or lowered word, such as a footnote's mark, in a form that does not join the one before it. */
+function scripted(word: string, script: keyof typeof DIGITS): string {
+  if (/^\d[\d,]*$/.test(word)) return word.replace(/\d/g, (digit) => DIGITS[script][Number(digit)]!);
+  const joins = /^[\p{L}\p{N}]/u.test(word) && !/^(st|nd|rd|th)$/.test(word);
+  return joins ? (script === "super" ? `^${word}^` : `~${word}~`) : word;
+}
+
+function scriptOf(element: Element): Look["script"] {
+  const align = styleOf(element, "vertical-align");
+  if (element.localName === "sup" || align === "super") return "super";
+  return element.localName === "sub" || align === "sub" ? "sub" : undefined;
+}
+
 function lookOf(element: Element, outer: Look): Look {
   const tag = element.localName;
   const [weight, slant, space] = ["font-weight", "font-style", "white-space-collapse"].map((name) =>
@@ -41,6 +60,11 @@ function lookOf(element: Element, outer: Look): Look {
     indent: outer.indent,
     bold: weight ? /^(bold|[6-9]00)/.test(weight) : outer.bold || tag === "b" || tag === "strong",
     italic: slant ? slant !== "normal" : outer.italic || tag === "i" || tag === "em",
+    struck:
+      outer.struck ||
+      /^(del|s|strike)$/.test(tag) ||
+      /line-through/.test(styleOf(element, "text-decoration-line") ?? ""),
+    script: scriptOf(element) ?? outer.script,
     verbatim: space ? space.startsWith("preserve") : outer.verbatim || tag === "pre",
     heading: outer.heading || /^h[1-6]$/.test(tag),
   };
@@ -50,6 +74,10 @@ class Writer {
   text = "";
   /** It has written something that plain text would lack. */
   marked = false;
+  /** Without some of that, the plain text would say something else. */
+  essential = false;
+  /** It begins inside a numbered list, which may have had items before. */
+  unsureStart = false;
   /** Owed before the next word: line ends, then what begins the line, or else spaces. */
   private breaks = 0;
   private lead = "";
@@ -57,13 +85,15 @@ class Writer {
   private markers = "";
 
   /** Markers close before spaces and line ends, and open after them. */
-  private word(word: string, { bold, italic, heading, indent }: Look): void {
-    const markers = (bold && !heading ? "**" : "") + (italic ? "_" : "");
+  private word(word: string, { bold, italic, struck, script, heading, indent }: Look): void {
+    const shown = script ? scripted(word, script) : word;
+    const markers = (struck ? "~~" : "") + (bold && !heading ? "**" : "") + (italic ? "_" : "");
     const fresh = this.breaks > 0 || !this.text;
     const switching = fresh || markers !== this.markers;
     if (switching) this.close();
     if (fresh) this.text += "\n".repeat(this.text ? this.breaks : 0) + (this.lead || indent);
-    this.text += this.spaces + (switching ? markers : "") + word;
+    this.text += this.spaces + (switching ? markers : "") + shown;
+    this.essential ||= struck || shown !== word;
     this.marked ||= Boolean(markers || this.lead);
     [this.breaks, this.lead, this.spaces, this.markers] = [0, "", "", markers];
   }
@@ -104,6 +134,7 @@ class Writer {
         styleOf(element, "list-style-type") ?? LIST_TYPES[element.getAttribute("type") ?? ""];
       const type = style(child) ?? style(list) ?? "";
       const marker = type.includes("none") ? "" : list.localName === "ol" ? `${numeral(n, type)}. ` : "- ";
+      this.unsureStart ||= !this.text && /^\w/.test(marker) && !child.hasAttribute("value");
       n += step;
       this.endLine(1);
       this.lead = (this.lead || look.indent) + marker;
@@ -135,26 +166,32 @@ class Writer {
 /** Whether every letter and digit of `plain` is in `rich`, in order. */
 function holdsAll(rich: string, plain: string): boolean {
   let at = 0;
-  for (const [character] of plain.matchAll(/[\p{L}\p{N}]/gu)) if (!(at = rich.indexOf(character, at) + 1)) return false;
+  rich = rich.normalize("NFKD");
+  for (const [character] of plain.normalize("NFKD").matchAll(/[\p{L}\p{N}]/gu))
+    if (!(at = rich.indexOf(character, at) + 1)) return false;
   return true;
 }
 
 /** Nothing if the plain text is as good, or has words that the HTML lacks. */
-export function markdownOf(html: string, plain: string): string | undefined {
+function markdownOf(html: string, plain: string): { text: string; unsureStart: boolean } | undefined {
   const writer = new Writer();
-  const look = { bold: false, italic: false, verbatim: false, heading: false, indent: "" };
+  const look = { bold: false, italic: false, struck: false, verbatim: false, heading: false, indent: "" };
   writer.node(new DOMParser().parseFromString(html, "text/html").body, look);
   writer.close();
   // Text that has Markdown's markers already comes from a source editor, which only coloured it.
-  if (!writer.marked || /\*\*\S|^#{1,6} /m.test(plain) || !holdsAll(writer.text, plain)) return undefined;
-  return /^[^\S\n]*/.exec(plain.includes("\n") ? "" : plain)![0] + writer.text + plain.slice(plain.trimEnd().length);
+  const wanted = writer.essential || (writer.marked && !/\*\*\S|^#{1,6} /m.test(plain));
+  if (!wanted || !holdsAll(writer.text, plain)) return undefined;
+  const lead = /^[^\S\n]*/.exec(plain.includes("\n") ? "" : plain)![0];
+  return { text: lead + writer.text + plain.slice(plain.trimEnd().length), unsureStart: writer.unsureStart };
 }
 
 export const richPaste = EditorView.domEventHandlers({
   paste({ clipboardData }, view) {
     const [html, plain] = ["text/html", "text/plain"].map((type) => clipboardData?.getData(type) ?? "");
-    const text = html && !view.state.readOnly ? markdownOf(html, plain!) : undefined;
-    if (text) view.dispatch(view.state.replaceSelection(text), { userEvent: "input.paste", scrollIntoView: true });
-    return Boolean(text);
+    const rich = html && !view.state.readOnly ? markdownOf(html, plain!) : undefined;
+    if (!rich) return false;
+    view.dispatch(view.state.replaceSelection(rich.text), { userEvent: "input.paste", scrollIntoView: true });
+    if (rich.unsureStart) warn(UNSURE_START);
+    return true;
   },
 });

@@ -19,7 +19,7 @@ import { notify } from "../ui/notices";
 import { bookmarked, keepBookmark } from "./bookmark";
 import { carriedCaret, carrySelection, shieldDrag } from "./carry";
 import { toggleBold, toggleItalic } from "./emphasis";
-import { FindPanel } from "./find";
+import { FindPanel, UNDO_SCOPE } from "./find";
 import { withinLimits } from "./limit";
 import { lineEnds } from "./lineEnds";
 import { markdown } from "./markdown";
@@ -79,11 +79,12 @@ function ownUndo(doc: LiveDocument): Extension {
     }
     return true;
   };
+  const scope = `editor ${UNDO_SCOPE}`;
   return [
     keymap.of([
-      { key: "Mod-z", run: undo(false) },
-      { key: "Mod-Shift-z", run: undo(true) },
-      { key: "Mod-y", run: undo(true) },
+      { key: "Mod-z", run: undo(false), scope },
+      { key: "Mod-Shift-z", run: undo(true), scope },
+      { key: "Mod-y", run: undo(true), scope },
     ]),
     EditorView.domEventHandlers({
       beforeinput: ({ inputType }, view) => inputType.startsWith("history") && undo(inputType === "historyRedo")(view),

@@ -3,7 +3,7 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { type Account, learnPeers } from "../account";
-import { type Client, messageOf, path } from "../api/client";
+import { type Client, line, messageOf, path } from "../api/client";
 import type { ClusterStatus, Doc, DocAtRisk, Me, PeerDoubt, PeerStatus, Twin } from "../api/types";
 import { href } from "../route";
 import { count, list } from "../ui/format";
@@ -12,6 +12,8 @@ import { Refresher } from "../ui/refresher";
 import { Frame } from "./frame";
 
 const MOST_ROWS = 200;
+/** A healthy cluster answers at once, so after this long the last answer is no longer shown as true. */
+const OVERDUE_MS = 1000;
 const DOUBTS: Record<PeerDoubt, string> = {
   joining: "It has not reached its cluster.",
   alone: "It knows no other machine.",
@@ -183,9 +185,12 @@ export function ClusterPage({ account }: { account: Account }) {
     const refresher = new Refresher(2000, async () => {
       refresher.poke();
       // A stale "everything is safe" would be worse than none.
+      const doubt = () => status.value?.safe && (status.value = undefined);
+      const overdue = setTimeout(doubt, OVERDUE_MS + 2 * line.roundTripMs);
       status.value = await account.client
         .get<ClusterStatus>("/cluster")
         .catch((error) => void (problem.value = messageOf(error)));
+      clearTimeout(overdue);
       if (!status.value) return;
       problem.value = "";
       learnPeers(account.client, status.value);

@@ -1,7 +1,8 @@
 // What can be done to a whole document, from the home page or from within it.
 
 import { type Client, path } from "../api/client";
-import { notify } from "../ui/notices";
+import { list } from "../ui/format";
+import { notify, warn } from "../ui/notices";
 import { Dialog } from "../ui/parts";
 
 /** A file's text exactly, with its line ends and any byte order mark. */
@@ -19,6 +20,16 @@ export function download(title: string, text: string): void {
   const url = URL.createObjectURL(new Blob([text], { type: "text/markdown;charset=utf-8" }));
   Object.assign(document.createElement("a"), { href: url, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
+}
+
+/** `unheard` are the machines whose saved edits the text may lack. */
+export function exportText(title: string, text: string, unheard: string[]): void {
+  download(title, text);
+  if (unheard.length) warn(`The export of “${title}” may be out of date. ${mayLack(unheard)}`);
+}
+
+export function mayLack(unheard: string[]): string {
+  return `It lacks any edits that were saved only on ${list(unheard)}, which are out of reach.`;
 }
 
 /** Says so when a write is on one machine only. */

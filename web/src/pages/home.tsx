@@ -5,24 +5,22 @@ import type { VNode } from "preact";
 import { useEffect, useMemo, useRef } from "preact/hooks";
 import type { Account } from "../account";
 import { type Client, messageOf, path } from "../api/client";
-import type { Doc, DocCreated, DocList, DocSummary } from "../api/types";
+import type { Doc, DocList, DocSummary } from "../api/types";
 import { go, href } from "../route";
+import { unheard } from "../sync/currency";
 import { count, shorten, when } from "../ui/format";
-import { attempt, notify } from "../ui/notices";
+import { attempt, notify, warn } from "../ui/notices";
 import { Icon, Menu, Problem } from "../ui/parts";
 import { Refresher } from "../ui/refresher";
-import { download, readText, RenameDialog, TitleDialog, warnIfUnsaved } from "./files";
+import { exportText, RenameDialog, TitleDialog } from "./files";
 import { Frame } from "./frame";
+import { create, importFiles, importing } from "./imports";
 import { ShareDialog } from "./sharing";
 
 const PAGE = 50;
 const MOST = 1000;
-
-async function create(client: Client, title: string, text: string): Promise<string> {
-  const created = await client.write<DocCreated>("/docs", { title, text });
-  warnIfUnsaved(created);
-  return created.id;
-}
+/** No peer tells this page when access ends, so it asks again this often while it is in view. */
+const RELOAD_MS = 15_000;
 
 function useDocuments(client: Client) {
   const [query, limit, problem] = [useSignal(""), useSignal(PAGE), useSignal("")];
@@ -42,11 +40,12 @@ function useDocuments(client: Client) {
     };
     return new Refresher(250, load);
   }, [client]);
-  useEffect(() => refresher.poke(), [query.value, limit.value]);
+  useEffect(() => refresher.poke(), [query.value, limit.value, importing.value]);
   useEffect(() => {
     const reload = () => refresher.poke();
     addEventListener("focus", reload);
-    return () => (refresher.stop(), removeEventListener("focus", reload));
+    const timer = setInterval(reload, RELOAD_MS);
+    return () => (refresher.stop(), clearInterval(timer), removeEventListener("focus", reload));
   }, [refresher]);
   return { query, limit, found, problem, reload: () => refresher.poke(true) };
 }
@@ -54,7 +53,10 @@ function useDocuments(client: Client) {
 function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: (dialog?: VNode) => void }) {
   const { client, me } = account;
   const common = { client, id: doc.id, title: doc.title, onClose: () => show() };
-  const read = () => client.get<Doc>(path`/docs/${doc.id}`);
+  const save = async () => {
+    const { title, text, replicas } = await client.get<Doc>(path`/docs/${doc.id}`);
+    exportText(title, text, unheard(replicas));
+  };
   return (
     <li>
       <a href={href({ doc: doc.id })}>
@@ -66,7 +68,7 @@ function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: 
       <Menu label={`Actions for ${doc.title}`} face={<Icon name="more" />}>
         {!me.read_only && <button onClick={() => show(<RenameDialog {...common} />)}>Rename</button>}
         {!me.read_only && <button onClick={() => show(<ShareDialog {...common} />)}>Share</button>}
-        <button onClick={() => attempt(read().then(({ title, text }) => download(title, text)))}>Export</button>
+        <button onClick={() => attempt(save())}>Export</button>
       </Menu>
     </li>
   );
@@ -75,27 +77,26 @@ function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: 
 function Start(props: { client: Client; show: (dialog?: VNode) => void; report: (failures: string[]) => void }) {
   const { client, show, report } = props;
   const picker = useRef<HTMLInputElement>(null);
-  const importing = useSignal("");
-  const importFiles = async () => {
+  const name = importing.value?.client === client ? importing.value.name : "";
+  const importPicked = async () => {
     const files = [...picker.current!.files!];
     picker.current!.value = "";
-    const failures: string[] = [];
     report([]);
-    for (const file of files) {
-      importing.value = file.name;
-      try {
-        const doc = await create(client, file.name.replace(/\.(md|markdown)$/i, ""), await readText(file));
-        if (files.length === 1) return go({ doc });
-      } catch (error) {
-        failures.push(`“${file.name}” was not imported. ${messageOf(error)}`);
-      }
-    }
-    importing.value = "";
-    report(failures);
-    if (files.length > 1) notify(`Imported ${files.length - failures.length} of ${count(files.length, "file")}.`);
-    show();
+    const { docs, failures } = await importFiles(client, files);
+    if (client.isClosed) return;
+    // Whoever has gone on to something else may be typing, and the next keys must land there.
+    const waiting = picker.current && !document.querySelector("dialog[open], input:focus");
+    if (waiting && files.length === 1 && docs[0]) return go({ doc: docs[0] });
+    if (picker.current) report(failures);
+    else failures.forEach(warn);
+    if (files.length > 1 || docs.length) notify(`Imported ${docs.length} of ${count(files.length, "file")}.`);
   };
-  const blank = async (title: string) => go({ doc: await create(client, title, "") });
+  const blank = async (title: string) => {
+    const form = document.querySelector<HTMLDialogElement>("dialog[open]")!;
+    const doc = await create(client, title, "");
+    if (form.open && form.isConnected) go({ doc });
+    else if (!client.isClosed) notify(`Created “${title}”.`);
+  };
   const askTitle = () =>
     show(<TitleDialog heading="New document" action="Create" title="" submit={blank} onClose={() => show()} />);
   return (
@@ -106,12 +107,12 @@ function Start(props: { client: Client; show: (dialog?: VNode) => void; report: 
         accept=".md,.markdown,.txt,text/*"
         multiple
         hidden
-        onChange={() => attempt(importFiles())}
+        onChange={() => attempt(importPicked())}
       />
       <span class="muted" role="status">
-        {importing.value && `Importing “${shorten(importing.value, 40)}”…`}
+        {name && `Importing “${shorten(name, 40)}”…`}
       </span>
-      <button disabled={importing.value !== ""} onClick={() => picker.current!.click()}>
+      <button disabled={name !== ""} onClick={() => picker.current!.click()}>
         Import
       </button>
       <button class="primary" onClick={askTitle}>

@@ -3,14 +3,18 @@
 import type { EditorView } from "@codemirror/view";
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
+import { account } from "../account";
 import { messageOf } from "../api/client";
 import type { OwnVersion } from "../sync/ahead";
 import type { LiveDocument } from "../sync/document";
+import type { Outbox } from "../sync/outbox";
 import type { SaveState } from "../sync/safety";
 import type { Obstacle } from "../sync/session";
+import { Shelf } from "../sync/shelf";
+import { wordsIn } from "../sync/words";
 import { count, list } from "../ui/format";
 import { Dialog, Icon } from "../ui/parts";
-import { download } from "./files";
+import { download, mayLack } from "./files";
 import { PutBack } from "./putBack";
 
 function wordsFor(state: SaveState, waiting: number): string {
@@ -24,18 +28,24 @@ function wordsFor(state: SaveState, waiting: number): string {
     offline: `Offline${edits}`,
     stuck: `Not saved${edits}`,
     ahead: "Some text is only in this browser",
+    outdated: "May be out of date",
   }[state];
 }
 
 const CALM: SaveState[] = ["saved", "saving"];
 
-function detailOf({ state, safety, storageFailed }: LiveDocument): string {
+function outdated(unheard: string[]): string {
+  return `This text may be out of date. ${mayLack(unheard)}`;
+}
+
+function detailOf({ state, safety, storageFailed, currency }: LiveDocument): string {
   if (CALM.includes(state.value)) return `Connected to ${safety.machine.value}.`;
   if (state.value === "one-machine") {
     const machines = safety.missing.value.map(({ machine }) => machine);
     const where = list(machines) || safety.holder.value || safety.machine.value;
     return `The latest changes are only on ${where}. They are copied as soon as another replica can take them.`;
   }
+  if (state.value === "outdated") return outdated(currency.unheard.value);
   if (state.value === "ahead") return "The cluster lacks changes that it once had. This browser keeps your version.";
   if (storageFailed.value) return "Your edits are only in this tab. Keep it open.";
   const kept = "This browser keeps your edits, also through a reload, until they are saved.";
@@ -68,12 +78,16 @@ function Banner({ text, children }: { text: string; children?: ComponentChildren
   );
 }
 
+function DownloadTyping({ outbox }: { outbox: Outbox }) {
+  return <button onClick={() => download("Unsaved typing", wordsIn(outbox))}>Download what I typed</button>;
+}
+
 function Download({ doc }: { doc: LiveDocument }) {
   const { session } = doc;
   return doc.ready.value ? (
     <button onClick={() => download(doc.title.value, session.text!.toString())}>Download my version</button>
   ) : (
-    <button onClick={() => download("Unsaved typing", session.outbox.words)}>Download what I typed</button>
+    <DownloadTyping outbox={session.outbox} />
   );
 }
 
@@ -129,6 +143,7 @@ function Behind({ doc, view, name, own }: { doc: LiveDocument; view?: EditorView
 /** What the user should know, and can do, when waiting a moment will not put everything on screen and save it. */
 export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView }) {
   const [obstacle, elsewhere, missing] = [doc.obstacle.value, doc.elsewhere.value, doc.safety.missing.value];
+  const unheard = doc.currency.unheard.value;
   const machines = list(missing.map(({ machine }) => machine));
   return (
     <>
@@ -153,6 +168,25 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
           text={`This text lacks ${count(elsewhere, "edit")} made in another tab. This browser keeps them, and sends them when a peer can take them.`}
         />
       )}
+      {!missing.length && unheard.length > 0 && <Banner text={outdated(unheard)} />}
+    </>
+  );
+}
+
+/** Typing of closed documents that the browser would not store. Only its author, or nobody, is signed in to see it. */
+export function UnstoredTyping() {
+  const me = account.value?.me.author;
+  return (
+    <>
+      {Shelf.unstored.value.map(({ name, author, outbox }) => (
+        <div key={name} class="caution" role="alert">
+          <span class="grow">
+            Only this tab has {count(outbox.unsaved!.count, "unsaved edit")} by {author}, since the browser cannot store
+            them. Keep it open: they are sent when {me === author ? "a peer can take them" : `${author} signs in here`}.
+          </span>
+          {(me ?? author) === author && <DownloadTyping outbox={outbox} />}
+        </div>
+      ))}
     </>
   );
 }

@@ -2,6 +2,7 @@
 
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
+import { account } from "../account";
 import { ApiError, messageOf, path } from "../api/client";
 import type { Access, AccessChange, Shared } from "../api/types";
 import { href } from "../route";
@@ -77,6 +78,14 @@ function Choices({ access: { authors, changes } }: { access: Access }) {
   );
 }
 
+/** Whether a list is the one that was asked for. The peer adds those in `implied`. */
+function isAsAsked(authors: string[] | null, asked: string[] | null, implied: string[]): boolean {
+  if (!authors || !asked) return authors === asked;
+  return (
+    asked.every((name) => authors.includes(name)) && authors.every((name) => [...asked, ...implied].includes(name))
+  );
+}
+
 export function ShareDialog({ client, id, title, onClose }: DocDialog) {
   const [access, problem] = [useSignal<Access | undefined>(undefined), useSignal("")];
   const load = async () => {
@@ -86,6 +95,7 @@ export function ShareDialog({ client, id, title, onClose }: DocDialog) {
   const share = async (form: FormData) => {
     const names = (form.get("authors") as string | null)?.split("\n").map((name) => name.trim());
     const body = { authors: names?.filter(Boolean) ?? null, seen: access.value!.revision };
+    const implied = [account.peek()!.me.author, access.value!.creator];
     const shared = await client.write<Shared>(path`/docs/${id}/share`, body).catch(async (error: unknown) => {
       if (!(error instanceof ApiError && error.code === "conflict")) throw error;
       await load();
@@ -93,6 +103,11 @@ export function ShareDialog({ client, id, title, onClose }: DocDialog) {
         "Nothing was saved, because someone changed this while you had it open. It now shows their list.",
       );
     });
+    if (!isAsAsked(shared.authors, body.authors, implied)) {
+      await load();
+      const now = shared.authors ? `restricted to ${list(shared.authors)}` : "open to everyone in the firm";
+      throw new Error(`Someone has changed this since your Save, and the document is ${now}.`);
+    }
     warnIfUnsaved(shared);
     if (!shared.unknown.length) return;
     await load();

@@ -32,8 +32,14 @@ const STATES = {
 };
 
 /** Counted as in the document's own review. */
-function placesIn(doc: SweptDoc): number {
-  return tally(cardsOf({ ...doc, check: [] })).kept;
+function placesIn(doc: SweptDoc): { kept: number; check: number } {
+  return tally(cardsOf({ ...doc, check: [] }));
+}
+
+function Places({ doc }: { doc: SweptDoc }) {
+  const { kept, check } = placesIn(doc);
+  const words = [kept && `${kept} kept`, check && `${check} to read`].filter(Boolean).join(", ");
+  return <td>{words ? <span class="badge amber">{words}</span> : "None"}</td>;
 }
 
 function localTime(ms: number): string {
@@ -74,7 +80,7 @@ function ScopeForm({ preview, changed }: { preview: (scope: Scope) => void; chan
 
 function Documents({ docs }: { docs: SweptDoc[] }) {
   return (
-    <Table label="Documents" columns={["Document", "Runs", "Edits", "Kept places", "State"]}>
+    <Table label="Documents" columns={["Document", "Runs", "Edits", "Places", "State"]}>
       {docs.map((doc) => (
         <tr key={doc.doc}>
           <th scope="row">
@@ -82,7 +88,7 @@ function Documents({ docs }: { docs: SweptDoc[] }) {
           </th>
           <td>{doc.runs.length}</td>
           <td>{doc.edits.toLocaleString("en")}</td>
-          <td>{doc.kept.length ? <span class="badge amber">{placesIn(doc)} kept</span> : "None"}</td>
+          <Places doc={doc} />
           <td>
             <span class={`badge ${STATES[doc.state][0]}`}>{STATES[doc.state][1]}</span>{" "}
             {doc.error && messageOf(doc.error)}
@@ -100,7 +106,7 @@ function Confirm({ sweep: { docs, unreachable }, start }: { sweep: Sweep; start:
   if (!docs.length) return <p class="empty">That author has nothing to take back in that time{where}.</p>;
   const total = (figure: (doc: SweptDoc) => number) => docs.reduce((sum, doc) => sum + figure(doc), 0);
   const lifts = total((doc) => doc.lifts.length);
-  const kept = total(placesIn);
+  const kept = total((doc) => placesIn(doc).kept);
   return (
     <div class="row">
       <label class="grow">

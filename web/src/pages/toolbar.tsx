@@ -5,7 +5,7 @@ import { type Signal, useSignal } from "@preact/signals";
 import type { Account } from "../account";
 import { reveal } from "../editor/view";
 import { Avatar, Dialog, Icon, IconButton, Menu } from "../ui/parts";
-import { download, RenameDialog } from "./files";
+import { exportText, RenameDialog } from "./files";
 import { AccountMenu } from "./frame";
 import { SaveStatus } from "./saving";
 import { ShareDialog } from "./sharing";
@@ -121,7 +121,7 @@ export function Toolbar(props: {
           </button>
         )}
         {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}
-        <button onClick={() => download(title, view.state.doc.toString())}>Export</button>
+        <button onClick={() => exportText(title, view.state.doc.toString(), doc.currency.unheard.value)}>Export</button>
         <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>
       </Menu>
       <IconButton

@@ -3,13 +3,15 @@
 import { signal } from "@preact/signals";
 import { ApiError, messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type { Passage, Report, RevertReply, Settled, Settlement } from "../api/types";
+import type { Passage, Report, RevertReply, Run, Settled, Settlement } from "../api/types";
 import type { LiveDocument } from "../sync/document";
 import { Refresher } from "../ui/refresher";
 import type { Card } from "./spots";
 
 /** How many of this tab's reverts are watched for a choice that loses a race, which can be known much later. */
 const WATCHED = 5;
+/** Of the runs that an undo names, so many are asked whether other reverts hold them. */
+const MOST_RUNS = 100;
 
 export interface Receipt {
   reply: RevertReply;
@@ -25,6 +27,8 @@ export interface Receipt {
   outrun?: boolean;
   /** The reviewer chose to keep something as it read, so a revert that changes no text was not redundant. */
   keeping?: boolean;
+  /** After an undo, other reverts still hold parts of what it names. */
+  partlyHeld?: boolean;
 }
 
 export interface SettlementReceipt extends Settled {
@@ -90,7 +94,19 @@ export class Actions {
 
   /** `reverting` says whether this undo takes the edits back again, as undoing an undo does. */
   undo(revert: string, subject: string, reverting: boolean): void {
-    this.act(async () => this.show({ reply: await this.sendUndo(revert), subject, reverting }));
+    this.act(async () => {
+      const reply = await this.sendUndo(revert);
+      const partlyHeld = !reverting && (await this.isPartlyHeld(reply).catch(() => false));
+      this.show({ reply, subject, reverting, partlyHeld });
+    });
+  }
+
+  private async isPartlyHeld({ revert, runs }: RevertReply): Promise<boolean> {
+    const { client, route } = this.doc;
+    const held = async (run: string) => (await client.get<Run>(route + path`/runs/${run}`)).reverted_by.length > 0;
+    if (!(await Promise.all(runs.slice(0, MOST_RUNS).map(held))).includes(true)) return false;
+    // The undo of one part leaves other parts alone, as it says.
+    return (await client.get<Report>(route + path`/reverts/${revert!}`)).whole;
   }
 
   settle(card: Card, action: Settlement, previewed: string | undefined, done: () => void): void {

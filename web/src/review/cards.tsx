@@ -105,7 +105,9 @@ export function Reasons({ card }: { card: Card }) {
 /** `present` names the text as it reads with the revert. */
 export function SpotCard(props: { review: Review; card: Card; present: string; children?: ComponentChildren }) {
   const { review, card } = props;
-  const earlier = card.passage && { Original: card.original, "The run wrote": card.written };
+  const sides = card.passage ? Object.entries({ Original: card.original, "The run wrote": card.written }) : [];
+  // A card without outcomes may be one place of a long passage, whose other text it does not have.
+  const earlier = Object.fromEntries(sides.filter(([, text]) => text || card.outcomes.length));
   return (
     <li class="kept-card">
       <button class="plain" onClick={() => review.goTo(card.at)} title="Show on the page">
@@ -116,7 +118,7 @@ export function SpotCard(props: { review: Review; card: Card; present: string; c
         {Object.entries({ ...earlier, [props.present]: card.present }).map(([name, text]) => (
           <div key={name}>
             <dt>{name}</dt>
-            <dd>{text ? quoted(text) : <i>nothing</i>}</dd>
+            <dd>{text ? quoted(text, name === props.present ? Infinity : undefined) : <i>nothing</i>}</dd>
           </div>
         ))}
       </dl>

@@ -1,11 +1,17 @@
 // What a reviewer has chosen for the passages that others have changed, and those choices in words.
 
 import { signal } from "@preact/signals";
-import type { Choice, Passage, Readings, Removal } from "../api/types";
+import type { Choice, Extent, Passage, Readings, Removal } from "../api/types";
 import { list } from "../ui/format";
-import { cited } from "./spots";
+import { citedInFull } from "./spots";
 
 export type Contested = Passage & { readings: Readings };
+
+interface Made {
+  choice: Choice;
+  /** The passage as it was shown. */
+  seen: Contested;
+}
 
 export const CHOICES: Record<Choice, string> = {
   exact: "Take back only the run's words",
@@ -13,11 +19,15 @@ export const CHOICES: Record<Choice, string> = {
   original: "Put the original back",
 };
 
-/** "Ben's “45” and Cleo's “single”" */
+/** "Ben's “45” and Cleo's “single”", with every word, since it says what a choice deletes. */
 export function whoseWords(removals: readonly Removal[]): string {
   const authors = [...new Set(removals.map(({ author }) => author))];
   const of = (author: string) => removals.filter((removal) => removal.author === author).map(({ text }) => text);
-  return list(authors.map((author) => `${author}'s ${cited(of(author))}`));
+  return list(authors.map((author) => `${author}'s ${citedInFull(of(author))}`));
+}
+
+function overlap(a: Extent, b: Extent): boolean {
+  return a.at <= b.at + b.len && b.at <= a.at + a.len;
 }
 
 /**
@@ -25,10 +35,9 @@ export function whoseWords(removals: readonly Removal[]): string {
  * the default, and no words are deleted that the reviewer was not shown.
  */
 export class Choices {
-  /** With the passage as it was shown. */
-  private readonly made = signal(new Map<string, { choice: Choice; seen: Contested }>());
-  /** The passages whose `original` was dropped, because it would now delete other words. */
-  readonly lapsed = signal(new Set<string>());
+  private readonly made = signal(new Map<string, Made>());
+  /** The passages whose choice was dropped, because it would now do something else. */
+  readonly lapsed = signal(new Map<string, Choice>());
 
   of({ id }: Passage): Choice {
     return this.made.value.get(id)?.choice ?? "exact";
@@ -38,6 +47,12 @@ export class Choices {
     return this.made.value.size > 0;
   }
 
+  /** For a preview of the whole run. A passage's ID names its edits also once the run has written more there. */
+  all(passages: readonly Passage[]): Record<string, Choice> {
+    const gone = new Set(passages.filter(({ reverted }) => reverted).map(({ id }) => id));
+    return Object.fromEntries([...this.made.value].flatMap(([id, { choice }]) => (gone.has(id) ? [] : [[id, choice]])));
+  }
+
   /** For a request about these passages. */
   for(passages: readonly Passage[]): Record<string, Choice> {
     const chosen = passages.filter((passage) => passage.contested && !passage.reverted && this.of(passage) !== "exact");
@@ -45,7 +60,7 @@ export class Choices {
   }
 
   set(passages: readonly Contested[], choice: Choice): void {
-    const [made, lapsed] = [new Map(this.made.value), new Set(this.lapsed.value)];
+    const [made, lapsed] = [new Map(this.made.value), new Map(this.lapsed.value)];
     for (const seen of passages) {
       lapsed.delete(seen.id);
       if (choice === "exact") made.delete(seen.id);
@@ -54,22 +69,42 @@ export class Choices {
     [this.made.value, this.lapsed.value] = [made, lapsed];
   }
 
-  /** Drops the choices that a newer preview has outdated. True if there were any. */
-  recheck(passages: readonly Contested[]): boolean {
-    const outdated = passages.filter(({ id, readings }) => {
-      const made = this.made.value.get(id);
-      return (
-        made?.choice === "original" && JSON.stringify(made.seen.readings.removes) !== JSON.stringify(readings.removes)
-      );
-    });
-    if (!outdated.length) return false;
-    this.set(outdated, "exact");
-    this.lapsed.value = new Set([...this.lapsed.value, ...outdated.map(({ id }) => id)]);
-    return true;
+  /**
+   * Carries the choices from one preview's contested passages to the next's, whose offsets are into the same text. A
+   * passage gets a new ID when its run writes more in it. True if any choice was dropped.
+   */
+  carry(before: readonly Contested[], now: readonly Contested[], all: readonly Passage[]): boolean {
+    const [old, made, lapsed] = [this.made.value, new Map<string, Made>(), new Map<string, Choice>()];
+    if (!old.size && !this.lapsed.value.size) return false;
+    const ids = new Set(now.map(({ id }) => id));
+    const [known, renamed] = [new Set(before.map(({ id }) => id)), before.filter(({ id }) => !ids.has(id))];
+    const placed = new Set(all.filter(({ reverted }) => reverted).map(({ id }) => id));
+    let dropped = false;
+    for (const passage of now) {
+      const { id, readings } = passage;
+      const sources = known.has(id) ? [id] : renamed.filter((each) => overlap(each, passage)).map((each) => each.id);
+      for (const source of sources) placed.add(source);
+      const earlier = sources.map((source) => old.get(source));
+      const first = earlier.find(Boolean);
+      const removed = JSON.stringify(earlier.flatMap((each) => each?.seen.readings.removes ?? []));
+      const holds =
+        earlier.every((each) => each?.choice === first?.choice) &&
+        (first?.choice !== "original" || removed === JSON.stringify(readings.removes));
+      const lost = first?.choice ?? sources.map((source) => this.lapsed.value.get(source)).find(Boolean);
+      if (first && holds) made.set(id, { choice: first.choice, seen: passage });
+      else if (lost) lapsed.set(id, lost);
+      dropped ||= !holds;
+    }
+    // Those that need no choice any more have no card, but the button's note counts them.
+    for (const [id, choice] of this.lapsed.value) if (!placed.has(id)) lapsed.set(id, choice);
+    const cardless = [...old].filter(([id]) => !placed.has(id));
+    for (const [id, { choice }] of cardless) lapsed.set(id, choice);
+    [this.made.value, this.lapsed.value] = [made, lapsed];
+    return dropped || cardless.length > 0;
   }
 
   clear(): void {
     this.made.value = new Map();
-    this.lapsed.value = new Set();
+    this.lapsed.value = new Map();
   }
 }

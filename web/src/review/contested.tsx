@@ -10,7 +10,7 @@ import { type Card, quoted } from "./spots";
 
 const ORDER = Object.keys(CHOICES) as Choice[];
 const FOR_ALL: Record<Choice, string> = { exact: "Run's words only", keep: "Keep", original: "Original" };
-/** A choice is made on its reading, so that is cut short only when it is very long. */
+/** A reading is cut short only when it is very long. What a choice deletes is always named in full. */
 const MOST_READ = 1200;
 const MOST_CARDS = 3;
 
@@ -40,6 +40,7 @@ function Option(props: { group: string; passage: Contested; choice: Choice; chos
 function ContestedCard({ review, passage, cards }: { review: Review; passage: Contested; cards: Card[] }) {
   const { choices } = review;
   const group = useId();
+  const lapsed = choices.lapsed.value.get(passage.id);
   const clause = passage.clause ? `${clausesOf([passage.clause])}: changed` : "Changed";
   const heading = `${clause} by ${list(passage.readings.by) || "someone else"}`;
   // 1, 2 or 3 chooses and goes on to the next passage, or from the last to the button.
@@ -62,9 +63,10 @@ function ContestedCard({ review, passage, cards }: { review: Review; passage: Co
           <Change passage={passage} bare />
         </span>
       </button>
-      {choices.lapsed.value.has(passage.id) && (
+      {lapsed && (
         <p class="deletes" role="alert">
-          This was changed again after you chose the original. Read it, and choose again.
+          This was changed again after you chose {lapsed === "keep" ? "to keep it" : "the original"}. Read it, and
+          choose again.
         </p>
       )}
       <div class="options" role="radiogroup" aria-label={heading}>
@@ -87,8 +89,12 @@ function ContestedCard({ review, passage, cards }: { review: Review; passage: Co
   );
 }
 
-export function ContestedList({ review, study, rows }: { review: Review; study: Study; rows: number }) {
+export function ContestedList(props: { review: Review; study: Study; rows: number; more: () => void }) {
+  const { review, study } = props;
   const { contested } = study;
+  const shown = contested.slice(0, props.rows);
+  const hidden = contested.length - shown.length;
+  const scope = hidden ? `For the ${shown.length} shown` : "For all";
   if (!contested.length) return null;
   const cards = new Map<string | null, Card[]>(contested.map(({ id }) => [id, []]));
   for (const card of study.cards) cards.get(card.passage)?.push(card);
@@ -96,20 +102,21 @@ export function ContestedList({ review, study, rows }: { review: Review; study: 
     <section class="stack" aria-label="Choices">
       <h3 class="label">{count(contested.length, "passage")} that others have changed</h3>
       {contested.length > 1 && (
-        <div class="row for-all" role="group" aria-label="For all">
-          <span class="note">For all:</span>
+        <div class="row for-all" role="group" aria-label={scope}>
+          <span class="note">{scope}:</span>
           {ORDER.map((choice) => (
-            <button key={choice} class="link" title={CHOICES[choice]} onClick={() => review.choose(contested, choice)}>
+            <button key={choice} class="link" title={CHOICES[choice]} onClick={() => review.choose(shown, choice)}>
               {FOR_ALL[choice]}
             </button>
           ))}
         </div>
       )}
       <ul class="stack">
-        {contested.slice(0, rows).map((passage) => (
+        {shown.map((passage) => (
           <ContestedCard key={passage.id} review={review} passage={passage} cards={cards.get(passage.id)!} />
         ))}
       </ul>
+      {hidden > 0 && <button onClick={props.more}>Show more of the other {count(hidden, "passage")}</button>}
     </section>
   );
 }

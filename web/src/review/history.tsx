@@ -14,7 +14,7 @@ import { SETTLED } from "./settling";
 
 const MOST_HUNKS = 200;
 
-function subjectOf(revert: Revert): string {
+export function subjectOf(revert: Revert): string {
   const authors = list(revert.run_authors);
   const what = !revert.whole ? "part of a run" : revert.runs.length === 1 ? "a run" : count(revert.runs.length, "run");
   return authors ? `${what} by ${authors}` : what;
@@ -23,8 +23,10 @@ function subjectOf(revert: Revert): string {
 function deedOf(revert: Revert): string {
   if (revert.settlement) return `${revert.takes_back ? "" : "undid a settlement that "}${SETTLED[revert.settlement]}`;
   const subject = subjectOf(revert);
-  if (!revert.redundant) return `${revert.takes_back ? "took back" : "restored"} ${subject}`;
-  return `changed nothing: ${subject} was already ${revert.takes_back ? "taken back" : "restored"}`;
+  // Other reverts may hold the same edits, so an undo need not have restored them.
+  if (!revert.redundant) return `${revert.takes_back ? "took back" : "undid the revert of"} ${subject}`;
+  if (revert.takes_back) return `changed nothing: ${subject} was already taken back`;
+  return `changed nothing: the revert of ${subject} was already undone`;
 }
 
 function Effect({ space: { doc }, revert }: { space: Workspace; revert: Revert }) {

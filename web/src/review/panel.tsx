@@ -73,7 +73,7 @@ export function ReviewPanel({ space }: { space: Workspace }) {
           </div>
         </>
       )}
-      {settled && <SettlementCard actions={actions} settled={settled} />}
+      {settled && <SettlementCard review={review} settled={settled} />}
       {refusal && (
         <div class="refusal stack" role="alert">
           <p>{refusal.message}</p>

@@ -14,13 +14,15 @@ const CHOSE: Record<Choice, string> = {
   original: "to put the original back",
 };
 
-function headline({ reply, subject, reverting, keeping }: Receipt): string {
+function headline({ reply, subject, reverting, keeping, partlyHeld }: Receipt): string {
   if (reply.undone_by)
     return `${reply.undone_by.author} undid this. The changes ${reply.state === "reverted" ? "are taken back" : "are in the text"}.`;
+  if (reply.outvoted.length && !reply.changed) return "Another choice stands, so this changed nothing.";
   if (keeping && !reply.changed) return "The text stays as it reads.";
   if (reverting && !reply.changed && !reply.spots.length) return `Already taken back: ${subject}.`;
   if (!reverting && reply.state === "reverted")
     return `Undone, but another revert holds ${subject}, so it is still taken back.`;
+  if (partlyHeld) return `Undone, but other reverts still hold parts of ${subject}.`;
   return `${reverting ? "Took back" : "Restored"} ${subject}.`;
 }
 

@@ -1,11 +1,11 @@
 // The state of a review: the chosen run with its preview, and the choices made in it.
 
 import { type ChangeDesc, Compartment, EditorState, type Extension } from "@codemirror/state";
-import { Decoration, type EditorView } from "@codemirror/view";
+import { Decoration, EditorView } from "@codemirror/view";
 import { batch, signal } from "@preact/signals";
 import { messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
-import type { Choice, Kept, Passage, Redline, RevertReply, Run, Selection } from "../api/types";
+import type { Choice, Kept, Passage, Redline, Revert, RevertList, RevertReply, Run, Selection } from "../api/types";
 import { Marks } from "../editor/marks";
 import { reveal } from "../editor/view";
 import type { LiveDocument } from "../sync/document";
@@ -31,6 +31,8 @@ export interface Study {
   version: string;
   /** Names what the preview would keep. */
   keptIds: string;
+  /** If the run is taken back, the revert that holds it. That may hold other runs too. */
+  holder?: Revert;
 }
 
 function idsOf(kept: Kept[]): string {
@@ -59,6 +61,8 @@ export class Review {
   readonly actions: Actions;
   readonly extension: Extension;
   private view!: EditorView;
+  /** The way from the screen that the study was loaded on to the present one. */
+  private sinceStudy?: ChangeDesc;
   private readonly studying = new Refresher(600, () => this.loadStudy());
 
   constructor(
@@ -67,7 +71,10 @@ export class Review {
   ) {
     this.places = new Places(doc, anyReverts);
     this.actions = new Actions(doc);
-    this.extension = [runLayer.field, previewLayer.field, this.places.extension, access.of([])];
+    const following = EditorView.updateListener.of(({ changes, docChanged }) => {
+      if (docChanged && this.study.peek()) this.sinceStudy = this.sinceStudy?.composeDesc(changes);
+    });
+    this.extension = [runLayer.field, previewLayer.field, this.places.extension, access.of([]), following];
   }
 
   start(view: EditorView): void {
@@ -128,20 +135,41 @@ export class Review {
       // A preview is true of one version, so the page stops there, and must have passed the redline's by then.
       const stopping = this.mode.value === "after";
       if (stopping) session.stopAt(null);
-      const choices = stopping || this.choices.any ? this.choices.for((await passages).passages) : {};
+      const choices = stopping || this.choices.any ? this.choices.all((await passages).passages) : {};
       // With `include_unseen` the preview shows what this peer holds, and never waits for the writer's.
       const body = { run, choices, include_unseen: true, dry_run: true, unit: "utf16" };
       const [redline, preview] = await Promise.all([passages, client.post<RevertReply>(`${route}/reverts`, body)]);
       if (stopping && this.mode.value === "after") session.stopAt(preview.version);
+      const holder = await this.holderOf(redline.run);
       const versions = [redline.version, preview.version];
-      return await this.doc.at(versions, ([way, previewWay]) => this.setStudy(redline, way!, preview, previewWay!));
+      return await this.doc.at(versions, ([way, previewWay]) =>
+        this.setStudy(redline, way!, preview, previewWay!, holder),
+      );
     } catch (error) {
       if (!this.study.value && run === this.selected.value) this.actions.refusal.value = { message: messageOf(error) };
       return false;
     }
   }
 
-  private setStudy(redline: Redline, way: ChangeDesc, preview: RevertReply, previewWay: ChangeDesc): void {
+  /** The latest revert of the whole run, or else of a part. */
+  private async holderOf({ reverted, reverted_by }: Run): Promise<Revert | undefined> {
+    const { client, route } = this.doc;
+    let latest: Revert | undefined;
+    for (const { revert: prefix } of reverted ? reverted_by.toReversed() : []) {
+      const [revert] = (await client.get<RevertList>(`${route}/reverts`, { prefix })).reverts;
+      if (revert?.whole) return revert;
+      latest ??= revert;
+    }
+    return latest;
+  }
+
+  private setStudy(
+    redline: Redline,
+    way: ChangeDesc,
+    preview: RevertReply,
+    previewWay: ChangeDesc,
+    holder?: Revert,
+  ): void {
     const { run } = redline;
     if (run.run !== this.selected.value) return;
     const { hunks = [], version } = preview;
@@ -156,8 +184,10 @@ export class Review {
     const marked = new Set(this.places.cards.value.flatMap(({ ids }) => ids));
     previewLayer.set(this.view, cardMarks(cards.filter(({ ids }) => mode !== "now" && !marked.has(ids[0]!))));
     batch(() => {
-      this.study.value = { run, version, passages, contested, cards, keptIds: idsOf(preview.kept) };
-      if (this.choices.recheck(contested)) this.studying.poke(true);
+      this.study.value = { run, version, passages, contested, cards, keptIds: idsOf(preview.kept), holder };
+      if (old && this.choices.carry(onScreen(old.contested, this.sinceStudy!), contested, passages))
+        this.studying.poke(true);
+      this.sinceStudy = this.view.state.changes().desc;
       if (!old) this.actions.refusal.value = undefined;
     });
     if (!old) this.bringIntoView(passages);
@@ -197,7 +227,10 @@ export class Review {
       if (!body.passages) this.select(undefined);
       const outrun = study.run.open && !body.passages && study.keptIds === idsOf(reply.kept);
       const keeping = Object.values(body.choices).includes("keep");
-      this.actions.show({ reply, subject, reverting: true, passages: study.passages, outrun, keeping });
+      // The preview's count holds only if nothing has changed since.
+      const counted = body.passages ?? !(study.run.open || reply.moved);
+      const taken = counted ? subject : `the run by ${study.run.author}`;
+      this.actions.show({ reply, subject: taken, reverting: true, passages: study.passages, outrun, keeping });
     }, insist);
   }
 }

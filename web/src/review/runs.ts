@@ -12,9 +12,9 @@ const PAGE = 30;
 /** Reading the passages of a larger run only to name its clauses is not worth the transfer. */
 const MOST_CHARACTERS = 100_000;
 
-/** The run that holds the text which the document was created with. */
-export function isImport({ label }: Pick<Run, "label">): boolean {
-  return label === "Import";
+/** The run that holds the text which the document was created with. Any run can have its label, but it took no time. */
+export function isImport({ label, started_ms, closed_ms }: Run): boolean {
+  return label === "Import" && started_ms === closed_ms;
 }
 
 /** The newest entries of a list, as many as the user has asked for. */
@@ -121,9 +121,10 @@ export class Runs {
   }
 
   private async nameClauses(): Promise<void> {
-    for (const { run, edits, inserted, deleted, open, automatic, label } of this.all) {
+    for (const info of this.all) {
+      const { run, edits, inserted, deleted, open, automatic } = info;
       // Every viewer would otherwise read the passages of every typist, all the time.
-      if ((open && automatic) || isImport({ label })) continue;
+      if ((open && automatic) || isImport(info)) continue;
       if (this.clauses.value.get(run)?.edits === edits || inserted + deleted > MOST_CHARACTERS) continue;
       const { passages } = await this.doc.client.get<Redline>(this.doc.route + path`/runs/${run}/passages`);
       const names = [

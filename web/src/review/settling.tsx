@@ -6,7 +6,7 @@ import type { Settlement } from "../api/types";
 import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
 import { Icon, IconButton } from "../ui/parts";
-import type { Actions, SettlementReceipt } from "./actions";
+import type { SettlementReceipt } from "./actions";
 import { SpotCard } from "./cards";
 import { whoseWords } from "./choices";
 import type { Review } from "./review";
@@ -44,12 +44,14 @@ function Offer({ card, action, onClick }: { card: Card; action: Settlement; onCl
       </button>
       <span id={id}>
         {outcome ? (
-          outcome.text.trim() && (
-            <>
-              <span class="note">Then: </span>
-              <span class="reading">{quoted(outcome.text)}</span>
-            </>
-          )
+          <>
+            <span class="note">Then: </span>
+            {outcome.text.trim() ? (
+              <span class="reading">{quoted(outcome.text, Infinity)}</span>
+            ) : (
+              <i>nothing is left of it.</i>
+            )}
+          </>
         ) : (
           <span class="note">{IN_LONG_PASSAGE[action]}</span>
         )}
@@ -101,14 +103,16 @@ export function PlaceList({ space: { review, doc } }: { space: Workspace }) {
 }
 
 /** At the foot of the panel, so that the list does not move under the pointer. */
-export function SettlementCard({ actions, settled }: { actions: Actions; settled: SettlementReceipt }) {
+export function SettlementCard({ review, settled }: { review: Review; settled: SettlementReceipt }) {
+  const { actions, places } = review;
   const { card, action, undone, revert, saved } = settled;
+  const marked = places.cards.value.some(({ ids }) => ids.some((id) => card.ids.includes(id)));
   const deed = card.present ? SETTLED[action].replace("a place", () => cited([card.present])) : SETTLED[action];
   return (
     <section class="settled" aria-label="Settlement" tabIndex={-1}>
       <div class="row">
         <span class="grow" role="status">
-          {undone ? "Undone. The place is marked again." : `You ${deed}.`}
+          {undone ? `Undone.${marked ? " The place is marked again." : ""}` : `You ${deed}.`}
           {!saved && " That is on one machine only so far."}
         </span>
         {!undone && (

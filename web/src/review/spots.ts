@@ -43,9 +43,17 @@ export function quoted(text: string, most = 240): string {
   return shorten(withoutMarkers(text), most).replace(/\s*\n\s*/g, " ¶ ");
 }
 
+function citation(text: string, most: number): string {
+  return text.trim() ? `“${quoted(text.trim(), most)}”` : "a space";
+}
+
+export function citedInFull(texts: readonly string[]): string {
+  return list(texts.map((text) => citation(text, Infinity)));
+}
+
 /** Pieces of text in quotation marks. Only the first few are spelt out. */
 export function cited(texts: readonly string[]): string {
-  const all = texts.map((text) => (text.trim() ? `“${quoted(text.trim(), 80)}”` : "a space"));
+  const all = texts.map((text) => citation(text, 80));
   return list(all.length > 4 ? [...all.slice(0, 3), `${all.length - 3} more`] : all);
 }
 

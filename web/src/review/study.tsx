@@ -6,11 +6,12 @@ import type { Passage, Run } from "../api/types";
 import { clauseAt, nameOf, type Section, sectionIndex } from "../editor/outline";
 import type { Workspace } from "../pages/workspace";
 import { href } from "../route";
-import { count, shorten, when } from "../ui/format";
+import { count, when } from "../ui/format";
 import { Icon, IconButton, Switch } from "../ui/parts";
 import { Change, RunSummary, SpotCard } from "./cards";
 import { type Choices, whoseWords } from "./choices";
 import { ContestedList } from "./contested";
+import { subjectOf } from "./history";
 import { MODES, type Review, type Study } from "./review";
 import { isImport } from "./runs";
 import { tally } from "./spots";
@@ -106,21 +107,24 @@ function effectOf({ passages, contested, cards }: Study, choices: Choices) {
 }
 
 function Confirm({ review, study }: { review: Review; study: Study }) {
-  const { run } = study;
-  const holder = run.reverted ? run.reverted_by.at(-1) : undefined;
+  const { run, holder } = study;
   if (holder) {
+    const others = new Set(holder.runs).size - 1;
+    const subject = others || !holder.whole ? subjectOf(holder) : `the run by ${run.author}`;
     return (
       <div class="confirm">
         <p>
-          {holder.author} took this run back. {when(holder.time_ms)}
+          {holder.author} took {holder.whole ? "this run" : "the last part of this run"} back
+          {others > 0 && `, in one revert with ${count(others, "other run")}`}. {when(holder.time_ms)}
           {holder.reason && `: “${holder.reason}”`}
         </p>
-        <button onClick={() => review.actions.undo(holder.revert, `the run by ${run.author}`, false)}>
-          <Icon name="undo" /> Undo the revert
+        <button onClick={() => review.actions.undo(holder.revert, subject, false)}>
+          <Icon name="undo" /> Undo the revert{others > 0 && ` of all ${others + 1} runs`}
         </button>
       </div>
     );
   }
+  const lapsed = review.choices.lapsed.value.size;
   const { changes: taken, kept, check, removes } = effectOf(study, review.choices);
   const changes = count(taken, "change");
   const submit = (event: Event) => {
@@ -132,7 +136,12 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
       {run.open && !run.automatic && (
         <p>{run.author} is still working. Taking the run back stops it, and tells it why.</p>
       )}
-      {removes.length > 0 && <p class="deletes">This also deletes {shorten(whoseWords(removes), 160)}.</p>}
+      {removes.length > 0 && (
+        <p class="deletes" tabIndex={0}>
+          This also deletes {whoseWords(removes)}.
+        </p>
+      )}
+      {lapsed > 0 && <p class="deletes">{count(lapsed, "choice")} of yours lapsed, because the text there changed.</p>}
       {check > 0 && <p>{count(check, "place")} will be marked for someone to read.</p>}
       {isImport(run) && (
         <label class="choice caution">
@@ -185,7 +194,7 @@ function Preview({ space, study }: { space: Workspace; study: Study }) {
   let rows = limit.value;
   return (
     <>
-      <ContestedList review={review} study={study} rows={limit.value} />
+      <ContestedList review={review} study={study} rows={limit.value} more={() => (limit.value *= 3)} />
       {others.length > 0 && <h3 class="label">{count(others.length, "place")} to read afterwards</h3>}
       <ul class="stack">
         {others.slice(0, limit.value).map((card) => (

@@ -2,10 +2,15 @@
 
 import { signal } from "@preact/signals";
 import type { Client } from "../api/client";
+import { perTab } from "../storage";
 import { Ahead } from "./ahead";
 import { LiveDocument } from "./document";
 import { type Head, Shelf } from "./shelf";
 
+/** The shelf that this tab last showed, for each document. */
+const OWN = "retract.shelf.v1:";
+/** The page that a reload replaces can be slow to let go of it. */
+const OWN_PATIENCE_MS = 1500;
 const LOOK_MS = 1000;
 /** A shelf that was written this lately is in use, or its page is being reloaded and will want it back. */
 const SETTLED_MS = 2000;
@@ -27,17 +32,24 @@ export class Courier {
     readonly author: string,
   ) {}
 
-  /** Carries on from the latest typing that is not saved and that no other tab is showing. */
+  /** Carries on from this tab's unsaved typing, or else from the latest that no other tab is showing. */
   open(id: string): Promise<LiveDocument> {
     return this.inTurn(async () => {
       await Promise.all([...this.documents].filter((doc) => doc.id === id).map((doc) => doc.close()));
-      const heads = (await this.look()).filter((head) => head.doc === id);
-      for (const { name } of heads.toSorted((a, b) => Number(!a.unsaved) - Number(!b.unsaved))) {
-        const shelf = await Shelf.take(name);
-        if (shelf) return this.start(id, shelf);
-      }
-      return this.start(id, await Shelf.fresh(this.author, id));
+      const shelf = (await this.takeBest(id)) ?? (await Shelf.fresh(this.author, id));
+      perTab.write(OWN + id, shelf.name);
+      return this.start(id, shelf);
     });
+  }
+
+  private async takeBest(id: string): Promise<Shelf | undefined> {
+    const own = perTab.text(OWN + id);
+    const rank = ({ name, unsaved }: Head) => (unsaved ? 2 : 0) + Number(name === own);
+    const heads = (await this.look()).filter((head) => head.doc === id);
+    for (const { name } of heads.toSorted((a, b) => rank(b) - rank(a))) {
+      const shelf = await Shelf.take(name, name === own ? OWN_PATIENCE_MS : undefined);
+      if (shelf) return shelf;
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import { digestOf, type PeerMessage } from "../api/live";
 import type { Doc } from "../api/types";
 import { Ahead } from "./ahead";
 import type { Courier } from "./courier";
+import { Currency } from "./currency";
 import { Link } from "./link";
 import type { Follow } from "./moves";
 import { isLate, Safety, type SaveState, SAVING_MS } from "./safety";
@@ -34,6 +35,7 @@ export class LiveDocument {
   readonly session: Session;
   readonly safety: Safety;
   readonly ahead: Ahead;
+  readonly currency: Currency;
   readonly onChange = new Set<(changes: ChangeSet, own: boolean, follow?: Follow) => void>();
   readonly onMessage = new Set<(message: PeerMessage) => void>();
   /** Set once nobody is looking: the document closes itself when all is saved. */
@@ -53,6 +55,12 @@ export class LiveDocument {
     this.title.value = shelf.copy?.title ?? "";
     this.safety = new Safety(client, id, courier.author, () => this.refresh());
     this.ahead = new Ahead(client, id, courier.author, () => this.refresh());
+    this.currency = new Currency(
+      client,
+      id,
+      () => this.session.online,
+      () => this.refresh(),
+    );
     this.session = new Session(
       client.token,
       shelf.outbox,
@@ -91,6 +99,9 @@ export class LiveDocument {
       void this.ahead.check();
     }
     this.safety.hear(message, this.session.version);
+    if (welcome) this.currency.welcomed(welcome.replicas);
+    const isOutdated = () => this.currency.unheard.peek().length > 0;
+    if (message.pong && isOutdated()) this.session.leaveIf(isOutdated);
     if (message.pong) this.refresh();
     this.onMessage.forEach((listener) => listener(message));
   }
@@ -134,9 +145,10 @@ export class LiveDocument {
       .filter(({ doc, name, unsaved }) => doc === this.id && name !== shelf.name && unsaved);
     const late = others.map(({ unanswered }) => unanswered).filter(isLate);
     shelf.touch();
-    if (!online) safety.lost(session.version);
+    if (!online) safety.lost();
     else if (safety.isInDoubt) session.askSoon();
-    const state = safety.state(session, others, ahead);
+    const own = safety.state(session, others, ahead);
+    const state = own === "saved" && this.currency.unheard.peek().length ? "outdated" : own;
     if (state === "saving")
       this.overdue ??= setTimeout(() => ((this.overdue = undefined), this.refresh()), SAVING_MS / 3);
     batch(() => {
@@ -195,9 +207,10 @@ export class LiveDocument {
   /** `forget` drops whatever is unsaved. */
   close(forget = false): Promise<void> {
     if (this.closing) return this.closing;
-    this.safety.lost(this.session.version);
+    this.safety.lost();
     this.session.close();
     this.safety.stop();
+    this.currency.stop();
     this.ahead.stop();
     this.unsubscribe?.();
     clearTimeout(this.overdue);

@@ -2,7 +2,7 @@
 
 import { type Client, line } from "../api/client";
 import type { ClientMessage, PeerMessage } from "../api/live";
-import type { Replica } from "../api/types";
+import type { Health, Replica } from "../api/types";
 import { Patience } from "./patience";
 
 const TICK_MS = 500;
@@ -15,6 +15,12 @@ const PING_SOON_MS = 50;
 const MOST_BACKOFF_MS = 2000;
 /** A large request gets time for the peer's work on it. */
 const CHARS_PER_MS = 100;
+const HEALTH_MS = 1000;
+/** A replica that has only just become ready is about to help the present peer, which gets this long to profit. */
+const GRACE_MS = 1000;
+/** After each move for a better peer the next waits twice as long, in case no peer is better. */
+const LEAST_STAY_MS = 2000;
+const MOST_STAY_MS = 30_000;
 
 export interface LinkEvents {
   opened(): void;
@@ -30,6 +36,8 @@ export interface Wire {
   pingSoon(): void;
   /** Hangs up and tries the next replica. */
   drop(): void;
+  /** Moves to another replica that is ready, if there is one and the reason still holds by then. */
+  leaveIf(reason: () => boolean): Promise<void>;
   close(): void;
   /** Every known peer has been tried in vain since the last good connection. */
   readonly exhausted: boolean;
@@ -40,6 +48,12 @@ function discard(socket: WebSocket): void {
   socket.close();
 }
 
+async function ready(url: string): Promise<string> {
+  const reply = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(HEALTH_MS + 4 * line.roundTripMs) });
+  if (!((await reply.json()) as Health).ready) throw new Error("not ready");
+  return url;
+}
+
 export class Link implements Wire {
   private socket?: WebSocket;
   /** Handshakes under way, by peer. A slow one goes on while the next peer is tried, and the first to end is kept. */
@@ -47,6 +61,10 @@ export class Link implements Wire {
   /** The start of a frame that comes in pieces. */
   private pieces: string[] = [];
   private peers: string[];
+  /** The replicas on other machines than the present peer's. */
+  private others: string[] = [];
+  private seeking?: Promise<string | undefined>;
+  private stay = { ms: 0, until: 0 };
   private failures = 0;
   private quiet = 0;
   private ticks = 0;
@@ -133,6 +151,9 @@ export class Link implements Wire {
     }
     if (welcome) {
       this.learn(welcome.replicas);
+      const here = welcome.replicas.find(({ peer }) => peer === welcome.peer)?.machine;
+      const others = welcome.replicas.filter(({ machine }) => machine !== here).map(({ url }) => url);
+      this.others = others.filter((url) => this.peers.indexOf(url) > 0);
       // Offsets in HTTP replies can be mapped to the screen only if they come from the peer that the screen follows.
       const own = welcome.replicas.filter(({ peer, url }) => peer === welcome.peer && this.peers.includes(url));
       this.client.prefer([...own.map(({ url }) => url), ...this.peers.slice(0, welcome.replicas.length + 1)]);
@@ -203,6 +224,24 @@ export class Link implements Wire {
     if (!this.socket) return;
     this.hangUp();
     this.moveOn(pause);
+  }
+
+  async leaveIf(reason: () => boolean): Promise<void> {
+    const { socket, stay } = this;
+    if (!socket || performance.now() < stay.until) return;
+    const better = await (this.seeking ??= this.seek().finally(() => (this.seeking = undefined)));
+    if (!better || this.socket !== socket || !reason()) return;
+    const now = performance.now();
+    const ms = now > stay.until + MOST_STAY_MS ? LEAST_STAY_MS : Math.min(MOST_STAY_MS, 2 * stay.ms || LEAST_STAY_MS);
+    this.stay = { ms, until: now + ms };
+    this.peers = [...new Set([this.peers[0]!, better, ...this.peers])];
+    this.drop();
+  }
+
+  private async seek(): Promise<string | undefined> {
+    const better = await Promise.any(this.others.map(ready)).catch(() => undefined);
+    if (better) await new Promise((resolve) => setTimeout(resolve, GRACE_MS));
+    return better;
   }
 
   private moveOn(pause = 0): void {

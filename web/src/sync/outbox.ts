@@ -49,8 +49,9 @@ export interface Request extends Keys {
   holders: string[];
   /** The peer that last answered could not take it. */
   refused?: boolean;
-  /** Its number on the present connection. */
+  /** Its number on the present connection, and when it left on that. */
   n?: number;
+  sentAt?: number;
   step?: UndoStep;
   /**
    * With `later`, what others did before the next request, this is enough to lift the request out of the text. Requests
@@ -111,27 +112,18 @@ export class Outbox {
     return total(this.flight ? [this.flight, ...this.drafts] : this.drafts);
   }
 
-  /** The words in it, for when there is no text to show them in. */
-  get words(): string {
-    const sent = this.requests
-      .flatMap(({ body }) => ("splices" in body ? body.splices : []))
-      .filter((edit) => "at" in edit);
-    let end = -1;
-    const pieces = [...sent, ...this.typing.flatMap(({ changes }) => toSplices(changes))].map(({ at, insert = "" }) => {
-      const piece = insert && at !== end ? `\n\n${insert}` : insert;
-      end = at + insert.length;
-      return piece;
-    });
-    return pieces.join("").slice(2);
-  }
-
-  private get typing() {
+  get typing() {
     return this.drafts.filter((draft) => "changes" in draft);
   }
 
   /** Rebasing a cut could split it, and a paste or a drag would carry an old copy of the text. */
   get mustKeepBase(): boolean {
     return this.typing.some(({ step }) => step?.alone);
+  }
+
+  /** No cut or drag is among the drafts. */
+  get takesNothing(): boolean {
+    return this.typing.every(({ step, changes }) => !step?.alone || toSplices(changes).every((it) => !it.delete));
   }
 
   add(changes: ChangeSet, step: UndoStep, stored = false): void {
@@ -193,9 +185,10 @@ export class Outbox {
 
   /**
    * Moves the drafts past a change to the text under them. Returns that change as it applies on top of them.
-   * Given that `text`, a drag stays a move of whatever it now covers.
+   * Given that `text`, a drag stays a move of whatever it now covers. `earlier` says that the user asked for the
+   * change before typing the drafts, so they go on after it.
    */
-  rebase(changes: ChangeSet, base: string, text?: Text): ChangeSet {
+  rebase(changes: ChangeSet, base: string, text?: Text, earlier = false): ChangeSet {
     [this.base, this.misfit] = [base, undefined];
     if (changes.empty) return changes;
     this.epoch++;
@@ -205,8 +198,8 @@ export class Outbox {
       const [drag, shown] = text ? [redragged(draft.changes, text, changes), draft.changes.apply(text)] : [];
       if (drag)
         [draft.changes, changes] = [drag, narrowed(replacement(shown!, drag.apply(changes.apply(text!))), shown!)];
-      // Own typing goes first at a tie, so that it continues the word that it belongs to.
-      else [draft.changes, changes] = [draft.changes.map(changes, true), changes.map(draft.changes)];
+      // Otherwise own typing goes first at a tie, so that it continues the word that it belongs to.
+      else [draft.changes, changes] = [draft.changes.map(changes, !earlier), changes.map(draft.changes, earlier)];
       text = shown;
     }
     return changes;
@@ -252,7 +245,7 @@ export class Outbox {
     const { base, run, confirmed, misfit, epoch } = this;
     const requests = this.requests.map(({ later, ...request }) => ({
       ...request,
-      ...{ n: undefined, step: undefined, withheld: undefined, inverse: undefined },
+      ...{ n: undefined, sentAt: undefined, step: undefined, withheld: undefined, inverse: undefined },
       later: later?.toJSON(),
     }));
     for (const draft of this.typing) draft.stored = true;

@@ -15,7 +15,7 @@ export const SAVING_MS = 1500;
 const ASK_AGAIN_MS = 1000;
 
 export type SaveState =
-  "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck" | "ahead";
+  "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck" | "ahead" | "outdated";
 
 export function isLate(keys?: Keys): keys is Keys {
   return keys !== undefined && Date.now() - keys.time >= SAVING_MS;
@@ -31,6 +31,8 @@ export class Safety {
   private peer = "";
   /** The peer has had unsaved work for long. */
   private alone = false;
+  /** Its version after the last change that anyone would miss. The mere opening of a run is none. */
+  private work?: string;
   /** The peer may not have saved what it had at this time. */
   private doubt?: number;
   private readonly asking = new Refresher(ASK_AGAIN_MS, () => this.askAfterStrays());
@@ -42,15 +44,17 @@ export class Safety {
     private readonly changed: () => void,
   ) {}
 
-  hear({ welcome, change, pong }: PeerMessage, version?: string): void {
+  hear({ welcome, change, pong, revert, attributes }: PeerMessage, version?: string): void {
+    // Within a frame the version may be unknown, and the next that is known stands for it.
+    if (!this.work || (welcome ?? revert ?? attributes ?? change?.patches.length)) this.work = version;
     if (welcome) {
       this.peer = welcome.peer;
       this.machine.value = welcome.replicas.find(({ peer }) => peer === welcome.peer)?.machine ?? welcome.peer;
       this.doubt = performance.now();
-      this.told(welcome.unsaved_ms ?? 0, version);
+      this.told(welcome.unsaved_ms ?? 0);
       this.missing.value = straysOf(this.doc).filter(({ peer }) => peer !== this.peer);
       this.asking.poke(true);
-    } else if (pong?.unsaved_ms !== undefined) this.told(pong.unsaved_ms, version);
+    } else if (pong?.unsaved_ms !== undefined) this.told(pong.unsaved_ms);
     else if (change?.n !== undefined) this.holder.value = this.machine.peek();
     // A revert, a new title or another tab's typing, none of which this tab's outbox knows of.
     else if (change?.author === this.author) this.doubt = performance.now();
@@ -61,22 +65,23 @@ export class Safety {
     return this.doubt !== undefined && !this.alone;
   }
 
-  private told(unsavedMs: number, version?: string): void {
+  private told(unsavedMs: number): void {
     // A busy document always has something unsaved, so it is enough that all of that is clearly newer.
     const doubted = performance.now() - (this.doubt ?? 0);
     if (!unsavedMs || unsavedMs < doubted - SAVING_MS / 3) this.doubt = undefined;
     this.alone = unsavedMs >= SAVING_MS;
-    if (this.alone) this.note(version);
+    if (this.alone) this.note();
     else if (this.doubt === undefined) noteStray(this.doc, this.peer);
   }
 
-  /** The connection is gone, with the peer at this version. */
-  lost(version?: string): void {
-    if (this.alone) this.note(version);
+  /** The connection is gone. */
+  lost(): void {
+    if (this.alone) this.note();
     [this.alone, this.doubt] = [false, undefined];
   }
 
-  private note(version?: string): void {
+  private note(): void {
+    const version = this.work;
     const machine = (this.holder.value = this.machine.peek());
     if (version) noteStray(this.doc, this.peer, { peer: this.peer, machine, version });
   }

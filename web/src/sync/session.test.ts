@@ -27,6 +27,7 @@ class Script {
     const wire = {
       send: (message: ClientMessage) => this.sent.push(message),
       drop: () => this.session.lost(),
+      leaveIf: () => Promise.resolve(),
       settle: nothing,
       pingSoon: nothing,
       close: nothing,

@@ -15,6 +15,8 @@ import { UndoStack } from "./undo";
 
 /** How long to wait for a new run to be saved. Typing in an unsaved run can carry on only at that peer. */
 const RUN_PATIENCE_MS = 1000;
+/** A peer that has not saved an edit for this long is left, if another replica is ready. */
+const SAVE_PATIENCE_MS = 1500;
 /** With this many requests unsaved the peer is alone, and typing goes to it in fewer, larger ones. */
 const ALONE_REQUESTS = 50;
 const ALONE_GAP_MS = 1000;
@@ -186,6 +188,11 @@ export class Session implements LinkEvents {
     this.wire.pingSoon();
   }
 
+  /** Goes to another replica that is ready, if there is one and the reason still holds by then. */
+  leaveIf(reason: () => boolean): void {
+    void this.wire.leaveIf(reason);
+  }
+
   point(cursor: Cursor | null): void {
     if (this.online) this.wire.send({ cursor });
   }
@@ -251,10 +258,17 @@ export class Session implements LinkEvents {
       else if (message.saved) this.saved(message.saved.n);
       else if (message.revert) this.reverted = true;
       else if ((message.welcome ?? message.pong)?.unsaved_ms === 0) this.outbox.confirmed = this.version;
+      if (message.pong) this.leaveIfNotSaving();
       this.events.heard(message);
     }
     // A browser draws a key at once only if it has been at rest. Otherwise the key waits for the next 60 Hz frame.
     if (!this.isTyping || !messages.every(canWait)) this.advance();
+  }
+
+  private leaveIfNotSaving(): void {
+    const [oldest] = this.outbox.requests;
+    const isStuck = () => oldest?.answered === true && this.outbox.requests[0] === oldest;
+    if (isStuck() && performance.now() - oldest!.sentAt! >= SAVE_PATIENCE_MS) this.leaveIf(isStuck);
   }
 
   private welcome({ text, patches, version, peer, replicas }: Welcome): void {
@@ -300,7 +314,10 @@ export class Session implements LinkEvents {
   private runOpened(run: string): void {
     const opening = this.opening!;
     opening.run = run;
-    this.after(RUN_PATIENCE_MS, () => this.opening === opening && this.useRun(run));
+    const isUnsaved = () => this.opening === opening;
+    this.after(RUN_PATIENCE_MS, () => {
+      if (isUnsaved()) void this.wire.leaveIf(isUnsaved).then(() => isUnsaved() && (this.useRun(run), this.advance()));
+    });
   }
 
   private useRun(run: string): void {
@@ -361,6 +378,7 @@ export class Session implements LinkEvents {
     const { run, base, body } = request;
     const n = (request.n = ++this.n);
     this.unanswered.push(request);
+    request.sentAt = performance.now();
     request.sentTo = this.peer.name;
     this.wire.send("splices" in body ? { edit: { n, run, base, ...body } } : { undo: { n, run, base, ...body } });
   }
@@ -427,7 +445,9 @@ export class Session implements LinkEvents {
   private get chaining(): boolean {
     const { outbox, mirror } = this;
     if (this.holding) return true;
-    if (outbox.drafts.length && (this.recovering || outbox.mustKeepBase || mirror!.hasMoves)) return true;
+    // At its old base, a paste that follows Ctrl-Z would land before what that restored.
+    const keepsBase = outbox.mustKeepBase && !(this.undoing && outbox.takesNothing);
+    if (outbox.drafts.length && (this.recovering || keepsBase || mirror!.hasMoves)) return true;
     // Keys that are typed on into text that a colleague has just cut arrive with their paste.
     const at = this.isTyping && this.showing && !this.reverted && mirror!.lag ? this.history.typingAt : undefined;
     return at !== undefined && mirror!.isCut(outbox.unsent(mirror!.sent.length).invertedDesc.mapPos(at));
@@ -443,7 +463,7 @@ export class Session implements LinkEvents {
     const follow = stop === undefined && !this.outbox.drafts.length ? mirror.follow() : undefined;
     const step = stop === undefined ? mirror.catchUp() : stop && mirror.stepTo(digestOf(stop));
     if (!step) return;
-    const changes = this.outbox.rebase(step, stop ?? mirror.version!);
+    const changes = this.outbox.rebase(step, stop ?? mirror.version!, undefined, this.undoing);
     if (!this.showing) this.show();
     else if (!changes.empty) {
       this.history.map(changes, follow);

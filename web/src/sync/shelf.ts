@@ -5,6 +5,7 @@
 // are numbered, and the higher number wins. Editors that knew only localStorage left their outboxes in the same form.
 
 import type { Text } from "@codemirror/state";
+import { signal } from "@preact/signals";
 import { randomId } from "../api/client";
 import { local } from "../storage";
 import { prefixOf, startingWith, transact } from "./database";
@@ -67,6 +68,8 @@ function headOf(name: string, outbox: Outbox, serial: number, written: number, s
 }
 
 export class Shelf {
+  /** Closed shelves whose typing the browser would not store. This tab keeps them, and their locks, until it is sent. */
+  static readonly unstored = signal<Shelf[]>([]);
   /** The browser refused the last write. */
   failed = false;
   /** Gives the text to store with the outbox, if one is wanted now. */
@@ -87,8 +90,12 @@ export class Shelf {
     private stored = false,
     /** It has had an entry in localStorage. */
     private readonly parted = false,
-    readonly copy?: Copy,
+    public copy?: Copy,
   ) {}
+
+  get author(): string {
+    return decodeURIComponent(this.name.split(":")[0]!);
+  }
 
   static async fresh(author: string, doc: string): Promise<Shelf> {
     const name = prefixOf(author, doc) + randomId();
@@ -108,14 +115,21 @@ export class Shelf {
         heads.set(name, headOf(name, Outbox.fromJSON(outbox), serial, written));
       else heads.get(name)!.spent = false;
     }
+    for (const { name, outbox, serial } of Shelf.unstored.peek())
+      if (name.startsWith(prefix)) heads.set(name, headOf(name, outbox, serial, 0));
     const old = [...heads.values()].filter((head) => head.spent && Date.now() - head.written > OUTRANK_MS);
     if (old.length) await transact("readwrite", ({ heads }) => old.map(({ name }) => heads.delete(name))).catch(String);
     return [...heads.values()].filter((head) => !head.spent).sort((a, b) => b.written - a.written);
   }
 
   /** Nothing if another tab holds it, or it cannot be read now. */
-  static async take(name: string): Promise<Shelf | undefined> {
-    const unlock = await lock(name);
+  static async take(name: string, patienceMs?: number): Promise<Shelf | undefined> {
+    const kept = Shelf.unstored.peek().find((shelf) => shelf.name === name);
+    if (kept) {
+      Shelf.unstored.value = Shelf.unstored.peek().filter((shelf) => shelf !== kept);
+      return Object.assign(kept, { closed: false });
+    }
+    const unlock = await lock(name, patienceMs);
     return unlock && Shelf.read(name, unlock).catch(() => void unlock());
   }
 
@@ -214,7 +228,11 @@ export class Shelf {
   async close(forget: boolean): Promise<void> {
     if (forget) [this.outbox, this.source] = [new Outbox(), () => undefined];
     await this.flush();
+    const isOnlyCopy = !this.closed && this.failed && !this.outbox.isEmpty;
     this.closed = true;
-    this.unlock();
+    if (!isOnlyCopy) return this.unlock();
+    // As storage would have it, with none of the document's text.
+    [this.outbox, this.copy, this.source] = [Outbox.fromJSON(this.outbox.toStore()), undefined, () => undefined];
+    Shelf.unstored.value = [...Shelf.unstored.peek(), this];
   }
 }

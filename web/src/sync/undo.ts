@@ -1,6 +1,7 @@
 // Ctrl-Z and redo. The peer takes back typing that it has; typing that never left the tab is taken back here.
 
-import type { ChangeSet, Text } from "@codemirror/state";
+import { ChangeSet, type Text } from "@codemirror/state";
+import { narrowed } from "./changes";
 import type { Follow } from "./moves";
 import type { Outbox, UndoStep } from "./outbox";
 
@@ -11,10 +12,17 @@ const MOST_STEPS = 1000;
 /** What to do to the screen at once; or where the peer will do it; or why nothing happens. */
 export type Outcome = ChangeSet | number | "nothing" | "offline";
 
+/** Typing that was undone before it was sent, and so is nowhere else. */
+interface Unsent {
+  changes: ChangeSet;
+  /** What they apply to, and the way from that to the screen. */
+  text: Text;
+  since: ChangeSet;
+}
+
 export class UndoStack {
   private done: UndoStep[] = [];
-  /** A step that was never sent keeps its changes, which fit the screen until someone else changes it. */
-  private undone: { step: UndoStep; changes?: ChangeSet }[] = [];
+  private undone: { step: UndoStep; unsent?: Unsent }[] = [];
   private open?: { step: UndoStep; time: number };
 
   constructor(private readonly outbox: Outbox) {}
@@ -44,13 +52,15 @@ export class UndoStack {
   /** The peer changed the screen. */
   map(changes: ChangeSet, moved?: Follow): void {
     this.follow(changes, moved);
-    if (this.undone.some((entry) => entry.changes)) this.undone = [];
   }
 
   private follow(changes: ChangeSet, moved?: Follow): ChangeSet {
     const map = (at: number) => moved?.({ at, side: -1 }).at ?? changes.mapPos(at);
     for (const step of this.done) step.at = map(step.at);
-    for (const { step } of this.undone) step.at = map(step.at);
+    for (const { step, unsent } of this.undone) {
+      step.at = map(step.at);
+      if (unsent) unsent.since = unsent.since.compose(changes);
+    }
     return changes;
   }
 
@@ -62,8 +72,11 @@ export class UndoStack {
     const last = this.outbox.drafts.at(-1);
     if (!step.sent && last && "changes" in last && last.step === step) {
       this.outbox.drafts.pop();
-      this.undone.push({ step: this.done.pop()!, changes: last.changes });
-      return this.follow(last.changes.invert(this.outbox.unsent(sent.length).apply(sent)));
+      const text = this.outbox.unsent(sent.length).apply(sent);
+      const inverse = this.follow(last.changes.invert(text));
+      const unsent = { changes: last.changes, text, since: ChangeSet.empty(text.length) };
+      this.undone.push({ step: this.done.pop()!, unsent });
+      return inverse;
     }
     if (!online) return "offline";
     this.undone.push({ step: this.done.pop()! });
@@ -73,11 +86,14 @@ export class UndoStack {
   redo(online: boolean): Outcome {
     const entry = this.undone.at(-1);
     if (!entry) return "nothing";
-    if (!entry.changes && !online) return "offline";
+    if (!entry.unsent && !online) return "offline";
     this.done.push(this.undone.pop()!.step);
-    if (!entry.changes) return this.ask(entry.step, true);
-    this.outbox.add(entry.changes, entry.step, true);
-    return this.follow(entry.changes);
+    if (!entry.unsent) return this.ask(entry.step, true);
+    // Earlier steps that were undone and redone since have changed nothing, which narrowing finds.
+    const { changes, text, since } = entry.unsent;
+    const fitted = changes.map(narrowed(since, text), true);
+    this.outbox.add(fitted, entry.step, true);
+    return this.follow(fitted);
   }
 
   private ask(step: UndoStep, redo: boolean): Outcome {

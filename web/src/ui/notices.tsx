@@ -1,10 +1,12 @@
 // Short messages at the foot of the window, which screen readers also announce.
 
 import { signal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
 import { messageOf } from "../api/client";
 
 const SHOWN_MS = 8000;
 const notice = signal("");
+const warnings = signal<string[]>([]);
 let timer: ReturnType<typeof setTimeout> | undefined;
 
 export function notify(text: string): void {
@@ -13,14 +15,31 @@ export function notify(text: string): void {
   timer = setTimeout(() => (notice.value = ""), SHOWN_MS);
 }
 
+/** For bad news that has no other place on the page. It stays until it is closed. */
+export function warn(text: string): void {
+  warnings.value = [...new Set([...warnings.value, text])];
+}
+
+/** They can name documents, so they go with the account. */
+export function clearNotices(): void {
+  [notice.value, warnings.value] = ["", []];
+}
+
 /** Runs something that a click started, and says so if it fails. */
 export function attempt(work: Promise<unknown>): void {
   work.catch((error: unknown) => notify(messageOf(error)));
 }
 
-export function Notices() {
+export function Notices({ children }: { children: ComponentChildren }) {
   return (
     <div class="notices" role="status">
+      {children}
+      {warnings.value.map((text) => (
+        <div key={text} class="caution">
+          <span class="grow">{text}</span>
+          <button onClick={() => (warnings.value = warnings.value.filter((other) => other !== text))}>Dismiss</button>
+        </div>
+      ))}
       {notice.value && <p>{notice.value}</p>}
     </div>
   );

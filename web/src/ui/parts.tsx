@@ -3,9 +3,11 @@
 import { useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef } from "preact/hooks";
+import { account } from "../account";
 import { messageOf } from "../api/client";
 import type { AuthorKind } from "../api/types";
 import { hueOf } from "./format";
+import { warn } from "./notices";
 
 const ICONS = {
   back: "M15 5l-7 7 7 7",
@@ -95,7 +97,10 @@ export function Menu(props: { label: string; face: ComponentChildren; children: 
   );
 }
 
-/** A modal form. It stays open, with the reason, if `submit` fails. */
+/**
+ * A modal form. It stays open, with the reason, if `submit` fails. What has been sent cannot be cancelled, so it also
+ * stays until the answer. If it goes all the same, as with its page, a failure is told in a notice.
+ */
 export function Dialog(props: {
   title: string;
   action?: string;
@@ -109,21 +114,29 @@ export function Dialog(props: {
   const submit = (event: Event) => {
     event.preventDefault();
     if (busy.value || !props.submit) return;
-    busy.value = true;
+    [busy.value, problem.value] = [true, ""];
+    const owner = account.peek();
+    const fail = (error: unknown) => {
+      if (dialog.current?.open) problem.value = messageOf(error);
+      else if (!owner?.client.isClosed) warn(`${props.title}: ${messageOf(error)}`);
+    };
     props
       .submit(new FormData(event.target as HTMLFormElement))
-      .then(() => dialog.current?.close())
-      .catch((error: unknown) => (problem.value = messageOf(error)))
+      .then(() => dialog.current?.close(), fail)
       .finally(() => (busy.value = false));
   };
+  const holdOpen = (event: Event) => busy.value && event.preventDefault();
   return (
-    <dialog ref={dialog} aria-labelledby={id} onClose={props.onClose}>
+    <dialog ref={dialog} aria-labelledby={id} onCancel={holdOpen} onClose={props.onClose}>
       <form onSubmit={submit}>
         <h2 id={id}>{props.title}</h2>
         {props.children}
         <Problem text={problem.value} />
         <div class="actions">
-          <button type="button" onClick={() => dialog.current!.close()}>
+          <span class="muted" role="status">
+            {busy.value && "Waiting for the answer…"}
+          </span>
+          <button type="button" aria-disabled={busy.value} onClick={() => busy.value || dialog.current!.close()}>
             {props.action ? "Cancel" : "Close"}
           </button>
           {props.action && (

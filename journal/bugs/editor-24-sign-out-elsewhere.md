@@ -1,0 +1,12 @@
+# editor-24: Sign out missed tabs at another peer's address
+
+Open. It is fixed for peers on one host or under one domain, and not for bare IP addresses or unrelated domains.
+
+Storage belongs to an origin, so the mark of a sign-out reached one address only. It is now also a cookie with a random name, set for the
+host and each domain above it that the browser accepts. An open tab looks each second, and a closed one when it next loads.
+
+Test: `editor-24` in web/tests/leaving.test.ts, across ports and across hosts.
+
+Browsers give unrelated sites nothing in common: frames get partitioned storage, and the page cannot know at which of a thousand
+addresses it is signed in. A record in the cluster would have to name the token, and so would sign out the user's other browsers and
+drop the versions that they keep. Cost: any page under the same domain can set the cookie and so sign the user out, as can another cluster's editor there.

@@ -1,0 +1,11 @@
+# editor-9: a paste from a web page changed numbers
+
+Open. Struck text and footnote marks are fixed, and a part of a list is not.
+
+Struck words now arrive as `~~30~~`, and raised or lowered ones as `500¹` or `500^a^`.
+
+For items 3 and 4 of a list Chromium puts `<ol><li>…</li><li>…</li></ol>` on the clipboard, byte for byte as for a whole list of two, and
+the plain text has no numbers. With `start="5"` it keeps the 5. So no editor can know the numbers. Leaving them out would break the paste
+of every whole list. The editor counts from the list's start, and when a paste begins inside a list a notice asks for a check.
+
+Tests: the two `editor-9` in web/tests/writing.test.ts.

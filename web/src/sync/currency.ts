@@ -1,0 +1,51 @@
+// Whether the peer's copy of a document may lack edits that were saved elsewhere.
+
+import { signal } from "@preact/signals";
+import { type Client, path } from "../api/client";
+import type { Doc, Replica } from "../api/types";
+import { Refresher } from "../ui/refresher";
+
+const ASK_AGAIN_MS = 3000;
+
+/** The machines that may have saved what a reply lacks. It takes two to save an edit, so one alone cannot have. */
+export function unheard(replicas: Replica[]): string[] {
+  const machines = [...new Set(replicas.filter(({ in_touch }) => !in_touch).map(({ machine }) => machine))];
+  return machines.length > 1 ? machines.sort() : [];
+}
+
+export class Currency {
+  readonly unheard = signal<string[]>([]);
+  private readonly asking = new Refresher(ASK_AGAIN_MS, () => this.ask());
+  /** Counts connections, so that an answer from an earlier one is not taken for this one's. */
+  private connection = 0;
+
+  constructor(
+    private readonly client: Client,
+    private readonly doc: string,
+    private readonly isOnline: () => boolean,
+    private readonly changed: () => void,
+  ) {}
+
+  welcomed(replicas: Replica[]): void {
+    this.connection++;
+    this.told(replicas);
+  }
+
+  private async ask(): Promise<void> {
+    const { connection } = this;
+    if (!this.isOnline()) return;
+    const { replicas } = await this.client.get<Doc>(path`/docs/${this.doc}`, { brief: true });
+    if (connection === this.connection) this.told(replicas);
+  }
+
+  private told(replicas: Replica[]): void {
+    const machines = unheard(replicas);
+    if (machines.join() !== this.unheard.peek().join()) this.unheard.value = machines;
+    this.asking.poke();
+    this.changed();
+  }
+
+  stop(): void {
+    this.asking.stop();
+  }
+}

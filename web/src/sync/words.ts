@@ -1,0 +1,42 @@
+// The words in an outbox, for when there is no text to show them in. It is replayed on a text of blanks.
+
+import { type ChangeDesc, Text } from "@codemirror/state";
+import type { Patch } from "../api/live";
+import { textOf, toSplices } from "./changes";
+import { fromPatches } from "./moves";
+import type { Outbox } from "./outbox";
+
+/** Stands for a unit of text that is not known. Nobody can type half a surrogate pair. */
+const BLANK = "\uD800";
+
+function blanksFor(others: ChangeDesc): Patch[] {
+  const patches: Patch[] = [];
+  others.iterChangedRanges((from, to, at, end) =>
+    patches.push({ at, delete: to - from, insert: BLANK.repeat(end - at) }),
+  );
+  return patches;
+}
+
+function apply(text: Text, patches: Patch[]): Text {
+  let [needed, growth] = [text.length, 0];
+  for (const { at, delete: deleted = 0, insert = "", len = 0, to = 0 } of patches) {
+    needed = Math.max(needed, at + deleted + len - growth, to - growth);
+    growth += insert.length - deleted;
+  }
+  const padded = text.append(textOf(BLANK.repeat(needed - text.length)));
+  return fromPatches(patches, padded).apply(padded);
+}
+
+/** As they would read, in the document's order, with an empty line where other text stands between them. */
+export function wordsIn({ requests, typing }: Outbox): string {
+  const sent = requests.flatMap(({ body, later }) => [
+    "splices" in body ? body.splices.map((edit) => ("move" in edit ? edit.move : edit)) : [],
+    later ? blanksFor(later) : [],
+  ]);
+  const text = [...sent, ...typing.map(({ changes }) => toSplices(changes))].reduce(apply, Text.empty);
+  return text
+    .toString()
+    .split(/\p{Surrogate}+/u)
+    .filter(Boolean)
+    .join("\n\n");
+}

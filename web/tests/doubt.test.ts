@@ -1,0 +1,67 @@
+// No screen passes an old answer for a present one, and a tab leaves a peer that cannot save.
+
+import { describe, expect, test } from "vitest";
+import { World } from "./browser";
+
+describe("three servers", () => {
+  const world = World.forEachTest();
+
+  test("editor-29: a copy that may lack a saved edit says so, in the editor and in an export", async () => {
+    const { cluster } = world;
+    const doc = await cluster.author("Ines").create("Hire", "Pay in 30 days.");
+    await world.agreeOn("Pay in 30 days.", doc, []);
+    await cluster.kill(0);
+    await cluster.author("Ben", "person", 1).rewrite(doc, "Terms", [["30", "45"]]);
+    await Promise.all([cluster.kill(1), cluster.kill(2)]);
+    await cluster.restart(0);
+    const ana = await world.open("Ana", 0);
+    await ana.button("Actions for Hire").click();
+    expect(await ana.download("Export")).toBe("Pay in 30 days.");
+    await ana.shows(/may be out of date[^]*machine1 and machine2/, ".notices");
+    await ana.button("Dismiss").click();
+    await ana.page.getByRole("link", { name: /Hire/ }).click();
+    await ana.shows("This text may be out of date", ".banner");
+    await ana.button("More").click();
+    await ana.download("Export");
+    await ana.shows("may be out of date", ".notices");
+    await cluster.restart(1);
+    await world.agreeOn("Pay in 45 days.", doc, [ana], [0, 1]);
+    await ana.saved();
+  });
+
+  test("editor-29: an open tab says so when its peer loses the others", async () => {
+    const ana = await world.open("Ana", 0, { doc: await world.cluster.author("Ines").create("Hire", "One.") });
+    await Promise.all([world.cluster.kill(1), world.cluster.kill(2)]);
+    await ana.shows("This text may be out of date", ".banner");
+    await ana.shows(/May be out of date|Only on one machine/, ".save-state");
+  });
+
+  test("editor-30: the cluster page stops saying that all is safe before its call gives up", async () => {
+    const olga = await world.open("Olga", 0, { page: "cluster" });
+    await olga.shows("Everything is safe");
+    // The call is held and health calls are answered, so it never gives up.
+    const release = await olga.hold("/v1/cluster", () => Promise.resolve());
+    await olga.shows("Asking every peer");
+    release();
+    await olga.shows("Everything is safe");
+  });
+});
+
+describe("known-15: a server that is cut off from the others", () => {
+  const world = World.forEachTest({ machines: 2 });
+
+  test.for(["was typing", "begins to type", "only reads"])("is left by a tab that %s", async (does) => {
+    const cutOff = await world.cluster.addSeverable();
+    const doc = await world.cluster.author("Ines").create("Hire", "One.");
+    const ana = await world.open("Ana", 2, { doc });
+    await ana.place("One.");
+    if (does === "was typing") await ana.type(" Two.");
+    await world.agreeOn(await ana.text(), doc, [ana]);
+    await cutOff();
+    const expected = `${await ana.text()} More.`;
+    if (does === "only reads") await world.cluster.author("Ben").rewrite(doc, "Add", [["One.", "One. More."]]);
+    else await ana.type(" More.");
+    await world.agreeOn(expected, doc, [ana], [0, 1]);
+    await ana.saved();
+  });
+});

@@ -1,0 +1,88 @@
+// Ctrl-Z and redo lose no typing, and the next keys land where they would on a fast line.
+
+import { expect, test } from "vitest";
+import { World } from "./browser";
+
+const world = World.forEachTest();
+const UNDO = { key: "z", keyCode: 90, ctrlKey: true };
+const REDO = { key: "y", keyCode: 89, ctrlKey: true };
+
+async function opened(text: string) {
+  const doc = await world.cluster.author("Ines").create("Hire", text);
+  const [ana, ben] = await Promise.all([world.open("Ana", 0, { doc }, true), world.open("Ben", 1, { doc })]);
+  ana.network.delayMs = 150;
+  return { doc, ana, ben, tabs: [ana, ben] };
+}
+
+test("editor-4: typing that was undone before it was sent can be redone after a colleague's edit", async () => {
+  const { doc, ana, ben, tabs } = await opened("Start. End.");
+  await ana.network.setDown(true);
+  await ana.shows("Offline", ".save-state");
+  await ana.place("End.");
+  for (const sentence of [" One.", " Two."]) await ana.paste(sentence);
+  for (let times = 0; times < 2; times++) await ana.press("Control+z");
+  await ana.network.setDown(false);
+  await ana.saved();
+  await ana.press("Control+y");
+  await ben.place("Start");
+  await ben.type("s");
+  await world.agreeOn("Starts. End. One.", doc, tabs);
+  await ana.press("Control+y");
+  await world.agreeOn("Starts. End. One. Two.", doc, tabs);
+});
+
+test("editor-4: an unsent correction of sent typing outlasts the undo and redo of both", async () => {
+  const { doc, ana, tabs } = await opened("Pay.");
+  await ana.place("Pay");
+  await ana.paste(" in thirty days");
+  await world.agreeOn("Pay in thirty days.", doc, tabs);
+  await ana.saved();
+  await ana.network.setDown(true);
+  await ana.shows("Offline", ".save-state");
+  await ana.place("thirty", "select");
+  await ana.paste("sixty");
+  await ana.press("Control+z");
+  await ana.network.setDown(false);
+  await ana.saved();
+  for (const [keys, text] of [
+    ["z", "Pay."],
+    ["y", "Pay in thirty days."],
+    ["y", "Pay in sixty days."],
+  ]) {
+    await ana.press(`Control+${keys}`);
+    await world.agreeOn(text!, doc, tabs);
+  }
+});
+
+test.for(["input.type", "input.paste"])("editor-8: %s right after an undo goes after what it restores", async (how) => {
+  const { doc, ana, tabs } = await opened("Pay within 30 days.");
+  await ana.place("30 days", "select");
+  await ana.press("Backspace");
+  await world.agreeOn("Pay within .", doc, tabs);
+  await ana.pressAndType([UNDO], " of the", how);
+  await ana.type(" invoice date", 30);
+  await world.agreeOn("Pay within 30 days of the invoice date.", doc, tabs);
+});
+
+test("editor-8: keys right after a redo go after what it brings back", async () => {
+  const { doc, ana, tabs } = await opened("Pay.");
+  await ana.place("Pay");
+  await ana.paste(" within 30 days");
+  await world.agreeOn("Pay within 30 days.", doc, tabs);
+  await ana.press("Control+z");
+  await world.agreeOn("Pay.", doc, tabs);
+  await ana.pressAndType([REDO], " net");
+  await world.agreeOn("Pay within 30 days net.", doc, tabs);
+});
+
+test.for(["replace all", "Enter"])("editor-10: Ctrl-Z straight after %s in the find panel undoes it", async (how) => {
+  const { doc, ana, tabs } = await opened("The Hirer pays.");
+  await ana.press("Control+f");
+  await ana.page.getByRole("textbox", { name: "Find" }).fill("Hirer");
+  await ana.button("next").click();
+  await ana.page.getByRole("textbox", { name: "Replace" }).fill("Buyer");
+  await (how === "Enter" ? ana.press(how) : ana.button(how).click());
+  await expect.poll(() => ana.text()).toBe("The Buyer pays.");
+  await ana.press("Control+z");
+  await world.agreeOn("The Hirer pays.", doc, tabs);
+});
