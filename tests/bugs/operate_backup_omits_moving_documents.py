@@ -1,7 +1,6 @@
 """A backup leaves out the documents that its peer hands on while it runs, and exits 0."""
 
 # needs: release
-# open, shows sometimes: operate-5
 
 import contextlib
 import os

@@ -1,7 +1,6 @@
 """One failed read, of bytes that are intact, erases a laptop's offline edits for good. Needs `cc`."""
 
 # needs: cc
-# open: operate-2
 
 from _operate import (
     ADA,

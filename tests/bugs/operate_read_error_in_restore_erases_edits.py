@@ -1,7 +1,6 @@
 """One failed read makes `restore` replace a document by the backup's older one, and it exits 0. Needs `cc`."""
 
 # needs: cc
-# open: operate-2
 
 from _operate import ADA, cluster, edit, end, need, preload, ready, run, safe, server, start, stop, text
 from _peers import TMP, new

@@ -1,7 +1,5 @@
 """One flipped bit in a header or a length makes `restore` drop all that follows, and in joined backups it exits 0."""
 
-# open, shows sometimes: operate-4
-
 import re
 import time
 

@@ -3,7 +3,6 @@
 """
 
 # needs: cc
-# open: operate-3
 
 import re
 import time

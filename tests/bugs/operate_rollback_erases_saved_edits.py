@@ -3,7 +3,6 @@ binary of ab9a881.
 """
 
 # needs: old
-# open: operate-1
 
 import os
 import time

@@ -3,7 +3,6 @@ mended. Needs a C compiler.
 """
 
 # needs: cc
-# open: replica-13
 
 import os
 import subprocess

@@ -19,5 +19,5 @@ pub use clock::now_ms;
 pub use config::{Config, StartError, Transport};
 pub use peer::Peer;
 pub use retract_service::openapi;
-pub use retract_sync::{Profile, Tuning};
+pub use retract_sync::{Node, Profile, Tuning};
 use shell::Shell;

@@ -1,107 +1,116 @@
 //! One file with the whole history of a peer's documents. It names no peer, so it restores to any cluster.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
 use retract_text::{Change, Document};
 
+use crate::backup_file::{Entry, Kind, Reader, Writer};
+use crate::files::Name;
 use crate::history::Salvage;
-use crate::record::{self, Fields};
-use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, files, view};
+use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, record, view};
 
-const DOCUMENT: u8 = 1;
-/// Marks the end, so that a file cut short between two documents is noticed.
-const END: u8 = 2;
-/// Changes of a damaged document whose parents could not be read.
-const LOOSE: u8 = 3;
-/// Kind, document, body length, checksum of those and the body.
-const ENTRY_HEADER_BYTES: usize = 1 + 16 + 8 + 4;
+/// The blob in which a restore leaves a backup's revocations for the peer.
+const REVOKED: &str = "revoked";
+/// How much of a backup goes into one append, where it cannot go into a snapshot.
+const APPEND_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Copied {
     pub documents: u64,
     pub operations: u64,
-    /// Damage that was met on the way. What could be read was copied.
+    /// Damage that was met in the folder, and documents that left it too soon. What could be read was copied.
     pub problems: Vec<String>,
+    /// Damage in the folder that a restore has made good, as far as it can tell.
+    pub mended: Vec<String>,
 }
 
-/// Writes at least all that was durable when the call began. Works on the folder of a running peer: pass
-/// [`crate::Folder::read_only`].
-pub fn backup(disk: &impl Disk, mut out: impl Write) -> Result<Copied, Error> {
-    let (mut copied, mut entries) = (Copied::default(), 0u64);
-    out.write_all(&files::header(files::VERSION))?;
-    let damage = view::for_each_document(disk, |doc, stored| {
+/// Writes at least all that was durable when the call began, or names what it lacks. Works on the folder of a running
+/// peer: pass [`crate::Folder::read_only`].
+pub fn backup(disk: &impl Disk, out: impl Write) -> Result<Copied, Error> {
+    backup_with_revocations(disk, &BTreeSet::new(), out)
+}
+
+/// The store cannot read a roster, so its caller says what is revoked there.
+pub fn backup_with_revocations(disk: &impl Disk, revoked: &BTreeSet<String>, out: impl Write) -> Result<Copied, Error> {
+    let (mut copied, mut out) = (Copied::default(), Writer::begin(out)?);
+    if !revoked.is_empty() {
+        out.put(Kind::Revocations, DocKey::default(), &pack(revoked))?;
+    }
+    let unseen = view::walk(disk, |doc, stored| {
         let (Salvage { document, loose }, problem) = stored.salvage();
         copied.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
         if document.operations() > 0 {
             copied.documents += 1;
             copied.operations += document.operations();
-            put_entry(&mut out, DOCUMENT, doc, &document.save())?;
-            entries += 1;
+            out.put(Kind::Document, doc, &document.save())?;
         }
         if !loose.is_empty() {
-            let mut body = Vec::new();
-            loose.iter().for_each(|change| record::put_change(&mut body, change.bytes()));
-            put_entry(&mut out, LOOSE, doc, &body)?;
-            entries += 1;
+            out.put(Kind::Loose, doc, &pack(loose.iter().map(Change::bytes)))?;
         }
         Ok(())
     })?;
-    copied.problems.extend(damage);
-    put_entry(&mut out, END, DocKey::default(), &entries.to_le_bytes())?;
-    out.flush()?;
+    let missed = |doc| format!("document {}: it moved to other peers before it was read", files::hex(doc));
+    copied.problems.extend(unseen.left.iter().map(missed).chain(unseen.damage));
+    out.end()?;
     Ok(copied)
 }
 
+/// The revocations that restores have brought into a folder with these blobs.
+pub fn restored_revocations(blobs: &BTreeMap<String, Vec<u8>>) -> BTreeSet<String> {
+    blobs.get(REVOKED).and_then(|bytes| unpack_names(bytes)).unwrap_or_default()
+}
+
+fn pack(items: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+    let mut body = Vec::new();
+    items.into_iter().for_each(|item| record::put_change(&mut body, item.as_ref()));
+    body
+}
+
+fn unpack_names(bytes: &[u8]) -> Option<BTreeSet<String>> {
+    record::parse_changes(bytes)?.into_iter().map(|name| String::from_utf8(name).ok()).collect()
+}
+
 /// Adds a backup's documents to the store of a stopped peer. A document that is already there gains the changes
-/// that it lacks and loses none, not even one whose parents are still missing. So the backups of several peers can go in one after the other, and a restore that
-/// failed halfway can be run again.
+/// that it lacks and loses none, not even one whose parents are still missing. So the backups of several peers can go
+/// in one after the other, and a restore that failed halfway can be run again.
 ///
-/// A document that is damaged in the backup is an error, but only after all the others have been restored.
-pub fn restore<D: Disk>(mut from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
-    if !read_header(&mut from)? {
-        return Err(Error::Invalid("this is not a Retract backup".into()));
-    }
-    let (mut copied, mut entries, mut problem) = (Copied::default(), 0u64, None);
-    let damaged = || "the backup is damaged or cut short".to_owned();
-    loop {
-        match read_entry(&mut from)? {
-            Entry::Whole(kind @ (DOCUMENT | LOOSE), doc, bytes) => {
-                entries += 1;
-                match restore_entry(store, kind, doc, &bytes) {
-                    Ok(operations) => {
-                        copied.documents += u64::from(kind == DOCUMENT);
-                        copied.operations += operations;
-                    }
-                    Err(Error::Invalid(cause)) => _ = problem.get_or_insert(cause),
-                    Err(error) => return Err(error),
-                }
-            }
-            Entry::Whole(END, _, count) => {
-                problem = problem.or_else(|| (count != std::mem::take(&mut entries).to_le_bytes()).then(damaged));
-                // Several backups may have been joined into one file.
-                if !read_header(&mut from)? {
-                    break;
-                }
-            }
-            Entry::Whole(..) | Entry::Damaged => _ = problem.get_or_insert_with(damaged),
-            Entry::CutShort => {
-                problem.get_or_insert_with(damaged);
-                break;
-            }
+/// Damage in the backup is an error, but only after all that is whole in it has been restored.
+pub fn restore<D: Disk>(from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
+    store.check_unfailed()?;
+    let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
+    while let Some(entry) = reader.next()? {
+        let restored = match entry.kind {
+            Kind::Revocations => restore_revocations(store, &entry.body),
+            _ => restore_document(store, entry, &mut copied),
+        };
+        match restored {
+            Err(Error::Invalid(cause)) => refusals.push(cause),
+            other => other?,
         }
     }
-    let whole = copied.documents;
-    problem.map_or(Ok(copied), |cause| Err(Error::Invalid(format!("{cause}; documents restored from it: {whole}"))))
+    if !reader.is_backup {
+        return Err(Error::Invalid("this is not a Retract backup".into()));
+    }
+    refusals.extend(reader.is_damaged.then(|| "the backup is damaged or cut short".to_owned()));
+    if refusals.is_empty() {
+        return Ok(copied);
+    }
+    let causes = [refusals, copied.problems].concat().join("; ");
+    Err(Error::Invalid(format!("{causes}; documents restored from it: {}", copied.documents)))
 }
 
-fn read_header(from: &mut impl Read) -> Result<bool, Error> {
-    let mut header = Vec::new();
-    from.take(files::HEADER_BYTES as u64).read_to_end(&mut header)?;
-    files::check_header(&"the backup", &header)
+fn restore_revocations<D: Disk>(store: &mut Store<D>, bytes: &[u8]) -> Result<(), Error> {
+    let mut all = unpack_names(bytes).ok_or_else(|| Error::Invalid("the backup's revocations are damaged".into()))?;
+    let name = Name::Blob(REVOKED.into());
+    if let Some(file) = files::open_unless_lost(&store.disk, &name)? {
+        all.extend(files::read_sealed(&file, &name)?.and_then(|bytes| unpack_names(&bytes)).unwrap_or_default());
+    }
+    ask(store, Request::PutBlob { name: REVOKED.into(), bytes: pack(&all) }).map(drop)
 }
 
-fn parse(kind: u8, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
-    if kind == DOCUMENT {
+fn parse(kind: Kind, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
+    if kind == Kind::Document {
         let document = Document::load(bytes)?;
         return document.verify().map(|()| Salvage { document, loose: Vec::new() });
     }
@@ -110,70 +119,67 @@ fn parse(kind: u8, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
     Ok(Salvage { loose, ..Salvage::default() })
 }
 
-fn restore_entry<D: Disk>(store: &mut Store<D>, kind: u8, doc: DocKey, bytes: &[u8]) -> Result<u64, Error> {
+fn restore_document<D: Disk>(store: &mut Store<D>, entry: Entry, copied: &mut Copied) -> Result<(), Error> {
+    let Entry { kind, doc, body } = entry;
     let invalid = |error| Error::Invalid(format!("document {} in the backup: {error}", files::hex(&doc)));
-    let mut all = parse(kind, bytes).map_err(invalid)?;
+    let mut all = parse(kind, &body).map_err(invalid)?;
     let operations = all.document.operations();
-    for answer in ask(store, Request::Load { doc })? {
-        if let Completion::Loaded { stored, .. } = answer {
-            let (held, problem) = stored.salvage();
-            // The new snapshot would replace what could not be read.
-            if let Some(Problem::Refused(error @ retract_text::Error::NeedsUpgrade)) = problem {
-                return Err(Error::Invalid(format!("document {} in the folder: {error}", files::hex(&doc))));
-            }
-            all.absorb(held).map_err(invalid)?;
+    let stored = load(store, doc)?;
+    let (held, problem) = stored.salvage();
+    let in_folder = |problem| format!("document {} in the folder: {problem}", files::hex(&doc));
+    let damage = match problem {
+        Some(later @ Problem::Refused(retract_text::Error::NeedsUpgrade)) => {
+            return Err(Error::Invalid(in_folder(later)));
         }
-    }
-    // Another backup or a replica may have their parents. They are durable again before the snapshot ends the old tail.
+        // Changes that only lack their parents are kept in the log.
+        None | Some(Problem::Refused(retract_text::Error::Missing(_))) => None,
+        Some(problem) => ask(store, Request::SetAside { doc }).map(|_| Some(in_folder(problem)))?,
+    };
+    let (known, held_operations) = (held.document.landmarks(), held.operations());
+    all.absorb(held).map_err(invalid)?;
     let through = store.last_ticket;
-    if !all.loose.is_empty() {
-        ask(store, Request::Append(Appends::of(doc, all.loose.iter().map(Change::bytes), through + 1)))?;
+    // Another backup or a replica may have their parents. They are durable again before a snapshot ends the old tail.
+    append(store, doc, &all.loose)?;
+    if stored.unreadable || all.operations() < held_operations + stored.missing {
+        // The disk may yet give those bytes back, and until then the peer must find the gap. So nothing is replaced.
+        let mut backlog = all.document.backlog(&known);
+        while !backlog.is_empty() {
+            append(store, doc, &all.document.next_changes(&mut backlog, APPEND_BYTES))?;
+        }
+        copied.problems.extend(damage);
+    } else if all.document.operations() > 0 {
+        store.start_restored_snapshot(doc, through, all.document.save());
+        if !settle(store)?.contains(&Completion::SnapshotStored { doc, through }) {
+            return Err(io::Error::other("a snapshot was not stored").into());
+        }
+        copied.mended.extend(damage);
+    } else {
+        copied.problems.extend(damage);
     }
-    if all.document.operations() > 0 {
-        ask(store, Request::Snapshot { doc, through, bytes: all.document.save(), summary: Vec::new() })?;
-    }
-    Ok(operations)
+    copied.documents += u64::from(kind == Kind::Document);
+    copied.operations += operations;
+    Ok(())
+}
+
+fn load<D: Disk>(store: &mut Store<D>, doc: DocKey) -> Result<Stored, Error> {
+    let loaded = ask(store, Request::Load { doc })?.into_iter().find_map(|answer| match answer {
+        Completion::Loaded { stored, .. } => Some(stored),
+        _ => None,
+    });
+    Ok(loaded.expect("a store that has not failed answers every load"))
+}
+
+fn append<D: Disk>(store: &mut Store<D>, doc: DocKey, changes: &[Change]) -> Result<(), Error> {
+    let appends = Appends::of(doc, changes.iter().map(Change::bytes), store.last_ticket + 1);
+    ask(store, Request::Append(appends)).map(drop)
 }
 
 fn ask<D: Disk>(store: &mut Store<D>, request: Request) -> Result<Vec<Completion>, Error> {
     store.submit(request);
+    settle(store)
+}
+
+fn settle<D: Disk>(store: &mut Store<D>) -> Result<Vec<Completion>, Error> {
     let answers = store.settle();
-    match answers.iter().find(|answer| matches!(answer, Completion::Failed { .. })) {
-        Some(Completion::Failed { reason }) => Err(io::Error::other(reason.clone()).into()),
-        _ => Ok(answers),
-    }
-}
-
-fn checksum(head: &[u8], body: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(head);
-    hasher.update(body);
-    hasher.finalize()
-}
-
-fn put_entry(out: &mut impl Write, kind: u8, doc: DocKey, body: &[u8]) -> io::Result<()> {
-    let head = [&[kind][..], &doc, &(body.len() as u64).to_le_bytes()].concat();
-    [&head, &checksum(&head, body).to_le_bytes()[..], body].iter().try_for_each(|part| out.write_all(part))
-}
-
-enum Entry {
-    Whole(u8, DocKey, Vec<u8>),
-    /// Unless the damage is in its length, the next one can be read.
-    Damaged,
-    CutShort,
-}
-
-/// Memory grows with the bytes that arrive, not with the claimed length.
-fn read_entry(from: &mut impl Read) -> io::Result<Entry> {
-    let (mut head, mut body) = (Vec::new(), Vec::new());
-    from.take(ENTRY_HEADER_BYTES as u64).read_to_end(&mut head)?;
-    let mut fields = Fields(&head);
-    let (Some([kind]), Some(doc), Some(len), Some(stored)) =
-        (fields.array(), fields.array(), fields.u64(), fields.u32())
-    else {
-        return Ok(Entry::CutShort);
-    };
-    from.take(len).read_to_end(&mut body)?;
-    let is_whole = stored == checksum(&head[..ENTRY_HEADER_BYTES - 4], &body);
-    Ok(if is_whole { Entry::Whole(kind, doc, body) } else { Entry::Damaged })
+    store.check_unfailed().map(|()| answers)
 }

@@ -17,6 +17,8 @@ pub trait Disk: Clone {
     fn create(&self, name: &str) -> io::Result<Self::File>;
     fn open(&self, name: &str) -> io::Result<Self::File>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file a second name, unless that is taken.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
 }
@@ -120,6 +122,10 @@ impl Disk for Folder {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         at_path(&self.writable(to)?, |to| fs::rename(self.path.join(from), to))
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        at_path(&self.writable(to)?, |to| fs::hard_link(self.path.join(from), to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -6,13 +6,17 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use crate::disk::is_obstacle;
+use crate::reading::patiently;
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
-pub(crate) const VERSION: u32 = 1;
+/// Rises with any format that a file may hold, so that an earlier release refuses the folder before it changes anything.
+pub(crate) const VERSION: u32 = 2;
 pub(crate) const HEADER_BYTES: usize = 16;
 /// No count or generation that was really written comes near this, so adding to a smaller one cannot overflow.
 pub(crate) const MAX_COUNT: u64 = 1 << 62;
 const FLUSH_BYTES: usize = 512 << 10;
+/// Starts the name of a file that was set aside.
+const ASIDE: &str = "damaged-";
 const MAGIC: &[u8; 8] = b"retract\0";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,12 +85,12 @@ pub(crate) fn header(version: u32) -> [u8; HEADER_BYTES] {
     header
 }
 
-/// Whether `bytes` start with an undamaged header. One of another version is an error.
+/// Whether `bytes` start with an undamaged header. One of a later version is an error.
 pub(crate) fn check_header(file: &dyn fmt::Display, bytes: &[u8]) -> Result<bool, Error> {
     let Some(start) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(false) };
     let found = u32::from_le_bytes([start[8], start[9], start[10], start[11]]);
     match *start == header(found) {
-        true if found != VERSION => Err(Error::Version { file: file.to_string(), found }),
+        true if !(1..=VERSION).contains(&found) => Err(Error::Version { file: file.to_string(), found }),
         whole => Ok(whole),
     }
 }
@@ -119,15 +123,33 @@ pub(crate) fn write_sealed(disk: &impl Disk, name: &Name, body: &[u8]) -> io::Re
 
 /// `None` if the file is lost. An obstacle is an error, since the file behind it may be whole, and the only copy.
 pub(crate) fn open_unless_lost<D: Disk>(disk: &D, name: &Name) -> io::Result<Option<D::File>> {
-    match disk.open(&name.to_string()) {
+    match patiently(|| disk.open(&name.to_string())) {
         Err(error) if is_obstacle(&error) => Err(error),
         opened => Ok(opened.ok()),
     }
 }
 
-/// `None` if the file is lost or damaged.
-pub(crate) fn read_sealed(disk: &impl Disk, name: &Name) -> io::Result<Option<Vec<u8>>> {
-    Ok(open_unless_lost(disk, name)?.and_then(|file| unseal(name, file.read_all().ok()?)))
+/// `None` if the file is damaged.
+pub(crate) fn read_sealed(file: &impl DiskFile, name: &Name) -> io::Result<Option<Vec<u8>>> {
+    Ok(unseal(name, patiently(|| file.read_all())?))
+}
+
+/// Keeps the file under a second name, which is not the store's. A copy would lack what cannot be read.
+pub(crate) fn set_aside<'a>(disk: &impl Disk, names: impl IntoIterator<Item = &'a Name>) -> io::Result<()> {
+    for name in names {
+        match disk.link(&name.to_string(), &format!("{ASIDE}{name}")) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::NotFound) => {}
+            linked => linked?,
+        }
+    }
+    disk.sync_names()
+}
+
+/// A blob's name is used again and again, so each one that is set aside gets a number.
+pub(crate) fn move_aside(disk: &impl Disk, blob: &Name) -> io::Result<()> {
+    let taken = disk.list()?;
+    let free = (1u64..).map(|number| format!("{ASIDE}{blob}-{number}")).find(|name| !taken.contains(name));
+    disk.rename(&blob.to_string(), &free.expect("a folder has finitely many files"))
 }
 
 fn unseal(name: &Name, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
@@ -168,13 +190,16 @@ fn write_gently<'a>(file: &impl DiskFile, mut at: u64, parts: impl Iterator<Item
     Ok(())
 }
 
-pub(crate) fn read_blobs(disk: &impl Disk, names: &[Name], recovered: &mut Recovered) -> io::Result<()> {
-    for file in names {
-        let Name::Blob(name) = file else { continue };
-        match read_sealed(disk, file)? {
+/// Gives those that are damaged or cannot be read.
+pub(crate) fn read_blobs(disk: &impl Disk, names: &[Name], recovered: &mut Recovered) -> io::Result<Vec<Name>> {
+    let mut damaged = Vec::new();
+    for blob in names {
+        let Name::Blob(name) = blob else { continue };
+        match open_unless_lost(disk, blob)?.and_then(|file| read_sealed(&file, blob).ok()?) {
             Some(bytes) => _ = recovered.blobs.insert(name.clone(), bytes),
-            None => recovered.damage.push(format!("{file} is damaged")),
+            None => damaged.push(blob.clone()),
         }
     }
-    Ok(())
+    recovered.damage.extend(damaged.iter().map(|blob| format!("{blob} is damaged")));
+    Ok(damaged)
 }

@@ -47,6 +47,10 @@ pub(crate) struct Salvage {
 }
 
 impl Salvage {
+    pub fn operations(&self) -> u64 {
+        operations_with(&self.document, &self.loose)
+    }
+
     pub fn absorb(&mut self, other: Salvage) -> Result<(), retract_text::Error> {
         merge(&mut self.document, &other.document)?;
         let changes = std::mem::take(&mut self.loose).into_iter().chain(other.loose);
@@ -81,6 +85,12 @@ impl Stored {
         }
         (Salvage { document, loose }, problem)
     }
+}
+
+/// How many operations the document will have once it has the parents of these changes, besides theirs.
+pub fn operations_with(document: &Document, loose: &[Change]) -> u64 {
+    let distinct: BTreeMap<_, _> = loose.iter().map(|change| (change.id(), change.operations())).collect();
+    document.operations() + distinct.values().sum::<u64>()
 }
 
 /// Applies each change once its parents are in, and gives back those whose parents never came. A log can need this:

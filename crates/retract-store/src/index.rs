@@ -6,6 +6,9 @@ use crate::files::{MAX_COUNT, Name};
 use crate::record::{Fields, Place};
 use crate::{DocKey, Listed, Ticket};
 
+/// Stands for the appends that a summary describes, if the document has gained a snapshot with more.
+pub(crate) const OUTDATED: u64 = u64::MAX;
+
 pub(crate) type Index = BTreeMap<DocKey, Entry>;
 
 #[derive(Clone, Debug, Default)]
@@ -87,6 +90,16 @@ impl Entry {
 
     pub fn has_gaps(&self) -> bool {
         self.count.checked_sub(self.note.replaced) != Some(self.tail.len() as u64)
+    }
+
+    /// The appends up to this one are in the snapshot, or the summary says what they add up to.
+    pub fn accounted_for(&self) -> u64 {
+        if self.note.summarized == OUTDATED { self.note.replaced } else { self.note.summarized.max(self.note.replaced) }
+    }
+
+    pub fn files(&self, doc: DocKey) -> Vec<Name> {
+        let in_segments = self.tail.chunk_by(|a, b| a.place.segment == b.place.segment);
+        in_segments.map(|appends| Name::Segment(appends[0].place.segment)).chain(self.snapshot(doc)).collect()
     }
 
     /// The oldest segment that the document needs.

@@ -3,12 +3,14 @@
 //! Jobs run in order. That is what lets a load read files which a later job removes.
 
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
+use crate::reading::patiently;
 use crate::record;
 use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket};
 
@@ -31,6 +33,7 @@ pub(crate) enum Work {
     Snapshot { doc: DocKey, through: Ticket, note: Note, bytes: Vec<u8> },
     Blob { name: String, bytes: Vec<u8> },
     Segment { number: u64, bytes: u64 },
+    SetAside(Vec<Name>),
     Remove(Name),
 }
 
@@ -49,6 +52,10 @@ pub(crate) struct Load {
     snapshot: Option<Name>,
     pub tail: Vec<Appended>,
     damaged: bool,
+    has_summary: bool,
+    /// See [`Entry::accounted_for`], and how many later appends were missing at the start.
+    accounted_for: u64,
+    gaps: u64,
 }
 
 /// A job that could not open or name a file, for want of permission or descriptors. No write is in doubt.
@@ -104,6 +111,7 @@ impl Job {
             Work::Segment { number, bytes } => {
                 files::write_segment(disk, *number, *bytes).map(|()| Outcome::Segment)?
             }
+            Work::SetAside(names) => files::set_aside(disk, names).map(|()| Outcome::Nothing)?,
             Work::Remove(name) => remove(disk, name).map(|()| Outcome::Nothing)?,
         })
     }
@@ -120,30 +128,49 @@ pub(crate) fn remove(disk: &impl Disk, name: &Name) -> io::Result<()> {
 
 impl Load {
     pub fn new(doc: DocKey, entry: &Entry) -> Self {
-        Load { doc, snapshot: entry.snapshot(doc), tail: entry.tail.clone(), damaged: entry.damaged }
+        let (has_summary, accounted_for) = (!entry.note.summary.is_empty(), entry.accounted_for());
+        let later = entry.tail.iter().filter(|appended| appended.count > accounted_for).count();
+        let gaps = entry.count.saturating_sub(accounted_for).saturating_sub(later as u64);
+        let (snapshot, tail) = (entry.snapshot(doc), entry.tail.clone());
+        Load { doc, snapshot, tail, damaged: entry.damaged, has_summary, accounted_for, gaps }
     }
 
-    /// Checks every checksum again, since the disk may have gone bad after the start.
-    pub fn run(&self, disk: &impl Disk) -> io::Result<Stored> {
-        let snapshot = self.snapshot.as_ref().map_or(Ok(None), |name| files::read_sealed(disk, name))?;
-        let damaged = self.damaged || snapshot.is_none() != self.snapshot.is_none();
-        let mut stored = Stored { snapshot, changes: Vec::new(), damaged };
+    fn run(&self, disk: &impl Disk) -> io::Result<Stored> {
+        self.run_on(|name| Ok(files::open_unless_lost(disk, name)?.map(Rc::new)))
+    }
+
+    /// Checks every checksum again, since the disk may have gone bad after the start. `open` gives `None` for a lost file.
+    pub fn run_on<F: DiskFile>(&self, open: impl Fn(&Name) -> io::Result<Option<Rc<F>>>) -> io::Result<Stored> {
+        let mut stored = Stored { damaged: self.damaged, missing: self.gaps, ..Stored::default() };
+        if let Some(name) = &self.snapshot {
+            let read = open(name)?.map_or(Ok(None), |file| files::read_sealed(&*file, name));
+            stored.snapshot = stored.note_reading(read, !self.has_summary);
+        }
         for in_segment in self.tail.chunk_by(|a, b| a.place.segment == b.place.segment) {
-            let file = files::open_unless_lost(disk, &Name::Segment(in_segment[0].place.segment))?;
+            let file = open(&Name::Segment(in_segment[0].place.segment))?;
             for appended in in_segment {
-                match file.as_ref().and_then(|file| self.read_changes(file, appended)) {
-                    Some(changes) => stored.changes.extend(changes),
-                    None => stored.damaged = true,
-                }
+                let read = file.as_deref().map_or(Ok(None), |file| self.read_changes(file, appended));
+                let changes = stored.note_reading(read, appended.count > self.accounted_for);
+                stored.changes.extend(changes.into_iter().flatten());
             }
         }
         Ok(stored)
     }
 
-    fn read_changes(&self, file: &impl DiskFile, appended: &Appended) -> Option<Vec<Vec<u8>>> {
+    fn read_changes(&self, file: &impl DiskFile, appended: &Appended) -> io::Result<Option<Vec<Vec<u8>>>> {
         let mut bytes = vec![0; appended.size as usize];
-        file.read(appended.place.offset, &mut bytes).ok()?;
-        let (_, body) = record::parse(&bytes, appended.place).filter(|(header, _)| header.doc == self.doc)?;
-        record::parse_changes(body?)
+        patiently(|| file.read(appended.place.offset, &mut bytes))?;
+        let record = record::parse(&bytes, appended.place).filter(|(header, _)| header.doc == self.doc);
+        Ok(record.and_then(|(_, body)| record::parse_changes(body?)))
+    }
+}
+
+impl Stored {
+    fn note_reading<T>(&mut self, read: io::Result<Option<T>>, is_unaccounted_for: bool) -> Option<T> {
+        self.unreadable |= read.is_err();
+        let whole = read.ok().flatten();
+        self.damaged |= whole.is_none();
+        self.missing += u64::from(whole.is_none() && is_unaccounted_for);
+        whole
     }
 }

@@ -7,6 +7,7 @@
 
 mod appends;
 mod backup;
+mod backup_file;
 mod cleaner;
 mod disk;
 mod files;
@@ -16,20 +17,21 @@ mod job;
 mod log;
 mod memory;
 mod messages;
+mod reading;
 mod record;
 mod recovery;
 mod store;
 mod view;
 
 pub use appends::Appends;
-pub use backup::{Copied, backup, restore};
+pub use backup::{Copied, backup, backup_with_revocations, restore, restored_revocations};
 pub use disk::{Disk, DiskFile, Folder};
-pub use history::{Problem, Verified, receive_in_any_order, verify};
+pub use history::{Problem, Verified, operations_with, receive_in_any_order, verify};
 pub use job::{Blocked, Finished, Job};
 pub use memory::MemoryDisk;
 pub use messages::*;
 pub use store::{Options, Store};
-pub use view::for_each_document;
+pub use view::{for_each_document, read_blobs};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -39,7 +41,7 @@ pub enum Error {
     Path { path: std::path::PathBuf, cause: std::io::Error },
     #[error("{} is in use by another process", .0.display())]
     Locked(std::path::PathBuf),
-    #[error("{file} has format version {found}, and this program reads version {}", files::VERSION)]
+    #[error("{file} has format version {found}, and this program reads versions up to {}", files::VERSION)]
     Version { file: String, found: u32 },
     #[error("{0}")]
     Invalid(String),

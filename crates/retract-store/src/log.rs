@@ -3,7 +3,9 @@
 use std::io;
 
 use crate::files::{self, Name};
+use crate::reading::patiently;
 use crate::record::{self, Header, Kind, Place};
+use crate::recovery::End;
 use crate::{Disk, DiskFile, DocKey, job};
 
 /// Room for an ordinary commit. The buffer gives back whatever a larger one took.
@@ -21,21 +23,26 @@ pub(crate) struct Log<F> {
 
 impl<F: DiskFile> Log<F> {
     /// Makes what a replay accepted durable, and removes the rest. Safe to interrupt anywhere.
-    pub fn recover(
-        disk: &impl Disk<File = F>,
-        names: &[Name],
-        last_commit: Option<(Place, Place)>,
-        segment_bytes: u64,
-    ) -> io::Result<Self> {
-        let active = last_commit.map_or(0, |(_, end)| end.segment);
-        for number in names.iter().filter_map(Name::segment).filter(|&number| number > active) {
+    pub fn recover(disk: &impl Disk<File = F>, names: &[Name], end: End, segment_bytes: u64) -> io::Result<Self> {
+        let segments = || names.iter().filter_map(Name::segment);
+        let active = match end {
+            End::Nowhere => 0,
+            End::Commit(_, end) => end.segment,
+            End::Unread(_) => segments().max().unwrap_or(0),
+        };
+        for number in segments().filter(|&number| number > active) {
             job::remove(disk, &Name::Segment(number))?;
         }
-        if let Some((start, end)) = last_commit {
-            return Self::resume(disk, start, end);
-        }
-        files::write_segment(disk, 1, segment_bytes)?;
-        let mut log = Self::begin(disk, 1, 0)?;
+        let previous_end = match end {
+            End::Nowhere => 0,
+            End::Commit(start, end) => return Self::resume(disk, start, end),
+            End::Unread(offset) => {
+                segments().try_for_each(|number| disk.open(&Name::Segment(number).to_string())?.sync())?;
+                offset
+            }
+        };
+        files::write_segment(disk, active + 1, segment_bytes)?;
+        let mut log = Self::begin(disk, active + 1, previous_end)?;
         log.put_begin();
         log.commit().map(|()| log)
     }
@@ -45,10 +52,13 @@ impl<F: DiskFile> Log<F> {
     /// The last commit is written again. Its fsync may never have run, or may have failed, after which Linux keeps
     /// the bytes in its cache, calls them clean, and reports success to the next fsync. For the same reason, what
     /// already reads as zeros is erased too.
+    ///
+    /// The header takes this release's version, which shuts earlier ones out before anything is stored in a new format.
     fn resume(disk: &impl Disk<File = F>, last_commit: Place, end: Place) -> io::Result<Self> {
         let file = disk.open(&Name::Segment(end.segment).to_string())?;
         let mut commit = vec![0; (end.offset - last_commit.offset) as usize];
-        file.read(last_commit.offset, &mut commit)?;
+        patiently(|| file.read(last_commit.offset, &mut commit))?;
+        file.write(0, &files::header(files::VERSION))?;
         file.write(last_commit.offset, &commit)?;
         files::write_zeros(&file, end.offset..file.size()?)?;
         file.sync()?;

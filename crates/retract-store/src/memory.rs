@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
 
 use fastrand::Rng;
@@ -30,6 +31,8 @@ struct Contents {
     unsynced: Vec<(usize, Vec<u8>)>,
     /// Writes whose fsync failed. Any part of them may have landed.
     abandoned: Vec<(usize, Vec<u8>)>,
+    /// Bytes that cannot be read, and for how many more tries.
+    unreadable: (Range<usize>, u64),
 }
 
 #[derive(Default)]
@@ -116,6 +119,11 @@ impl MemoryDisk {
         }
     }
 
+    /// Fails this many reads that touch these bytes of the file. A copy of the disk has no such fault.
+    pub fn fail_reads(&self, name: &str, bytes: Range<usize>, reads: u64) {
+        self.0.borrow().names[name].borrow_mut().unreadable = (bytes, reads);
+    }
+
     fn check_unblocked(&self) -> io::Result<()> {
         if self.0.borrow().blocked {
             return Err(obstacle(io::ErrorKind::Other, "simulated lack of descriptors".into()));
@@ -165,6 +173,14 @@ impl Disk for MemoryDisk {
         self.change_names(Some(from), Some((to, self.open(from)?.contents)))
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let file = self.open(from)?;
+        if self.0.borrow().names.contains_key(to) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        self.change_names(None, Some((to, file.contents)))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.open(name)?;
         self.change_names(Some(name), None)
@@ -185,8 +201,15 @@ impl DiskFile for MemoryFile {
     }
 
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        let contents = self.contents.borrow();
+        let mut contents = self.contents.borrow_mut();
         let range = offset as usize..offset as usize + into.len();
+        if let (bad, reads @ 1..) = &mut contents.unreadable
+            && bad.start < range.end
+            && range.start < bad.end
+        {
+            *reads -= 1;
+            return Err(io::Error::other("simulated unreadable sector"));
+        }
         into.copy_from_slice(contents.cached.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }

@@ -27,6 +27,9 @@ pub enum Request {
     /// Answered by [`Completion::SnapshotStored`], unless the document is dropped first, or an earlier request for it
     /// named a later ticket. An empty summary counts as none.
     Snapshot { doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Vec<u8> },
+    /// Keeps the files that hold the document now, under second names that the store never removes. For bytes that
+    /// could not be read or applied, before a snapshot or a drop replaces them. Has no answer.
+    SetAside { doc: DocKey },
     /// Forgets a document. Has no answer: a crash can bring the document back until a later ticket is durable.
     Drop { doc: DocKey },
     /// Replaces a small named value, such as the roster. Names use `a-z`, `0-9` and `-`.
@@ -79,6 +82,11 @@ pub struct Stored {
     /// Something is missing, so some changes may lack their parents. Fetch the rest from a replica, then send a
     /// [`Request::Snapshot`].
     pub damaged: bool,
+    /// How many of the missing appends came after the newest summary, so that nothing says what they held. A missing
+    /// snapshot without a summary counts as one.
+    pub missing: u64,
+    /// The disk refused to read some of it, and those bytes may be whole.
+    pub unreadable: bool,
 }
 
 /// What a start found, without reading any snapshot.
@@ -86,7 +94,7 @@ pub struct Stored {
 pub struct Recovered {
     /// In key order.
     pub docs: Vec<Listed>,
-    /// A damaged blob is left out, and named in `damage`.
+    /// A damaged blob is left out, set aside, and named in `damage`.
     pub blobs: BTreeMap<String, Vec<u8>>,
     /// Bytes of an unfinished write that were cut from the end of the log.
     pub torn_bytes: u64,

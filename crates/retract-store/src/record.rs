@@ -81,6 +81,20 @@ pub(crate) fn parse(bytes: &[u8], place: Place) -> Option<(Header, Option<&[u8]>
     (header.count < MAX_COUNT).then_some((header, body))
 }
 
+/// What is left of a header that fails its checksum. Damage seldom takes all of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Remains {
+    pub says_changes: bool,
+    pub doc: DocKey,
+    pub count: u64,
+}
+
+pub(crate) fn remains(bytes: &[u8]) -> Option<Remains> {
+    let mut fields = Fields(bytes.get(KIND_AT..)?);
+    let ([kind], doc, count) = (fields.array()?, fields.array()?, fields.u64()?);
+    Some(Remains { says_changes: kind & !STARTS_COMMIT == Kind::Changes as u8, doc, count })
+}
+
 pub(crate) fn put_change(out: &mut Vec<u8>, change: &[u8]) {
     out.extend_from_slice(&(change.len() as u32).to_le_bytes());
     out.extend_from_slice(change);

@@ -8,16 +8,20 @@
 //! | Anything else that is no record | no | A torn tail | Cut it, and every record after it |
 //! | Anything else that is no record | yes | Damage | Skip to the next record, and report it |
 //! | A segment is missing, or ends before the next `Begin` says | yes | Damage | Report it |
+//! | Bytes that the disk refuses to read | no | Perhaps confirmed records | Report it, cut nothing, and go on in a new segment |
 //! | A damaged file header | | Damage | Report it, and read the records |
-//! | A whole file header of another version | | Another format | Refuse to start, and change nothing |
+//! | A whole file header of a later version | | Another format | Refuse to start, and change nothing |
 //!
-//! A document is marked as damaged if a skipped record's header names it, if its counts jump, or if its snapshot's
+//! A document is marked as damaged if a skipped record's header, or its remains, name it, if its counts jump, or if its snapshot's
 //! file is gone. If damage takes a document's last records, headers and all, the document is merely as it was
 //! before them, like one on an old disk. Damage to the very last commit looks like a torn tail, with the same result.
 
+use std::collections::BTreeSet;
+
 use crate::files::{self, Name};
 use crate::index::{Appended, Index, Note};
-use crate::record::{self, Header, Kind, Place};
+use crate::reading::Readable;
+use crate::record::{self, Header, Kind, Place, Remains};
 use crate::{DocKey, Error};
 
 /// Reports past this many are only counted.
@@ -26,15 +30,33 @@ const MAX_REPORTS: usize = 100;
 /// What the segments that were read add up to.
 pub(crate) struct Replayed {
     pub index: Index,
-    /// Where the last commit starts, and where its whole records end. `None` if the log has no record.
-    pub last_commit: Option<(Place, Place)>,
+    pub end: End,
     pub torn_bytes: u64,
     pub damage: Vec<String>,
+    /// The segments that have some of it.
+    pub damaged_segments: BTreeSet<Name>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum End {
+    /// The log has no record.
+    Nowhere,
+    /// Where the last commit starts, and where its whole records end.
+    Commit(Place, Place),
+    /// Among bytes that cannot be read, some way after the last whole record, which ends at this offset.
+    Unread(u64),
 }
 
 enum Found {
     Record { place: Place, size: u32, header: Header, note: Option<Note> },
-    Unreadable { place: Place, size: u64, owner: Option<DocKey> },
+    Unreadable { place: Place, size: u64, owner: Owner },
+}
+
+/// Whose append some unreadable bytes began with.
+enum Owner {
+    Named(DocKey),
+    Perhaps(Remains),
+    Nobody,
 }
 
 #[derive(Default)]
@@ -45,13 +67,21 @@ pub(crate) struct Replay {
     /// Where the last record that was applied ends, and whether anything was skipped since.
     end: Option<Place>,
     skipped: bool,
+    /// Where the last bytes end that the disk refused to read.
+    unread: Option<Place>,
     damage: Vec<String>,
+    damaged_segments: BTreeSet<Name>,
     unreported: usize,
 }
 
 impl Replay {
     /// Segments must come in order.
-    pub fn read_segment(&mut self, segment: u64, bytes: &[u8]) -> Result<(), Error> {
+    pub fn read_segment(&mut self, segment: u64, Readable { bytes, unread, .. }: &Readable) -> Result<(), Error> {
+        if let Some((offset, cause)) = unread {
+            self.report(format!("a part of {} cannot be read: {cause}", Name::Segment(segment)));
+            self.damaged_segments.insert(Name::Segment(segment));
+            self.unread = Some(Place { segment, offset: *offset });
+        }
         if !files::check_header(&Name::Segment(segment), bytes)? {
             self.report(format!("the header of {} is damaged", Name::Segment(segment)));
         }
@@ -70,7 +100,11 @@ impl Replay {
                 at += size;
             } else {
                 let next = (at + 1..used).find(|&at| record::parse(&bytes[at..], place(at)).is_some()).unwrap_or(used);
-                let owner = parsed.filter(|(header, _)| header.kind == Kind::Changes).map(|(header, _)| header.doc);
+                let owner = match parsed {
+                    Some((header, _)) if header.kind == Kind::Changes => Owner::Named(header.doc),
+                    Some(_) => Owner::Nobody,
+                    None => record::remains(&bytes[at..next]).map_or(Owner::Nobody, Owner::Perhaps),
+                };
                 self.undecided.push(Found::Unreadable { place: place(at), size: (next - at) as u64, owner });
                 at = next;
             }
@@ -80,6 +114,21 @@ impl Replay {
 
     /// `names` are the folder's files, sorted.
     pub fn finish(mut self, names: &[Name]) -> Replayed {
+        let start = self.undecided.first().map(Found::place);
+        let (end, torn_bytes) = if self.unread.is_some_and(|unread| start.is_none_or(|start| start < unread)) {
+            self.settle();
+            (End::Unread(self.end.map_or(0, |end| end.offset)), 0)
+        } else {
+            self.cut_torn_tail()
+        };
+        self.find_damaged_documents(names);
+        if self.unreported > 0 {
+            self.damage.push(format!("and {} more", self.unreported));
+        }
+        Replayed { index: self.index, end, torn_bytes, damage: self.damage, damaged_segments: self.damaged_segments }
+    }
+
+    fn cut_torn_tail(&mut self) -> (End, u64) {
         let whole = self.undecided.iter().enumerate().scan(None, |end, (number, found)| match *found {
             // A commit never crosses from one segment to the next, so a jump means that its start is missing.
             Found::Record { place, size, .. } if end.is_none_or(|end| end == place) => {
@@ -91,16 +140,12 @@ impl Replay {
         let torn = self.undecided.split_off(whole.last().unwrap_or(0));
         let start = self.undecided.first().or(torn.first().filter(|_| self.end.is_some())).map(Found::place);
         self.settle();
-        let last_commit = start.zip(self.end).map(|(start, end)| {
+        let end = start.zip(self.end).map_or(End::Nowhere, |(start, end)| {
             // A torn commit that left no whole record is resumed where it began, or else in the segment before.
             let end = if start.segment == end.segment { end.max(start) } else { end };
-            (start.min(end), end)
+            End::Commit(start.min(end), end)
         });
-        self.find_damaged_documents(names);
-        if self.unreported > 0 {
-            self.damage.push(format!("and {} more", self.unreported));
-        }
-        Replayed { index: self.index, last_commit, torn_bytes: torn.iter().map(Found::size).sum(), damage: self.damage }
+        (end, torn.iter().map(Found::size).sum())
     }
 
     /// Accepts what is undecided as having been synced.
@@ -112,13 +157,28 @@ impl Replay {
                     let file = Name::Segment(place.segment);
                     self.report(format!("{size} bytes of {file} are damaged, from byte {}", place.offset));
                     self.skipped = true;
-                    if let Some(doc) = owner {
+                    self.damaged_segments.insert(file);
+                    if let Some(doc) = self.identify(owner) {
                         // Counting the lost append leaves a gap, which lasts until a snapshot replaces it.
                         let entry = self.index.entry(doc).or_default();
                         entry.count += 1;
                     }
                 }
             }
+        }
+    }
+
+    fn identify(&self, owner: Owner) -> Option<DocKey> {
+        match owner {
+            Owner::Named(doc) => Some(doc),
+            Owner::Perhaps(Remains { says_changes, doc, count }) => {
+                // Keys are random, so half of one is enough to know it by.
+                let is_alike = |known: &DocKey| known.iter().zip(&doc).filter(|(a, b)| a == b).count() >= doc.len() / 2;
+                let (doc, entry) =
+                    self.index.get_key_value(&doc).or_else(|| self.index.iter().find(|(known, _)| is_alike(known)))?;
+                (count == entry.count + 1 || (says_changes && count != entry.count)).then_some(*doc)
+            }
+            Owner::Nobody => None,
         }
     }
 
@@ -136,9 +196,13 @@ impl Replay {
             (Kind::Drop, _) => _ = self.index.remove(&doc),
             (_, note) => {
                 let entry = self.index.entry(doc).or_default();
-                // Counts only fall after a drop, so the drop's own record was lost.
-                if count < entry.count || (note.is_none() && count == entry.count) {
+                let before = count.saturating_sub(u64::from(note.is_none()));
+                if before < entry.count && (before == 0 || before < entry.note.replaced) {
+                    // The record of a drop was lost, or that of a snapshot could not be read at an earlier start.
                     *entry = Default::default();
+                } else if before < entry.count {
+                    // An earlier start could not read these, and counted on without them.
+                    entry.tail.iter_mut().for_each(|appended| appended.count = appended.count.min(before));
                 }
                 entry.count = count;
                 match note {
@@ -167,7 +231,8 @@ impl Replay {
             let has_snapshot = known.and_then(|entry| entry.snapshot(doc)).is_some_and(|name| exists(&name));
             if !has_snapshot && (suspect || known.is_some_and(|entry| entry.damaged)) {
                 let entry = self.index.entry(doc).or_default();
-                entry.note = Note { generation, ..Note::default() };
+                // It may hold any of the appends that are missing.
+                entry.note = Note { generation, summarized: entry.count, ..Note::default() };
                 entry.noted_in = None;
                 entry.damaged = true;
             }

@@ -8,12 +8,13 @@ use std::sync::atomic::AtomicBool;
 use crate::cleaner::Cleaner;
 use crate::disk::is_obstacle;
 use crate::files::{self, Name};
-use crate::index::{Appended, Entry, Index, Note};
+use crate::index::{Appended, Entry, Index, Note, OUTDATED};
 use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
+use crate::reading::{patiently, read_around_errors};
 use crate::record::Kind;
 use crate::recovery::{Replay, Replayed};
-use crate::{Completion, Disk, DiskFile, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
+use crate::{Completion, Disk, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -39,7 +40,7 @@ enum NextSegment {
 }
 
 pub struct Store<D: Disk> {
-    disk: D,
+    pub(crate) disk: D,
     options: Options,
     log: Log<D::File>,
     index: Index,
@@ -57,7 +58,7 @@ pub struct Store<D: Disk> {
     answers: Vec<Completion>,
     jobs: VecDeque<Work>,
     blocked: bool,
-    failed: bool,
+    failure: Option<String>,
     jobs_broken: Arc<AtomicBool>,
 }
 
@@ -65,22 +66,23 @@ impl<D: Disk> Store<D> {
     /// Reads the log, cuts a torn tail, and clears away what a crash left behind. All that it reports is durable.
     pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
         let names = files::list(&disk)?;
-        let mut replay = Replay::default();
-        for number in names.iter().filter_map(Name::segment) {
-            replay.read_segment(number, &disk.open(&Name::Segment(number).to_string())?.read_all()?)?;
-        }
-        let Replayed { index, last_commit, torn_bytes, damage } = replay.finish(&names);
-
-        let log = Log::recover(&disk, &names, last_commit, options.segment_bytes)?;
-        // Only now is the note that replaced a snapshot sure to be durable.
-        for name in names.iter().filter(|name| is_litter(name, &index)) {
-            job::remove(&disk, name)?;
-        }
-        disk.sync_names()?;
-
+        let Replayed { index, end, torn_bytes, damage, damaged_segments } = replay(&disk, &names)?;
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
         let mut recovered = Recovered { docs, torn_bytes, damage, ..Recovered::default() };
-        files::read_blobs(&disk, &names, &mut recovered)?;
+        let damaged_blobs = files::read_blobs(&disk, &names, &mut recovered)?;
+        let litter: Vec<&Name> = names.iter().filter(|name| is_litter(name, &index)).collect();
+        if !recovered.damage.is_empty() {
+            // The note that made such a snapshot the newest may be what was damaged.
+            let doubtful = litter.iter().copied().filter(|name| matches!(name, Name::Snapshot { .. }));
+            files::set_aside(&disk, damaged_segments.iter().chain(doubtful))?;
+        }
+
+        let log = Log::recover(&disk, &names, end, options.segment_bytes)?;
+        // Only now is the note that replaced a snapshot sure to be durable.
+        litter.into_iter().try_for_each(|name| job::remove(&disk, name))?;
+        damaged_blobs.iter().try_for_each(|blob| files::move_aside(&disk, blob))?;
+        disk.sync_names()?;
+
         let unnoted = index.iter().filter(|(_, entry)| entry.note.generation != 0 && entry.noted_in.is_none());
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
@@ -99,7 +101,7 @@ impl<D: Disk> Store<D> {
             answers: Vec::new(),
             jobs: VecDeque::new(),
             blocked: false,
-            failed: false,
+            failure: None,
             jobs_broken: Arc::default(),
         };
         rescued.into_iter().for_each(|doc| store.put_note(doc));
@@ -119,7 +121,7 @@ impl<D: Disk> Store<D> {
                 let load = Load::new(doc, self.index.get(&doc).unwrap_or(&Entry::default()));
                 self.staged_jobs.push(Work::Load(load));
             }
-            _ if self.failed => {}
+            _ if self.failure.is_some() => {}
             Request::Check { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::Check(Load::new(doc, entry))))
             }
@@ -131,7 +133,12 @@ impl<D: Disk> Store<D> {
                     self.put_note(doc);
                 }
             }
-            Request::Snapshot { doc, through, bytes, summary } => self.start_snapshot(doc, through, bytes, summary),
+            Request::Snapshot { doc, through, bytes, summary } => {
+                self.start_snapshot(doc, through, bytes, Some(summary))
+            }
+            Request::SetAside { doc } => {
+                self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::SetAside(entry.files(doc))))
+            }
             Request::Drop { doc } => {
                 if let Some(entry) = self.index.remove(&doc) {
                     self.log.put(Kind::Drop, doc, 0, |_| {});
@@ -145,12 +152,12 @@ impl<D: Disk> Store<D> {
     /// Does no I/O. The answer, if there is one, comes from the next commit.
     pub fn finish(&mut self, finished: Finished) {
         let was_blocked = std::mem::replace(&mut self.blocked, matches!(finished.0, Ok(Outcome::Blocked(_))));
-        if was_blocked && !self.blocked && !self.failed && finished.0.is_ok() {
+        if was_blocked && !self.blocked && self.failure.is_none() && finished.0.is_ok() {
             self.answers.push(Completion::Unblocked);
         }
         match finished.0 {
             Ok(Outcome::Answer(answer @ Completion::Loaded { .. })) => self.answers.push(answer),
-            _ if self.failed => {}
+            _ if self.failure.is_some() => {}
             Ok(Outcome::Answer(answer)) => self.answers.push(answer),
             Ok(Outcome::Snapshot { doc, through, note }) => self.adopt_snapshot(doc, through, note),
             Ok(Outcome::Segment) => self.next_segment = NextSegment::Ready,
@@ -162,7 +169,7 @@ impl<D: Disk> Store<D> {
 
     /// Writes all that was submitted, with one fsync. Does no I/O if there is nothing to write.
     pub fn commit(&mut self) -> Vec<Completion> {
-        if !self.failed
+        if self.failure.is_none()
             && let Err(error) = self.try_commit()
         {
             self.fail(&error);
@@ -170,7 +177,7 @@ impl<D: Disk> Store<D> {
         for mut work in self.staged_jobs.drain(..) {
             match &mut work {
                 Work::Load(load) => load.tail.retain(|appended| appended.place < self.log.durable),
-                _ if self.failed => continue,
+                _ if self.failure.is_some() => continue,
                 _ => {}
             }
             self.jobs.push_back(work);
@@ -193,6 +200,11 @@ impl<D: Disk> Store<D> {
             }
         }
         answers
+    }
+
+    /// A store says [`Completion::Failed`] once, and then ignores writes.
+    pub fn check_unfailed(&self) -> Result<(), Error> {
+        self.failure.as_ref().map_or(Ok(()), |reason| Err(io::Error::other(reason.clone()).into()))
     }
 
     fn try_commit(&mut self) -> io::Result<()> {
@@ -244,7 +256,12 @@ impl<D: Disk> Store<D> {
         }
     }
 
-    fn start_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Vec<u8>) {
+    /// Keeps the summary, as an outdated one. It tells the peer what the copy once had, and so whether that is all back.
+    pub(crate) fn start_restored_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>) {
+        self.start_snapshot(doc, through, bytes, None);
+    }
+
+    fn start_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Option<Vec<u8>>) {
         let entry = self.index.entry(doc).or_default();
         // An older snapshot that arrives late lacks appends which are no longer in the tail.
         if through < entry.replaced_through {
@@ -254,7 +271,9 @@ impl<D: Disk> Store<D> {
         self.last_generation += 1;
         entry.writing.push(self.last_generation);
         let replaced = entry.count_through(through);
-        let note = Note { generation: self.last_generation, replaced, summarized: replaced, summary };
+        let (summarized, summary) =
+            summary.map_or_else(|| (OUTDATED, entry.note.summary.clone()), |new| (replaced, new));
+        let note = Note { generation: self.last_generation, replaced, summarized, summary };
         self.staged_jobs.push(Work::Snapshot { doc, through, note, bytes });
     }
 
@@ -280,9 +299,20 @@ impl<D: Disk> Store<D> {
 
     /// After a failed write or fsync nobody knows what the disk holds, and a retry that succeeds proves nothing.
     fn fail(&mut self, error: &io::Error) {
-        self.failed = true;
+        self.failure.get_or_insert_with(|| error.to_string());
         self.answers.push(Completion::Failed { reason: error.to_string() });
     }
+}
+
+/// A disk that reads nothing at all is not damaged but out of order, and the peer must not start as an empty one.
+fn replay(disk: &impl Disk, names: &[Name]) -> Result<Replayed, Error> {
+    let (mut replay, mut has_read_any, mut unread) = (Replay::default(), false, None);
+    for number in names.iter().filter_map(Name::segment) {
+        let read = read_around_errors(&patiently(|| disk.open(&Name::Segment(number).to_string()))?)?;
+        replay.read_segment(number, &read)?;
+        (has_read_any, unread) = (has_read_any || read.has_read_any, read.unread.or(unread));
+    }
+    unread.filter(|_| !has_read_any).map_or_else(|| Ok(replay.finish(names)), |(_, cause)| Err(cause.into()))
 }
 
 fn is_litter(name: &Name, index: &Index) -> bool {

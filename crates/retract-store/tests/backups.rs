@@ -1,11 +1,11 @@
 //! Backup, restore and verify, on real documents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use retract_store::{
-    Appends, Completion, Disk, DocKey, Folder, MemoryDisk, Options, Request, Store, backup, for_each_document, restore,
-    verify,
+    Appends, Completion, Disk, DocKey, Folder, MemoryDisk, Options, Request, Store, backup, backup_with_revocations,
+    for_each_document, read_blobs, restore, restored_revocations, verify,
 };
 use retract_text::{AuthorKind, Document, Edit, RunId, Selection, Signature, Splice, Unit, Written};
 
@@ -220,4 +220,102 @@ fn a_change_that_follows_its_children_in_the_log_is_no_damage() {
     replica.write(|document| document.close_run(opening.id.run, 2).unwrap());
     replica.write(|_| opening);
     assert_eq!(restored(&[&backed_up(&disk)]).unwrap().version(), replica.document.version());
+}
+
+fn store_on<D: Disk>(disk: &D) -> Store<D> {
+    Store::open(disk.clone(), Options { segment_bytes: 1000, log_segments: 2 }).unwrap().0
+}
+
+/// A folder with a snapshot of a document under each of these keys.
+fn holding(keys: std::ops::Range<u8>) -> MemoryDisk {
+    let (disk, document) = (MemoryDisk::default(), Replica::create(&MemoryDisk::default()).document);
+    let mut store = store_on(&disk);
+    for key in keys {
+        store.submit(Request::Snapshot { doc: [key; 16], through: 0, bytes: document.save(), summary: vec![1] });
+    }
+    store.settle();
+    disk
+}
+
+#[test]
+fn one_flipped_bit_in_joined_backups_is_reported_and_costs_one_document_at_most() {
+    let joined = [backed_up(&holding(0..2)), backed_up(&holding(2..4))].concat();
+    for (at, bit) in (0..joined.len()).flat_map(|at| [(at, 1), (at, 0x20)]) {
+        let (mut flipped, disk) = (joined.clone(), MemoryDisk::default());
+        flipped[at] ^= bit;
+        assert!(restore(&flipped[..], &mut store_on(&disk)).is_err(), "at {at}");
+        assert!(verify(&disk).unwrap().documents >= 3, "at {at}");
+    }
+}
+
+#[test]
+fn a_restore_says_it_is_done_only_if_all_is_durable() {
+    let files = [backed_up(&holding(0..2)), backed_up(&holding(2..4))];
+    for operations in 0..40 {
+        let disk = MemoryDisk::default();
+        let mut store = store_on(&disk);
+        disk.fail_after(Some(operations));
+        let mut claimed = 0;
+        for file in &files {
+            claimed += restore(&file[..], &mut store).map_or(0, |copied| copied.documents);
+            disk.fail_after(None);
+        }
+        assert!(claimed <= verify(&disk.durable_copy()).unwrap().documents, "after {operations}");
+    }
+}
+
+#[test]
+fn an_older_backup_never_replaces_a_snapshot_that_cannot_be_read() {
+    for reads in [1, u64::MAX] {
+        let disk = MemoryDisk::default();
+        let mut replica = Replica::create(&disk);
+        let older = backed_up(&disk);
+        replica.run("agent", 7, 2, "60");
+        replica.snapshot();
+        disk.fail_reads(&format!("doc-{}-1", "07".repeat(16)), 0..1, reads);
+        assert_eq!(restore(&older[..], &mut replica.store).unwrap().problems.len(), usize::from(reads > 1));
+        assert_eq!(restored(&[&backed_up(&disk.durable_copy())]).unwrap().text(), "Pay in 60 days.");
+    }
+}
+
+#[test]
+fn a_restore_over_a_rotten_snapshot_says_so_and_keeps_its_bytes_and_its_summary() {
+    let (disk, [older, _]) = rotten();
+    assert_eq!(restore(&older[..], &mut store_on(&disk)).unwrap().mended.len(), 1);
+    assert!(disk.list().unwrap().contains(&format!("damaged-doc-{}-1", "07".repeat(16))));
+    let listed = &Store::open(disk, Options::default()).unwrap().1.docs[0];
+    assert_eq!((listed.summary.as_deref(), listed.summary_is_current), (Some(&[1][..]), false));
+}
+
+#[test]
+fn a_backup_holds_the_documents_that_are_dropped_while_it_runs() {
+    /// Drops them all once the first is being written.
+    struct Dropping(Store<MemoryDisk>, Vec<u8>);
+    impl std::io::Write for Dropping {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            if !self.1.is_empty() {
+                (0..5).for_each(|key| self.0.submit(Request::Drop { doc: [key; 16] }));
+                self.0.settle();
+            }
+            self.1.write(bytes)
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let disk = holding(0..5);
+    let copied = backup(&disk, Dropping(store_on(&disk), Vec::new())).unwrap();
+    assert_eq!((copied.documents, copied.problems.len(), verify(&disk).unwrap().documents), (5, 0, 0));
+}
+
+#[test]
+fn the_revocations_of_several_backups_add_up() {
+    let disk = MemoryDisk::default();
+    for name in ["eve", "mal"] {
+        let mut file = Vec::new();
+        backup_with_revocations(&holding(0..1), &BTreeSet::from([name.into()]), &mut file).unwrap();
+        restore(&file[..], &mut store_on(&disk)).unwrap();
+    }
+    assert_eq!(Vec::from_iter(restored_revocations(&read_blobs(&disk).unwrap())), ["eve", "mal"]);
 }

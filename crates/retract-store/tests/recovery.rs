@@ -173,16 +173,122 @@ fn any_flipped_byte_is_noticed_and_never_served() {
 }
 
 #[test]
-fn another_format_version_is_refused_untouched() {
+fn a_later_format_version_is_refused_untouched() {
     let mut peer = Peer::new();
     peer.commit(&[(A, "one")]);
     peer.disk.tamper(FIRST, |bytes| {
-        bytes[8] = 2;
+        bytes[8] = 3;
         let checksum = crc32fast::hash(&bytes[..12]);
         bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
     });
     peer.disk.fail_after(Some(0));
-    assert!(matches!(Store::open(peer.disk, options()), Err(Error::Version { found: 2, .. })));
+    assert!(matches!(Store::open(peer.disk, options()), Err(Error::Version { found: 3, .. })));
+}
+
+fn contents(disk: &MemoryDisk, name: &str) -> Vec<u8> {
+    disk.open(name).unwrap().read_all().unwrap()
+}
+
+#[test]
+fn a_folder_of_the_first_version_opens_and_is_then_closed_to_its_release() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "start");
+    peer.commit(&[(A, "one")]);
+    for name in peer.disk.list().unwrap() {
+        peer.disk.tamper(&name, |bytes| {
+            bytes[8] = 1;
+            let checksum = crc32fast::hash(&bytes[..12]);
+            bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
+        });
+    }
+    let mut peer = peer.restart();
+    assert_eq!(contents(&peer.disk.durable_copy(), FIRST)[8], 2);
+    assert_eq!((peer.read(A).as_str(), peer.found.damage.len()), ("start one", 0));
+}
+
+#[test]
+fn a_read_that_fails_a_few_times_is_no_damage() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "start");
+    peer.commit(&[(A, "one")]);
+    peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![1] });
+    let disk = peer.disk.durable_copy();
+    let falter = || disk.list().unwrap().iter().for_each(|name| disk.fail_reads(name, 0..usize::MAX, 3));
+    falter();
+    let mut peer = Peer::on(disk.clone());
+    assert_eq!((peer.found.damage.len(), &peer.found.blobs["roster"][..]), (0, &[1][..]));
+    falter();
+    assert_eq!(peer.read(A), "start one");
+}
+
+#[test]
+fn an_unreadable_sector_is_damage_wherever_it_lies_and_its_bytes_come_back_with_it() {
+    let texts: Vec<String> = (0..40).map(|n| format!("{n:03}").repeat(100)).collect();
+    let disk = MemoryDisk::default();
+    let (store, found) = Store::open(disk.clone(), Options { segment_bytes: 32 << 10, log_segments: 9 }).unwrap();
+    let mut peer = Peer { disk, store, found, ticket: 0 };
+    texts.iter().for_each(|text| _ = peer.commit(&[(A, text)]));
+    for sector in 0..8 {
+        let disk = peer.disk.durable_copy();
+        disk.fail_reads(FIRST, sector * 4096..sector * 4096 + 1, u64::MAX);
+        let mut after = Peer::on(disk);
+        assert!(after.found.damage[0].contains("cannot be read") && after.found.torn_bytes == 0);
+        assert!(after.load(A).changes.len() >= 26, "sector {sector}");
+        after.commit(&[(A, "new")]);
+        assert!(after.disk.list().unwrap().contains(&format!("damaged-{FIRST}")));
+        let read = after.restart().read(A);
+        assert_eq!(read.trim_end_matches(" !"), texts.join(" ") + " new", "sector {sector}");
+    }
+}
+
+#[test]
+fn a_disk_that_reads_nothing_is_refused_untouched() {
+    let mut peer = Peer::new();
+    peer.commit(&[(A, "one")]);
+    let before = peer.disk.list().unwrap();
+    before.iter().for_each(|name| peer.disk.fail_reads(name, 0..usize::MAX, u64::MAX));
+    assert!(Store::open(peer.disk.clone(), options()).is_err());
+    assert_eq!((peer.disk.list().unwrap(), peer.restart().read(A).as_str()), (before, "one"));
+}
+
+#[test]
+fn a_blob_that_cannot_be_read_outlives_its_replacement() {
+    let mut peer = Peer::new();
+    for number in 1..3 {
+        peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![number] });
+        let whole = contents(&peer.disk, "blob-roster");
+        peer.disk.fail_reads("blob-roster", 0..1, u64::MAX);
+        peer = Peer::on(peer.disk);
+        assert_eq!(peer.found.damage, ["blob-roster is damaged"]);
+        peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![9] });
+        assert_eq!(contents(&peer.disk.durable_copy(), &format!("damaged-blob-roster-{number}")), whole);
+    }
+}
+
+#[test]
+fn files_that_are_set_aside_outlive_the_snapshot_that_replaces_them() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "old");
+    let name = format!("doc-{}-1", "0a".repeat(16));
+    let old = contents(&peer.disk, &name);
+    peer.ask(Request::SetAside { doc: A });
+    peer.snapshot(A, "new");
+    assert_eq!(contents(&peer.restart().disk, &format!("damaged-{name}")), old);
+}
+
+#[test]
+fn four_bad_bytes_anywhere_in_a_last_append_are_pinned_on_its_document() {
+    let mut peer = Peer::new();
+    peer.commit(&[(A, "one")]);
+    peer.commit(&[(A, "last")]);
+    peer.commit(&[(B, "other")]);
+    let body = contents(&peer.disk, FIRST).windows(4).position(|window| window == b"last").unwrap();
+    for at in body - 41..=body {
+        let disk = peer.disk.durable_copy();
+        disk.tamper(FIRST, |bytes| bytes[at..at + 4].copy_from_slice(b"XXXX"));
+        let stored = Peer::on(disk).load(A);
+        assert_eq!((stored.damaged, stored.missing), (true, 1), "at {at}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::contacts::{DIALLED_MS, Reach};
+use crate::roster::{self, Roster};
 use crate::wire::{Message, Stamp};
 use crate::{Action, Credential, Error, Member, Node, PeerId, Time};
 
@@ -80,6 +81,12 @@ impl Node {
 
     pub fn revocations(&self) -> impl ExactSizeIterator<Item = &str> {
         self.roster.revoked().iter().map(String::as_str)
+    }
+
+    /// Those of a folder with these blobs, for its backup.
+    pub fn stored_revocations(blobs: &BTreeMap<String, Vec<u8>>) -> BTreeSet<String> {
+        let roster = blobs.get(roster::BLOB).and_then(|bytes| Roster::decode(bytes)).unwrap_or_default();
+        roster.revoked() | &retract_store::restored_revocations(blobs)
     }
 
     pub(crate) fn merge_revocations(&mut self, mut revoked: Vec<String>) {

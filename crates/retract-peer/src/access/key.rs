@@ -169,7 +169,9 @@ fn write_secret(path: &Path, prefix: &str, bytes: &[u8]) -> Result<(), KeyError>
     let write = || {
         let mut file = options.open(path)?;
         writeln!(file, "{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))?;
-        file.sync_all()
+        file.sync_all()?;
+        // Without its name, a power cut takes away a key under which tokens have been made.
+        std::path::absolute(path)?.parent().map_or(Ok(()), |folder| std::fs::File::open(folder)?.sync_all())
     };
     write().map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => KeyError::Exists(path.to_owned()),

@@ -70,6 +70,12 @@ impl Change {
         self.id
     }
 
+    /// How many operations a replica gains by it.
+    pub fn operations(&self) -> u64 {
+        let header = Header::read(&mut Reader::new(&self.bytes)).expect("a change is well formed");
+        u64::from(self.id.seq - header.place.first().map_or(0, |(_, seq)| seq)) + 1
+    }
+
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.bytes

@@ -3,10 +3,11 @@
 use std::fs::{File, Permissions};
 use std::io::{BufReader, BufWriter};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retract_store::{Folder, Options, Store};
+use retract_peer::Node;
+use retract_store::{Copied, Folder, Options, Store};
 
 use crate::draft::write_whole;
 use crate::terminal::count;
@@ -25,11 +26,12 @@ impl Backup {
         let path = self.file.display();
         ensure!(!self.file.exists(), "{path} already exists");
         let folder = Folder::read_only(&self.dir)?;
-        let fill = |file: &File| Ok(retract_store::backup(&folder, BufWriter::new(file))?);
+        let revoked = Node::stored_revocations(&retract_store::read_blobs(&folder)?);
+        let fill = |file: &File| Ok(retract_store::backup_with_revocations(&folder, &revoked, BufWriter::new(file))?);
         let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
-        report(&copied.problems).context("the backup holds only what could be read")
+        report(&copied.problems, "the backup holds only what could be read")
     }
 }
 
@@ -45,26 +47,37 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self) -> Result<()> {
-        let open = |path: &PathBuf| File::open(path).with_context(|| format!("cannot read {}", path.display()));
-        let files: Vec<File> = self.files.iter().map(open).collect::<Result<_>>()?;
-        let (mut store, _) = Store::open(Folder::lock(&self.dir)?, Options::default())
-            .with_context(|| format!("cannot use {}", self.dir.display()))?;
+        for path in &self.files {
+            path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+        }
+        let in_folder = || format!("cannot use {}", self.dir.display());
+        let (mut store, found) = Store::open(Folder::lock(&self.dir)?, Options::default()).with_context(in_folder)?;
+        found.damage.iter().for_each(|damage| eprintln!("{}: {damage}", self.dir.display()));
         let mut failed = 0;
-        for (path, file) in self.files.iter().zip(files) {
-            match retract_store::restore(BufReader::new(file), &mut store) {
-                Ok(copied) => {
-                    println!("Restored {} from {}.", amount(copied.documents, copied.operations), path.display())
-                }
-                Err(error) => {
-                    eprintln!("{}: {error}", path.display());
-                    failed += 1;
-                }
+        for (done, path) in self.files.iter().enumerate() {
+            if let Err(error) = restore_file(path, &mut store) {
+                eprintln!("{}: {error:#}", path.display());
+                failed += 1;
             }
+            let left = || count((self.files.len() - done) as u64, "backup");
+            let stopped = || format!("{}, from {} on, could not be restored", left(), path.display());
+            store.check_unfailed().with_context(in_folder).with_context(stopped)?;
         }
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         Ok(())
     }
+}
+
+fn restore_file(path: &Path, store: &mut Store<Folder>) -> Result<()> {
+    let Copied { documents, operations, problems, mended } =
+        retract_store::restore(BufReader::new(File::open(path)?), store)?;
+    for damage in mended {
+        eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
+    }
+    report(&problems, "the backup was added, but does not make up for the damage in the folder")?;
+    println!("Restored {} from {}.", amount(documents, operations), path.display());
+    Ok(())
 }
 
 #[derive(clap::Args)]
@@ -78,7 +91,7 @@ impl Verify {
     pub fn run(self) -> Result<()> {
         let verified = retract_store::verify(&Folder::read_only(&self.dir)?)?;
         println!("Checked {}.", amount(verified.documents, verified.operations));
-        report(&verified.problems)?;
+        report(&verified.problems, "the folder is damaged")?;
         println!("Every checksum and hash is right.");
         Ok(())
     }
@@ -88,8 +101,8 @@ fn amount(documents: u64, operations: u64) -> String {
     format!("{} with {}", count(documents, "document"), count(operations, "operation"))
 }
 
-fn report(problems: &[String]) -> Result<()> {
+fn report(problems: &[String], verdict: &str) -> Result<()> {
     problems.iter().for_each(|problem| eprintln!("{problem}"));
-    ensure!(problems.is_empty(), "the folder is damaged");
+    ensure!(problems.is_empty(), "{verdict}");
     Ok(())
 }

@@ -1,0 +1,40 @@
+//! Reading from a disk that may fail. One failed read says nothing about the bytes, so each is tried again.
+
+use std::io;
+
+use crate::DiskFile;
+
+const TRIES: usize = 4;
+/// The least that a disk fails to read.
+const BLOCK_BYTES: usize = 4096;
+/// Stands for each byte that cannot be read. Zeros would pass for unused room.
+const UNREAD: u8 = 0xff;
+
+pub(crate) fn patiently<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    (1..TRIES).fold(call(), |result, _| result.or_else(|_| call()))
+}
+
+/// As much of a file as can be read.
+pub(crate) struct Readable {
+    pub bytes: Vec<u8>,
+    /// Where the last block that cannot be read ends, and why it cannot.
+    pub unread: Option<(u64, io::Error)>,
+    pub has_read_any: bool,
+}
+
+pub(crate) fn read_around_errors(file: &impl DiskFile) -> io::Result<Readable> {
+    if let Ok(bytes) = file.read_all() {
+        return Ok(Readable { bytes, unread: None, has_read_any: true });
+    }
+    let mut read = Readable { bytes: vec![0; patiently(|| file.size())? as usize], unread: None, has_read_any: false };
+    for (at, block) in (0..).step_by(BLOCK_BYTES).zip(read.bytes.chunks_mut(BLOCK_BYTES)) {
+        match patiently(|| file.read(at, block)) {
+            Ok(()) => read.has_read_any = true,
+            Err(cause) => {
+                block.fill(UNREAD);
+                read.unread = Some((at + block.len() as u64, cause));
+            }
+        }
+    }
+    Ok(read)
+}

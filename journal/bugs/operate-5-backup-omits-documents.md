@@ -1,0 +1,11 @@
+# operate-5: a backup left out documents that moved while it ran
+
+**Cause.** A document whose snapshot had gone was put off to a second reading of the log, which no longer listed it.
+
+**Fix.** The walk keeps the segments and every snapshot open from its start, and an open file outlives its name. The command raises its
+limit of open files. Where that is still too low, the documents without an open file are read first, and any that is missed is named,
+with exit 1. Links were ruled out: a backup only reads the folder, and a killed one would leave them behind.
+
+**Tests.** `a_backup_holds_the_documents_that_are_dropped_while_it_runs`, and `operate_backup_omits_moving_documents.py`.
+
+**Costs.** One descriptor for each document, and the room of replaced files, until the backup ends.
