@@ -2,8 +2,6 @@
 revert of the whole run would wait.
 """
 
-# open: check-1
-
 import signal
 import sys
 

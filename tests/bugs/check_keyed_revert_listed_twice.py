@@ -2,8 +2,6 @@
 undo by the first name does nothing.
 """
 
-# open: check-8
-
 from _check import cluster, safe, start, stop
 from _peers import new, ok, token, verdict
 

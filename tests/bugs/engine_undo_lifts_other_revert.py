@@ -1,7 +1,5 @@
 """Undoing the revert of an author also lifts an earlier revert, by first and last change, of one of their runs."""
 
-# open: engine-9
-
 from _engine import Doc, differs, need
 from _peers import verdict
 

@@ -2,8 +2,6 @@
 complete sweep.
 """
 
-# open: service-1
-
 from _peers import call, new, ok, token, up, verdict
 from _service import text
 

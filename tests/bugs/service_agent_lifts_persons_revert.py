@@ -2,8 +2,6 @@
 reverts.
 """
 
-# open: service-11
-
 from _peers import call, new, ok, token, up, verdict
 from _service import text
 

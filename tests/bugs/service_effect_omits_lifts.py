@@ -1,7 +1,5 @@
 """The effect of taking back an author leaves out what lifting that author's reverts did to the text."""
 
-# open: service-6
-
 from _peers import new, ok, token, up, verdict
 from _service import text
 

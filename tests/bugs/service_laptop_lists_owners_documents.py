@@ -2,8 +2,6 @@
 documents.
 """
 
-# open: service-2
-
 from _peers import call, new, ok, token, up, verdict
 from _service import laptop, text
 

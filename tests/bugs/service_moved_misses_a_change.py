@@ -2,8 +2,6 @@
 say so.
 """
 
-# open: service-5
-
 from _peers import new, ok, token, up, verdict
 from _service import text
 

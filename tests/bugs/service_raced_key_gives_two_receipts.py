@@ -2,8 +2,6 @@
 for good.
 """
 
-# open, shows sometimes: service-7
-
 import time
 
 from _peers import new, ok, token, up, verdict

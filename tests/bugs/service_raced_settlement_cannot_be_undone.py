@@ -1,7 +1,5 @@
 """When two peers take one keyed settlement, its undo answers `restored` and leaves the lawyer's words deleted."""
 
-# open, shows sometimes: service-3
-
 import time
 
 from _peers import new, ok, token, up, verdict

@@ -1,7 +1,5 @@
 """A revert of an author that is refused with a 4xx has already undone that author's reverts."""
 
-# open: service-4
-
 from _peers import call, new, ok, token, up, verdict
 from _service import text
 

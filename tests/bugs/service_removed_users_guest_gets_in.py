@@ -2,8 +2,6 @@
 hear of it.
 """
 
-# open: service-9
-
 import signal
 import time
 

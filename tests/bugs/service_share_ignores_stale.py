@@ -2,8 +2,6 @@
 there.
 """
 
-# open: service-21
-
 import time
 
 from _peers import call, new, ok, token, verdict

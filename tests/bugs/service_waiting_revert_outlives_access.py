@@ -2,8 +2,6 @@
 document.
 """
 
-# open: service-10
-
 import time
 
 from _peers import new, ok, token, verdict

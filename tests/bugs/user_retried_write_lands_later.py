@@ -3,7 +3,6 @@ partition, over later saved writes.
 """
 
 # needs: time
-# open, shows sometimes: user-6
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -29,6 +29,7 @@ pub struct Core(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
+    abandoned: Arc<Mutex<Vec<Ticket>>>,
     rooms: Rooms,
     profile: Profile,
     gate: Gate,
@@ -38,17 +39,36 @@ struct Shared {
 
 struct State {
     node: Node,
-    waiting: FxHashMap<Ticket, oneshot::Sender<Result<Outcome, Error>>>,
+    waiting: FxHashMap<Ticket, Waiter>,
 }
 
-/// The answer to a [`Core::request`]. Dropping it does not withdraw the request.
-pub struct Pending(oneshot::Receiver<Result<Outcome, Error>>);
+struct Waiter {
+    answer: oneshot::Sender<Result<Outcome, Error>>,
+    /// The request is withdrawn if this token is revoked.
+    claims: Option<Arc<Claims>>,
+}
+
+/// The answer to a [`Core::request`]. Dropping it withdraws the request.
+pub struct Pending {
+    answer: oneshot::Receiver<Result<Outcome, Error>>,
+    ticket: Ticket,
+    abandoned: Arc<Mutex<Vec<Ticket>>>,
+}
+
+impl Drop for Pending {
+    /// Whoever drops it may hold the node, so the next flush does the rest.
+    fn drop(&mut self) {
+        if self.answer.try_recv() == Ok(None) {
+            self.abandoned.lock().expect("no holder of the lock panics").push(self.ticket);
+        }
+    }
+}
 
 impl Future for Pending {
     type Output = Result<Outcome, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.0).poll(context).map(|answer| answer.unwrap_or(Err(Error::Busy("it is stopping"))))
+        Pin::new(&mut self.answer).poll(context).map(|answer| answer.unwrap_or(Err(Error::Busy("it is stopping"))))
     }
 }
 
@@ -56,7 +76,15 @@ impl Core {
     pub fn new(node: Node, profile: Profile, gate: Gate, clock: Arc<dyn Clock>, host: impl Host + 'static) -> Self {
         gate.follow(node.revocations());
         let state = Mutex::new(State { node, waiting: FxHashMap::default() });
-        Self(Arc::new(Shared { state, rooms: Rooms::new(&clock), profile, gate, clock, host: Box::new(host) }))
+        Self(Arc::new(Shared {
+            state,
+            abandoned: Arc::default(),
+            rooms: Rooms::new(&clock),
+            profile,
+            gate,
+            clock,
+            host: Box::new(host),
+        }))
     }
 
     /// Calls the node. `call` must be quick, and must not use this handle.
@@ -83,12 +111,32 @@ impl Core {
 
     /// See [`Node::request_on`].
     pub fn request_on(&self, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
+        self.submit(None, need, wait_ms, own_copy)
+    }
+
+    /// The same for a caller, who is refused as soon as their token is revoked.
+    pub(crate) async fn request_as(
+        &self,
+        claims: &Arc<Claims>,
+        need: Need,
+        wait_ms: u64,
+        own_copy: bool,
+    ) -> Result<Result<Outcome, Error>, Failure> {
+        self.recheck(claims)?;
+        let result = self.submit(Some(claims.clone()), need, wait_ms, own_copy).await;
+        if result.is_err() {
+            self.recheck(claims)?;
+        }
+        Ok(result)
+    }
+
+    fn submit(&self, claims: Option<Arc<Claims>>, need: Need, wait_ms: u64, own_copy: bool) -> Pending {
         let (answer, pending) = oneshot::channel();
         let mut state = self.state();
         let ticket = state.node.request_on(self.now(), need, wait_ms, own_copy);
-        state.waiting.insert(ticket, answer);
+        state.waiting.insert(ticket, Waiter { answer, claims });
         self.0.host.touch();
-        Pending(pending)
+        Pending { answer: pending, ticket, abandoned: self.0.abandoned.clone() }
     }
 
     /// Carries out the node's waiting actions now, so that the rooms have seen every change made so far.
@@ -97,11 +145,13 @@ impl Core {
         let (State { node, waiting }, now) = (&mut *self.state(), self.now());
         let (rooms, host, mut requests) = (self.rooms(), self.host(), Vec::new());
         rooms.expire(self.gate(), now);
+        let abandoned = std::mem::take(&mut *self.0.abandoned.lock().expect("no holder of the lock panics"));
+        abandoned.into_iter().filter(|&ticket| node.withdraw(ticket)).for_each(|ticket| _ = waiting.remove(&ticket));
         while let Some(action) = node.poll_action() {
             match action {
                 Action::Disk(request) => requests.push(request),
                 Action::Done { ticket, result } => match waiting.remove(&ticket) {
-                    Some(waiter) => drop(waiter.send(result)),
+                    Some(waiter) => drop(waiter.answer.send(result)),
                     None => rooms.done(node, now, ticket, result),
                 },
                 Action::Changed(changed) => rooms.changed(node, now, changed),
@@ -110,6 +160,11 @@ impl Core {
                 Action::Revoked => {
                     self.gate().follow(node.revocations());
                     rooms.revoked(self.gate(), now);
+                    let is_refused = |claims: &Arc<Claims>| self.gate().recheck(claims, now.unix_ms).is_err();
+                    let mut refused: Vec<Ticket> = waiting.keys().copied().collect();
+                    refused.retain(|ticket| waiting[ticket].claims.as_ref().is_some_and(is_refused));
+                    refused.sort_unstable();
+                    refused.into_iter().filter(|&it| node.withdraw(it)).for_each(|it| _ = waiting.remove(&it));
                     host.perform(self, node, action);
                 }
                 _ => host.perform(self, node, action),

@@ -2,8 +2,8 @@
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Need, NewDocument, Node, Outcome, Query, SURVEY_PAGE, Survey,
-    Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, Query, SURVEY_PAGE,
+    Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -12,6 +12,7 @@ use super::extract::{Body, Caller, Params, Reply, check_name, page_size, parse_v
 use super::failure::{Failure, Result};
 use super::handle::{Handle, saved, written};
 use super::message::{IntoResponse, Response};
+use super::relay::is_guest;
 use super::{Api, sharing, views};
 
 pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateDoc>) -> Result<Reply<DocCreated>> {
@@ -38,10 +39,9 @@ pub(super) async fn create(api: Api, caller: Caller, Body(request): Body<CreateD
         let is_retry = key.is_some() && api.core.request(Need::Open { doc, stale: false }, wait).await.is_ok();
         is_retry.then_some(()).ok_or(refusal)?;
     }
-    api.core.recheck(&caller.0)?;
     let change = loop {
         let need = Need::Create { doc, content: content.clone(), writer: caller.writer(), key };
-        match api.core.request(need, wait).await? {
+        match api.core.request_as(&caller.0, need, wait, false).await?? {
             // The first release named a document by its key alone. That document can tell whether this is a retry.
             Outcome::KeyTaken(first) if Some(first) == key_id => doc = first,
             Outcome::KeyTaken(_) => return Err(retract_text::Error::KeyReused.into()),
@@ -140,8 +140,17 @@ pub struct Found {
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    let Survey { documents: docs, silent, clock_ms, slowest_clock_ms, .. } =
+    let Survey { documents: mut docs, mut silent, clock_ms, slowest_clock_ms, .. } =
         survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
+    if api.core.peek(|node| is_guest(node, caller)) {
+        // No server took the call, and any that answered now did so with the owner's rights.
+        api.core.peek(|node| {
+            let may_read = |doc| node.summary(doc).is_some_and(|summary| caller.may_read(doc, summary));
+            docs.retain(|(doc, listing)| !listing.restricted || caller.is_admin() || may_read(*doc));
+            silent =
+                node.members().filter(|it| it.can_be_home() || silent.contains(&it.id())).map(Member::id).collect();
+        });
+    }
     Ok(Found { docs, unreachable: peer_names(api, &silent), clock_ms, slowest_clock_ms })
 }
 

@@ -101,7 +101,13 @@ impl Handle {
     }
 
     pub async fn request(&self, need: Need, wait_ms: u64) -> Result<Outcome> {
-        Ok(self.api.core.request(need, wait_ms).await?)
+        Ok(self.try_request(need, wait_ms).await??)
+    }
+
+    /// The same, with the node's own error apart from a refusal of the caller.
+    pub async fn try_request(&self, need: Need, wait_ms: u64) -> Result<Result<Outcome, retract_sync::Error>> {
+        let own_copy = self.stale && !matches!(need, Need::Open { .. });
+        self.api.core.request_as(&self.caller.0, need, wait_ms, own_copy).await
     }
 
     pub async fn await_version(&self, version: &Version, wait_ms: u64) -> Result<()> {

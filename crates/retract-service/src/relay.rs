@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use http::request::Parts;
-use http::{Method, Request, StatusCode};
+use http::{Method, Request, StatusCode, header};
 use retract_sync::{DocId, Node, PeerId};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::Api;
-use super::extract::parse_doc;
+use super::extract::{Caller, parse_doc};
 use super::failure::Result;
 use super::message::{IntoResponse, Response};
 use crate::{ForwardError, Forwarded, Repeat};
@@ -35,7 +35,21 @@ pub(super) async fn pass_on(api: &Api, parts: &Parts, body: &Bytes) -> Result<Op
     forward(api, &route.peers, request, repeat(&parts.method, call, body)).await
 }
 
+/// Whether this is a laptop, which learns of documents with its owner's rights, and the caller has others.
+pub(super) fn is_guest(node: &Node, caller: &Caller) -> bool {
+    node.profile().owner.as_deref().is_some_and(|owner| owner != caller.author() || caller.is_admin())
+}
+
+/// For a request whose token has been let in.
+fn is_from_guest(api: &Api, parts: &Parts) -> bool {
+    let header = api.core.profile().owner.as_ref().and_then(|_| parts.headers.get(header::AUTHORIZATION));
+    let token = header.and_then(|value| value.to_str().ok()?.split_whitespace().next_back());
+    let claims = token.and_then(|token| api.core.gate().verify(token, api.core.now().unix_ms).ok());
+    claims.is_some_and(|claims| api.core.peek(|node| is_guest(node, &Caller(claims))))
+}
+
 /// A new document, or a sweep's record, stays for a while on the peer that handles it. A few would keep a drain going.
+/// And only a server can list the documents of a laptop's guest.
 async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
     #[derive(Deserialize)]
     struct Keyed {
@@ -43,7 +57,12 @@ async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Opti
     }
     let (path, is_read) = (parts.uri.path(), parts.method == Method::GET);
     let leaves_a_copy = (path == "/v1/docs" && !is_read) || path.starts_with("/v1/sweeps");
-    let peers = if leaves_a_copy { api.core.peek(Node::stand_ins) } else { Vec::new() };
+    let lists = (path == "/v1/docs" && is_read) || path.starts_with("/v1/sweeps");
+    let peers = match leaves_a_copy {
+        _ if lists && is_from_guest(api, parts) => api.core.peek(Node::servers_in_reach),
+        true => api.core.peek(Node::stand_ins),
+        false => Vec::new(),
+    };
     if peers.is_empty() || parts.extensions.get::<Forwarded>().is_some() {
         return Ok(None);
     }

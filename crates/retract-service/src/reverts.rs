@@ -3,14 +3,14 @@
 use retract_api::{
     Choice, Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert,
 };
-use retract_sync::{AuthorWork, Need, Outcome, RevertScope, lifted_by};
+use retract_sync::{AuthorWork, Need, Node, Outcome, RevertScope, companions, lifted_by};
 use retract_text::{ChangeId, Choices, Clauses, Document, Hunk, Key, Preview, RunId, Selection, Size, Unit, Version};
 
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
 };
 use super::failure::{Failure, Result};
-use super::handle::{Handle, written};
+use super::handle::Handle;
 use super::reading::{Outlined, find_clause_to_write};
 use super::views::{self, Side, Text};
 use super::{rights, runs};
@@ -42,23 +42,48 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
-    let outcome = match handle.first_copy(key).await? {
-        Some(first) => Ok(Outcome::Written(first)),
-        None => {
-            let (target, writer) = (target(&handle, &request).await?, handle.caller.writer());
-            let need = Need::Revert { doc: handle.doc, target, choices, writer, reason: request.reason, key };
-            handle.api.core.request_on(need, wait, handle.stale).await
-        }
+    let change = match handle.first_copy(key).await? {
+        Some(first) => Some(first),
+        None => write(&handle, &request, choices, key).await?,
     };
     let unreachable = unreachable();
-    let Reply(status, reply) = match outcome {
-        Err(retract_sync::Error::NothingSelected) => Reply::ok(nothing_selected(&handle).await?),
-        outcome => receipt(&handle, written(outcome?), previewed, unit, wait).await,
+    let Reply(status, reply) = match change {
+        None => Reply::ok(nothing_selected(&handle).await?),
+        Some(change) => receipt(&handle, change, previewed, unit, wait).await,
     }?;
     let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
     let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
     let (changed, lifts) = (reply.changed || !lifts.is_empty(), lifts.iter().map(RunId::to_string).collect());
     Ok(Reply(status, RevertReply { unreachable, lifts, changed, ..reply }))
+}
+
+/// Waits for what the request names, and then writes with the caller's rights as they are by then. `None` if there was
+/// nothing to take back, and no key to store.
+async fn write(
+    handle: &Handle,
+    request: &RevertRequest,
+    choices: Choices,
+    key: Option<Key>,
+) -> Result<Option<ChangeId>> {
+    let selected = async {
+        let target = target(handle, request).await?;
+        Ok((select(handle, target.clone(), choices.clone(), wait_ms(request.wait_ms)).await?, target))
+    };
+    let (selection, target) = match selected.await {
+        Ok(selected) => selected,
+        // The first copy may have arrived meanwhile.
+        Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
+    };
+    let write = |node: &mut Node, now| {
+        let signature = node.sign(now, &handle.caller.writer(), &request.reason);
+        // The key alone is stored, or a retry would take back the runs begun since.
+        let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
+        Ok(match &selection {
+            Some(selection) => Some(node.revert(now, handle.doc, (&target, selection), &choices, (&signature, key))?),
+            None => key.map(|_| node.write(now, handle.doc, key_alone)).transpose()?,
+        })
+    };
+    handle.with(write).await
 }
 
 /// The request's one selection.
@@ -75,7 +100,7 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
                 (Some(through), ..) => RevertScope::Through(run, parse_change("through", through)?),
                 (_, Some(ids), _) => RevertScope::Passages { run, ids: ids.clone() },
                 (.., Some(clause)) => {
-                    handle.await_run(run, wait_ms(request.wait_ms)).await?;
+                    handle.request(Need::Passages { doc: handle.doc, run }, wait_ms(request.wait_ms)).await?;
                     RevertScope::Passages { run, ids: passages_in(handle, run, clause.clone()).await? }
                 }
                 _ if *include_unseen => RevertScope::IncludeUnseen(run),
@@ -126,8 +151,8 @@ async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<
 }
 
 /// What a revert would name, once this peer holds all that it needs. `None` if the author has no such run.
-pub async fn select(handle: &Handle, target: RevertScope, wait: u64) -> Result<Option<Selection>> {
-    match handle.api.core.request_on(Need::Select { doc: handle.doc, target }, wait, handle.stale).await {
+pub async fn select(handle: &Handle, target: RevertScope, choices: Choices, wait: u64) -> Result<Option<Selection>> {
+    match handle.try_request(Need::Select { doc: handle.doc, target, choices }, wait).await? {
         Err(retract_sync::Error::NothingSelected) => Ok(None),
         outcome => match outcome? {
             Outcome::Selected(selection) => Ok(Some(selection)),
@@ -149,11 +174,11 @@ async fn review<T: Send + 'static>(
 }
 
 async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: Unit, wait: u64) -> Result<RevertReply> {
-    let Some(selection) = select(handle, target.clone(), wait).await? else {
+    let Some(selection) = select(handle, target.clone(), choices.clone(), wait).await? else {
         return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
     };
     let runs = match &selection {
-        Selection::Runs(runs) => runs.clone(),
+        Selection::Runs(runs) | Selection::Author(runs) => runs.clone(),
         Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
     };
     let names = runs.iter().map(RunId::to_string).collect();
@@ -230,11 +255,15 @@ async fn receipt(
         }
         let Report { revert, kept, check, spots, outvoted, .. } = report_on(document, change.run, unit)?;
         let retract_api::Revert { revert, state, runs, undone_by, .. } = revert;
-        let effect = if surely_changed && previewed.is_none() { Vec::new() } else { document.effect(change.run)? };
+        let others = companions(document, change.run);
+        let needs_effect = !surely_changed || previewed.is_some();
+        let effect = if needs_effect { document.effect_with(change.run, &others)? } else { Vec::new() };
         let changed = surely_changed || !effect.is_empty();
         let moved = match previewed {
             Some(previewed) => {
-                !document.holds(&previewed) || moved(&effect, &kept, document.hunks_since(&previewed)?, unit)
+                !document.holds(&previewed)
+                    || moved(&effect, &kept, document.hunks_since(&previewed)?, unit)
+                    || document.differs_at(change.run, &others, &previewed)?
             }
             None => false,
         };
@@ -282,7 +311,7 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
 }
 
 pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
-    let undo = |node: &mut retract_sync::Node, now| {
+    let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
         let is_retry = |document: &Document| key.is_some_and(|key| document.written_with(key) != Ok(None));
         node.read(now, handle.doc, |document| {
@@ -328,7 +357,8 @@ pub async fn effect(handle: Handle, name: Name) -> Result<Reply<Effect>> {
     handle.await_run(revert, wait_ms(None)).await?;
     let info = handle.read(|document| Ok(document.revert_info(revert))).await?;
     let version = info.ok_or(retract_text::Error::UnknownRun(revert))?.change.into();
-    let hunks = handle.look_back(&version, move |document| Ok(document.effect(revert)?)).await?;
+    let effect = move |document: &mut Document| Ok(document.effect_with(revert, &companions(document, revert))?);
+    let hunks = handle.look_back(&version, effect).await?;
     let afterwards = handle.text_at(&version).await?;
     let hunks = handle.compute(afterwards.len(), move || {
         let text = Text::new(afterwards);

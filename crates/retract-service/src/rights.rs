@@ -1,7 +1,7 @@
 //! What a token may take back and undo. An agent answers to its reviewers, unless its token makes it one.
 
 use retract_api::Code;
-use retract_sync::{Trial, reverts_in_force};
+use retract_sync::{InForce, Trial, undone_with};
 use retract_text::{AuthorKind, Document, RevertInfo, RunId};
 
 use crate::Api;
@@ -27,19 +27,28 @@ pub fn require_taking_back(caller: &Caller, author: &str) -> Result<()> {
     Err(Failure::new(Code::Forbidden, "an agent may take back single runs, but not another author; ask a person"))
 }
 
-/// Reverts of the same edits share one level, so an agent that undid its own would lift its reviewer's too.
+/// For an undo, with all else that it undoes.
 pub fn require_undoing(caller: &Caller, document: &Document, revert: RunId) -> Result<()> {
-    let Some(undone) = document.revert_info(revert).filter(|_| !is_reviewer(caller)) else { return Ok(()) };
+    if is_reviewer(caller) {
+        return Ok(());
+    }
+    let (mut in_force, parts) = (InForce::new(document), undone_with(document, revert).into_iter().chain([revert]));
+    let mut all = parts.filter_map(|part| document.revert_info(part));
+    all.try_for_each(|undone| require_lifting(caller, document, &undone, &mut in_force))
+}
+
+/// Reverts of the same edits share one level, so an agent that undid its own would lift its reviewer's too.
+fn require_lifting(caller: &Caller, document: &Document, undone: &RevertInfo, in_force: &mut InForce) -> Result<()> {
     let is_own = |run: &RunId| document.signature(*run).is_some_and(|begun| begun.author == caller.author());
     let outranks = |other: &RevertInfo| {
         other.signature.kind != AuthorKind::Agent || (!is_own(&other.revert) && other.runs.iter().any(is_own))
     };
-    let alongside: Vec<_> =
-        undone.runs.iter().flat_map(|&run| reverts_in_force(document, run)).filter(outranks).collect();
+    let alongside = in_force.on_any(&undone.runs);
+    let alongside: Vec<&RevertInfo> = alongside.iter().map(AsRef::as_ref).filter(|other| outranks(other)).collect();
     // A revert of a whole run and one of a part of it decide about the same edits.
-    let overlapping = alongside.iter().find(|other| other.whole || undone.whole);
-    let own = Some(&undone).filter(|it| outranks(it));
-    let lifted = || Trial::new(document).first_lifted(&undone, alongside.iter());
+    let overlapping = alongside.iter().copied().find(|other| other.whole || undone.whole);
+    let own = Some(undone).filter(|it| outranks(it));
+    let lifted = || Trial::new(document).first_lifted(undone, alongside.iter().copied());
     let Some(other) = own.or(overlapping).or_else(lifted) else { return Ok(()) };
     let message =
         format!("an agent may not undo what {} decided about these edits; ask a person", other.signature.author);

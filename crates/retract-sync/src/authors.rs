@@ -1,9 +1,9 @@
 //! Taking back an author: their runs are reverted, and their reverts and undos of other people's work are lifted.
 //!
-//! Each lift is an ordinary undo. The changes are written in one step, and the last of them stands for all: the others
-//! bear its signature with the next nonce, and undoing it undoes them too. Saving it saves them, as its ancestors.
+//! Each lift is an ordinary undo, and one of the [`crate::companions`] of the last change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use retract_text::{ChangeId, Choices, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version};
 
@@ -40,7 +40,7 @@ impl AuthorWork {
         // Where they undid their own step, the two cancel out.
         let mut tipping: BTreeMap<RunId, bool> = BTreeMap::new();
         let undone: BTreeMap<RunId, Option<RunId>> = made.iter().map(|it| (it.revert, it.undoes)).collect();
-        let (mut trial, mut holders) = (Trial::new(document), BTreeMap::new());
+        let (mut trial, mut holders) = (Trial::new(document), InForce::new(document));
         let mut stands_alone = |info: &RevertInfo| {
             if info.undone_by.is_some() || info.runs.iter().any(|&run| is_theirs(run)) {
                 return false;
@@ -53,8 +53,9 @@ impl AuthorWork {
             }
             let mut holds_any = false;
             for &run in &info.runs {
-                let in_force: &Vec<_> = holders.entry(run).or_insert_with(|| reverts_in_force(document, run));
-                if trial.first_lifted(info, in_force.iter().filter(|other| !is_theirs(other.revert))).is_some() {
+                let in_force = holders.on(run);
+                let others = in_force.iter().map(Rc::as_ref).filter(|other| !is_theirs(other.revert));
+                if trial.first_lifted(info, others).is_some() {
                     return false;
                 }
                 holds_any |= in_force.iter().any(|other| other.revert == info.revert);
@@ -64,22 +65,20 @@ impl AuthorWork {
         made.iter().filter(|it| stands_alone(it)).map(|it| it.revert).collect()
     }
 
-    /// The runs to revert. The engine leaves out those already taken back only from a selection of several.
-    fn selection(&self, document: &Document) -> Vec<RunId> {
-        let mut runs = self.runs(document);
-        runs.retain(|&run| !matches!(document.check_open(run), Err(retract_text::Error::RunReverted(_))));
-        runs
+    /// The runs to revert: those that are not taken back already.
+    fn selection(&self, document: &Document) -> Selection {
+        Selection::Author(self.runs(document).into_iter().filter(|&run| !document.is_taken_back(run)).collect())
     }
 
     /// What a revert would name, or `None` if the author did nothing in that time.
     pub(crate) fn select(&self, document: &Document) -> Option<Selection> {
         let any = !self.runs(document).is_empty() || !self.lifts(document).is_empty();
-        any.then(|| Selection::Runs(self.selection(document)))
+        any.then(|| self.selection(document))
     }
 
     /// What taking the author back would do now. With reverts to lift, it is tried on a copy.
     pub fn preview(&self, document: &mut Document, choices: &Choices) -> Result<Preview, retract_text::Error> {
-        let (selection, lifts) = (Selection::Runs(self.selection(document)), self.lifts(document));
+        let (selection, lifts) = (self.selection(document), self.lifts(document));
         let Some(signature) = lifts.first().and_then(|&lift| document.signature(lift)) else {
             return document.preview_with(&selection, choices);
         };
@@ -140,10 +139,40 @@ impl<'a> Trial<'a> {
     }
 }
 
-/// The reverts that hold some or all of a run now. One that was undone does not, even if a later one has taken the
-/// same edits back again.
-pub fn reverts_in_force(document: &Document, run: RunId) -> Vec<RevertInfo> {
-    let all = document.reverts_of(run).into_iter().filter_map(|revert| document.revert_info(revert));
+/// Finds the reverts that hold some or all of a run now. One that was undone does not, even if a later one has taken
+/// the same edits back again. Describing a revert costs in proportion to its runs, so each is described once.
+pub struct InForce<'a> {
+    document: &'a Document,
+    described: BTreeMap<RunId, Option<Rc<RevertInfo>>>,
+    /// By the reverts and undos that name a run, which many runs share.
+    found: BTreeMap<Vec<RunId>, Rc<[Rc<RevertInfo>]>>,
+}
+
+impl<'a> InForce<'a> {
+    pub fn new(document: &'a Document) -> Self {
+        Self { document, described: BTreeMap::new(), found: BTreeMap::new() }
+    }
+
+    pub fn on(&mut self, run: RunId) -> Rc<[Rc<RevertInfo>]> {
+        let Self { document, described, found } = self;
+        let mut describe = |&revert: &RunId| {
+            described.entry(revert).or_insert_with(|| document.revert_info(revert).map(Rc::new)).clone()
+        };
+        let find = |named: &Vec<RunId>| standing(document, named.iter().filter_map(&mut describe)).into();
+        found.entry(document.reverts_of(run)).or_insert_with_key(find).clone()
+    }
+
+    /// Those on any of the runs, each once.
+    pub fn on_any(&mut self, runs: &[RunId]) -> Vec<Rc<RevertInfo>> {
+        let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
+        for &run in runs {
+            all.extend(self.on(run).iter().filter(|info| seen.insert(info.revert)).cloned());
+        }
+        all
+    }
+}
+
+fn standing(document: &Document, all: impl Iterator<Item = Rc<RevertInfo>>) -> Vec<Rc<RevertInfo>> {
     let (mut standing, lifted): (Vec<_>, Vec<_>) = all.partition(|info| info.reverted && info.undone_by.is_none());
     let undone: BTreeSet<RunId> = lifted.iter().filter_map(|info| info.undoes).collect();
     standing.retain(|info| !undone.contains(&info.revert));
@@ -156,38 +185,8 @@ pub fn reverts_in_force(document: &Document, run: RunId) -> Vec<RevertInfo> {
     standing
 }
 
-fn companion_nonce(signature: &Signature) -> u64 {
-    signature.nonce.wrapping_add(1)
-}
-
-fn for_companions(signature: &Signature) -> Signature {
-    Signature { nonce: companion_nonce(signature), ..signature.clone() }
-}
-
-/// The undos that were written with a revert or an undo, and that it stands for.
-fn companions(document: &Document, revert: RunId) -> Vec<RunId> {
-    let Some(signature) = document.signature(revert).map(for_companions) else { return Vec::new() };
-    document.reverts().filter(|&other| document.signature(other) == Some(&signature)).collect()
-}
-
-/// These reverts and undos, oldest first, with only one for a request that several peers took.
-pub fn without_copies(document: &Document, mut reverts: Vec<RunId>) -> Vec<RunId> {
-    let keys: BTreeMap<u64, Key> = (reverts.iter())
-        .filter_map(|&revert| Some((companion_nonce(document.signature(revert)?), document.key_of(revert)?)))
-        .collect();
-    let key = |revert: RunId| document.key_of(revert).or_else(|| keys.get(&document.signature(revert)?.nonce).copied());
-    let spare = document.spare_copies(reverts.iter().filter_map(|&revert| Some((revert, key(revert)?))));
-    reverts.retain(|revert| !spare.contains(revert));
-    reverts
-}
-
-/// The reverts that were lifted when an author was taken back by this change.
-pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
-    companions(document, revert).into_iter().chain([revert]).filter_map(|it| document.revert_info(it)?.undoes).collect()
-}
-
 impl Node {
-    /// Takes back what this peer holds of an author's work. [`crate::Need::Revert`] catches up first.
+    /// Takes back what this peer holds of an author's work. [`crate::Need::Select`] catches up first.
     pub fn take_back(
         &mut self,
         now: Time,
@@ -197,44 +196,10 @@ impl Node {
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
         let (runs, mut lifts) = self.read(now, doc, |document| (work.selection(document), work.lifts(document)))?;
-        if let Some(last) = lifts.pop_if(|_| runs.is_empty()) {
-            self.write_companions(now, doc, lifts, signature, key)?;
-            return self.write_revert(now, doc, |document| document.undo(last, signature, key));
-        }
-        self.write_companions(now, doc, lifts, signature, key)?;
-        self.write_revert(now, doc, |document| document.revert_with(&Selection::Runs(runs), choices, signature, key))
-    }
-
-    /// Undoes a revert or an undo, with those that it stands for.
-    pub fn undo(
-        &mut self,
-        now: Time,
-        doc: DocId,
-        revert: RunId,
-        signature: &Signature,
-        key: Option<Key>,
-    ) -> Result<ChangeId, Error> {
-        let others = self.read(now, doc, |document| companions(document, revert))?;
-        self.write_companions(now, doc, others, signature, key)?;
-        self.write_revert(now, doc, |document| document.undo(revert, signature, key))
-    }
-
-    /// Writes none for a retry, which the last change's key will answer.
-    fn write_companions(
-        &mut self,
-        now: Time,
-        doc: DocId,
-        reverts: Vec<RunId>,
-        signature: &Signature,
-        key: Option<Key>,
-    ) -> Result<(), Error> {
-        let document = self.document(doc)?;
-        if key.map(|key| document.written_with(key)).transpose()?.flatten().is_none() {
-            let signature = for_companions(signature);
-            for revert in reverts {
-                self.write(now, doc, |document| document.undo(revert, &signature, None))?;
-            }
-        }
-        Ok(())
+        let last = lifts.pop_if(|_| runs == Selection::Author(Vec::new()));
+        self.write_with_companions(now, doc, &lifts, (signature, key), |document| match last {
+            Some(last) => document.undo(last, signature, key),
+            None => document.revert_with(&runs, choices, signature, key),
+        })
     }
 }

@@ -57,6 +57,11 @@ impl Node {
         if own.state == MemberState::Active || own.is_laptop() {
             return Vec::new();
         }
+        self.servers_in_reach()
+    }
+
+    /// The working servers that this peer has links to.
+    pub fn servers_in_reach(&self) -> Vec<PeerId> {
         self.working_servers().filter(|member| member.can_be_home()).map(Member::id).collect()
     }
 

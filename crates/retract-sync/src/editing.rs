@@ -1,6 +1,6 @@
 //! A client's way to an open document: reading, writing and watching it.
 
-use retract_text::{ChangeId, Document, RunId, Signature, Written};
+use retract_text::{Change, ChangeId, Document, RunId, Signature, Written};
 use serde_bytes::Bytes;
 
 use crate::wire::DocMessage;
@@ -39,6 +39,19 @@ impl Node {
             self.join_loose_ends(doc, id.run);
         }
         Ok(id)
+    }
+
+    /// Logs and pushes the changes that a copy of the document has just made: all of them, or none.
+    pub(crate) fn write_drafted(&mut self, doc: DocId, changes: impl Iterator<Item = Change>) -> Result<(), Error> {
+        self.check_writable()?;
+        let written = self.with(doc, |replica, cx| {
+            for change in changes {
+                let written = replica.document(cx.now)?.take_over(change, None)?;
+                replica.publish(cx, written);
+            }
+            Ok(())
+        });
+        written.ok_or(Error::NotOpen)?
     }
 
     /// Writes an empty change that builds on all the others, in the name of the run's author. Edits that all name one

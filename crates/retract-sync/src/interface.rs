@@ -68,17 +68,11 @@ pub enum Need {
     /// A change that this peer holds is saved. Ends in `Saved`; with `false` if the wait ran out, and then only
     /// once the change is durable here.
     Saved { doc: DocId, change: ChangeId },
-    /// What a revert would select, for a dry run. Ends in `Selected`, or as `Revert` fails.
-    Select { doc: DocId, target: RevertScope },
-    /// Waits as `Select` does, then writes the revert. Ends in `Written`. On an error nothing was written.
-    Revert {
-        doc: DocId,
-        target: RevertScope,
-        choices: retract_text::Choices,
-        writer: Writer,
-        reason: String,
-        key: Option<Key>,
-    },
+    /// This peer has all that a run's passages are worked out from: its end, and every saved edit of it. Ends in `Ready`,
+    /// `UnknownRun` or `MissingChanges`.
+    Passages { doc: DocId, run: RunId },
+    /// This peer holds all that a revert and its choices name. Ends in `Selected`, for a dry run or [`crate::Node::revert`].
+    Select { doc: DocId, target: RevertScope, choices: retract_text::Choices },
     /// Works on any peer, which hands the document to its homes. With a key, `doc` is `DocId::with_content`;
     /// without, `Node::new_doc_id`. Ends in `Written` or `KeyTaken`.
     Create { doc: DocId, content: NewDocument, writer: Writer, key: Option<Key> },

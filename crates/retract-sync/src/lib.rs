@@ -18,7 +18,7 @@
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
 //! | What a copy is known to have, and so what may be claimed | `knowledge` |
 //! | Documents in and out of memory | `loading`, `snapshots` | `residency`, `jobs` |
-//! | Clients' requests that wait | | `requests`, `reverts`, `authors`, `survey`, `status` |
+//! | Clients' requests that wait | | `requests`, `reverts`, `authors`, `companions`, `survey`, `status` |
 //! | What is left to do, for the node and for its caller | `context` | `agenda`, `actions` |
 
 mod access;
@@ -29,6 +29,7 @@ mod authors;
 mod bulk;
 mod catalog;
 mod catch_up;
+mod companions;
 mod config;
 mod contacts;
 mod drain;
@@ -65,7 +66,8 @@ mod twins;
 mod wire;
 
 pub use access::{Access, AccessAction, AccessChange};
-pub use authors::{AuthorWork, Trial, lifted_by, reverts_in_force, without_copies};
+pub use authors::{AuthorWork, InForce, Trial};
+pub use companions::{companions, lifted_by, undone_with, without_copies};
 pub use config::{Config, Tuning};
 pub use drain::Hindrance;
 pub use identity::Claim;

@@ -63,7 +63,7 @@ impl Need {
             | Need::WholeRun { doc, .. }
             | Need::Saved { doc, .. }
             | Need::Select { doc, .. }
-            | Need::Revert { doc, .. }
+            | Need::Passages { doc, .. }
             | Need::Create { doc, .. }
             | Need::Pin { doc, .. } => Some(*doc),
             Need::Survey(_) => None,
@@ -103,6 +103,17 @@ impl Node {
         ticket
     }
 
+    /// Drops a request that nobody waits for any more, if it has yet to take its last step. Says whether it did, and then
+    /// no `Action::Done` follows.
+    pub fn withdraw(&mut self, ticket: Ticket) -> bool {
+        let Some(request) = self.requests.waiting.remove(&ticket) else { return false };
+        self.requests.deadlines.remove(&(request.deadline, ticket));
+        if let Some(loaded) = request.need.doc().and_then(|doc| self.loaded_mut(doc)) {
+            loaded.waiters.remove(&ticket);
+        }
+        true
+    }
+
     pub(crate) fn finish(&mut self, ticket: Ticket, result: Result<Outcome, Error>) {
         self.actions.push_back(Action::Done { ticket, result });
     }
@@ -135,7 +146,7 @@ impl Node {
         let doc = request.need.doc().expect("surveys are kept apart");
         let step = self.step(doc, &mut request);
         if let Some(loaded) = self.docs.get_mut(&doc).and_then(Replica::loaded_mut) {
-            loaded.waiters.retain(|other| *other != ticket);
+            loaded.waiters.remove(&ticket);
             loaded.waiters.extend(step.is_none().then_some(ticket));
             if loaded.document.is_created() {
                 loaded.use_now(self.now);
@@ -199,10 +210,8 @@ impl Node {
                 (!waiting || self.is_overdue(request)).then_some(Ok(Outcome::Ready))
             }
             Need::WholeRun { run, .. } => self.step_whole_run(doc, request, *run),
-            Need::Select { target, .. } => self.step_select(doc, request, target),
-            Need::Revert { target, choices, writer, reason, key, .. } => {
-                self.step_revert(doc, request, (target, choices), (writer, reason), *key)
-            }
+            Need::Passages { run, .. } => self.step_redline(doc, request, *run),
+            Need::Select { target, choices, .. } => self.step_revert(doc, request, target, choices),
             Need::Pin { pinned, .. } => Some(self.pin(doc, *pinned)),
             Need::Open { .. } | Need::Create { .. } | Need::Survey(_) => Some(Ok(Outcome::Ready)),
         }

@@ -1,11 +1,11 @@
 //! When a revert, or anything else that names changes, has to wait or be refused.
 
-use retract_text::{ChangeId, Choices, Document, Key, Patch, RunId, Selection, Version, Written};
+use retract_text::{ChangeId, Choices, Document, Key, Patch, RunId, Selection, Signature, Version, Written};
 
 use crate::catch_up::Poll;
 use crate::exchanges::Consulted;
 use crate::requests::{Request, Step};
-use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, RevertScope, Time, Writer};
+use crate::{DocId, Error, MemberState, Node, Outcome, PeerId, RevertScope, Time};
 
 /// Leaves the calling step unless this one has ended well.
 macro_rules! require {
@@ -111,7 +111,28 @@ impl Node {
         })
     }
 
-    pub(crate) fn step_select(&mut self, doc: DocId, request: &Request, target: &RevertScope) -> Step {
+    /// A close proves nothing here, since a peer that lacks the run's last edits can have written it. A saved edit is on
+    /// two machines, so one may be silent. A laptop has all of a run that was written on it.
+    pub(crate) fn step_redline(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
+        require!(self.step_run(doc, request, run));
+        require!(self.step_run_end(doc, request, run));
+        let origin = self.docs[&doc].in_memory().document.signature(run).and_then(|begun| begun.origin.parse().ok());
+        let is_own = self.own_entry().is_laptop() && origin == Some(self.me);
+        let poll = self.poll_replicas(doc, request);
+        let is_late = poll.waiting && !self.is_overdue(request);
+        let mut silent = self.holders_to_ask(doc);
+        silent.retain(|&peer| {
+            peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
+        });
+        if !is_late && (is_own || self.count_machines(&silent) <= 1) {
+            return READY;
+        }
+        self.missing(request, || {
+            format!("the replicas that may hold more of run {run} cannot be reached; take back the whole run, or name passages")
+        })
+    }
+
+    fn step_select(&mut self, doc: DocId, request: &Request, target: &RevertScope) -> Step {
         let selection = match target {
             RevertScope::Run(run) => {
                 require!(self.step_run(doc, request, *run));
@@ -167,35 +188,32 @@ impl Node {
         &mut self,
         doc: DocId,
         request: &Request,
-        (target, choices): (&RevertScope, &Choices),
-        (writer, reason): (&Writer, &str),
-        key: Option<Key>,
+        target: &RevertScope,
+        choices: &Choices,
     ) -> Step {
-        match key.map(|key| self.docs[&doc].in_memory().document.written_with(key)) {
-            Some(Ok(Some(first))) => return Some(Ok(Outcome::Written(first))),
-            Some(Err(error)) => return Some(Err(error.into())),
-            Some(Ok(None)) | None => {}
+        let selected = self.step_select(doc, request, target)?;
+        if selected.is_ok() {
+            require!(self.step_passages(doc, request, choices.named.iter().map(|(id, _)| id)));
+            if let Some(seen) = &choices.seen {
+                require!(self.step_version(doc, request, seen));
+            }
         }
-        let selection = match self.step_select(doc, request, target)? {
-            Ok(Outcome::Selected(selection)) => Some(selection),
-            Err(Error::NothingSelected) if key.is_some() => None,
-            other => return Some(other),
-        };
-        require!(self.step_passages(doc, request, choices.named.iter().map(|(id, _)| id)));
-        if let Some(seen) = &choices.seen {
-            require!(self.step_version(doc, request, seen));
+        Some(selected)
+    }
+
+    /// Writes the revert of what [`crate::Need::Select`] gave for `target`. On an error nothing was written.
+    pub fn revert(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        (target, selection): (&RevertScope, &Selection),
+        choices: &Choices,
+        (signature, key): (&Signature, Option<Key>),
+    ) -> Result<ChangeId, Error> {
+        match target {
+            RevertScope::Author(work) => self.take_back(now, doc, (work, choices), signature, key),
+            _ => self.write_revert(now, doc, |document| document.revert_with(selection, choices, signature, key)),
         }
-        let signature = self.sign(self.now, writer, reason);
-        let Some(selection) = selection else {
-            // The key alone is stored, or a retry would take back the runs begun since.
-            let key_alone = |document: &mut Document| document.set_attributes(&[], &signature, key);
-            return Some(self.write(self.now, doc, key_alone).map(Outcome::Written));
-        };
-        if let RevertScope::Author(work) = target {
-            return Some(self.take_back(self.now, doc, (work, choices), &signature, key).map(Outcome::Written));
-        }
-        let revert = |document: &mut Document| document.revert_with(&selection, choices, &signature, key);
-        Some(self.write_revert(self.now, doc, revert).map(Outcome::Written))
     }
 
     /// As [`Node::write`], for a revert or an undo.

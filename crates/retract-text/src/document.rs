@@ -133,7 +133,9 @@ impl Document {
     }
 
     pub fn attribute(&self, name: &str) -> Option<&str> {
-        self.history.latest_attributes.get(name).map(|&(_, index)| self.history.attributes[index as usize].1.as_str())
+        let &((_, writer), latest) = self.history.latest_attributes.get(name)?;
+        let among_copies = self.has_copies().then(|| self.attribute_among_copies(name, writer)).flatten();
+        Some(&self.history.attributes[among_copies.unwrap_or(latest) as usize].1)
     }
 
     /// The attributes whose names start with `prefix`, in name order.

@@ -4,10 +4,11 @@ use smallvec::SmallVec;
 
 use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
-use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Target};
+use crate::history::graph::Lvs;
+use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::{
     Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
-    Size, Spot, Written,
+    Size, Spot, Version, Written,
 };
 
 /// The attribute in which a revert of format 1 notes the ends of its span.
@@ -32,19 +33,37 @@ impl Document {
             let lifted = document.lifted_by(selection, &targets);
             let mut spaces = document.spaces_for(&targets, &document.odd_ones(&lifted));
             let decisions = document.view().decisions(&targets, choices, &mut spaces)?;
+            let is_of_author = matches!(selection, Selection::Author(_));
+            let (mut further, mut found_held) = (Vec::new(), Vec::new());
             for target in targets {
+                if is_of_author && document.held_parts(target.run).next().is_some() {
+                    found_held.push(Effect::Op(Link::Judges, document.history.opening(target.run)));
+                }
                 let target = document.history.intern(target);
                 levels.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
+                if is_of_author || signature.kind != AuthorKind::Agent {
+                    further.extend(document.overruling(target));
+                }
             }
             let lift = |target| Effect::Level { target, level: document.present.level(target).next_multiple_of(2) };
             levels.effects.extend(lifted.into_iter().map(lift));
             levels
                 .effects
                 .extend(document.ends_of(selection).into_iter().flatten().map(|end| Effect::Op(Link::SpanEnd, end)));
+            levels.effects.extend(found_held);
             let decisions = decisions.into_iter().map(|decision| decision.intern(&mut document.history));
-            let operations: Vec<Operation> = [levels].into_iter().chain(decisions).chain(spaces).collect();
+            let operations: Vec<Operation> =
+                [levels].into_iter().chain(decisions).chain(further).chain(spaces).collect();
             document.open(Role::Revert, signature, &operations, key)
         })
+    }
+
+    /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
+    fn overruling(&self, target: u32) -> Option<Operation<'static>> {
+        let kept = self.kept_by_agents(&self.history.targets[target as usize]);
+        let releases = kept.iter().map(|&(op, _)| Effect::Op(Link::Release, op));
+        (self.present.level(target) % 2 == 1 && !kept.is_empty())
+            .then(|| Operation::with(releases.chain([Effect::Target(Link::While, target)])))
     }
 
     /// Undoes a revert, a settlement or an undo, by writing its levels plus one.
@@ -58,7 +77,7 @@ impl Document {
             let is_lifted = |(target, _): &(u32, u32)| document.history.targets[*target as usize].own;
             levels.extend(document.view().levels_written(run).into_iter().filter(is_lifted));
             if document.history.run(run).opening.role == Role::Settle {
-                levels.push((document.history.intern(Target { run, edits: SmallVec::new(), own: false }), 0));
+                levels.push((document.history.intern(Target::whole(run)), 0));
             }
             levels.iter_mut().for_each(|(_, level)| *level = level.saturating_add(1));
             let flipped = |to_odd: bool| {
@@ -117,13 +136,62 @@ impl Document {
 
     /// What a revert or an undo removed and restored when it was made. Costs in proportion to the changes since.
     pub fn effect(&mut self, revert: RunId) -> Result<Vec<Hunk>, Error> {
-        let opening = self.history.lv(self.history.opening(self.view().find_revert(revert)?));
-        let change = self.history.graph.change_of(opening).end - 1;
-        let (after, before) = (self.history.cuts(&[change]), self.history.cuts(&self.history.graph.parents(change)));
+        self.effect_with(revert, &[])
+    }
+
+    /// The same, together with those of `others` that were written directly before it.
+    pub fn effect_with(&mut self, revert: RunId, others: &[RunId]) -> Result<Vec<Hunk>, Error> {
+        let (change, parents) = self.step_of(revert, others)?;
+        let (after, before) = (self.history.cuts(&[change]), self.history.cuts(&parents));
         self.present.look_at(&self.history, after, &mut Watch::Nothing);
         let hunks = self.present.hunks_undone_by(|present, watch| _ = present.look_at(&self.history, before, watch));
         self.look_at_present();
         Ok(hunks)
+    }
+
+    /// A revert's change, and the version that it and those of `others` before it were made on.
+    fn step_of(&self, revert: RunId, others: &[RunId]) -> Result<(Lv, Lvs), Error> {
+        let history = &self.history;
+        let change = history.graph.change_of(history.lv(history.opening(self.view().find_revert(revert)?))).end - 1;
+        let mut parents = history.graph.parents(change);
+        while let [only] = parents[..]
+            && others.contains(&history.chain(history.graph.op(only).chain).name)
+        {
+            parents = history.graph.parents(only);
+        }
+        Ok((change, parents))
+    }
+
+    /// Whether taking back a revert's edits would have removed or restored other words at `version` than it did when the
+    /// revert was made, with `others` as for [`Self::effect_with`]. Costs in proportion to the changes since.
+    pub fn differs_at(&mut self, revert: RunId, others: &[RunId], version: &Version) -> Result<bool, Error> {
+        let (then, before) = (self.cuts_at(version)?, self.history.cuts(&self.step_of(revert, others)?.1));
+        let levels = self.view().selected_levels(self.view().find_revert(revert)?);
+        let named =
+            |&(target, level): &(u32, u32)| (level % 2 == 1).then(|| self.history.targets[target as usize].clone());
+        let targets: Vec<Target> = levels.iter().filter_map(named).collect();
+        let [then, before] = [then, before].map(|cuts| {
+            let (history, present) = (&self.history, &mut self.present);
+            present.look_at(history, cuts, &mut Watch::Nothing);
+            present.suppose(history, &targets, &[], &mut Watch::Nothing);
+            let hunks = present.hunks_undone_by(|present, watch| present.suppose(history, &[], &targets, watch));
+            hunks.into_iter().map(|hunk| (hunk.removed, hunk.inserted)).collect::<Vec<_>>()
+        });
+        self.look_at_present();
+        Ok(then != before)
+    }
+
+    /// The reverts and undos whose signatures have this time, by name.
+    pub fn reverts_at(&self, time_ms: u64) -> impl Iterator<Item = RunId> {
+        self.history.revert_runs.range((time_ms, RunId(0))..=(time_ms, RunId(u64::MAX))).map(|&(_, revert)| revert)
+    }
+
+    /// The revert that an undo names. Constant time.
+    pub fn undone_by_undo(&self, undo: RunId) -> Option<RunId> {
+        match self.history.run(self.history.find_run(undo).ok()?).opening.role {
+            Role::Undo(undone) => Some(undone),
+            _ => None,
+        }
     }
 
     /// Reverts and undos, by time and then name.
@@ -202,7 +270,7 @@ impl View<'_> {
             return Some(info);
         }
         // A settlement stands while its own level is even, which is the other way round.
-        let own = history.find_target(&Target { run: first, edits: SmallVec::new(), own: false });
+        let own = history.find_target(&Target::whole(first));
         let undo = own.filter(|&target| self.level(target) % 2 == 1).and_then(|target| self.level_writer(target));
         let (mut settlement, mut runs) = (None, Vec::new());
         for effect in history.effects(history.opening(first)) {
@@ -333,11 +401,13 @@ impl View<'_> {
 
     /// The levels of the reverts that name the very same edits in another way, or the same span. Passages are a part
     /// even when they are all, so they count only in a race. A later revert of a run that is still open holds more.
+    /// The revert of an author leaves those that it found standing.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
         let is_later = |other| history.lv(other) > history.lv(own);
         let span = self.noted_span(own);
+        let first = history.opening(self.first_decision(revert));
         let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
         for &other in self.history.run(named.run).targets.iter().filter(|&&other| other != target) {
             if level % 2 == 1 && self.level(other) % 2 == 1 {
@@ -347,7 +417,10 @@ impl View<'_> {
                     history.targets[other as usize].edits.is_empty() && history.run(named.run).closed_ms.is_none();
                 let writes = history.uses(other).levels.iter();
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
-                let counts = |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)));
+                let found_held = Effect::Op(Link::Judges, history.opening(named.run));
+                let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
+                let counts =
+                    |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));
                 let same = writes.filter(|&&(op, level)| level % 2 == 1 && alike(op) && counts(op));
                 twins.extend(same.map(|&(_, level)| (other, level)).max());
             }

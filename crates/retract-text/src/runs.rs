@@ -1,7 +1,5 @@
 //! Opens, closes and describes runs. Creating a document and setting its attributes open runs too.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use crate::change::{Opening, Place, Role};
 use crate::codec::Bytes;
 use crate::history::chain::Chain;
@@ -22,7 +20,8 @@ impl Document {
     /// The change that already used this key, or `Error::KeyReused`. Every write checks this itself; call it
     /// first where preparing the write could fail on a retry, as matching a quote does.
     pub fn written_with(&self, key: Key) -> Result<Option<ChangeId>, Error> {
-        self.history.written_with(key)
+        let first = self.history.written_with(key)?;
+        Ok(first.and_then(|first| self.standing_copy(key).or(Some(first))))
     }
 
     /// Runs `write` unless the key has been used.
@@ -230,32 +229,8 @@ impl Document {
     /// The key of the request that began a run or a revert.
     pub fn key_of(&self, run: RunId) -> Option<Key> {
         let history = &self.history;
-        history.key_of(history.lv(history.opening(history.find_run(run).ok()?)))
-    }
-
-    /// Of reverts and undos, oldest first, those that add nothing to another with the same key. Two peers that each took
-    /// one request wrote it twice. Of equals the later stays, since that was the retry, whose answer its client has.
-    pub fn spare_copies(&self, keyed: impl IntoIterator<Item = (RunId, Key)>) -> BTreeSet<RunId> {
-        let mut copies = BTreeMap::<Key, Vec<RunId>>::new();
-        keyed.into_iter().for_each(|(revert, key)| copies.entry(key).or_default().push(revert));
-        let mut spare = BTreeSet::new();
-        for copies in copies.values().filter(|copies| copies.len() > 1) {
-            let levels: Vec<_> = copies.iter().filter_map(|&copy| Some((copy, self.shared_levels(copy)?))).collect();
-            for (at, (copy, own)) in levels.iter().enumerate() {
-                let covers = |(other_at, (_, other)): (usize, &(_, BTreeSet<_>))| {
-                    (other.len(), other_at) > (own.len(), at) && other.is_superset(own)
-                };
-                spare.extend(levels.iter().enumerate().any(covers).then_some(*copy));
-            }
-        }
-        spare
-    }
-
-    /// `None` for a settlement, each copy of which has to be undone by itself.
-    fn shared_levels(&self, revert: RunId) -> Option<BTreeSet<(u32, u32)>> {
-        let run =
-            self.view().find_revert(revert).ok().filter(|&run| self.history.run(run).opening.role != Role::Settle)?;
-        Some(self.view().levels_written(run).into_iter().collect())
+        let opening = history.lv(history.opening(history.find_run(run).ok()?));
+        history.key_of(history.graph.change_of(opening).end - 1)
     }
 }
 

@@ -2,21 +2,29 @@
 
 use smallvec::SmallVec;
 
+use crate::checkout::Standing;
 use crate::history::cut_of;
-use crate::local::{Effect, Lv, Op, Ops, RunIx, Target};
-use crate::{ChangeId, Document, Error, Selection};
+use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Target};
+use crate::{AuthorKind, ChangeId, Document, Error, RunId, Selection};
+
+impl Target {
+    pub(crate) fn whole(run: RunIx) -> Self {
+        Self { run, edits: SmallVec::new(), own: false }
+    }
+}
 
 impl Document {
     pub(crate) fn select(&self, selection: &Selection) -> Result<Vec<Target>, Error> {
         match selection {
             Selection::Runs(runs) => {
-                let mut named = runs.iter().map(|&run| self.find_edit_run(run)).collect::<Result<Vec<_>, _>>()?;
-                named.sort_by_key(|&run| self.history.run(run).id);
-                named.dedup();
+                let mut named = self.find_edit_runs(runs)?;
                 if named.len() > 1 {
                     named.retain(|&run| !self.is_reverted(run));
                 }
-                Ok(named.into_iter().map(|run| Target { run, edits: SmallVec::new(), own: false }).collect())
+                Ok(named.into_iter().map(Target::whole).collect())
+            }
+            Selection::Author(runs) => {
+                Ok(self.find_edit_runs(runs)?.into_iter().filter_map(|run| self.left_of(run)).collect())
             }
             Selection::Span { first, last } => {
                 Ok(vec![self.known_as(self.with_restatement(self.edits_between(first, last)?))])
@@ -32,6 +40,62 @@ impl Document {
                 Ok(vec![Target { run, edits, own: false }])
             }
         }
+    }
+
+    fn find_edit_runs(&self, runs: &[RunId]) -> Result<Vec<RunIx>, Error> {
+        let mut named = runs.iter().map(|&run| self.find_edit_run(run)).collect::<Result<Vec<_>, _>>()?;
+        named.sort_by_key(|&run| self.history.run(run).id);
+        named.dedup();
+        Ok(named)
+    }
+
+    /// Whether reverts hold all of a run, so that taking back its author has nothing to do there.
+    pub fn is_taken_back(&self, run: RunId) -> bool {
+        self.find_edit_run(run).is_ok_and(|run| self.left_of(run).is_none())
+    }
+
+    /// What there is still to take back of a run. Of one that stands reverted, that is what agents chose to keep.
+    fn left_of(&self, run: RunIx) -> Option<Target> {
+        let (history, whole) = (&self.history, Target::whole(run));
+        let kept = self.kept_by_agents(&whole);
+        if self.is_reverted(run) {
+            let edits = Ops::normalize(kept.iter().flat_map(|(_, edits)| edits.iter().copied()));
+            return (!edits.is_empty()).then_some(Target { edits, ..whole });
+        }
+        let held = Ops::normalize(self.held_parts(run).flat_map(|part| part.edits.iter().copied()));
+        let is_held = |op: Op| {
+            let next = held.get(held.partition_point(|ops| (ops.chain, ops.end) <= (op.chain, op.seq)));
+            next.is_some_and(|ops| ops.covers(op.into())) || matches!(history.effects(op), [Effect::Close { .. }])
+        };
+        let all_held = |ops: &Ops| (ops.start.max(1)..ops.end).all(|seq| is_held(Op { chain: ops.chain, seq }));
+        let has_ended = history.run(run).closed_ms.is_some();
+        let is_done =
+            has_ended && !held.is_empty() && kept.is_empty() && history.target_ops(&whole).iter().all(all_held);
+        (!is_done).then_some(whole)
+    }
+
+    /// The targets in a run that stand taken back.
+    pub(crate) fn held_parts(&self, run: RunIx) -> impl Iterator<Item = &Target> {
+        let odd = self.history.run(run).targets.iter().filter(|&&target| self.present.level(target) % 2 == 1);
+        odd.map(|&target| &self.history.targets[target as usize])
+    }
+
+    /// The standing `keep` choices that agents made about a target's edits, oldest first, each with the edits it spares.
+    pub(crate) fn kept_by_agents(&self, target: &Target) -> Vec<(Op, &[Ops])> {
+        let history = &self.history;
+        let is_named = |ops: &Ops| target.edits.is_empty() || target.edits.iter().any(|own| own.overlap(*ops) > 0);
+        let spared = |&op: &Op| {
+            let is_agents = history.run_of(op.chain).opening.signature.kind == AuthorKind::Agent;
+            let edits = history.effects(op).iter().find_map(|effect| match *effect {
+                Effect::Target(Link::Spares, spared) => Some(&history.targets[spared as usize].edits[..]),
+                _ => None,
+            })?;
+            (is_agents && self.present.standing(op) == Standing::InEffect && edits.iter().any(is_named))
+                .then_some((op, edits))
+        };
+        let mut kept: Vec<_> = history.choices(target.run).iter().filter_map(spared).collect();
+        kept.sort_by(|(a, _), (b, _)| history.by_age(a, b));
+        kept
     }
 
     /// `Error::Missing` if a passage's name stands for edits that have not arrived.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
-use retract_sync::{AuthorWork, DocId, RevertScope, lifted_by, reverts_in_force};
+use retract_sync::{AuthorWork, DocId, InForce, RevertScope, lifted_by};
 use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, Version};
 
 use super::plan::{Bound, Plan};
@@ -41,14 +41,14 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
     }
     let (mut work, since) = (plan.work(bound)?, handle.api.core.with(|node, _| node.moment()));
     // Selecting catches up with the other replicas, one of which may have done this step already.
-    reverts::select(handle, RevertScope::Author(work.clone()), wait).await?;
+    reverts::select(handle, RevertScope::Author(work.clone()), Default::default(), wait).await?;
     let heard_all = handle.api.core.peek(|node| node.unheard(handle.doc, since).is_empty());
     if let (Bound::UntilAnd(time_ms, _), Some(only)) = (bound, &mut work.only) {
         let (early, all) = (plan.work(&Bound::Until(*time_ms))?, plan.work(&Bound::Until(u64::MAX))?);
         let unlisted = |document: &mut Document| {
             // The list leaves out what others have taken back, and the sweep relies on their reverts.
             let mut gone = all.runs(document);
-            gone.retain(|&run| document.run(run).is_some_and(|it| it.reverted));
+            gone.retain(|&run| document.is_taken_back(run));
             Ok([early.runs(document), early.lifts(document), gone].concat())
         };
         only.extend(handle.read(unlisted).await?);
@@ -120,10 +120,14 @@ async fn visit_this_copy(
     match whole {
         None => handle.read(|document| unswept(handle, document, &work)).await,
         Some(whole) if has_more && action == SweepAction::Look => Ok(SweptDoc { state: SweptState::Pending, ..whole }),
-        Some(whole) if action == SweepAction::Undo => {
-            handle.read(|document| check_all_restored(document, plan, whole)).await
+        Some(whole) => {
+            let check = |document: &mut Document| match action {
+                SweepAction::Undo => check_all_restored(document, plan, whole),
+                SweepAction::Look if is_undone(document, plan)? => check_all_restored(document, plan, whole),
+                _ => Ok(whole),
+            };
+            handle.read(check).await
         }
-        Some(whole) => Ok(whole),
     }
 }
 
@@ -159,6 +163,10 @@ fn join(mut whole: SweptDoc, part: SweptDoc) -> SweptDoc {
     whole.spots.extend(part.spots.into_iter().filter(|spot| !spot.ids.iter().all(|id| marked.contains(id))));
     whole.saved &= part.saved;
     if part.error.is_some() { SweptDoc { state: part.state, error: part.error, ..whole } } else { whole }
+}
+
+fn is_undone(document: &Document, plan: &Plan) -> Result<bool> {
+    document.written_with(plan.key(0))?.map_or(Ok(false), |first| Ok(last_toggle(document, first.run)?.1))
 }
 
 fn check_all_restored(document: &Document, plan: &Plan, whole: SweptDoc) -> Result<SweptDoc> {
@@ -211,17 +219,18 @@ fn last_toggle(document: &Document, revert: RunId) -> Result<(ChangeId, bool)> {
 /// A revert that was made since is another reviewer's decision, which undoing the sweep does not overrule.
 fn check_restored(document: &Document, revert: RunId) -> Result<()> {
     let own = info(document, revert)?;
-    let runs = own.runs.iter().filter(|_| own.undoes.is_none());
-    let Some(other) = runs.flat_map(|&run| reverts_in_force(document, run)).find(|other| other.whole) else {
-        return Ok(());
-    };
-    let (author, name) = (other.signature.author, other.revert);
+    let in_force = InForce::new(document).on_any(if own.undoes.is_none() { &own.runs } else { &[] });
+    // One that the sweep found standing is no new decision.
+    let is_new = |other: &RevertInfo| document.includes(&own.change.into(), &other.change.into()) != Ok(true);
+    let Some(other) = in_force.iter().find(|other| other.whole && is_new(other)) else { return Ok(()) };
+    let (author, name) = (&other.signature.author, other.revert);
     Err(Failure::new(Code::Conflict, format!("{author} has taken this back again; to restore it, undo revert {name}")))
 }
 
 fn runs_in_effect(document: &Document, work: &AuthorWork) -> Vec<RunId> {
     let mut runs = work.runs(document);
-    runs.retain(|&run| document.run(run).is_some_and(|it| !it.reverted && (it.edits > 0 || it.closed_ms.is_none())));
+    let has_work = |run| document.run(run).is_some_and(|it| it.edits > 0 || it.closed_ms.is_none());
+    runs.retain(|&run| !document.is_taken_back(run) && has_work(run));
     runs
 }
 

@@ -161,7 +161,8 @@ impl Plan {
         let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::RECORD.to_owned(), caller.author().to_owned()]);
         let content = NewDocument { title: String::new(), text: String::new(), replicas, access };
         let doc = self.record();
-        api.core.request(Need::Create { doc, content, writer: caller.writer(), key }, wait).await?;
+        let create = Need::Create { doc, content, writer: caller.writer(), key };
+        api.core.request_as(&caller.0, create, wait, false).await??;
         // The scope is a change of its own, since two tries must build the same first change.
         let (stored, once) = (pack(SCOPE, &scope), Some(Key::new("", RECORDED_SCOPE, &[])));
         let (change, scope) = api.core.with(|node, now| {

@@ -6,15 +6,18 @@
 //! - A removal stands until the name is added by someone who had seen it.
 //! - Restricting an open document removes every name that it does not list.
 //! - Opening a document works only if it has seen every removal and restriction.
-//! - An addition counts for nothing if its author was being removed at the same time.
+//! - An addition or an opening counts for nothing if its author was being removed at the same time, or owed their own
+//!   access to one that counts for nothing.
+//! - Whoever had seen one copy of a request that several peers took has seen them all.
 
 mod order;
+mod rights;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, Document, Key, Signature, Written};
+use retract_text::{AuthorKind, ChangeId, Document, Key, Signature, Written};
 use serde::{Deserialize, Serialize};
 
 use self::order::Order;
@@ -57,6 +60,8 @@ pub struct Access {
     changes: Vec<AccessChange>,
     ids: Vec<EntryId>,
     order: Order,
+    /// Those that only repeat another copy of their request.
+    spare: BTreeSet<EntryId>,
 }
 
 fn id_of(stored: &str) -> EntryId {
@@ -74,12 +79,41 @@ impl AccessChange {
         serde_json::from_str(json).ok()
     }
 
+    fn narrows(&self) -> bool {
+        self.action == AccessAction::Restrict || !self.removed.is_empty()
+    }
+
     fn starting_from(list: &str) -> Self {
         let added: Vec<String> = list.split('\n').filter(|name| !name.is_empty()).map(str::to_owned).collect();
         let action = if added.is_empty() { AccessAction::Open } else { AccessAction::Restrict };
         let (author, removed, after) = Default::default();
         Self { author, by_admin: true, time_ms: 0, action, added, removed, after, nonce: 0 }
     }
+}
+
+/// Puts each change that had seen one copy of a request after the others too. Gives the copies that need no listing.
+fn join_copies(document: &Document, all: &[(EntryId, AccessChange)], parents: &mut [Vec<usize>]) -> BTreeSet<EntryId> {
+    let copies_of = |(id, _): &(EntryId, _)| {
+        let writer = document.attribute_writer(&attribute_name(*id))?;
+        let copies = document.copies_of(writer);
+        Some((*copies.iter().find(|copy| copy.run == writer)?, copies))
+    };
+    let written: Vec<(usize, (ChangeId, Vec<ChangeId>))> =
+        all.iter().enumerate().filter_map(|(at, entry)| Some((at, copies_of(entry)?))).collect();
+    let mut spare = BTreeSet::new();
+    for (copy, (own, copies)) in written.iter().filter(|(_, (_, copies))| copies.len() > 1) {
+        let others = || copies.iter().filter(|other| *other != own);
+        let saw_one =
+            |later: &ChangeId| others().any(|&it| document.includes(&(*later).into(), &it.into()) == Ok(true));
+        for (later, _) in written.iter().filter(|(_, (later, _))| !copies.contains(later) && saw_one(later)) {
+            if !order::leads_to(parents, *copy, *later) {
+                parents[*later].push(*copy);
+            }
+        }
+        let is_entry = |copy: &&ChangeId| written.iter().any(|(_, (written, _))| written == *copy);
+        spare.extend((copies.iter().rfind(is_entry) != Some(own)).then_some(all[*copy].0));
+    }
+    spare
 }
 
 impl Access {
@@ -91,26 +125,30 @@ impl Access {
         let index: BTreeMap<EntryId, usize> = all.iter().enumerate().map(|(at, (id, _))| (*id, at)).collect();
         // A parent is missing only where an earlier release has since rewritten the starting point.
         let find = |hex: &String| index.get(&u128::from_str_radix(hex, 16).ok()?).copied();
-        let parents: Vec<Vec<usize>> = all.iter().map(|(_, it)| it.after.iter().filter_map(find).collect()).collect();
+        let mut parents: Vec<Vec<usize>> =
+            all.iter().map(|(_, it)| it.after.iter().filter_map(find).collect()).collect();
+        let spare = if document.has_copies() { join_copies(document, &all, &mut parents) } else { BTreeSet::new() };
         let (sorted, order) = Order::of(&parents, |at| all[at].1.time_ms);
         let mut all: Vec<_> = all.into_iter().map(Some).collect();
         let (ids, changes) = sorted.into_iter().filter_map(|at| all[at].take()).unzip();
-        Self { changes, ids, order }
+        Self { changes, ids, order, spare }
     }
 
     /// The authors that the document is restricted to, in order. `None` if it is open to all.
     pub fn authors(&self) -> Option<Vec<String>> {
-        let order = &self.order;
+        let (order, void) = (&self.order, rights::void_grants(&self.changes, &self.order));
         let mut removals: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
         let (mut narrowings, mut restrictions, mut openings) = (Vec::new(), Vec::new(), Vec::new());
         for (at, change) in self.changes.iter().enumerate() {
             change.removed.iter().for_each(|name| removals.entry(name).or_default().push(at));
-            match change.action {
-                AccessAction::Open => order.keep_latest(&mut openings, at),
-                AccessAction::Restrict => order.keep_latest(&mut restrictions, at),
-                AccessAction::Amend => {}
+            match (change.action, void[at]) {
+                (AccessAction::Open, false) => order.keep_latest(&mut openings, at),
+                (AccessAction::Restrict, false) => order.keep_latest(&mut restrictions, at),
+                // Its list lets nobody in, so it does not take the place of earlier ones.
+                (AccessAction::Restrict, true) => restrictions.push(at),
+                (AccessAction::Open, true) | (AccessAction::Amend, _) => {}
             }
-            if change.action == AccessAction::Restrict || !change.removed.is_empty() {
+            if change.narrows() {
                 order.keep_latest(&mut narrowings, at);
             }
         }
@@ -118,15 +156,16 @@ impl Access {
         if narrowings.iter().all(|narrowing| is_seen(narrowing, &openings)) {
             return None;
         }
-        let removals_of = |name: &str| removals.get(name).into_iter().flatten();
         let mut additions: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
-        for (at, change) in self.changes.iter().enumerate().filter(|(_, change)| !change.added.is_empty()) {
-            if change.by_admin || !removals_of(&change.author).any(|&removal| order.are_concurrent(at, removal)) {
-                change.added.iter().for_each(|name| order.keep_latest(additions.entry(name).or_default(), at));
-            }
+        for (at, change) in self.changes.iter().enumerate().filter(|(at, _)| !void[*at]) {
+            change.added.iter().for_each(|name| order.keep_latest(additions.entry(name).or_default(), at));
         }
-        // A restriction that lists the name is one of its additions, and a change has seen itself.
-        additions.retain(|name, adds| removals_of(name).chain(&restrictions).all(|denial| is_seen(denial, adds)));
+        let listed = |&at: &usize| (at, self.changes[at].added.iter().map(String::as_str).collect());
+        let restrictions: Vec<(usize, BTreeSet<&str>)> = restrictions.iter().map(listed).collect();
+        additions.retain(|name, adds| {
+            let unlisted = restrictions.iter().filter(|(_, listed)| !listed.contains(name)).map(|(at, _)| at);
+            removals.get(name).into_iter().flatten().chain(unlisted).all(|denial| is_seen(denial, adds))
+        });
         Some(additions.into_keys().map(str::to_owned).collect())
     }
 
@@ -138,7 +177,8 @@ impl Access {
 
     /// The recorded changes with their names, oldest first. Replicas that hold the same ones agree on the order.
     pub fn history(&self) -> impl DoubleEndedIterator<Item = (String, &AccessChange)> {
-        let recorded = self.ids.iter().zip(&self.changes).filter(|(_, change)| !change.after.is_empty());
+        let all = self.ids.iter().zip(&self.changes);
+        let recorded = all.filter(|(id, change)| !change.after.is_empty() && !self.spare.contains(id));
         recorded.map(|(id, change)| (format!("{id:032x}"), change))
     }
 

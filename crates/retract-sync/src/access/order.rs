@@ -57,8 +57,23 @@ impl Order {
         self.clocks[later].1.get(*chain).is_some_and(|seen| *seen >= own[*chain])
     }
 
-    pub fn are_concurrent(&self, one: usize, other: usize) -> bool {
-        !self.saw(one, other) && !self.saw(other, one)
+    /// Deals some changes, which are in order, into their chains.
+    pub fn by_chain(&self, changes: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
+        let mut chains = Vec::new();
+        for at in changes {
+            let chain = self.clocks[at].0;
+            chains.resize(chains.len().max(chain + 1), Vec::new());
+            chains[chain].push(at);
+        }
+        chains
+    }
+
+    /// Those of the changes from [`Order::by_chain`] that neither saw one nor were seen by it.
+    pub fn concurrent<'a>(&'a self, chains: &'a [Vec<usize>], one: usize) -> impl Iterator<Item = usize> {
+        chains.iter().flat_map(move |chain| {
+            let unseen = &chain[chain.partition_point(|&other| self.saw(one, other))..];
+            unseen.iter().copied().take_while(move |&other| !self.saw(other, one))
+        })
     }
 
     /// Adds a change to a set of earlier ones, and drops those that it has seen.
@@ -66,4 +81,13 @@ impl Order {
         set.retain(|&earlier| !self.saw(next, earlier));
         set.push(next);
     }
+}
+
+/// Whether `earlier` is among the ancestors of `later`.
+pub(super) fn leads_to(parents: &[Vec<usize>], later: usize, earlier: usize) -> bool {
+    let (mut met, mut ahead) = (vec![false; parents.len()], vec![later]);
+    while let Some(at) = ahead.pop() {
+        ahead.extend(parents[at].iter().filter(|&&parent| !std::mem::replace(&mut met[parent], true)));
+    }
+    met[earlier]
 }

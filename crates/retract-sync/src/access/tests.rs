@@ -68,6 +68,38 @@ fn a_removal_beats_whatever_had_not_seen_it() {
 }
 
 #[test]
+fn whoever_owes_their_access_to_someone_being_removed_lets_nobody_in() {
+    let against = |other: &[(&str, &str)]| shown(&joined("ada ben eve", &[("ada", "ada ben")], other));
+    assert_eq!(against(&[("eve", "ada ben eve max"), ("max", "ada ben eve max zed")]), "ada ben");
+    assert_eq!(against(&[("eve", "*"), ("zed", "ada ben zed"), ("zed", "ada ben max zed")]), "ada ben");
+    assert_eq!(against(&[("eve", "*"), ("eve", "ada ben eve")]), "ada ben");
+    assert_eq!(against(&[("ben", "*"), ("zed", "ada ben zed")]), "ada ben");
+    assert_eq!(against(&[("ben", "ada ben eve max"), ("max", "ada ben eve max zed")]), "ada ben max zed");
+    assert_eq!(against(&[("eve", "*"), ("ben", "ada ben zed")]), "ada ben zed");
+}
+
+#[test]
+fn a_copy_of_a_request_does_not_outlast_what_followed_another() {
+    let keyed = |document: &mut Document, list: &[&str], nonce: u64| {
+        let (wanted, signature) = (Vec::from_iter(list.iter().map(|name| name.to_string())), signed("ada", nonce));
+        let change = Access::of(document).change_to(Some(&wanted), &signature);
+        Access::write(document, change.as_ref(), &signature, Some(Key::new("ada", "k", b""))).unwrap();
+    };
+    for retry_changes_nothing in [false, true] {
+        let (mut cut_off, mut rest) = (document("ada ben"), document("ada ben"));
+        keyed(&mut cut_off, &["ada"], 900);
+        if retry_changes_nothing {
+            share(&mut rest, "ada", "ada");
+        }
+        keyed(&mut rest, &["ada"], 901);
+        share(&mut rest, "ada", "ada ben");
+        take_all(&mut cut_off, &rest);
+        assert_eq!(shown(&cut_off), "ada ben");
+        assert_eq!(Access::of(&cut_off).history().count(), 2 + usize::from(retry_changes_nothing));
+    }
+}
+
+#[test]
 fn restrictions_made_at_once_leave_those_that_both_listed() {
     assert_eq!(shown(&joined("", &[("ada", "ada ben cyd")], &[("ben", "ada ben dan")])), "ada ben");
     assert_eq!(shown(&joined("ada ben", &[("ada", "ada")], &[("ben", "ben")])), "");

@@ -4,6 +4,7 @@ use retract_text::{Change, ChangeId, Head, Patches, Received, Written};
 
 use super::orphans::Orphan;
 use super::{Context, Replica};
+use crate::companions::undo_late_copy;
 use crate::wire::{self, DocMessage, Stamp, Urgency};
 use crate::{Action, Changed, PeerId};
 
@@ -100,7 +101,8 @@ impl Replica {
     fn withdraw_second_copies(&mut self, cx: &mut Context) {
         while cx.is_writable()
             && !cx.is_on_laptop()
-            && let Some(written) = self.loaded_mut().and_then(|loaded| loaded.document.withdraw_second_copy())
+            && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
+            && let Some(written) = document.withdraw_second_copy().or_else(|| undo_late_copy(document))
         {
             self.publish(cx, written);
         }

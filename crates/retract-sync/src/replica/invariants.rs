@@ -1,7 +1,5 @@
 //! What holds of every replica between its steps. Tests and the simulator check it after each.
 
-use std::collections::BTreeSet;
-
 use super::{DiskState, Doing, Replica};
 use crate::catalog::CopyRole;
 use crate::{DocId, PeerId};
@@ -21,8 +19,6 @@ impl Replica {
         assert!(loaded || loading || self.appended <= disk.durable, "{doc} left memory before it was durable");
         if let Some(loaded) = self.loaded() {
             loaded.orphans.assert_invariants();
-            let waiters: BTreeSet<_> = loaded.waiters.iter().collect();
-            assert_eq!(waiters.len(), loaded.waiters.len(), "a request waits twice for {doc}");
         }
         if let Some(ongoing) = &self.ongoing {
             assert!(self.doing() != Doing::default() || ongoing.offer.is_some(), "{doc} is idle, and keeps its box");

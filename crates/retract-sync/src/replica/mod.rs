@@ -16,6 +16,8 @@ mod serve;
 mod snapshots;
 mod transfer;
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 
 use retract_text::{Change, ChangeId, Document, Version};
@@ -65,7 +67,7 @@ pub(crate) struct Loaded {
     /// The peer's return, if any, since which the other holders have been heard.
     pub checked_return_ms: Option<u64>,
     /// Requests to look at again when the document changes.
-    pub waiters: Vec<Ticket>,
+    pub waiters: BTreeSet<Ticket>,
     pub watchers: usize,
     /// The last use by a client, here or on another replica, and the last use of any kind.
     pub used_ms: Option<u64>,

@@ -52,15 +52,7 @@ fn a_laptop_cannot_revert_or_share_as_someone_else_or_as_an_admin() {
     }
     let (mut cluster, doc) = office();
     let run = cluster.append("ada", doc, "kim", None, " Hers.").run;
-    let need = Need::Revert {
-        doc,
-        target: RevertScope::Run(run),
-        choices: Default::default(),
-        writer: writer("max"),
-        reason: String::new(),
-        key: None,
-    };
-    cluster.written("laptop", need, 1_000).unwrap();
+    cluster.revert("laptop", doc, RevertScope::Run(run), 1_000).unwrap();
     assert_servers_have(&mut cluster, doc, "Pay. Hers.");
 }
 

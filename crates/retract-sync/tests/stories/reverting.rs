@@ -7,14 +7,28 @@ use crate::cluster::{Cluster, Name, writer};
 
 const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
 
-fn revert(doc: DocId, target: RevertScope) -> Need {
-    Need::Revert {
-        doc,
-        target,
-        choices: Default::default(),
-        writer: writer("reviewer"),
-        reason: String::new(),
-        key: None,
+fn select(doc: DocId, target: RevertScope) -> Need {
+    Need::Select { doc, target, choices: Default::default() }
+}
+
+impl Cluster {
+    /// Waits for the selection and writes its revert, as the service does.
+    pub fn revert(&mut self, name: Name, doc: DocId, target: RevertScope, wait_ms: u64) -> Result<ChangeId, Error> {
+        let selected = self.ask(name, select(doc, target.clone()), wait_ms)?;
+        self.write_revert(name, doc, &target, selected)
+    }
+
+    fn write_revert(
+        &mut self,
+        name: Name,
+        doc: DocId,
+        target: &RevertScope,
+        selected: Outcome,
+    ) -> Result<ChangeId, Error> {
+        let Outcome::Selected(selection) = selected else { panic!("{name} answered {selected:?}") };
+        let now = self.now();
+        let signature = self.node(name).sign(now, &writer("reviewer"), "");
+        self.node(name).revert(now, doc, (target, &selection), &Default::default(), (&signature, None))
     }
 }
 
@@ -41,7 +55,7 @@ fn is_open(cluster: &mut Cluster, name: Name, doc: DocId, run: RunId) -> bool {
 fn a_refused_revert_has_no_effect_then_or_later() {
     let (mut cluster, doc, run, last) = half_seen_run();
     for target in [RevertScope::Run(run), RevertScope::Through(run, last), RevertScope::Span { first: last, last }] {
-        assert!(matches!(cluster.ask("ben", revert(doc, target), 50), Err(Error::MissingChanges(_))));
+        assert!(matches!(cluster.revert("ben", doc, target, 50), Err(Error::MissingChanges(_))));
     }
     cluster.heal();
     cluster.pass(3_000);
@@ -51,26 +65,28 @@ fn a_refused_revert_has_no_effect_then_or_later() {
 #[test]
 fn a_revert_waits_for_the_rest_of_the_run() {
     let (mut cluster, doc, run, _) = half_seen_run();
-    let ticket = cluster.begin("ben", revert(doc, RevertScope::Run(run)), 10_000);
+    let ticket = cluster.begin("ben", select(doc, RevertScope::Run(run)), 10_000);
     cluster.pass(4_000);
-    assert_eq!(cluster.own_text("ben", doc), "Pay. One.");
+    assert_eq!(cluster.result("ben", ticket), None);
     cluster.heal();
     cluster.pass(2_000);
-    assert!(matches!(cluster.result("ben", ticket), Some(Ok(Outcome::Written(_)))));
+    let selected = cluster.result("ben", ticket).unwrap().unwrap();
+    cluster.write_revert("ben", doc, &RevertScope::Run(run), selected).unwrap();
+    cluster.pass(10);
     assert_eq!(cluster.own_text("ada", doc), "Pay.");
 }
 
 #[test]
 fn the_writers_own_peer_knows_where_the_run_ends() {
     let (mut cluster, doc, run, _) = half_seen_run();
-    cluster.written("ada", revert(doc, RevertScope::Run(run)), 0).unwrap();
+    cluster.revert("ada", doc, RevertScope::Run(run), 0).unwrap();
     assert_eq!(cluster.own_text("ada", doc), "Pay.");
 }
 
 #[test]
 fn unseen_edits_arrive_taken_back() {
     let (mut cluster, doc, run, _) = half_seen_run();
-    cluster.written("ben", revert(doc, RevertScope::IncludeUnseen(run)), 0).unwrap();
+    cluster.revert("ben", doc, RevertScope::IncludeUnseen(run), 0).unwrap();
     cluster.heal();
     cluster.pass(3_000);
     for name in TRIO {
@@ -87,7 +103,7 @@ fn a_revert_asks_the_peer_that_the_writer_moved_to() {
     cluster.power_off("ada");
     cluster.append("cyd", doc, "agent", Some(run), " One.");
     cluster.pass(10);
-    cluster.written("ben", revert(doc, RevertScope::Run(run)), 1_000).unwrap();
+    cluster.revert("ben", doc, RevertScope::Run(run), 1_000).unwrap();
     assert_eq!(cluster.own_text("ben", doc), "Pay.");
 }
 
@@ -98,11 +114,11 @@ fn an_authors_runs_are_gathered_from_the_replicas_first() {
     cluster.cut("ada", "cyd");
     cluster.append_saved("ada", doc, " One.");
     let work = |author: &str| AuthorWork { author: author.into(), since_ms: 0, until_ms: u64::MAX, only: None };
-    let of = |author| revert(doc, RevertScope::Author(work(author)));
-    cluster.written("cyd", of("lawyer"), 5_000).unwrap();
+    let of = |author| RevertScope::Author(work(author));
+    cluster.revert("cyd", doc, of("lawyer"), 5_000).unwrap();
     assert_eq!(cluster.own_text("cyd", doc), "Pay.");
     assert_eq!(
-        cluster.ask("cyd", of("clerk"), 5_000),
+        cluster.revert("cyd", doc, of("clerk"), 5_000),
         Err(Error::NothingSelected),
         "the import is not a run of theirs"
     );
@@ -163,4 +179,33 @@ fn a_run_left_open_by_a_crash_ends_though_nobody_returns_to_its_peer() {
         cluster.pass(5_000);
         assert!(!is_open(&mut cluster, "ben", doc, run));
     }
+}
+
+#[test]
+fn a_runs_passages_wait_for_every_saved_edit_though_this_peer_holds_its_close() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    let run = cluster.open_run("ada", doc, "agent");
+    cluster.read("cyd", doc).unwrap();
+    cluster.pass(10);
+    cluster.isolate("cyd");
+    let last = cluster.append("ada", doc, "agent", Some(run), " One.");
+    assert!(cluster.is_saved("ada", doc, last));
+    let now = cluster.now();
+    cluster.node("cyd").close_run(now, doc, &writer("agent"), run).unwrap();
+    assert!(matches!(cluster.ask("cyd", Need::Passages { doc, run }, 500), Err(Error::MissingChanges(_))));
+    cluster.heal();
+    cluster.power_off("ada");
+    assert_eq!(cluster.ask("cyd", Need::Passages { doc, run }, 10_000), Ok(Outcome::Ready));
+    assert_eq!(cluster.own_text("cyd", doc), "Pay. One.");
+}
+
+#[test]
+fn a_withdrawn_request_waits_no_longer() {
+    let (mut cluster, doc, _, last) = half_seen_run();
+    let ticket = cluster.begin("ben", Need::Version { doc, version: last.into() }, 60_000);
+    assert!(cluster.node("ben").withdraw(ticket));
+    cluster.heal();
+    cluster.pass(3_000);
+    assert_eq!(cluster.result("ben", ticket), None);
 }

@@ -85,6 +85,10 @@ pub(crate) struct History {
     /// The changes that carry a key, in order.
     pub keys: Vec<(Lv, Key)>,
     key_index: FxHashMap<[u8; 12], u32>,
+    /// The changes whose key has the name of another's, by that name. Peers that could not see each other made them.
+    pub copies: BTreeMap<[u8; 12], Vec<(Lv, Key)>>,
+    /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
+    pub reverts_noted: usize,
     /// How many of the keys [`History::next_copies`] has passed.
     keys_compared: usize,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
@@ -181,7 +185,10 @@ impl History {
     }
 
     pub fn add_key(&mut self, change: Lv, key: Key) {
-        self.key_index.entry(key.name).or_insert(self.keys.len() as u32);
+        let first = *self.key_index.entry(key.name).or_insert(self.keys.len() as u32);
+        if let Some(&first) = self.keys.get(first as usize) {
+            self.copies.entry(key.name).or_insert_with(|| vec![first]).push((change, key));
+        }
         self.keys.push_snug((change, key));
     }
 
@@ -205,9 +212,19 @@ impl History {
         None
     }
 
+    /// The changes that carry a key, in the order of their arrival.
+    pub fn carriers(&self, key: Key) -> impl Iterator<Item = Lv> {
+        let only = self.key_index.get(&key.name).map_or(&[][..], |&index| &self.keys[index as usize..][..1]);
+        let all = self.copies.get(&key.name).map_or(only, Vec::as_slice);
+        all.iter().filter(move |(_, used)| *used == key).map(|&(change, _)| change)
+    }
+
+    /// Any one of the changes that carry a key.
     pub fn written_with(&self, key: Key) -> Result<Option<ChangeId>, Error> {
         match self.key_index.get(&key.name).map(|&index| self.keys[index as usize]) {
-            Some((_, used)) if used != key => Err(Error::KeyReused),
+            Some((_, used)) if used != key => {
+                self.carriers(key).next().map(|change| Some(self.id(change))).ok_or(Error::KeyReused)
+            }
             found => Ok(found.map(|(change, _)| self.id(change))),
         }
     }

@@ -1,0 +1,148 @@
+//! Reverts and undos that take several changes, and those that several peers took.
+//!
+//! The last change of a request stands for all. The others, its *companions*, are undos that bear its signature with
+//! the next nonce. Saving it saves them, as its ancestors. An undo lifts all that the request which it names became: each
+//! copy of it, and the companions of each.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use retract_text::{ChangeId, Document, Key, RunId, Signature, Written};
+
+use crate::{DocId, Error, InForce, Node, Time, Trial};
+
+fn for_companions(signature: &Signature) -> Signature {
+    Signature { nonce: signature.nonce.wrapping_add(1), ..signature.clone() }
+}
+
+fn signed_with<'a>(document: &'a Document, signature: &'a Signature) -> impl Iterator<Item = RunId> {
+    document.reverts_at(signature.time_ms).filter(move |&other| document.signature(other) == Some(signature))
+}
+
+/// The undos that were written with a revert or an undo, and that it stands for.
+pub fn companions(document: &Document, revert: RunId) -> Vec<RunId> {
+    let signature = document.signature(revert).map(for_companions);
+    signature.iter().flat_map(|signature| signed_with(document, signature)).collect()
+}
+
+/// The change that stands for a companion.
+fn principal(document: &Document, companion: RunId) -> Option<RunId> {
+    let own = document.signature(companion)?;
+    signed_with(document, &Signature { nonce: own.nonce.wrapping_sub(1), ..own.clone() }).next()
+}
+
+fn copies(document: &Document, revert: RunId) -> impl DoubleEndedIterator<Item = RunId> + use<> {
+    document.copies_of(revert).into_iter().map(|copy| copy.run)
+}
+
+/// All that the request for a revert or an undo became.
+fn parts(document: &Document, revert: RunId) -> impl Iterator<Item = RunId> {
+    copies(document, revert).flat_map(|copy| companions(document, copy).into_iter().chain([copy]))
+}
+
+/// Those of a request's parts whose undo would lift more than the undos of `done` do.
+fn parts_beyond(document: &Document, revert: RunId, done: &[RunId]) -> Vec<RunId> {
+    let mut lifted: BTreeSet<_> = done.iter().filter_map(|&part| document.levels_of(part)).flatten().collect();
+    let mut adds = |part: RunId| {
+        let before = lifted.len();
+        document.levels_of(part).map(|levels| lifted.extend(levels)).is_none() || lifted.len() > before
+    };
+    parts(document, revert).filter(|part| !done.contains(part) && adds(*part)).collect()
+}
+
+/// What an undo of a revert undoes besides that.
+pub fn undone_with(document: &Document, revert: RunId) -> Vec<RunId> {
+    parts_beyond(document, revert, &[revert])
+}
+
+/// Whether a companion only does to a second copy of a request what another change does to the first.
+fn is_for_copy(document: &Document, companion: RunId) -> bool {
+    let mut line = std::iter::successors(Some(companion), |&undo| document.undone_by_undo(undo));
+    let steps = std::iter::from_fn(|| line.next().and_then(|step| Some((step, principal(document, step)?))));
+    steps.into_iter().any(|(step, principal)| {
+        let undone = document.undone_by_undo(step).zip(document.undone_by_undo(principal));
+        let undoes_copy = undone.is_some_and(|(undone, named)| copies(document, named).any(|copy| copy == undone));
+        undoes_copy || copies(document, principal).next_back() != Some(principal)
+    })
+}
+
+/// These reverts and undos, with only one for a request that several peers took.
+pub fn without_copies(document: &Document, mut reverts: Vec<RunId>) -> Vec<RunId> {
+    if document.has_copies() {
+        let given: BTreeSet<RunId> = reverts.iter().copied().collect();
+        let is_listed = |revert: RunId| copies(document, revert).rfind(|copy| given.contains(copy)) == Some(revert);
+        reverts.retain(|&revert| is_listed(revert) && !is_for_copy(document, revert));
+    }
+    reverts
+}
+
+/// The reverts that were lifted when an author was taken back by this change.
+pub fn lifted_by(document: &Document, revert: RunId) -> Vec<RunId> {
+    companions(document, revert).into_iter().chain([revert]).filter_map(|it| document.undone_by_undo(it)).collect()
+}
+
+/// Undoes a copy of a request that turned up after another copy had been undone, as a companion of that undo.
+pub(crate) fn undo_late_copy(document: &mut Document) -> Option<Written> {
+    if !document.has_copies() || !document.has_new_reverts() {
+        return None;
+    }
+    let (late, undo) = document.reverts().find_map(|undo| Some((late_part(document, undo)?, undo)))?;
+    document.undo(late, &for_companions(document.signature(undo)?), None).ok()
+}
+
+/// A part of what an undo names that it had not seen, unless lifting that would overrule another reviewer.
+fn late_part(document: &Document, undo: RunId) -> Option<RunId> {
+    let named = document.undone_by_undo(undo).filter(|&named| parts(document, named).nth(1).is_some())?;
+    let seen = document.copies_of(undo).into_iter().find(|copy| copy.run == undo)?.into();
+    let done: Vec<RunId> = parts(document, undo).filter_map(|part| document.undone_by_undo(part)).collect();
+    let own: Vec<RunId> = parts(document, named).collect();
+    let is_late = |part: &RunId| {
+        document.revert_info(*part).is_some_and(|info| {
+            let alongside = InForce::new(document).on_any(&info.runs);
+            let others = alongside.iter().map(Rc::as_ref).filter(|other| !own.contains(&other.revert));
+            document.includes(&seen, &info.change.into()) == Ok(false)
+                && (!info.takes_back || Trial::new(document).first_lifted(&info, others).is_none())
+        })
+    };
+    parts_beyond(document, named, &done).into_iter().find(is_late).filter(|_| principal(document, undo).is_none())
+}
+
+impl Node {
+    /// Undoes a revert, a settlement or an undo, with all that its request became.
+    pub fn undo(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        revert: RunId,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<ChangeId, Error> {
+        let others = self.read(now, doc, |document| undone_with(document, revert))?;
+        self.write_with_companions(now, doc, &others, (signature, key), |document| {
+            document.undo(revert, signature, key)
+        })
+    }
+
+    /// Writes an undo of each of `lifts` and then the change that stands for them, or on an error nothing.
+    pub(crate) fn write_with_companions(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        lifts: &[RunId],
+        (signature, key): (&Signature, Option<Key>),
+        last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+    ) -> Result<ChangeId, Error> {
+        let document = self.document(doc)?;
+        if lifts.is_empty() || key.map(|key| document.written_with(key)).transpose()?.flatten().is_some() {
+            return self.write_revert(now, doc, last);
+        }
+        let (mut draft, signature) = (document.clone(), for_companions(signature));
+        let undos = lifts.iter().map(|&lift| draft.undo(lift, &signature, None));
+        let mut drafted = undos.collect::<Result<Vec<Written>, _>>()?;
+        let last = last(&mut draft)?;
+        let id = last.id;
+        drafted.push(last);
+        self.write_drafted(doc, drafted.into_iter().filter_map(|written| written.change))?;
+        Ok(id)
+    }
+}
