@@ -3,7 +3,6 @@ for minutes.
 """
 
 # needs: release, quiet
-# open, shows sometimes: engine-15
 
 import random
 import sys

@@ -1,7 +1,5 @@
 """One lawyer alone deletes the comma of a number that they typed and changed, and a space takes its place."""
 
-# open: engine-6
-
 from _engine import Doc, differs
 from _peers import verdict
 

@@ -2,8 +2,6 @@
 lands in the next line.
 """
 
-# open: engine-5
-
 from _engine import Doc, differs
 from _peers import verdict
 

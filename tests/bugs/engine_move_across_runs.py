@@ -2,8 +2,6 @@
 the wrong edits.
 """
 
-# open: engine-8
-
 from _engine import Doc, differs
 from _peers import verdict
 

@@ -2,8 +2,6 @@
 there.
 """
 
-# open: engine-4
-
 from _engine import Doc, differs
 from _peers import verdict
 

@@ -2,8 +2,6 @@
 twice.
 """
 
-# open: engine-7
-
 import subprocess
 import time
 

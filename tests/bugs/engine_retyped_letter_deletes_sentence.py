@@ -2,8 +2,6 @@
 whole sentence.
 """
 
-# open: engine-1
-
 from _engine import Doc, differs, need
 from _peers import verdict
 

@@ -2,8 +2,6 @@
 that gets the key.
 """
 
-# open: engine-1
-
 from _engine import PEERS, Doc, differs, need, tok
 from _peers import call, verdict
 

@@ -2,8 +2,6 @@
 agent's words in it.
 """
 
-# open: known-2
-
 from _peers import new, ok, token, up, verdict
 
 a = up()[0]

@@ -2,8 +2,6 @@
 typed appears.
 """
 
-# open: load-2
-
 from _engine import Doc, differs
 from _peers import verdict
 

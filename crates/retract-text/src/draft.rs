@@ -1,26 +1,38 @@
 //! A change while it is being written. Each operation takes effect at once, so the rules plan the next on its result.
 
-use crate::checkout::{Checkout, Unsettled, View, Watch};
+use crate::checkout::{Checkout, Rewrites, Trail, Unsettled, View, Watch};
 use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
-use crate::local::{Op, Operation, RunIx, Slots, Target};
+use crate::local::{Op, Operation, Ops, RunIx, Slots, Target};
 use crate::rules::{pin_gaps, plain_keystroke};
 use crate::{Change, Hash, Key, Splice};
 
 const SEARCH_BUDGET: u32 = 2_000_000;
+const PARTS_BUDGET: usize = 500;
+
+/// How far a draft had got.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    seq: u32,
+    events: usize,
+}
 
 /// Nothing can be taken out again, so a request is checked before its draft begins.
 pub(crate) struct Draft<'a> {
     history: &'a mut History,
     checkout: &'a mut Checkout,
+    /// It is told of the change when that is sealed.
     watch: Watch<'a>,
+    trail: Trail,
     footing: &'a Footing,
     path: Path,
     operations: Bytes,
     irregular: bool,
     /// What the search for an agent's moved lines may still cost this change, in edits read.
     pub search_budget: u32,
+    /// How many more parts the moves that nobody asked for may have, besides the first of each.
+    pub parts_budget: usize,
 }
 
 impl<'a> Draft<'a> {
@@ -30,11 +42,13 @@ impl<'a> Draft<'a> {
             history,
             checkout,
             watch,
+            trail: Trail::default(),
             footing,
             path: footing.path,
             operations: Bytes::new(),
             irregular: false,
             search_budget: SEARCH_BUDGET,
+            parts_budget: PARTS_BUDGET,
         }
     }
 
@@ -61,17 +75,30 @@ impl<'a> Draft<'a> {
         self.path.seq == self.footing.path.seq
     }
 
+    pub fn progress(&self) -> Progress {
+        Progress { seq: self.path.seq, events: self.trail.len() }
+    }
+
+    pub fn ops_since(&self, start: Progress) -> Ops {
+        Ops { chain: self.path.chain, start: start.seq, end: self.path.seq }
+    }
+
+    /// Tells what has happened to the text since `start`.
+    pub fn replay(&self, start: Progress, rewrites: &mut Rewrites) {
+        self.trail.tell(start.events, self.history, &mut Watch::Rewrites(rewrites));
+    }
+
     pub fn intern(&mut self, target: Target) -> u32 {
         self.history.intern(target)
     }
 
     /// Writes operations while every soft space stays as it is, and then pins any that would still come or go.
     pub fn holding_spaces(&mut self, write: impl FnOnce(&mut Self)) {
-        self.checkout.hold_spaces(self.history, true, &mut self.watch);
+        self.checkout.hold_spaces(self.history, true, &mut Watch::Trail(&mut self.trail));
         write(self);
         let gaps = self.checkout.restless_gaps(self.history);
         pin_gaps(self, &gaps);
-        self.checkout.hold_spaces(self.history, false, &mut self.watch);
+        self.checkout.hold_spaces(self.history, false, &mut Watch::Trail(&mut self.trail));
     }
 
     /// Whether withdrawing some operations would leave the text as it is, soft spaces aside.
@@ -80,8 +107,8 @@ impl<'a> Draft<'a> {
     }
 
     /// The way to the text as it is from the text without some operations.
-    pub fn rewrites_without(&mut self, target: &Target) -> Vec<crate::Hunk> {
-        let (history, targets) = (&*self.history, std::slice::from_ref(target));
+    pub fn rewrites_without(&mut self, targets: &[Target]) -> Vec<crate::Hunk> {
+        let history = &*self.history;
         let hunks = self.checkout.rewrites_undone_by(|checkout, watch| checkout.suppose(history, targets, &[], watch));
         self.checkout.suppose(history, &[], targets, &mut Watch::Nothing);
         hunks
@@ -105,8 +132,8 @@ impl<'a> Draft<'a> {
         namer.operation(operation).write(self.history.chain(self.path.chain).format, &mut self.operations);
         self.irregular |= namer.irregular;
         let (pushed, mut unsettled) = (self.history.push(self.path.chain, operation), Unsettled::new());
-        self.checkout.apply(self.history, pushed, operation, &mut unsettled, &mut self.watch);
-        self.checkout.finish(self.history, unsettled, &mut self.watch);
+        self.checkout.apply(self.history, pushed, operation, &mut unsettled, &mut Watch::Trail(&mut self.trail));
+        self.checkout.finish(self.history, unsettled, &mut Watch::Trail(&mut self.trail));
         self.path.advance(&operation.text);
         pushed
     }
@@ -116,6 +143,7 @@ impl<'a> Draft<'a> {
         if self.is_empty() {
             self.write(&Operation::default());
         }
+        self.trail.tell(0, self.history, &mut self.watch);
         let (Footing { path: start, parents, .. }, key, mut bytes) = (self.footing, key(self.view()), Bytes::new());
         self.footing.write_header(self.history, key, &mut bytes);
         bytes.raw(&self.operations);

@@ -6,7 +6,7 @@ use crate::{AuthorKind, Error, RunId, Signature};
 
 /// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
 /// `retract_prose`. Raise it whenever one request could give another change than before.
-pub(crate) const RULES: u32 = 2;
+pub(crate) const RULES: u32 = 3;
 
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

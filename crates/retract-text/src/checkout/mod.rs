@@ -32,6 +32,7 @@ pub(crate) use fragment::{Form, Fragment};
 pub(crate) use marks::{Mark, MarkKind, MarkList, Marks};
 pub(crate) use moves::{Marker, Move};
 pub(crate) use restore::Restoring;
+pub(crate) use rewrites::Rewrites;
 pub(crate) use settle::Unsettled;
 pub(crate) use spaces::{SoftGap, takes_space_after, takes_space_before, would_touch};
 pub(crate) use standings::Standing;
@@ -40,7 +41,7 @@ pub(crate) use stretch::{OpSet, Point, Stretch};
 pub(crate) use tree::Cursor;
 use tree::Tree;
 pub(crate) use view::View;
-pub(crate) use watch::Watch;
+pub(crate) use watch::{Trail, Watch};
 
 use crate::history::{Cuts, History};
 use crate::local::{Lv, Op, Slot, Slots};
@@ -131,7 +132,7 @@ impl Checkout {
 
     /// The same, with the hunks that put new characters in the place of equal ones.
     pub fn rewrites_undone_by(&mut self, step_back: impl FnOnce(&mut Self, &mut Watch)) -> Vec<Hunk> {
-        let mut rewrites = rewrites::Rewrites::default();
+        let mut rewrites = Rewrites::default();
         step_back(self, &mut Watch::Rewrites(&mut rewrites));
         rewrites.way_back()
     }

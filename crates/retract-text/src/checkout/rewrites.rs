@@ -69,6 +69,17 @@ impl Rewrites {
         self.before.push(Part::New(text, size));
     }
 
+    /// For a text that many changes will cut up, each of which copies the rest of its piece.
+    pub fn insert_in_pieces(&mut self, at: Size, mut text: &str) {
+        const PIECE: u32 = 2_048;
+        self.seek(at);
+        while !text.is_empty() {
+            let piece;
+            (piece, text) = text.split_at(byte_of(text, PIECE));
+            self.insert(self.at, piece.to_owned());
+        }
+    }
+
     pub fn delete(&mut self, at: Size, mut text: &str) {
         self.seek(at);
         let mut left = Size::of(text);

@@ -12,6 +12,31 @@ pub(crate) enum Watch<'a> {
     /// With the offset at which the last one ends in the text as it is by now.
     Patches(&'a mut Patches, Size),
     Rewrites(&'a mut Rewrites),
+    Trail(&'a mut Trail),
+}
+
+/// All that a watcher would be told, kept so that any part of it can be told later.
+#[derive(Default)]
+pub(crate) struct Trail(Vec<Event>);
+
+enum Event {
+    Flip(Flip),
+    Move(Vec<Slots>, Size, Size),
+}
+
+impl Trail {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn tell(&self, from: usize, history: &History, watch: &mut Watch) {
+        for event in &self.0[from..] {
+            match *event {
+                Event::Flip(flip) => watch.note(history, flip),
+                Event::Move(ref slots, from, to) => watch.note_move(history, slots, from, to),
+            }
+        }
+    }
 }
 
 impl<'a> Watch<'a> {
@@ -38,11 +63,16 @@ impl<'a> Watch<'a> {
 
     /// Notes that some slots are taken out at `from`, and put in at `to` in the text that is left.
     pub(super) fn note_move(&mut self, history: &History, slots: &[Slots], from: Size, mut to: Size) {
-        let mut text = String::new();
-        slots.iter().for_each(|&slots| history.spell(slots, &mut text));
+        let spelt = || {
+            let mut text = String::new();
+            slots.iter().for_each(|&slots| history.spell(slots, &mut text));
+            text
+        };
         match self {
             Self::Nothing => {}
+            Self::Trail(trail) => trail.0.push(Event::Move(slots.to_vec(), from, to)),
             Self::Patches(patches, _) => {
+                let mut text = spelt();
                 let cut = Patch { at: from, delete: Size::of(&text), moved: true, ..Patch::default() };
                 patches.push(cut);
                 let writer = |slots: &Slots| history.chain(slots.chain).name;
@@ -55,6 +85,7 @@ impl<'a> Watch<'a> {
                 }
             }
             Self::Rewrites(rewrites) => {
+                let text = spelt();
                 rewrites.delete(from, &text);
                 rewrites.insert(to, text);
             }
@@ -70,9 +101,10 @@ impl<'a> Watch<'a> {
     }
 
     #[inline]
-    fn record(&mut self, history: &History, Flip { slots, size, shown, at }: Flip) {
+    fn record(&mut self, history: &History, flip @ Flip { slots, size, shown, at }: Flip) {
         match self {
             Self::Nothing => {}
+            Self::Trail(trail) => trail.0.push(Event::Flip(flip)),
             Self::Patches(patches, end) => {
                 let adjoins = std::mem::replace(end, if shown { at + size } else { at }) == at;
                 let last = patches.last_mut().filter(|last| adjoins && !last.moved);

@@ -5,15 +5,16 @@ use std::ops::Range;
 
 use retract_prose::{around_number, holds_sentence, is_line_end};
 
+use super::attempt::Wanted;
 use super::claim::Claim;
-use super::gaps::{root_of, slot_before};
 use super::halves::{self, Half};
 use super::moves::{Plan, destination};
+use super::pasting::paste;
 use super::sight::NOBODY;
-use super::{leans, parts, splice};
+use super::splice;
 use crate::checkout::{Stretch, View};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Op, Operation, Slots};
+use crate::local::Aside;
 use crate::{AuthorKind, Splice};
 
 /// An agent's lines are looked for in so many of its run's last edits.
@@ -32,11 +33,10 @@ pub(super) fn can_move(text: &str) -> bool {
 }
 
 /// Writes a splice as a move, if it is the second half of one. Only with `may_adjust` can that give another text.
-pub(super) fn complete(draft: &mut Draft, splice: &Splice, may_adjust: bool) -> bool {
+pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_adjust: bool) -> bool {
     let Splice { at, delete, insert } = *splice;
     let is_paste = !insert.is_empty();
-    let deleted = if is_paste || delete < 4 { String::new() } else { draft.view().slice(at..at + delete) };
-    let text = if is_paste { insert } else { &deleted };
+    let text = if is_paste { insert } else { deleted };
     if !can_move(text) {
         return false;
     }
@@ -56,91 +56,32 @@ pub(super) fn complete(draft: &mut Draft, splice: &Splice, may_adjust: bool) -> 
     }
 }
 
-/// Where the text would differ without a half, if that is in just its text at one place. The offset is the same in both.
-fn only_difference(draft: &mut Draft, half: Half, is_cut: bool) -> Option<u32> {
-    let (text, target) = (half.text(draft.view()), half.target(draft.view()));
-    let [hunk] = &draft.rewrites_without(&target)[..] else { return None };
-    let (differs, other) = if is_cut { (&hunk.removed, &hunk.inserted) } else { (&hunk.inserted, &hunk.removed) };
-    (*differs == text && other.is_empty()).then_some(hunk.at.chars)
+/// Where a copy is, if the text would differ without it in just that.
+fn place_of(draft: &mut Draft, copy: Half) -> Option<u32> {
+    let (text, target) = (copy.text(draft.view()), copy.target(draft.view()));
+    let [hunk] = &draft.rewrites_without(&[target])[..] else { return None };
+    (hunk.inserted == text && hunk.removed.is_empty()).then_some(hunk.at.chars)
 }
 
-/// A revert of this edit moves the text back, and does not bring the half back.
-fn withdraw(draft: &mut Draft, half: Half) {
-    let target = draft.intern(half.target(draft.view()));
-    draft.write(&Operation::with([Effect::Target(Link::Restates, target)]));
-}
-
-fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> bool {
-    let (view, slots) = (draft.view(), cut.slots(draft.view()));
-    let (first, last) = (slots[0].first(), slots[slots.len() - 1].last());
-    let edit = Op { chain: cut.ops.chain, seq: cut.ops.start };
-    let raced = |slot| view.history.are_concurrent(view.history.writer(slot), edit);
-    // What others put at its start, or in place of its end, while it was being cut.
-    let typed =
-        slot_before(view, first).and_then(|left| root_of(view, left, super::gaps::origins_of(view, first).left));
-    let typed =
-        typed.filter(|(root, origins)| origins.right == Some(first) && origins.lean == leans::STARTS && raced(*root));
-    let (start, end) = (typed.map_or(first, |(root, _)| root), parts::with_replacement(view, last, |_| true));
-    let range =
-        |view: View| view.offset_of(view.point_before(start)).chars..view.offset_of(view.point_after(end)).chars;
-    let (was, size) = (range(view), view.size().chars);
-    if !is_together(view, &slots, edit) {
-        return false;
-    }
-    let is_exact = was.is_empty() && only_difference(draft, cut, true) == Some(was.start);
-    if !is_exact && (!may_adjust || is_lost(draft, cut, &was)) {
-        return false;
-    }
-    // The character before the place is not in the cut, so it still tells the place when the text is back.
-    let before = to.checked_sub(1).map(|offset| draft.view().slot_at(offset).0);
-    withdraw(draft, cut);
-    let view = draft.view();
-    if !(was.start..=was.end).contains(&to) {
-        let to = if is_exact && to > was.start {
-            to + view.size().chars - size
-        } else {
-            before.map_or(0, |before| view.offset_of(view.point_after(before)).chars)
-        };
-        Plan { range: range(view), ends: Some([first, last]), to, destination: None, is_edit: false }.write(draft);
-    }
-    if !is_exact {
-        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
-    }
-    true
-}
-
-/// Whether reverts and others' deletions have left only scraps of a cut. Moving those would make the paste vanish.
-fn is_lost(draft: &mut Draft, cut: Half, shown: &Range<u32>) -> bool {
-    let mut left = draft.view().slice(shown.start as usize..shown.end as usize);
-    let target = cut.target(draft.view());
-    left.extend(draft.rewrites_without(&target).iter().map(|hunk| &hunk.removed[..]));
-    !can_move(&left) && 2 * left.chars().count() < cut.len as usize
-}
-
-/// Whether a cut's slots are still in their order, with nothing among them that other moves have put there.
-fn is_together(view: View, slots: &[Slots], cut: Op) -> bool {
-    let ends = || slots.iter().flat_map(|slots| [slots.first(), slots.last()]);
-    let markers = view.markers_between(ends().next(), ends().last());
-    let is_news = |marker: &crate::checkout::Marker| {
-        let writer = view.history.writer(marker.slot);
-        view.history.clock(writer) > view.history.clock(cut) || view.history.are_concurrent(writer, cut)
-    };
-    ends().map(|slot| view.order(view.point_before(slot))).is_sorted()
-        && !markers
-            .iter()
-            .any(|marker| marker.bounds.is_some_and(|one| one.applies && one.other.is_none()) && is_news(marker))
-}
-
-/// Moves a range to where a copy is, in place of that. Gives the offset at which it arrives.
+/// Moves a range to where a copy is, in place of that. Gives the offset at which it arrives. If it fails, the text is as
+/// it was.
 fn move_to_copy(draft: &mut Draft, copy: Half, range: Range<u32>) -> Option<u32> {
-    let at = only_difference(draft, copy, false).filter(|&at| at + copy.len <= range.start || at >= range.end)?;
+    let at = draft.may_move().then(|| place_of(draft, copy)).flatten();
+    let at = at.filter(|&at| at + copy.len <= range.start || at >= range.end)?;
+    let (start, copied) = (draft.progress(), copy.text(draft.view()));
+    let text = draft.view().slice(range.start as usize..range.end as usize);
     // After the copy, so that what others type at its start meanwhile still comes before the text.
-    let chosen = destination(draft, at + copy.len, &copy.text(draft.view()));
-    withdraw(draft, copy);
+    let chosen = destination(draft, at + copy.len, &copied);
     let (len, shift) = (range.len() as u32, if at < range.start { copy.len } else { 0 });
+    let arrives = if shift > 0 { at } else { at - len };
+    let wanted = [
+        Wanted { at: range.start, removed: &text, inserted: "" },
+        Wanted { at: arrives, removed: &copied, inserted: &text },
+    ];
+    copy.withdraw(draft);
     let range = range.start - shift..range.end - shift;
-    Plan { range, ends: None, to: at, destination: Some(chosen), is_edit: false }.write(draft);
-    Some(if shift > 0 { at } else { at - len })
+    Plan { range, ends: None, to: at, destination: Some(chosen), is_edit: false }.write_if_cheap(draft);
+    draft.confirm(start, &wanted).then_some(arrives)
 }
 
 /// The paster of a copy may be deleting its original too, which withdraws the copy. So this deletion keeps the copy.

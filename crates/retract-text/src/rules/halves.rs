@@ -1,9 +1,14 @@
 //! Finds the earlier splices that can be the first half of a move: a cut, or a pasted copy.
 
+use retract_prose::is_line_end;
+
+use super::cuts::can_move;
 use super::sight::Sight;
 use crate::change::Role;
 use crate::checkout::{Standing, View};
-use crate::local::{Effect, Link, Op, Ops, RunIx, Slots, Target};
+use crate::draft::Draft;
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
+use crate::{AuthorKind, Signature};
 
 /// So many edits may come between the two halves.
 pub(super) const KEYSTROKES: u32 = 50;
@@ -21,6 +26,16 @@ pub(super) struct Half {
 }
 
 impl Half {
+    pub fn first(self) -> Op {
+        Op { chain: self.ops.chain, seq: self.ops.start }
+    }
+
+    /// A revert of the edit that this begins moves the text back, and does not bring the half back.
+    pub fn withdraw(self, draft: &mut Draft) {
+        let target = draft.intern(self.target(draft.view()));
+        draft.write(&Operation::with([Effect::Target(Link::Restates, target)]));
+    }
+
     /// What it deleted or wrote, in the order in which that showed.
     pub fn slots(self, view: View) -> Vec<Slots> {
         let (history, Ops { chain, start, end }) = (view.history, self.ops);
@@ -56,8 +71,21 @@ impl Half {
     }
 }
 
-fn deleted(effect: &Effect) -> Option<Slots> {
+pub(super) fn deleted(effect: &Effect) -> Option<Slots> {
     if let Effect::Delete(slots) = *effect { Some(slots) } else { None }
+}
+
+/// Whether an operation only deletes, or only inserts, text that may yet turn out to be moved.
+pub(super) fn is_movable(view: View, op: Op) -> bool {
+    /// Longer text is not read.
+    const LONG: u32 = 200;
+    let (history, half) = (view.history, Half { ops: op.into(), len: 0, goes_on: false });
+    let (slots, written) = (half.slots(view), history.written(op.into()).len());
+    let len: u32 = slots.iter().map(|slots| slots.len()).sum();
+    let is_line = |slots: &Slots| [slots.first(), slots.last()].iter().any(|&slot| is_line_end(history.char(slot)));
+    (len > 1 && (written == 0 || written == len) && history.chain(op.chain).format > 1)
+        && history.run_of(op.chain).opening.role == Role::Edits
+        && (len > LONG || slots.iter().any(is_line) || can_move(&half.text(view)))
 }
 
 /// The lines that a run has cut, or else pasted, in the last so many edits up to `last`, newest first. Takes the edits
@@ -100,7 +128,8 @@ fn find(view: View, lines: Vec<Half>, text: &str) -> Option<Half> {
     let (mut splices, len) = (lines, text.chars().count() as u32);
     splices.reverse();
     splices.dedup_by(|next, last| last.join(*next));
-    splices.into_iter().rfind(|half| half.len == len && !half.goes_on && half.stands(view) && half.text(view) == text)
+    let counts = |half: &Half| half.stands(view) || half.has_yielded(view);
+    splices.into_iter().rfind(|half| half.len == len && !half.goes_on && counts(half) && half.text(view) == text)
 }
 
 /// The runs of edits in this version that began before some time, newest first.
@@ -115,8 +144,14 @@ fn runs_before(view: View<'_>, limit: (u64, crate::RunId)) -> impl Iterator<Item
 pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half> {
     let (view, mut budget) = (sight.view, KEYSTROKES + 1);
     let run = view.history.run(sight.run);
-    let is_authors = |&other: &RunIx| view.history.run(other).opening.signature.author == run.opening.signature.author;
-    let earlier = runs_before(view, (run.opening.signature.time_ms, run.id)).filter(is_authors);
+    let signature = &run.opening.signature;
+    // Any other run is a piece of work that someone has named, and is taken back by itself.
+    let flows_on = |signature: &Signature| signature.automatic && signature.kind != AuthorKind::Agent;
+    let earlier = runs_before(view, (signature.time_ms, run.id)).take_while(|_| flows_on(signature));
+    let earlier = earlier.filter(|&other| {
+        let theirs = &view.history.run(other).opening.signature;
+        theirs.author == signature.author && flows_on(theirs)
+    });
     let mut ends = [last].into_iter().chain(earlier.map(|run| view.tip(run)));
     while budget > 0 {
         if let Some(half) = find(view, lines(view, ends.next()?, cuts, &mut budget), text) {
@@ -142,8 +177,7 @@ pub(super) fn others_copy(sight: Sight, text: &str) -> Option<Half> {
                 })
             })
     };
-    let is_persons =
-        |&run: &RunIx| run != sight.run && history.run(run).opening.signature.kind != crate::AuthorKind::Agent;
+    let is_persons = |&run: &RunIx| run != sight.run && history.run(run).opening.signature.kind != AuthorKind::Agent;
     let mut runs = runs_before(view, (u64::MAX, crate::RunId(u64::MAX))).filter(is_persons).filter(is_open);
     runs.find_map(|run| find(view, lines(view, view.tip(run), false, &mut (KEYSTROKES + 1)), text))
 }

@@ -13,7 +13,7 @@ use super::sight::State;
 use super::window::{Cell, Focus, Window};
 use super::{bearing, place, spaces, steady, value};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, Op, Operation, Slot};
+use crate::local::{Aside, Effect, Link, Op, Slot};
 
 /// One window holds both ends of an insertion up to this long.
 const SHORT_TEXT: u32 = 48;
@@ -70,18 +70,20 @@ fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
     let spots = value::spots(draft.sight(), &window, edited(&window), edit, true);
     let (has_changed, spots) = (spots.is_some(), spots.unwrap_or_default());
     let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
-    // Writing characters again outlives a racing deletion of them, which only keeping a word whole is worth.
-    let is_worth_it = |hop: &Operation| hop.text.chars().any(retract_prose::is_letter);
-    let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit).filter(is_worth_it);
-    let mending = spots.iter().find_map(value::Spot::mending).map(|(edits, operation)| (Some(edits), operation));
-    let claims = match mending.or_else(|| Some((None, hop()?))) {
-        None => claims_of(&spots),
-        Some((restated, mut operation)) => {
-            operation.effects.extend(restated.map(|edits| Effect::Target(Link::Restates, draft.intern(edits))));
+    let mending = spots.iter().find_map(value::Spot::mending);
+    let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
+    let (hop, start) = (mending.is_none().then(hop).flatten(), draft.progress());
+    let claims = if mending.is_none() && hop.is_none() {
+        claims_of(&spots)
+    } else {
+        if let Some((edits, mut operation)) = mending {
+            operation.effects.push(Effect::Target(Link::Restates, draft.intern(edits)));
             draft.write(&operation);
-            window = read(draft);
-            claims_of(&value::spots(draft.sight(), &window, edited(&window), edit, false).unwrap_or_default())
         }
+        hop.into_iter().for_each(|hop| hop.write(draft));
+        draft.confirm_unseen(start);
+        window = read(draft);
+        claims_of(&value::spots(draft.sight(), &window, edited(&window), edit, false).unwrap_or_default())
     };
     (if draft.claim(claims) { read(draft) } else { window }, has_changed)
 }

@@ -7,9 +7,9 @@ use super::bearing::beside;
 use super::gaps::origins_after;
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::Splice;
-use crate::checkout::{Form, MarkKind, Point, Stretch, View, would_touch};
+use crate::checkout::{Form, MarkKind, Point, Stretch, View, takes_space_after, would_touch};
 use crate::history::Path;
-use crate::local::{Aside, Effect, Op, Operation, Slot};
+use crate::local::{Aside, Effect, Op, Operation, Slot, Slots};
 
 /// Longer text is pasted or streamed, in bytes.
 const LONGEST_KEY: usize = 16;
@@ -44,19 +44,20 @@ pub(crate) fn plain_keystroke<'a>(
     let (left, point) = view.slot_at(at.checked_sub(1)?);
     let (chain, mut operation) =
         (view.history.chain(left.chain), Operation { continues: true, ..Operation::default() });
+    let point = Point { n: point.n + 1, ..point };
     // The key before this one wrote `left`, and found nothing near it that further typing could bear on.
     let was_calm = is_next
         && left.n + 1 == path.n
-        && left.chain == path.chain
-        && chain.writer(left.n) + 1 == path.seq
-        && chain.continues(path.seq - 1);
+        && path.prev.is_some_and(|prev| view.history.writer(left) == prev && chain.continues(prev.seq));
     let carries_word = chain.char(left.n).is_alphabetic() && text.chars().all(char::is_alphabetic);
-    if !(was_calm && carries_word && !text.is_empty()) {
-        let caret = Caret { sight, path, at, left, point: Point { n: point.n + 1, ..point }, text };
+    let ends_alike = || text.chars().next_back().map(takes_space_after) == Some(takes_space_after(chain.char(left.n)));
+    if !(was_calm && carries_word && ends_alike()) {
+        let caret = Caret { sight, path, at, left, point, text };
         match (is_next && text.is_empty()).then(|| caret.erases_on()).flatten() {
             Some(slot) => operation.delete(slot.into()),
             None => caret.judge(was_calm, &mut operation)?,
         }
+        (!caret.stirs_soft_space()).then_some(())?;
     }
     if !text.is_empty() {
         (operation.text, operation.origins) = (text.into(), origins_after(view, Some(left), false));
@@ -85,23 +86,41 @@ struct Side {
 }
 
 impl Caret<'_> {
+    /// Whether a soft space could come or go with the key. It would then need a pin.
+    fn stirs_soft_space(&self) -> bool {
+        let (view, erased) = (self.sight.view, usize::from(self.text.is_empty()));
+        let ahead: SmallVec<[_; 2]> = self.sight.shown_from(self.at, true).take(1 + erased).collect();
+        let left = view.stretch_before(self.point, NOBODY);
+        if ahead.iter().map(|(.., stretch)| stretch).chain(&left).any(|stretch| stretch.form == Form::Ready) {
+            return true;
+        }
+        let last = self.text.chars().next_back().unwrap_or_else(|| view.history.char(self.left));
+        let has_ready = |slot: Slot| {
+            let Point { at, n } = view.point_after(slot);
+            n == view.fragment(at).slots.end && view.first_ready(at).is_some()
+        };
+        ahead.get(erased).is_some_and(|&(right, ..)| would_touch(last, right))
+            && (has_ready(self.left) || ahead[..erased].iter().any(|&(_, slot, _)| has_ready(slot)))
+    }
+
     /// The slot that a backspace erases, if the one before it took the next letter and the word is claimed already.
     fn erases_on(&self) -> Option<Slot> {
-        let (sight, view, path) = (self.sight, self.sight.view, self.path);
+        let (sight, view, history) = (self.sight, self.sight.view, self.sight.view.history);
         let [letters, erased] = [view.stretch_before(self.point, NOBODY)?, view.stretch_after(self.point, NOBODY)?];
-        let (slot, chain) = (erased.slots.first(), view.history.chain(self.left.chain));
-        let follows = slot.chain == self.left.chain && slot.n == self.left.n + 1 && slot.n + 1 < chain.next_char();
-        let is_word = follows && erased.visible && (self.left.n..slot.n + 2).all(|n| chain.char(n).is_alphabetic());
+        let slot = erased.slots.first();
+        let next = view.stretch_after(Point { n: slot.n + 1, ..erased.start() }, NOBODY)?;
+        let row = [self.left, slot, next.slots.first()];
+        let is_word = erased.visible
+            && row.windows(2).all(|pair| history.follows(Slots::from(pair[0]), pair[1].into()))
+            && row.iter().all(|&slot| history.char(slot).is_alphabetic());
         let claim = |stretch: &Stretch| {
             let mut claims = sight.own_claims(stretch.marks).filter(|&op| sight.is_claim(op, Aside::Value));
             claims.next().filter(|_| claims.next().is_none())
         };
         let claim_here = is_word.then(|| claim(&letters))?.filter(|&op| claim(&erased) == Some(op))?;
-        let next = view.stretch_after(Point { n: slot.n + 1, ..erased.start() }, NOBODY)?;
         let last = self.last_edit();
         let went_last = sight.markers(next.marks, next.slots.start, MarkKind::Delete).any(|op| Some(op) == last);
-        let is_near = next.slots.first() == Slot { n: slot.n + 1, ..slot } && path.chain == claim_here.chain;
-        (went_last && is_near && claim(&next) == Some(claim_here)).then_some(slot)
+        (went_last && claim(&next) == Some(claim_here)).then_some(slot)
     }
 
     fn last_edit(&self) -> Option<Op> {

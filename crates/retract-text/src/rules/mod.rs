@@ -4,6 +4,7 @@
 //! must depend only on that text and its history, never on how this replica happens to store them: a retry on another
 //! replica has to build the same bytes. Raise [`crate::change::RULES`] with any change to the result.
 
+mod attempt;
 mod bearing;
 mod claim;
 mod cuts;
@@ -16,8 +17,10 @@ mod moves;
 mod original;
 mod parts;
 mod paste;
+mod pasting;
 mod place;
 mod replacement;
+mod rivals;
 mod seams;
 mod sight;
 mod site;
@@ -31,22 +34,36 @@ mod window;
 pub(crate) use keystroke::plain_keystroke;
 pub(crate) use steady::pin_gaps;
 
-use crate::Step;
+use attempt::Wanted;
+
 use crate::draft::Draft;
+use crate::local::{Effect, Link};
+use crate::{Splice, Step};
 
 /// Writes one step, whose offsets count characters. Only the last step of a request may leave another text than it
 /// spells out, since the offsets of any after it would be wrong.
 pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
     match step {
-        Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32),
-        Step::Typed(splice) | Step::Compared(splice) => {
-            let is_typed = matches!(step, Step::Typed(_));
-            let is_written = draft.write_if_plain(&splice)
-                || cuts::complete(draft, &splice, is_last)
-                || (is_typed && paste::write(draft, &splice));
-            if !is_written {
-                splice::write(draft, &splice);
-            }
-        }
+        Step::Move { at, len, to } => moves::write(draft, at as u32..(at + len) as u32, to as u32, true),
+        Step::Typed(splice) => write_splice(draft, &splice, true, is_last),
+        Step::Compared(splice) => write_splice(draft, &splice, false, is_last),
     }
+}
+
+/// Writes a splice plainly if a key, a move or a comparison would change the text by anything else.
+fn write_splice(draft: &mut Draft, splice: &Splice, is_typed: bool, may_adjust: bool) {
+    let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
+    let wanted = [Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }];
+    let is_written = draft.write_if_plain(splice)
+        || cuts::complete(draft, splice, &removed, may_adjust)
+        || (is_typed && paste::write(draft, splice));
+    // A paste that brings others' changes along has checked itself.
+    let is_adjusted = |draft: &Draft| {
+        !draft.ops_since(start).is_empty()
+            && draft.view().history.effects(draft.last()).contains(&Effect::Number(Link::Adjusted, 0))
+    };
+    if is_written && (is_adjusted(draft) || draft.confirm(start, &wanted)) {
+        return;
+    }
+    splice::write(draft, splice);
 }

@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use retract_prose::{Grain, is_line_end};
 
+use super::attempt::Wanted;
 use super::gaps::{leaning_after, origins_after, slot_before};
+use super::parts::Part;
 use super::window::Window;
-use super::{judging, leans, parts, place};
+use super::{judging, leans, parts, place, splice};
+use crate::Splice;
 use crate::change::Role;
 use crate::checkout::{View, takes_space_after, takes_space_before, would_touch};
 use crate::draft::Draft;
@@ -14,10 +17,29 @@ use crate::local::{Aside, Effect, Link, Operation, Origins, Slot};
 
 /// Each move makes the next dearer on every replica, so one change finds no more than a thousand.
 const COST_IN_EDITS: u32 = 2_000;
+/// A move has a part for each stretch that earlier moves have brought together, and adds two markers for each.
+const MOST_PARTS: usize = 100;
 
-/// Moves a range of the text to offset `to`, which is outside it.
-pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32) {
-    Plan { range, ends: None, to, destination: None, is_edit: true }.write(draft);
+/// Moves a range of the text to offset `to`, which is outside it. Unless the move `is_asked` for, it may be too dear.
+/// Then, and if it would do anything else, the text is deleted and written again.
+pub(super) fn write(draft: &mut Draft, range: Range<u32>, to: u32, is_asked: bool) {
+    if range.is_empty() || (range.start..=range.end).contains(&to) {
+        return;
+    }
+    let (start, at, len) = (draft.progress(), range.start, range.len());
+    let (text, arrives) =
+        (draft.view().slice(at as usize..range.end as usize), if to < at { to } else { to - len as u32 });
+    let plan = Plan { range, ends: None, to, destination: None, is_edit: true };
+    if is_asked {
+        plan.write(draft, usize::MAX)
+    } else {
+        plan.write_if_cheap(draft)
+    }
+    let wanted = [Wanted { at, removed: &text, inserted: "" }, Wanted { at: arrives, removed: "", inserted: &text }];
+    if !draft.confirm(start, &wanted) {
+        splice::write(draft, &Splice { at: at as usize, delete: len, insert: "" });
+        splice::write(draft, &Splice { at: arrives as usize, delete: 0, insert: &text });
+    }
 }
 
 pub(super) struct Plan {
@@ -37,9 +59,21 @@ pub(super) fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
     Origins { replaces: origins.replaces && origins.lean == 0, ..origins }
 }
 
+impl Draft<'_> {
+    /// Whether this change can still afford a move that nobody asked for.
+    pub(super) fn may_move(&self) -> bool {
+        self.parts_budget > 0
+    }
+}
+
 impl Plan {
-    pub fn write(self, draft: &mut Draft) {
-        let Self { range, ends, to, destination: chosen, mut is_edit } = self;
+    /// Writes nothing if the move has too many parts. The check of the text then finds that it is missing.
+    pub fn write_if_cheap(self, draft: &mut Draft) {
+        self.write(draft, MOST_PARTS.min(draft.parts_budget + 1));
+    }
+
+    fn write(self, draft: &mut Draft, most_parts: usize) {
+        let Self { range, ends, to, destination: chosen, is_edit } = self;
         if range.is_empty() || (range.start..=range.end).contains(&to) {
             return;
         }
@@ -48,22 +82,15 @@ impl Plan {
         let text = view.slice(range.start as usize..range.end as usize);
         let starts_line = char_before(view, range.start).is_none_or(is_line_end);
         let grain = if starts_line && text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
-        // Each goes into a gap of its own, so none disturbs the origins of another.
-        let mut markers = vec![(Link::Destination, chosen.unwrap_or_else(|| destination(draft, to, &text)))];
-        for (opening, closing) in parts::parts(draft.sight(), range.clone(), ends, grain) {
-            markers.push((Link::Opens, leaning_after(view, opening, leans::opens(grain, len))));
-            markers.push((Link::Closes, leaning_after(view, closing, leans::CLOSES)));
+        let parts = parts::parts(draft.sight(), range.clone(), ends, grain);
+        draft.parts_budget = draft.parts_budget.saturating_sub(parts.len().saturating_sub(1));
+        if parts.len() > most_parts {
+            return;
         }
+        let destination = chosen.unwrap_or_else(|| destination(draft, to, &text));
         let (arrives, left) = if to < range.start { (to, range.end) } else { (to - len, range.start) };
         draft.holding_spaces(|draft| {
-            let (mut operation, mut slots) = (Operation::with([Aside::Upkeep.effect()]), Vec::new());
-            for (link, origins) in markers {
-                let aside = (!std::mem::take(&mut is_edit)).then(|| Aside::Upkeep.effect());
-                let effects = aside.into_iter().chain([Effect::Number(Link::Marker, 0)]);
-                let slot = draft.write(&Operation { text: "|".into(), origins, ..Operation::with(effects) }).1.first();
-                operation.effects.push(Effect::Slot(link, slot));
-                slots.push(slot);
-            }
+            let (operation, slots) = write_markers(draft, destination, &parts, leans::opens(grain, len), is_edit);
             let old_place = slot_before(draft.view(), slots[1]);
             draft.write(&operation);
             let before = slot_before(draft.view(), slots[1]);
@@ -73,6 +100,31 @@ impl Plan {
             [left, arrives, arrives + len].into_iter().for_each(|seam| judging::set_apart(draft, seam));
         });
     }
+}
+
+/// Gives the operation that makes the move, and the markers: its destination, and then each part's two.
+pub(super) fn write_markers(
+    draft: &mut Draft,
+    destination: Origins,
+    parts: &[Part],
+    opening_lean: u16,
+    mut is_edit: bool,
+) -> (Operation<'static>, Vec<Slot>) {
+    // Each goes into a gap of its own, so none disturbs the origins of another.
+    let mut markers = vec![(Link::Destination, destination)];
+    for &(opening, closing) in parts {
+        markers.push((Link::Opens, leaning_after(draft.view(), opening, opening_lean)));
+        markers.push((Link::Closes, leaning_after(draft.view(), closing, leans::CLOSES)));
+    }
+    let (mut operation, mut slots) = (Operation::with([Aside::Upkeep.effect()]), Vec::new());
+    for (link, origins) in markers {
+        let aside = (!std::mem::take(&mut is_edit)).then(|| Aside::Upkeep.effect());
+        let effects = aside.into_iter().chain([Effect::Number(Link::Marker, 0)]);
+        let slot = draft.write(&Operation { text: "|".into(), origins, ..Operation::with(effects) }).1.first();
+        operation.effects.push(Effect::Slot(link, slot));
+        slots.push(slot);
+    }
+    (operation, slots)
 }
 
 fn char_before(view: View, offset: u32) -> Option<char> {

@@ -8,7 +8,7 @@ use super::gaps::{origins_of, slot_before};
 use super::leans::{CONTEXT, grain_of};
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
-use crate::local::{Ops, Slot};
+use crate::local::{Link, Ops, Slot};
 
 /// So many hidden slots before a range can travel with it.
 const MOST_HIDDEN: usize = 4_000;
@@ -42,19 +42,21 @@ pub(super) fn parts(sight: Sight, range: Range<u32>, ends: Option<[Slot; 2]>, gr
     let closing = closing.map(|last| with_replacement(view, last, |stretch| !stretch.visible));
 
     let (mut parts, mut part) = (Vec::new(), (opening, view.owner(opening)));
-    let mut index = enclosed.start - passed;
+    // A part of nothing but the bounds of earlier moves is left out, or each move would repeat all those before it.
+    let (mut index, mut previous, mut has_text) = (enclosed.start - passed, opening, false);
     while index < enclosed.end {
-        let marker = &markers[index];
+        let (marker, before) = (&markers[index], slot_before(view, markers[index].slot));
+        has_text |= before != previous;
         let carried = marker.bounds.filter(|bounds| bounds.opens && bounds.applies).and_then(|bounds| bounds.other);
         match carried.filter(|&end| end < enclosed.end) {
-            Some(end) => index = end,
-            None if marker.owner == part.1 => {}
+            Some(end) => (index, has_text) = (end, true),
+            None if marker.owner == part.1 => has_text |= marker.role.is_some_and(|role| role.0 == Link::Destination),
             None => {
-                parts.push((part.0, slot_before(view, marker.slot)));
+                parts.extend(std::mem::take(&mut has_text).then_some((part.0, before)));
                 part = (Some(marker.slot), marker.owner);
             }
         }
-        index += 1;
+        (previous, index) = (Some(markers[index].slot), index + 1);
     }
     parts.push((part.0, closing));
     parts.retain(|(opening, closing)| opening != closing);

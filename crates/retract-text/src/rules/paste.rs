@@ -33,7 +33,7 @@ pub(super) fn write(draft: &mut Draft, splice: &Splice) -> bool {
     for difference in compare_in(&text, &span, insert, Styles::Take) {
         match difference {
             Difference::Move { at, len, to } => {
-                moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32)
+                moves::write(draft, (start + at) as u32..(start + at + len) as u32, (start + to) as u32, false)
             }
             Difference::Restyle(one) => {
                 restyle(draft, &Splice { at: start + one.at, delete: one.delete, insert: &one.insert })

@@ -7,11 +7,14 @@ use std::ops::Range;
 
 use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, joins};
 
-use super::gaps::origins_after;
-use super::leans::{Choice, Kind, among_markers};
+use super::gaps::{origins_after, slot_before};
+use super::halves::is_movable;
+use super::leans::{Choice, Kind, among_markers, opens};
+use super::moves::write_markers;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::checkout::{Form, MarkKind, Stretch};
+use crate::draft::Draft;
 use crate::local::{Aside, Op, Operation, Origins, RunIx, Slot};
 
 /// So many characters can change sides, when a further key shows that they belong with the other one.
@@ -49,10 +52,35 @@ pub(super) fn burst(sight: Sight, offset: u32) -> u32 {
     sight.shown_from(offset, false).take(LONGEST_HOP).take_while(goes_on).count() as u32
 }
 
-/// Writes the characters that this run has just typed again, if hidden text parts them from what they belong with.
+/// Characters that have just been typed, and the place across hidden text where they belong.
+pub(super) struct Hop {
+    slots: Vec<Slot>,
+    text: String,
+    origins: Origins,
+}
+
+impl Hop {
+    /// Finished words are moved, since others may be correcting them. The one that is being typed is written again,
+    /// which leaves no markers.
+    pub fn write(self, draft: &mut Draft) {
+        let Self { slots, text, origins } = self;
+        if text.trim().contains(char::is_whitespace) || text.ends_with(is_line_end) {
+            let part = (slot_before(draft.view(), slots[0]), slots.last().copied());
+            let grain = if text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
+            let (operation, _) = write_markers(draft, origins, &[part], opens(grain, slots.len() as u32), false);
+            draft.write(&operation);
+        } else {
+            let mut operation = Operation { origins, text: text.into(), ..Operation::with([Aside::Upkeep.effect()]) };
+            slots.into_iter().for_each(|slot| operation.delete(slot.into()));
+            draft.write(&operation);
+        }
+    }
+}
+
+/// The characters that this run has just typed, if hidden text parts them from what they belong with.
 ///
 /// The `a` of `at most` first makes a value with the word after it, and only the space shows that it is a new word.
-pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Operation<'static>> {
+pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
     let (cells, end) = (&window.cells, window.gap.start);
     let mut typed = typed_cells(sight, window, edit);
     if !cells[..*typed.first()?].iter().any(|cell| cell.shows() && !cell.char.is_whitespace()) && !window.starts_text {
@@ -63,7 +91,7 @@ pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Operation<'
     let mut gap = Gap::new(sight, window, start..window.gap.end);
     gap.is_typed_at = Some(sight.written_at(cells[first].slot));
     // Which side of a move the keys are on was decided when they were typed.
-    gap.last_hidden_at().filter(|_| cells[gap.range.clone()].iter().all(|cell| cell.form != Form::Marker))?;
+    let hider = gap.last_hider().filter(|_| cells[gap.range.clone()].iter().all(|cell| cell.form != Form::Marker))?;
     let text: String = typed.iter().map(|&index| cells[index].char).collect();
     let mut place = gap.place(&text);
     let is_parted = |from: usize, to: usize| gap.returnable(from.min(to)..from.max(to)).next().is_some();
@@ -81,13 +109,13 @@ pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Operation<'
         place = if is_parted(last, place) { place.max(end) } else { last + 1 };
     }
     let text: String = moved.iter().map(|&index| cells[index].char).collect();
-    let mut operation = Operation {
+    let slots = moved.iter().map(|&index| cells[index].slot).collect();
+    // Only keeping a word whole is worth it.
+    (text.contains(is_letter) && !gap.raced(cells[first].slot, hider)).then(|| Hop {
+        slots,
         origins: gap.origins(place, &text),
-        text: text.into(),
-        ..Operation::with([Aside::Upkeep.effect()])
-    };
-    moved.iter().for_each(|&index| operation.delete(cells[index].slot.into()));
-    Some(operation)
+        text,
+    })
 }
 
 /// The cells before the gap that this run has typed since anything else happened among them or beside them.
@@ -173,10 +201,27 @@ impl<'a> Gap<'a> {
         range.filter(|&index| self.is_returnable(index))
     }
 
-    /// When another run last wrote or deleted some of the text that could return.
-    fn last_hidden_at(&self) -> Option<u32> {
+    /// The last edit of another run that wrote or deleted some of the text that could return.
+    fn last_hider(&self) -> Option<Op> {
         let cells = self.returnable(self.range.clone()).map(|index| &self.cells[index]);
-        cells.flat_map(|cell| self.sight.touches(cell.slot, cell.marks)).map(|touch| self.sight.clock(touch.op)).max()
+        let touches = cells.flat_map(|cell| self.sight.touches(cell.slot, cell.marks));
+        touches.map(|touch| touch.op).max_by(|a, b| self.sight.view.history.by_age(a, b))
+    }
+
+    /// Whether a slot was typed amid text that its writer did not know to be going. It has its place in that text.
+    fn raced(&self, slot: Slot, hider: Op) -> bool {
+        let history = self.sight.view.history;
+        history.are_concurrent(history.writer(slot), hider)
+    }
+
+    /// Whether the typing before the gap began inside a cut that it had not seen. It goes on there, and moves with that.
+    fn is_inside_cut(&self, hider: Op) -> bool {
+        let (sight, left) = (self.sight, self.range.start.checked_sub(1).map(|left| &self.cells[left]));
+        let Some(left) = left.filter(|left| left.state == State::Own && is_movable(sight.view, hider)) else {
+            return false;
+        };
+        let end = sight.offset_of(left.slot) + 1;
+        self.raced(sight.view.slot_at(end - burst(sight, end).max(1)).0, hider)
     }
 
     /// The run that hides a cell.
@@ -244,9 +289,9 @@ impl<'a> Gap<'a> {
         // One backspace too many took the space before a hidden word, and now it is typed again.
         let first = (start..end).find(|&index| self.cells[index].state != State::Dead).map(|index| &self.cells[index]);
         let is_space_again = text == " " && first.is_some_and(|first| first.state == State::Taken && first.char == ' ');
-        let side = match self.last_hidden_at() {
+        let side = match self.last_hider() {
             None => start,
-            Some(_) if is_space_again => start,
+            Some(hider) if is_space_again || self.is_inside_cut(hider) => start,
             Some(_) if joins_left != joins_right => {
                 if joins_left {
                     start
@@ -254,11 +299,14 @@ impl<'a> Gap<'a> {
                     end
                 }
             }
-            Some(hidden_at) => {
+            Some(hider) => {
+                let hidden_at = self.sight.clock(hider);
                 let left = start.checked_sub(1).map(|left| &self.cells[left]);
                 let goes_on = left.is_some_and(|left| {
+                    let written_at = self.sight.written_at(left.slot);
                     left.state == State::Own
-                        && Some(self.sight.written_at(left.slot)) > self.right_written_at.max(Some(hidden_at))
+                        && Some(written_at) > self.right_written_at
+                        && (written_at > hidden_at || self.raced(left.slot, hider))
                 });
                 let replaced = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index)));
                 let replaced = replaced.filter(|&(time, _)| time > hidden_at);

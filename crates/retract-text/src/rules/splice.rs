@@ -2,6 +2,7 @@
 
 use retract_prose::{VALUE_CONTEXT, is_line_end};
 
+use super::attempt::Wanted;
 use super::gaps::origins_after;
 use super::sight::{LONGEST_WORD, Sight, joined_len};
 use super::window::Window;
@@ -9,7 +10,7 @@ use super::{judging, place};
 use crate::Splice;
 use crate::change::Role;
 use crate::draft::Draft;
-use crate::local::{Effect, Link, Operation, Slot};
+use crate::local::{Aside, Effect, Link, Operation, Slot};
 
 /// How far another run's text is followed, to see whether it ends a line.
 const LONGEST_PASSAGE: usize = 20_000;
@@ -19,6 +20,14 @@ const MOST_LINES: usize = 2_000;
 /// Writes a splice. Lines that it only inserts, or only deletes, are an operation each, so that a reviewer can take
 /// back one clause of several.
 pub(super) fn write(draft: &mut Draft, splice: &Splice) {
+    let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
+    write_with_claims(draft, splice);
+    if !draft.confirm(start, &[Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }]) {
+        write_bare(draft, splice, None);
+    }
+}
+
+fn write_with_claims(draft: &mut Draft, splice: &Splice) {
     if let Some((at, insert)) = past_line_ends(draft.sight(), splice) {
         return write_lines(draft, &Splice { at, delete: 0, insert: &insert });
     }
@@ -137,6 +146,13 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
         };
     }
     (operation, ends)
+}
+
+/// Writes a splice with the pins that it needs, and nothing else.
+pub(super) fn write_bare(draft: &mut Draft, splice: &Splice, aside: Option<Aside>) {
+    let (mut operation, _) = operation(draft, splice);
+    operation.effects.insert_many(0, aside.map(Aside::effect));
+    draft.holding_spaces(|draft| _ = draft.write(&operation));
 }
 
 fn write_one(draft: &mut Draft, splice: &Splice, note: Option<Effect>) {

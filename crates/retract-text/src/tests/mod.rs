@@ -10,11 +10,13 @@ mod moves;
 mod oracle;
 mod originals;
 mod pairs;
+mod pastes;
 mod random;
 mod replica;
 mod review;
 mod rules;
 mod spans;
+mod splices;
 mod work;
 
 use std::cell::Cell;

@@ -88,7 +88,9 @@ fn a_line_that_two_have_cut_is_pasted_whole_and_shows_once() {
     here.splices(ben, None, &[Splice { at: 0, delete: 0, insert: &longer }]);
     assert_eq!(here.text(), [&longer, FEES, LAW].concat());
     here.pull(&there);
-    assert_eq!(here.text(), [&longer, FEES, LAW].concat());
+    assert_eq!((here.text(), here.stranded().len()), ([FEES, LAW, &longer].concat(), 1));
+    here.take_back(cy);
+    assert_eq!(here.text(), [FEES, LAW, DATA].concat());
 }
 
 #[test]
@@ -107,11 +109,11 @@ fn the_ends_of_a_cut_travel_although_others_have_deleted_them() {
 }
 
 #[test]
-fn a_cut_and_a_paste_are_a_move_across_two_runs_and_at_most_fifty_keys() {
-    for (keys, is_move) in [(50, true), (51, false)] {
+fn a_cut_and_a_paste_are_a_move_across_two_automatic_runs_and_at_most_fifty_keys() {
+    for (keys, automatic, is_move) in [(50, true, true), (51, true, false), (0, false, false)] {
         let mut document = three();
         let [first, second] = [1, 2].map(|time_ms| {
-            document.open_run(&crate::Signature { time_ms, ..signed("lee", time_ms) }, None).unwrap().id.run
+            document.open_run(&crate::Signature { time_ms, automatic, ..signed("lee", time_ms) }, None).unwrap().id.run
         });
         document.splice(first, 0, FEES.len(), "");
         document.close_run(first, 1).unwrap();

@@ -1,0 +1,117 @@
+//! Cuts, copies and pastes that meet others' edits: moved text that nobody deleted shows, once.
+
+use fastrand::Rng;
+
+use super::replica::{created, fresh};
+use super::splices::{exactly, rewrite};
+use crate::{AuthorKind, Document, RunId, Signature, Splice};
+
+const FEES: &str = "Fees. Pay in 30 days.\n";
+const DATA: &str = "Data. Keep backups.\n";
+const LAW: &str = "Law. English law governs.\n";
+
+#[track_caller]
+fn paste_at_end(document: &mut Document, run: RunId, insert: &str) {
+    let at = document.text().chars().count();
+    let written = exactly(document, run, Splice { at, delete: 0, insert });
+    assert!(!document.is_adjusted(&written.id));
+}
+
+#[test]
+fn what_others_write_where_a_cut_was_stays_there() {
+    let (lines, sentence) = ("2. Cap is 60 fees.\n3. Notice is written.", "Cap is 60 fees. ");
+    for (text, cut, bobs) in [
+        (format!("1. Fees are due.\n{lines}\n4. Law.\n"), lines, "due.\n[|Reserved.]"),
+        (format!("1. Pay in a week. {sentence}Interest runs.\n2. Law. "), sentence, "week[. I|, and i]"),
+    ] {
+        let mut document = created(&text.replace("60", "30"));
+        let [agent, ann, bob] = ["agent", "ann", "bob"].map(|author| document.start(author));
+        rewrite(&mut document, agent, "[30|60]");
+        rewrite(&mut document, ann, &format!("[{cut}|]"));
+        rewrite(&mut document, bob, bobs);
+        paste_at_end(&mut document, ann, cut);
+        let pasted = document.text();
+        document.take_back(agent);
+        assert_eq!(document.text(), pasted.replace("60", "30"), "it is still a move");
+    }
+}
+
+#[test]
+fn two_cuts_of_one_line_give_one_line_that_keeps_its_authors() {
+    let (text, line) = ([FEES, "\n", DATA, LAW].concat(), FEES.replace("30", "60"));
+    // A capital hears of all that the other has done. A small letter pastes.
+    for plan in ["Ll", "Lk", "Kk", "lk", "Llk", "lKk", "LKlk", "LlKk", "KkLl", "KLlk", "KLlKk", "KkLlK"] {
+        for kims in [line.clone(), format!("{line}\n")] {
+            let mut lee = created(&text);
+            let agent = lee.start("agent");
+            rewrite(&mut lee, agent, "[30|60]");
+            let mut kim = lee.clone();
+            let runs = [lee.start("lee"), kim.start("kim")];
+            lee.splice(runs[0], 0, line.len(), "");
+            kim.splice(runs[1], 0, kims.len(), "");
+            for step in plan.chars() {
+                match step {
+                    'L' => lee.pull(&kim),
+                    'K' => kim.pull(&lee),
+                    'l' => _ = lee.splice(runs[0], lee.text().find("Law.").unwrap(), 0, &line),
+                    _ => _ = kim.splice(runs[1], kim.text().len(), 0, &kims),
+                }
+            }
+            lee.pull(&kim);
+            lee.assert_invariants();
+            // A paste that has not seen a deletion loses to it.
+            let shows = usize::from(plan != "Lk");
+            assert_eq!(lee.text().matches(&line).count(), shows, "{plan} {kims:?}: {:?}", lee.text());
+            let both = lee.text();
+            lee.take_back(agent);
+            // A cut is pasted as a copy once another's paste has moved only a part of it.
+            let is_copy = kims != line && plan == "lKk";
+            assert!(is_copy || lee.text() == both.replace("60", "30"), "{plan} {kims:?}");
+            runs.into_iter().for_each(|run| _ = lee.take_back(run));
+            assert_eq!(lee.text(), text, "{plan} {kims:?}");
+        }
+    }
+}
+
+#[test]
+fn equal_lines_in_two_runs_of_an_agent_are_no_move() {
+    let (text, blank) = ("Schedule 1\nIntentionally left blank.\nSchedule 2\n", "Intentionally left blank.\n");
+    for (taken, wanted) in [(0, text.replace(blank, "")), (1, [text, blank].concat())] {
+        let mut document = created(text);
+        let runs = [(1, text.len(), 0, blank), (2, 11, blank.len(), "")].map(|(time_ms, at, delete, insert)| {
+            let signature = Signature { kind: AuthorKind::Agent, time_ms, ..fresh("agent") };
+            let run = document.open_run(&signature, None).unwrap().id.run;
+            document.splice(run, at, delete, insert);
+            document.close_run(run, time_ms).unwrap();
+            run
+        });
+        document.take_back(runs[taken]);
+        assert_eq!(document.text(), wanted);
+    }
+}
+
+#[test]
+fn the_markers_of_blocks_that_are_cut_and_pasted_stay_in_bounds() {
+    for pairs_a_request in [1, 60] {
+        let mut lines: Vec<String> = (0..100).map(|n| format!("Clause {n:03} applies.\n")).collect();
+        let (mut document, width, mut rng) = (created(&lines.concat()), lines[0].len(), Rng::with_seed(1));
+        let (run, mut pairs) = (document.start("ann"), Vec::new());
+        for _ in 0..120 {
+            let count = rng.usize(1..50);
+            let start = rng.usize(..100 - count);
+            let block: Vec<String> = lines.drain(start..start + count).collect();
+            let to = rng.usize(..=lines.len());
+            pairs.extend([(start * width, count * width, String::new()), (to * width, 0, block.concat())]);
+            lines.splice(to..to, block);
+        }
+        for request in pairs.chunks(2 * pairs_a_request) {
+            let (splices, before): (Vec<Splice>, _) = (
+                request.iter().map(|(at, delete, insert)| Splice { at: *at, delete: *delete, insert }).collect(),
+                document.markers(),
+            );
+            document.splices(run, None, &splices);
+            assert!(document.markers() - before <= if pairs_a_request == 1 { 201 } else { 1_200 });
+        }
+        assert_eq!(document.text(), lines.concat());
+    }
+}
