@@ -306,12 +306,11 @@ async def test_a_token_limits_what_the_tools_can_do(cluster: Cluster) -> None:
 async def test_a_cancelled_edit_is_not_made(cluster: Cluster) -> None:
     async with agent_on(cluster, "stdio") as agent:
         run = await agent.start()
-        for pid in cluster.pids:
-            os.kill(pid, signal.SIGSTOP)
+        cluster.freeze()
         with anyio.move_on_after(0.3):
             await agent.call("edit", run=run, edits=change("48 hours", "72 hours"))
         # Messages are handled in order, so this answer shows that the cancellation has arrived.
-        await agent.client.list_tools()
+        await agent.client.list_tools(cache_mode="bypass")
         for pid in cluster.pids:
             os.kill(pid, signal.SIGCONT)
         await agent.call("outline")
@@ -451,3 +450,24 @@ async def test_pages_are_of_one_text_or_say_that_it_changed(cluster: Cluster, cl
         done = json.loads(cluster.command("Lee", "edit", agent.doc, "# Terms", "# Terms\n\n## Preamble", "--json"))
         await agent.call("changes_since", version=done["version"])
         assert "warning" in (await agent.call("outline", **second))["clauses"]
+
+
+async def test_a_body_of_too_many_values_is_refused_before_it_is_parsed(cluster: Cluster) -> None:
+    headers = {
+        "Authorization": f"Bearer {cluster.token('search', 'agent', '--read-only')}",
+        "Accept": "application/json, text/event-stream",
+    }
+    async with httpx2.AsyncClient(headers=headers, timeout=60) as http:
+        for values, status in [(99_000, 200), (101_000, 413)]:
+            ping = {"jsonrpc": "2.0", "id": 1, "method": "ping", "params": {"_meta": {"padding": [0] * values}}}
+            assert (await http.post(f"{cluster.urls[0]}/mcp", json=ping)).status_code == status
+
+
+async def test_a_title_is_looked_for_on_every_page(cluster: Cluster) -> None:
+    rosa = Api(cluster.urls[0], cluster.token("Rosa"))
+    for title in ["Lease", *(f"Lease {number}" for number in range(1000))]:
+        rosa.create(title, "Pay.")
+    async with agent_on(cluster, "http") as agent:
+        assert (await agent.call("read", doc="Lease"))["text"] == "Pay."
+        rosa.create("Lease", "Pay now.")
+        assert (await agent.refused("read", doc="Lease"))["error"] == "ambiguous"

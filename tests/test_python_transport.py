@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from retract import Client, Refused, RetractError, Unreachable
+from retract import Client, Incomplete, Refused, RetractError, Unreachable
 
 TABLE = json.loads((Path(__file__).parent.parent / "clients/retries.json").read_text())
 
@@ -27,37 +27,45 @@ def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
 def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes]]]:
     """A peer's URL, and the bodies that it gets."""
     bodies: list[bytes] = []
+    ended = threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+
         def do_POST(self) -> None:
             bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
             if reply := TABLE["replies"][script[min(len(bodies), len(script)) - 1]]:
+                if not reply["status"]:
+                    return ended.wait()
                 self.send_response(reply["status"])
                 self.end_headers()
                 self.wfile.write(reply["body"].encode())
 
     with serving(Handler) as url:
         yield url, bodies
+        ended.set()
 
 
-def outcome(client: Client) -> tuple[str, str | None]:
+def outcome(client: Client) -> tuple[str, str | None, bool]:
     try:
         client.document("d").rename("Terms")
     except Refused as error:
-        return "refused", error.code
-    except Unreachable:
-        return "gave up", None
+        return "refused", error.code, error.uncertain
+    except Unreachable as error:
+        return "gave up", None, error.uncertain
     except RetractError as error:
-        return "not a peer" if "is not a Retract peer" in str(error) else str(error), None
-    return "saved", None
+        return "not a peer" if "is not a Retract peer" in str(error) else str(error), None, error.uncertain
+    return "saved", None, False
 
 
 @pytest.mark.parametrize("case", TABLE["cases"], ids=lambda case: str(case["peers"]))
 def test_scripted_replies(case: dict[str, Any]) -> None:
     with ExitStack() as stack:
         urls, bodies = zip(*(stack.enter_context(scripted(script)) for script in case["peers"]), strict=True)
-        ended, code = outcome(Client(urls, "token", patience=15 if "sent" in case else 0.1))
-    assert (ended, code) == (case["outcome"], case.get("code", code))
+        ended, code, uncertain = outcome(Client(urls, "token", patience=15 if "sent" in case else 0.1))
+    assert (ended, code, uncertain) == (case["outcome"], case.get("code", code), case.get("uncertain", uncertain))
     assert len({body for each in bodies for body in each}) == 1
     if "sent" in case:
         assert [len(each) for each in bodies] == case["sent"]
@@ -87,3 +95,19 @@ def test_a_forked_process_never_shares_its_parents_connection() -> None:
         child.start()
         child.join()
         assert (child.exitcode, doc.read().text) == (0, parents)
+
+
+class ListsWithoutAPeer(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        last = "cursor" in self.path
+        page = {"docs": [{"id": str(last)}], "next": None if last else "1", "unreachable": [] if last else ["p2"]}
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(page).encode())
+
+
+def test_a_list_that_may_be_short_says_so_after_its_last_entry() -> None:
+    listed = []
+    with serving(ListsWithoutAPeer) as url, pytest.raises(Incomplete) as short:
+        listed.extend(doc.id for doc in Client(url, "token").documents())
+    assert (listed, short.value.unreachable) == (["False", "True"], ["p2"])

@@ -3,7 +3,6 @@ replicas that could save.
 """
 
 # needs: time
-# open: known-15
 
 import subprocess
 import time

@@ -3,7 +3,6 @@ and every peer is well.
 """
 
 # needs: time
-# open: known-14
 
 import json
 import select

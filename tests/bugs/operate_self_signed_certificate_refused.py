@@ -1,7 +1,6 @@
 """The commands refuse a certificate made by `openssl req -x509`, though SSL_CERT_FILE names it. Needs `openssl`."""
 
 # needs: openssl
-# open: operate-16
 
 import contextlib
 import http.client

@@ -2,8 +2,6 @@
 port.
 """
 
-# open: operate-11
-
 import json
 import os
 import signal

@@ -3,7 +3,6 @@ takes over 2 GiB.
 """
 
 # needs: release, memory
-# open, shows sometimes: service-14
 
 import http.client
 

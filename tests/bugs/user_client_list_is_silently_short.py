@@ -1,7 +1,5 @@
 """The Python client's documents() drops the reply's `unreachable`, so a short list passes for the whole."""
 
-# open: user-16
-
 import warnings
 
 from _known import cluster

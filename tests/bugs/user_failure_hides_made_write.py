@@ -3,7 +3,6 @@ changed", for a write that was made.
 """
 
 # needs: time
-# open: user-15
 
 import http.client
 import http.server

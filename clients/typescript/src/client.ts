@@ -26,7 +26,10 @@ export class Client {
     return new Document(this.#transport, id);
   }
 
-  /** The documents whose title holds these words, the latest changed first. */
+  /**
+   * The documents whose title holds these words, the latest changed first. If a peer did not answer, it throws
+   * `Incomplete` after the last of them.
+   */
   documents(title?: string): AsyncGenerator<DocSummary> {
     return this.#transport.pages(["docs"], "docs", { q: title });
   }

@@ -51,6 +51,13 @@ export class ClusterBehind extends Refused {
 /** No peer could serve the call in time. */
 export class Unreachable extends RetractError {}
 
+/** A list has ended, but may lack documents that only the `unreachable` peers hold. */
+export class Incomplete extends Unreachable {
+  constructor(readonly unreachable: string[]) {
+    super(`the list may be short, since these peers did not answer: ${unreachable.join(", ")}`);
+  }
+}
+
 /** The write is on one machine only. It stays there, and spreads when that machine reaches another. */
 export class Unsaved extends RetractError {
   constructor(readonly reply: Partial<Receipt>) {

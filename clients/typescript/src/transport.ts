@@ -1,7 +1,7 @@
 // Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer.
 // The editor uses it too, so it needs nothing that a browser lacks, also on a page served without TLS.
 
-import { Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
+import { Incomplete, Refused, RetractError, Unreachable, Unsaved } from "./errors.js";
 import type { Failure, Replica } from "./replies.js";
 
 /** A request may rightly take long, so a peer is judged by its health call, which is due within this time. */
@@ -14,6 +14,9 @@ const ROUND_TRIPS = 4;
 const LONGEST_PAUSE_MS = 500;
 /** An attempt that has got nowhere for this long is given up, whatever the health call says. */
 const ATTEMPT_MS = 90_000;
+/** A peer waits for 5 s unless told otherwise. This long after its wait, its connection may be dead, or its disk. */
+const USUAL_WAIT_MS = 5000;
+const OVERDUE_MS = 2000;
 /** An upload shows no progress, so it gets the time that 600 kbit/s would need for the widest characters. */
 const UPLOAD_UNITS_PER_MS = 25;
 const PROXY_REFUSALS: Record<number, [Failure["code"], string] | undefined> = {
@@ -47,11 +50,19 @@ interface Reply {
   error?: Failure;
 }
 
+/** How often an attempt makes a health call, how soon that must be answered, and when its own answer is overdue. */
+interface Limits {
+  pulse: number;
+  limit: number;
+  dueMs?: number;
+}
+
 /** An attempt that got no answer. `sent` is false only if the request cannot have arrived. */
 class Lost extends Error {
   constructor(
     message: string,
     readonly sent: boolean,
+    readonly overdue = false,
   ) {
     super(message);
   }
@@ -119,49 +130,59 @@ export class Transport {
   }
 
   async get<T>(path: string[], query: Query = {}): Promise<T> {
-    return (await this.#call(route(path, query))) as T;
+    return (await this.#call(route(path, query), waitOf(query))) as T;
   }
 
   async *pages<T>(path: string[], field: string, query: Query): AsyncGenerator<T> {
+    type Page = { next: string | null; unreachable?: string[] } & Record<string, unknown>;
     let cursor: string | undefined;
+    const unreachable = new Set<string>();
     do {
-      const page = await this.get<{ next: string | null } & Record<string, unknown>>(path, { ...query, cursor });
+      const page = await this.get<Page>(path, { ...query, cursor });
+      page.unreachable?.forEach((peer) => unreachable.add(peer));
       yield* page[field] as T[];
       cursor = page.next ?? undefined;
     } while (cursor);
+    if (unreachable.size) throw new Incomplete([...unreachable].sort());
   }
 
   async post<T>(path: string[], body: object, query: Query = {}): Promise<T> {
-    return (await this.#call(route(path, query), JSON.stringify(body, refuseBadDates))) as T;
+    return (await this.#call(route(path, query), waitOf(query, body), JSON.stringify(body, refuseBadDates))) as T;
   }
 
   write<T>(path: string[], body: { key?: string } & Record<string, unknown>, query: Query = {}): Promise<T> {
     return this.post(path, { ...body, key: body.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-") }, query);
   }
 
-  async #call(route: string, body?: string): Promise<Reply> {
+  async #call(route: string, waitMs: number, body?: string): Promise<Reply> {
     const probes = new Probes(this.#line);
-    return this.#retry(route, body, probes).finally(() => probes.end());
+    return this.#retry(route, waitMs, body, probes).finally(() => probes.end());
   }
 
-  async #retry(route: string, body: string | undefined, probes: Probes): Promise<Reply> {
+  async #retry(route: string, waitMs: number, body: string | undefined, probes: Probes): Promise<Reply> {
     let deadline = performance.now() + (this.#options.patienceMs ?? 15_000) + ROUND_TRIPS * this.#line.roundTripMs;
     let prolonged = false;
     let pause = 20;
     let uncertain = false;
     let unsaved: Unsaved | undefined;
+    // Only once, so that a call which is merely slow still gets its answer.
+    let dueMs = this.#options.patienceMs === 0 ? undefined : waitMs + OVERDUE_MS;
     for (let tried = 1; ; tried++) {
       const [url, peers] = [this.#urls[0]!, this.#urls.length];
       // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
       const began = performance.now();
       const pulse = tried < peers && url === this.#last.url ? this.#last.pulse : PULSE_MS;
       const limit = tried < peers ? pulse : Math.max(PULSE_MS, Math.ceil((deadline - began) / peers));
-      const answer = await this.#attempt(url, route, body, probes, pulse, limit);
+      const answer = await this.#attempt(url, route, body, probes, { pulse, limit, dueMs }).catch((error: unknown) => {
+        throw unsaved ?? (error instanceof RetractError ? new RetractError(error.message, uncertain) : error);
+      });
       let cause = "not saved";
       let asked: number | undefined;
       if (answer instanceof Lost) {
         cause = answer.message;
         uncertain ||= body !== undefined && answer.sent;
+        if (answer.overdue)
+          [dueMs, deadline] = [undefined, Math.max(deadline, performance.now() + 2 * LONGEST_PAUSE_MS)];
       } else if (answer.reply.error) {
         if (answer.status < 500 && answer.status !== 429) throw unsaved ?? new Refused(answer.reply.error, uncertain);
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
@@ -190,7 +211,8 @@ export class Transport {
     }
   }
 
-  async #attempt(url: string, route: string, body: string | undefined, probes: Probes, pulse: number, limit: number) {
+  async #attempt(url: string, route: string, body: string | undefined, probes: Probes, limits: Limits) {
+    const { pulse, limit, dueMs } = limits;
     const abort = new AbortController();
     const giveUp = () => abort.abort(new Error("it has gone silent"));
     // A reply may fill a slow line and leave no room for a probe, so one that is still arriving counts as an answer.
@@ -209,7 +231,10 @@ export class Transport {
       },
       Math.max(pulse, this.#line.roundTripMs),
     );
-    let timer = setTimeout(giveUp, ATTEMPT_MS + (body?.length ?? 0) / UPLOAD_UNITS_PER_MS);
+    const firstPartMs = dueMs === undefined ? ATTEMPT_MS : dueMs + ROUND_TRIPS * this.#line.roundTripMs;
+    let overdue = false;
+    const late = () => ((overdue = dueMs !== undefined), giveUp());
+    let timer = setTimeout(late, firstPartMs + (body?.length ?? 0) / UPLOAD_UNITS_PER_MS);
     const arrived = () => {
       parts++;
       clearTimeout(timer);
@@ -222,7 +247,7 @@ export class Transport {
     } catch (error) {
       if (error instanceof RetractError) throw error;
       const cause = ((error as Error).cause ?? error) as Error & { code?: string };
-      return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED");
+      return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED", overdue);
     } finally {
       clearInterval(probing);
       waits.forEach(clearTimeout);
@@ -267,6 +292,11 @@ function read(url: string, status: number, text: string): { status: number; repl
   // A proxy in front of a dead peer answers so.
   if (status >= 500) return new Lost(`status ${status}`, true);
   throw new RetractError(`${url} is not a Retract peer: it answered with status ${status}`);
+}
+
+/** How long a peer may rightly wait before it answers a request with these fields. */
+function waitOf(...fields: { wait_ms?: unknown }[]): number {
+  return Math.max(USUAL_WAIT_MS, ...fields.map(({ wait_ms }) => Number(wait_ms ?? 0)));
 }
 
 function route(path: string[], query: Query): string {

@@ -7,12 +7,12 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { expect, onTestFinished, test } from "vitest";
-import { Client, Refused, Unreachable } from "../src/index.js";
+import { Client, Refused, type RetractError, Unreachable } from "../src/index.js";
 import { Transport } from "../src/transport.js";
 
 interface Table {
   replies: Record<string, { status: number; body: string } | null>;
-  cases: { peers: string[][]; outcome: string; code?: string; sent?: number[] }[];
+  cases: { peers: string[][]; outcome: string; code?: string; uncertain?: boolean; sent?: number[] }[];
 }
 
 const table = JSON.parse(readFileSync(join(import.meta.dirname, "../../retries.json"), "utf8")) as Table;
@@ -30,6 +30,7 @@ async function scripted(script: string[]): Promise<{ url: string; bodies: string
     if (request.method === "GET") return void response.end();
     void text(request).then((body) => {
       const reply = table.replies[script[Math.min(bodies.push(body), script.length) - 1]!];
+      if (reply?.status === 0) return;
       if (reply) response.writeHead(reply.status).end(reply.body);
       else response.destroy();
     });
@@ -48,7 +49,12 @@ test.for(table.cases)("$peers: $outcome", async ({ peers: scripts, sent, ...expe
   const urls = peers.map(({ url }) => url);
   const client = new Client(urls, "token", { patienceMs: sent ? 15_000 : 100 });
   const renamed = client.document("d").rename("Terms");
-  expect(await renamed.then(() => ({ outcome: "saved" }), outcomeOf)).toMatchObject(expected);
+  expect(
+    await renamed.then(
+      () => ({ outcome: "saved" }),
+      (error: RetractError) => ({ ...outcomeOf(error), uncertain: error.uncertain }),
+    ),
+  ).toMatchObject(expected);
   expect(new Set(peers.flatMap(({ bodies }) => bodies)).size).toBe(1);
   if (sent) expect(peers.map(({ bodies }) => bodies.length)).toEqual(sent);
 });
@@ -93,4 +99,19 @@ test("a reply that is still arriving outranks a failed health call", async () =>
   });
   const transport = new Transport([slow, (await scripted([])).url], "token", {});
   expect((await transport.get<{ text: string }>(["docs", "d"])).text).toMatch(/^é+$/);
+});
+
+test("a list that may be short says so after its last entry", async () => {
+  const url = await listen((request, response) => {
+    const last = request.url!.includes("cursor");
+    response.end(
+      JSON.stringify({ docs: [{ id: `${last}` }], next: last ? null : "1", unreachable: last ? [] : ["p2"] }),
+    );
+  });
+  const listed: string[] = [];
+  const list = async () => {
+    for await (const { id } of new Client(url, "token").documents()) listed.push(id);
+  };
+  await expect(list()).rejects.toMatchObject({ name: "Incomplete", unreachable: ["p2"] });
+  expect(listed).toEqual(["false", "true"]);
 });

@@ -20,6 +20,8 @@ pub const PAGE: u32 = 1_000;
 pub const WAIT_MS: u64 = 60_000;
 /// The edits in one request that has a quote or a whole text among them.
 pub const QUOTES_PER_REQUEST: usize = 10_000;
+/// The characters in one quote.
+pub const QUOTE_CHARS: usize = 1_000_000;
 /// For such a request, its edits times the bytes of the document and of its new text, since each edit searches the text.
 pub const QUOTE_WORK: usize = 1 << 30;
 /// What one author's open requests and sockets may hold on one peer. Each counts 32 KiB besides its body.
@@ -32,6 +34,8 @@ pub const HELLO_BYTES: usize = 256 << 10;
 pub const PEER_BYTES_IN_FLIGHT: usize = 512 << 20;
 /// JSON values in one body or live message.
 pub const VALUES: usize = 1_000_000;
+/// The same in a body for `/mcp`, whose library takes many times more memory for each.
+pub const MCP_VALUES: usize = 100_000;
 /// The moves that one request spells out.
 pub const MOVES_PER_REQUEST: usize = 100;
 /// The markers that one change's moves add, times those that the document then has. Each shifts all the others.

@@ -202,7 +202,7 @@ impl Run {
         }
         let (run, base) = (Some(self.id.clone()), Some(self.base.clone()));
         let reply = match self.doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await {
-            Err(error) if error.is_lacking() => return Err(self.explain(error).await),
+            Err(error) if error.is_lacking() && !error.is_uncertain() => return Err(self.explain(error).await),
             // The caller is now told that clauses have other names, and uses those from here on.
             Err(Error::Peer(error)) if only_quotes && error.code == api::Code::Conflict => {
                 if let Some(version) = &error.version {

@@ -17,6 +17,9 @@ pub enum Error {
     /// The URL or the token cannot be used, or what answers there is not a peer.
     #[error("{0}")]
     Invalid(String),
+    /// How the last attempt at a write ended, where the answer to an earlier one was lost.
+    #[error("{0}; an earlier attempt may have taken effect")]
+    Uncertain(Box<Self>),
 }
 
 impl Error {
@@ -24,6 +27,7 @@ impl Error {
     pub fn code(&self) -> Option<api::Code> {
         match self {
             Self::Peer(error) => Some(error.code),
+            Self::Uncertain(last) => last.code(),
             _ => None,
         }
     }
@@ -33,6 +37,7 @@ impl Error {
         match self {
             Self::Peer(error) => error.code == api::Code::RateLimited || error.code.status() >= 500,
             Self::Unreachable { .. } => true,
+            Self::Uncertain(last) => last.is_transient(),
             Self::Invalid(_) => false,
         }
     }
@@ -49,11 +54,20 @@ impl Error {
     }
 
     /// Whether the request may have taken effect in spite of this error.
-    pub(crate) fn is_uncertain(&self) -> bool {
+    pub fn is_uncertain(&self) -> bool {
         match self {
             Self::Peer(error) => matches!(error.code, api::Code::Unavailable | api::Code::Internal),
             Self::Unreachable { sent, .. } => *sent,
             Self::Invalid(_) => false,
+            Self::Uncertain(_) => true,
+        }
+    }
+
+    /// The same after an attempt that may have taken effect.
+    pub(crate) fn in_doubt(self) -> Self {
+        match self {
+            Self::Unreachable { url, cause, .. } => Self::Unreachable { url, cause, sent: true },
+            last => Self::Uncertain(Box::new(last)),
         }
     }
 

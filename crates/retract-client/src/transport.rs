@@ -4,13 +4,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
 use reqwest::{Method, Response, StatusCode};
 use retract_api as api;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::progress::Progress;
@@ -27,6 +27,10 @@ const MOST_SEEDS: usize = 8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// From the reply's last byte. Longer than the longest wait that a peer grants.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(api::limits::WAIT_MS + 30_000);
+/// How long a peer waits unless a request says otherwise.
+pub(crate) const USUAL_WAIT: Duration = Duration::from_secs(5);
+/// So long after that wait an answer is overdue, although the peer is well: its connection may be dead, or its disk.
+const OVERDUE: Duration = Duration::from_secs(2);
 /// A request's bytes cannot be seen leaving, so each adds this much: a quarter of 1 Mbit/s.
 const PER_BYTE: Duration = Duration::from_micros(32);
 const PAUSES: std::ops::RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
@@ -44,12 +48,51 @@ pub(crate) struct Request {
     path: String,
     body: Bytes,
     retry: Retry,
+    /// The longest `wait_ms` in its body and query.
+    wait: Option<Duration>,
+}
+
+/// The fields of any request or reply that decide how it is sent.
+#[derive(Default, Deserialize)]
+struct Fields {
+    wait_ms: Option<u64>,
+    saved: Option<bool>,
+}
+
+impl Fields {
+    fn wait(&self) -> Option<Duration> {
+        self.wait_ms.map(|ms| Duration::from_millis(ms.min(api::limits::WAIT_MS)))
+    }
+}
+
+/// What the attempts of one call have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub retry: Retry,
+    pub writes: bool,
+    /// How much longer than usual an attempt may take, for its size.
+    pub sending: Duration,
+    /// How long the peer may rightly wait before it answers.
+    pub wait: Duration,
+}
+
+struct Answer<T> {
+    reply: T,
+    url: String,
+    /// It is a write that only that peer's machine has.
+    unsaved: bool,
 }
 
 impl Request {
     pub fn new(method: Method, segments: &[&str]) -> Self {
         let path = segments.iter().map(|segment| format!("/{}", utf8_percent_encode(segment, NON_ALPHANUMERIC)));
-        Self { method, path: format!("/v1{}", path.collect::<String>()), body: Bytes::new(), retry: Retry::Anywhere }
+        Self {
+            method,
+            path: format!("/v1{}", path.collect::<String>()),
+            body: Bytes::new(),
+            retry: Retry::Anywhere,
+            wait: None,
+        }
     }
 
     pub fn get(segments: &[&str]) -> Self {
@@ -58,11 +101,13 @@ impl Request {
 
     pub fn post(segments: &[&str], body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("requests are plain data");
-        Self { body: body.into(), ..Self::new(Method::POST, segments) }
+        let wait = serde_json::from_slice::<Fields>(&body).unwrap_or_default().wait();
+        Self { body: body.into(), wait, ..Self::new(Method::POST, segments) }
     }
 
     pub fn query(mut self, query: &impl Serialize) -> Self {
         let query = serde_urlencoded::to_string(query).expect("queries are flat");
+        self.wait = self.wait.max(serde_urlencoded::from_str::<Fields>(&query).unwrap_or_default().wait());
         if !query.is_empty() {
             self.path = format!("{}{}{query}", self.path, if self.path.contains('?') { '&' } else { '?' });
         }
@@ -101,7 +146,8 @@ pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 /// A token, a pool of connections, and the peers to try in order. Clones share the order.
 #[derive(Clone)]
 pub(crate) struct Transport {
-    pub http: reqwest::Client,
+    http: Arc<Mutex<reqwest::Client>>,
+    tls: Arc<rustls::ClientConfig>,
     pub token: Arc<str>,
     pub patience: Duration,
     /// Tries only the peers that it was given.
@@ -121,18 +167,12 @@ impl Transport {
         if let Some(url) = urls.iter().find(|url| !is_web(url)).map(String::as_str).or(urls.is_empty().then_some("")) {
             return Err(Error::Invalid(format!("a peer's URL looks like http://127.0.0.1:7400, not {url:?}")));
         }
-        // This fails only if the program has already chosen a provider, which then serves.
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let mut http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-        if !urls.iter().any(|url| is_secure(url)) {
-            // Reading the system's certificates takes longer than a whole command, and fails where there are none.
-            http = http.tls_certs_only([]);
-        }
-        let http = http.connect_timeout(CONNECT_TIMEOUT).build().map_err(|error| Error::Invalid(error.to_string()))?;
+        let tls = crate::tls::config(urls.iter().any(|url| is_secure(url)));
+        let tls = tls.map_err(|error| Error::Invalid(error.to_string()))?;
         let urls = Arc::new(Urls::new(urls));
         Ok(Self {
-            http,
+            http: Arc::new(pool(&tls).into()),
+            tls: Arc::new(tls),
             token: token.trim().into(),
             patience: PATIENCE,
             fixed: false,
@@ -146,6 +186,10 @@ impl Transport {
     /// A transport whose order of peers changes apart from this one's.
     pub fn fork(&self) -> Self {
         Self { urls: Arc::new(self.urls().clone().into()), ..self.clone() }
+    }
+
+    pub fn http(&self) -> reqwest::Client {
+        lock(&self.http).clone()
     }
 
     pub fn urls(&self) -> MutexGuard<'_, Vec<String>> {
@@ -174,25 +218,60 @@ impl Transport {
         if request.path.split(['/', '?']).skip(1).any(|segment| matches!(segment, "" | "%2E" | "%2E%2E")) {
             return Err(api::Error::new(api::Code::BadRequest, "a name cannot be empty, `.` or `..`").into());
         }
-        let sending = PER_BYTE * request.body.len() as u32;
-        self.persist(request.retry, sending, |url, read| self.attempt(url, read, &request)).await
+        let (sending, writes) = (PER_BYTE * request.body.len() as u32, request.method != Method::GET);
+        let terms =
+            Terms { retry: request.retry, writes, sending, wait: request.wait.unwrap_or_default().max(USUAL_WAIT) };
+        let first: Answer<T> = self.persist(terms, |url, read| self.attempt(url, read, &request)).await?;
+        if !first.unsaved || terms.retry == Retry::SamePeer {
+            return Ok(first.reply);
+        }
+        // A short wait can end before a peer that is well has saved.
+        let has_waited = request.wait.is_none_or(|wait| wait >= USUAL_WAIT);
+        let Some(other) = self.better_than(&first.url, has_waited).await else { return Ok(first.reply) };
+        let read = Progress::default();
+        match read.unless_quiet(terms.wait + OVERDUE + sending, self.attempt(other, read.clone(), &request)).await {
+            Some(Ok(Answer { reply, url, unsaved: false })) => {
+                self.prefer(&url);
+                Ok(reply)
+            }
+            _ => Ok(first.reply),
+        }
     }
 
-    /// Makes attempts, one peer after another, until one succeeds, one is refused, or patience runs out. Each
-    /// may take `sending` longer than usual, and notes when bytes come back.
-    pub async fn persist<T, F>(
-        &self,
-        retry: Retry,
-        sending: Duration,
-        attempt: impl Fn(String, Progress) -> F,
-    ) -> Result<T>
+    /// Another peer that says that it can save, if this one `has_failed` to, or says that it cannot.
+    pub async fn better_than(&self, url: &str, has_failed: bool) -> Option<String> {
+        let others: Vec<String> = self.urls().iter().filter(|other| *other != url).take(MOST_SEEDS).cloned().collect();
+        if others.is_empty() || !has_failed && self.is_ready(url).await != Some(false) {
+            return None;
+        }
+        let ready = join_all(others.iter().map(|other| self.is_ready(other))).await;
+        others.into_iter().zip(ready).find(|(_, ready)| *ready == Some(true)).map(|(other, _)| other)
+    }
+
+    async fn is_ready(&self, url: &str) -> Option<bool> {
+        let reply = self.http().get(format!("{url}/v1/health")).timeout(2 * PULSE).send().await.ok()?;
+        Some(serde_json::from_slice::<api::Health>(&reply.bytes().await.ok()?).ok()?.ready)
+    }
+
+    /// Tries a peer first from now on, also for other documents.
+    pub fn prefer(&self, url: &str) {
+        [&self.urls, &self.seeds].into_iter().for_each(|list| lock(list).sort_by_key(|each| each != url));
+    }
+
+    /// Makes attempts, one peer after another, until one succeeds, one is refused, or patience runs out. Each notes
+    /// when bytes come back.
+    pub async fn persist<T, F>(&self, terms: Terms, attempt: impl Fn(String, Progress) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let deadline = Instant::now() + self.patience;
+        let Terms { retry, writes, sending, wait } = terms;
+        let mut deadline = Instant::now() + self.patience;
         let mut pause = *PAUSES.start();
         let mut bound: Option<(String, Error)> = None;
-        let (mut tried, mut gave_up) = (0, false);
+        let (mut tried, mut gave_up, mut in_doubt) = (0, false, false);
+        let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
+        // Only once, so that a call which is merely slow still gets its answer.
+        let mut may_be_overdue = self.handler.is_none() && !self.patience.is_zero();
         loop {
             let url = bound.as_ref().map_or_else(|| self.urls()[0].clone(), |(url, _)| url.clone());
             let peers = if bound.is_some() { 1 } else { self.urls().len() };
@@ -208,7 +287,7 @@ impl Transport {
                     Some(Err(error)) if error.is_transient() => error,
                     Some(result) => {
                         self.note_answer(url, began.elapsed(), gave_up || earned > PULSE);
-                        return result;
+                        return result.map_err(|error| marked(error, in_doubt));
                     }
                     None => Error::silent(&url),
                 },
@@ -216,7 +295,16 @@ impl Transport {
                     gave_up = true;
                     Error::silent(&url)
                 }
+                () = until_overdue(&read, wait + OVERDUE + sending), if may_be_overdue => {
+                    may_be_overdue = false;
+                    // The other kept connections may have been forgotten with this one.
+                    *lock(&self.http) = pool(&self.tls);
+                    deadline = deadline.max(Instant::now() + 2 * *PAUSES.end());
+                    Error::silent(&url)
+                }
             };
+            let was_in_doubt = in_doubt;
+            in_doubt |= writes && error.is_uncertain();
             let asked = error.retry_after();
             if asked.is_none() {
                 self.demote(&url);
@@ -230,7 +318,7 @@ impl Transport {
             if asked.is_some() || tried >= peers {
                 let wait = asked.unwrap_or_else(|| jitter(pause));
                 if Instant::now() + wait >= deadline {
-                    return Err(bound.map_or(error, |(_, uncertain)| uncertain));
+                    return Err(bound.map_or_else(|| marked(error, was_in_doubt), |(_, uncertain)| uncertain));
                 }
                 sleep(wait).await;
                 pause = (pause * 2).min(*PAUSES.end());
@@ -256,14 +344,14 @@ impl Transport {
         loop {
             sleep(pulse).await;
             let asked = Instant::now();
-            let answered = self.http.get(format!("{url}/v1/health")).timeout(limit).send().await.is_ok();
+            let answered = self.http().get(format!("{url}/v1/health")).timeout(limit).send().await.is_ok();
             if !answered && !read.has_passed_since(asked) {
                 return;
             }
         }
     }
 
-    async fn attempt<T: DeserializeOwned>(&self, url: String, read: Progress, request: &Request) -> Result<T> {
+    async fn attempt<T: DeserializeOwned>(&self, url: String, read: Progress, request: &Request) -> Result<Answer<T>> {
         let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
             .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
         bearer.set_sensitive(true);
@@ -280,7 +368,7 @@ impl Transport {
                 handler(call).await.into()
             }
             None => {
-                let call = self.http.request(method, format!("{url}{}", request.path)).headers(headers).body(body);
+                let call = self.http().request(method, format!("{url}{}", request.path)).headers(headers).body(body);
                 call.send().await.map_err(|error| Error::lost(&url, &error))?
             }
         };
@@ -292,7 +380,28 @@ impl Transport {
             read.note();
             body.extend_from_slice(&part);
         }
-        serde_json::from_slice(&body).map_err(|error| Error::Invalid(format!("{url} is not a Retract peer: {error}")))
+        let reply = serde_json::from_slice(&body);
+        let reply = reply.map_err(|error| Error::Invalid(format!("{url} is not a Retract peer: {error}")))?;
+        let unsaved = response.status() == StatusCode::ACCEPTED
+            && serde_json::from_slice::<Fields>(&body).is_ok_and(|fields| fields.saved == Some(false));
+        Ok(Answer { reply, url, unsaved })
+    }
+}
+
+fn pool(tls: &rustls::ClientConfig) -> reqwest::Client {
+    let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    http.tls_backend_preconfigured(tls.clone())
+        .connect_timeout(CONNECT_TIMEOUT)
+        .build()
+        .expect("the settings are valid")
+}
+
+/// Ends if no byte of a reply has come within `limit`.
+async fn until_overdue(read: &Progress, limit: Duration) {
+    let began = Instant::now();
+    sleep(limit).await;
+    if read.has_passed_since(began) {
+        std::future::pending().await
     }
 }
 

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 const SAVED: Option<(u16, &str)> =
     Some((200, r#"{"change":"c","run":"r","version":"v","saved":true,"changed":true,"repeated":false}"#));
 const CATCHING_UP: Option<(u16, &str)> = Some((503, r#"{"error":{"code":"catching_up","message":""}}"#));
+const HEALTHY: Option<(u16, &str)> = Some((200, r#"{"ready":true,"peers":3}"#));
 /// Takes the request, and dies before it answers.
 const HANGS_UP: Option<(u16, &str)> = None;
 
@@ -21,13 +22,22 @@ fn peer(replies: impl IntoIterator<Item = Option<(u16, &'static str)>> + Send + 
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (sender, bodies) = channel();
     std::thread::spawn(move || {
-        for reply in replies {
+        let (mut replies, mut silent) = (replies.into_iter().peekable(), Vec::new());
+        while replies.peek().is_some() {
             let mut stream = BufReader::new(listener.accept().unwrap().0);
-            let head: Vec<_> = (&mut stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).unwrap();
-            sender.send(std::io::read_to_string((&mut stream).take(length)).unwrap()).unwrap();
-            if let Some((status, body)) = reply {
-                write!(stream.get_mut(), "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}").unwrap();
+            let head: Vec<_> =
+                (&mut stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let reply = length.map_or(HEALTHY, |length| {
+                sender.send(std::io::read_to_string((&mut stream).take(length)).unwrap()).unwrap();
+                replies.next().unwrap()
+            });
+            match reply {
+                Some((0, _)) => silent.push(stream),
+                Some((status, body)) => {
+                    _ = write!(stream.get_mut(), "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}")
+                }
+                None => {}
             }
         }
     });
@@ -89,10 +99,13 @@ async fn scripted_replies_end_as_for_every_client() {
         let peers = [0, 1].map(|index| scripted(&case["peers"][index]));
         let patience = Duration::from_millis(if case["sent"].is_null() { 100 } else { 15_000 });
         let client = Client::new(peers.iter().map(|(url, _)| url), "token").unwrap().patience(patience);
-        let (outcome, code) = match client.doc("d").rename(api::Rename::default()).await {
-            Ok(_) => ("saved", None),
+        let result = client.doc("d").rename(api::Rename::default()).await;
+        let uncertain = result.as_ref().is_err_and(Error::is_uncertain);
+        assert!(case["uncertain"].is_null() || case["uncertain"] == uncertain, "{case}");
+        let (outcome, code) = match result {
+            Ok(receipt) => (if receipt.saved { "saved" } else { "unsaved" }, None),
             Err(error) if error.is_transient() => ("gave up", None),
-            Err(Error::Invalid(cause)) if cause.contains("is not a Retract peer") => ("not a peer", None),
+            Err(error) if error.to_string().contains("is not a Retract peer") => ("not a peer", None),
             Err(error) => ("refused", Some(error.code().unwrap())),
         };
         assert_eq!(case["outcome"], outcome, "{case}");

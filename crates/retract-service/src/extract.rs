@@ -142,18 +142,20 @@ fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 /// A value takes many times more memory once it is parsed, so their number is bounded before that.
 pub fn check_values(json: &[u8]) -> Result<()> {
-    if json.len() <= limits::VALUES {
-        return Ok(());
-    }
+    if json.len() <= limits::VALUES { Ok(()) } else { count_values(json, limits::VALUES).map(drop) }
+}
+
+/// About how many values a body holds, or a refusal if that is over `most`.
+pub fn count_values(json: &[u8], most: usize) -> Result<usize> {
     let (mut values, mut in_string, mut escaped) = (0, false, false);
     for &byte in json {
         values += usize::from(!in_string && matches!(byte, b',' | b'[' | b'{'));
         (in_string, escaped) = (in_string != (byte == b'"' && !escaped), byte == b'\\' && !escaped);
     }
-    if values > limits::VALUES {
-        return Err(Failure::new(Code::TooLarge, format!("a request may hold {} JSON values", limits::VALUES)));
+    if values > most {
+        return Err(Failure::new(Code::TooLarge, format!("a request may hold {most} JSON values")));
     }
-    Ok(())
+    Ok(values)
 }
 
 /// The query string.

@@ -9,7 +9,7 @@ use http_body::Body;
 use http_body_util::BodyExt;
 use retract_api::{Code, limits};
 
-use super::extract::{Caller, RawBody, check_query, check_values};
+use super::extract::{Caller, RawBody, check_query, check_values, count_values};
 use super::failure::{Failure, Result};
 use super::message::{Payload, Response, payload};
 use super::pace::Held;
@@ -21,6 +21,33 @@ const BODY_SILENCE: Duration = Duration::from_secs(30);
 
 /// A reply of fewer bytes goes straight into the socket's buffer.
 const SMALL_REPLY: usize = 64 << 10;
+
+/// What the MCP server makes of a body: so many more copies of its bytes, and this much memory and time for each value.
+const MCP_COPIES: usize = 3;
+const MCP_VALUE_BYTES: usize = 256;
+const MCP_VALUE_TIME: Duration = Duration::from_micros(2);
+
+/// The same for `/mcp`. Its tools' calls are metered one by one, so it pays here only for parsing.
+pub(super) async fn guard_mcp<F: Future<Output = Response>>(
+    api: &Api,
+    parts: Parts,
+    body: &mut Payload,
+    serve: impl FnOnce(http::Request<Bytes>) -> F,
+) -> Result<Response> {
+    let account = api.pace.account(&Caller(api.core.admit(bearer(&parts.headers)?).await?));
+    let mut held = account.hold()?;
+    account.admit().await?;
+    let bytes = body.size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
+    let read = async {
+        let body = read_body(api, body, &mut held).await?;
+        let values = count_values(&body, limits::MCP_VALUES)?;
+        held.grow(MCP_COPIES * body.len() + MCP_VALUE_BYTES * values)?;
+        account.pay(MCP_VALUE_TIME * values as u32);
+        Ok::<_, Failure>(body)
+    };
+    let body = account.meter(bytes, read).await?;
+    Ok(serve(http::Request::from_parts(parts, body)).await)
+}
 
 pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route: &Route) -> Result<Response> {
     let caller = Caller(api.core.admit(bearer(&parts.headers)?).await?);

@@ -59,7 +59,27 @@ impl Service {
     pub async fn answer(&self, request: Request) -> Response {
         let (parts, mut body) = request.into_parts();
         let waits_to_send = parts.headers.contains_key(header::EXPECT);
-        let mut response = self.route(parts, &mut body).await;
+        let response = self.route(parts, &mut body).await;
+        self.finish(response, body, waits_to_send)
+    }
+
+    /// Has `serve` answer a request for `/mcp`, once its token, its size and its author's share have been checked.
+    pub async fn answer_mcp<F>(
+        &self,
+        request: Request,
+        serve: impl FnOnce(http::Request<bytes::Bytes>) -> F,
+    ) -> Response
+    where
+        F: Future<Output = Response>,
+    {
+        let (parts, mut body) = request.into_parts();
+        let waits_to_send = parts.headers.contains_key(header::EXPECT);
+        let response = guard::guard_mcp(&self.api, parts, &mut body, serve).await.into_response();
+        self.finish(response, body, waits_to_send)
+    }
+
+    /// Deals with what a refusal has left unread of its request's body.
+    fn finish(&self, mut response: Response, mut body: Payload, waits_to_send: bool) -> Response {
         if response.status().is_success() || body.is_end_stream() {
             return response;
         }

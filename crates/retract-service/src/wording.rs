@@ -16,8 +16,6 @@ use super::taken_back;
 
 /// How many bytes a request searches before the next in line gets a turn.
 const TURN_BYTES: usize = 4 << 20;
-/// The characters in one quote.
-const QUOTE_CHARS: usize = 1_000_000;
 
 /// A request with quotes or whole texts in it.
 pub struct Wording<'a> {
@@ -186,9 +184,11 @@ pub fn check_quotes(edits: &[Edit]) -> Result<()> {
     } else if edits.len() > limits::QUOTES_PER_REQUEST {
         return Err(too_many_quotes());
     }
-    let is_long = |(_, quote): &(_, Option<&str>)| quote.is_some_and(|it| it.chars().nth(QUOTE_CHARS).is_some());
+    let is_long =
+        |(_, quote): &(_, Option<&str>)| quote.is_some_and(|it| it.chars().nth(limits::QUOTE_CHARS).is_some());
     let Some(edit) = edits.iter().position(|edit| named_by(edit).iter().any(is_long)) else { return Ok(()) };
-    let message = format!("a quote may have {} characters; name its clause, or send the whole text", QUOTE_CHARS);
+    let message =
+        format!("a quote may have {} characters; name its clause, or send the whole text", limits::QUOTE_CHARS);
     Err(Failure::new(Code::TooLarge, message).with(|error| error.edit = Some(edit as u32)))
 }
 

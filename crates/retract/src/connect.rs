@@ -1,7 +1,8 @@
 //! Finds the cluster that a client command talks to, and the document, run or revert that a short name means.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use retract_client::api::{self, Code};
@@ -40,7 +41,7 @@ impl Connection {
             return Ok(Client::new(&self.url, token)?);
         }
         let dir = self.dir.clone().unwrap_or_else(operate::default_dir);
-        let local = ClusterFile::read(&dir).ok();
+        let local = ClusterFile::read(&dir).ok().filter(|_| is_running(&dir));
         let local_urls: Vec<_> = local.iter().flat_map(|local| &local.peers).map(|peer| peer.url.clone()).collect();
         // A token made from the local key must not reach a server that is not part of that cluster.
         if let Some(url) = self.url.iter().find(|url| !local_urls.iter().any(|own| own == url.trim_end_matches('/'))) {
@@ -59,6 +60,11 @@ impl Connection {
         };
         Ok(Client::new(if self.url.is_empty() { &local_urls } else { &self.url }, &token)?)
     }
+}
+
+/// A cluster that was killed leaves its file behind, and any program may have its ports by now.
+fn is_running(dir: &Path) -> bool {
+    File::open(dir.join("lock")).is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 pub fn short(id: &str) -> String {
@@ -104,6 +110,22 @@ fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<St
     }
 }
 
+/// The pages of a list until it has `most` entries, with every peer that was missing from any.
+pub async fn all_docs(client: &Client, mut query: api::ListDocs, most: usize) -> Result<api::DocList> {
+    let mut all = api::DocList::default();
+    loop {
+        query.limit = Some((most - all.docs.len()).min(api::limits::PAGE as usize) as u32);
+        let page = client.docs(&query).await?;
+        all.docs.extend(page.docs);
+        all.unreachable =
+            BTreeSet::from_iter(all.unreachable.into_iter().chain(page.unreachable)).into_iter().collect();
+        if page.next.is_none() || all.docs.len() >= most {
+            return Ok(api::DocList { next: page.next, ..all });
+        }
+        query.cursor = page.next;
+    }
+}
+
 /// The document with this ID, ID prefix or whole title, and all about it but its text.
 pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(Doc, api::Doc)> {
     if name.is_empty() {
@@ -115,11 +137,14 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
         return Ok((doc, about));
     }
     let by_prefix = api::ListDocs { prefix: Some(name.into()), ..Default::default() };
-    let by_title = api::ListDocs { q: Some(name.into()), limit: Some(api::limits::PAGE), ..Default::default() };
+    let by_title = api::ListDocs { q: Some(name.into()), ..Default::default() };
     let mut docs = client.docs(&by_prefix).await?.docs;
     // A title such as `2027` can also be the start of another document's ID. One as long as a printed ID will not be.
-    let by_title =
-        if docs.is_empty() || name.len() < SHORT_ID { client.docs(&by_title).await? } else { Default::default() };
+    let by_title = if docs.is_empty() || name.len() < SHORT_ID {
+        all_docs(client, by_title, usize::MAX).await?
+    } else {
+        Default::default()
+    };
     let titled = |doc: &api::DocSummary| doc.title.to_lowercase() == name.to_lowercase() && !doc.id.starts_with(name);
     docs.extend(by_title.docs.iter().filter(|doc| titled(doc)).cloned());
     let entries = |docs: Vec<api::DocSummary>| docs.into_iter().map(|doc| (doc.id, doc.title)).collect::<Vec<_>>();
@@ -131,6 +156,13 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
             "no document has that ID or whole title; these come close:{}",
             listed(&entries(by_title.docs))
         )));
+    }
+    // What is saved is on two machines, so one silent peer hides no namesake.
+    if docs.iter().any(titled) && by_title.unreachable.len() > 1 && !read.stale {
+        let (silent, found) = (by_title.unreachable.join(", "), listed(&entries(docs)));
+        let message =
+            format!("{silent} did not answer, and may hold another {name:?}; name one of these by its ID:{found}");
+        return Err(retract_client::Error::from(api::Error::new(Code::Ambiguous, message)).into());
     }
     let doc = client.doc(only("document", name, entries(docs))?);
     let doc = doc.reading(read);

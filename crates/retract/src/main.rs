@@ -59,7 +59,10 @@ fn as_api_error(error: &anyhow::Error) -> api::Error {
     let message = format!("{error:#}");
     match error.downcast_ref() {
         Some(retract_client::Error::Peer(answer)) => api::Error { message, ..(**answer).clone() },
-        Some(retract_client::Error::Unreachable { .. }) => api::Error::new(api::Code::Unavailable, message),
+        // Any other code would promise that nothing was written.
+        Some(retract_client::Error::Unreachable { .. } | retract_client::Error::Uncertain(_)) => {
+            api::Error::new(api::Code::Unavailable, message)
+        }
         _ => api::Error::new(api::Code::BadRequest, message),
     }
 }

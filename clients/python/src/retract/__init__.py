@@ -3,13 +3,14 @@
 from . import replies
 from .client import Client
 from .document import Document
-from .errors import ClusterBehind, Refused, RetractError, Unreachable, Unsaved
+from .errors import ClusterBehind, Incomplete, Refused, RetractError, Unreachable, Unsaved
 from .run import Move, Named, Quote, Relocate, Rewrite, Run, Splice
 
 __all__ = [
     "Client",
     "ClusterBehind",
     "Document",
+    "Incomplete",
     "Move",
     "Named",
     "Quote",

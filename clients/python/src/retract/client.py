@@ -53,7 +53,10 @@ class Client:
         return Document(self._transport, id, None)
 
     def documents(self, title: str | None = None) -> Iterator[DocSummary]:
-        """The documents whose title holds these words, the latest changed first."""
+        """The documents whose title holds these words, the latest changed first.
+
+        If a peer did not answer, it raises `Incomplete` after the last of them.
+        """
         return (decode(DocSummary, doc) for doc in self._transport.pages(["docs"], "docs", q=title))
 
     def sweep(

@@ -43,6 +43,14 @@ class Unreachable(RetractError):
     """No peer could serve the call in time."""
 
 
+class Incomplete(Unreachable):
+    """A list has ended, but may lack documents that only the `unreachable` peers hold."""
+
+    def __init__(self, unreachable: list[str]) -> None:
+        super().__init__(f"the list may be short, since these peers did not answer: {', '.join(unreachable)}")
+        self.unreachable = unreachable
+
+
 class Unsaved(RetractError):
     """The write is on one machine only. It stays there, and spreads when that machine reaches another."""
 

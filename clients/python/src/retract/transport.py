@@ -1,10 +1,12 @@
 """Sends one request until a peer answers it. Every request that this client makes is safe to repeat on any peer."""
 
 import json
+import math
 import os
 import random
 import re
 import secrets
+import ssl
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -17,7 +19,7 @@ from weakref import WeakSet
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, SSLError
 
-from .errors import Refused, RetractError, Unreachable, Unsaved
+from .errors import Incomplete, Refused, RetractError, Unreachable, Unsaved
 
 Json = dict[str, Any]
 
@@ -31,9 +33,15 @@ LONGEST_PAUSE = 0.5
 SLOWEST_PULSE = 7.5
 CONNECT_TIMEOUT = 5
 READ_TIMEOUT = 90
+# A peer waits for 5 s at most. After this long an answer is overdue: its connection may be dead, or its disk.
+OVERDUE = 7
 # A request's bytes cannot be seen leaving, so each adds this many seconds: a quarter of 1 Mbit/s.
 PER_BYTE = 32e-6
 PROXY_REFUSALS = {413: ("too_large", "the request is too large"), 429: ("rate_limited", "there are too many requests")}
+
+
+class _Overdue(TimeoutError):
+    """No byte of an answer has come, although the peer answers its health calls."""
 
 
 class Transport:
@@ -63,11 +71,15 @@ class Transport:
 
     def pages(self, path: Sequence[str], field: str, **query: Any) -> Iterator[Json]:
         cursor = None
+        unreachable: set[str] = set()
         while True:
             page = self.get(path, cursor=cursor, **query)
+            unreachable.update(page.get("unreachable", []))
             yield from page[field]
             if not (cursor := page["next"]):
-                return
+                break
+        if unreachable:
+            raise Incomplete(sorted(unreachable))
 
     def post(self, path: Sequence[str], after: str | None = None, **body: Any) -> Json:
         route = _route(path) + (f"?{urlencode({'after': after})}" if after else "")
@@ -80,6 +92,8 @@ class Transport:
         deadline, pause, tried = time.monotonic() + self._patience, 0.02, 0
         uncertain = gave_up = False
         unsaved: Unsaved | None = None
+        # Only once, so that a call which is merely slow still gets its answer.
+        overdue = OVERDUE if self._patience else math.inf
         while True:
             url, peers = self._urls[0], len(self._urls)
             tried += 1
@@ -89,10 +103,17 @@ class Transport:
                 began, (last_url, earned) = time.monotonic(), self._last
                 pulse = earned if tried < peers and url == last_url else PULSE
                 limit = pulse if tried < peers else max(PULSE, (deadline - began) / peers)
-                status, reply = self._attempt(url, method, route, body, pulse, limit)
+                status, reply = self._attempt(url, method, route, body, pulse, limit, overdue)
+            except RetractError as error:
+                raise unsaved or _marked(error, uncertain) from None
             except (HTTPError, TimeoutError) as error:
                 cause, gave_up = f"{url}: {error}", gave_up or isinstance(error, TimeoutError)
-                uncertain |= body is not None and not isinstance(error, ConnectTimeoutError | SSLError)
+                uncertain |= body is not None and not _was_not_sent(error)
+                if isinstance(error, TimeoutError):
+                    # The other kept connections may have been forgotten with this one.
+                    self._pool.clear()
+                if isinstance(error, _Overdue):
+                    overdue, deadline = math.inf, max(deadline, time.monotonic() + 2 * LONGEST_PAUSE)
             else:
                 self._note_answer(url, time.monotonic() - began, seems_far=gave_up or earned > PULSE)
                 self._learn(replica["url"] for replica in reply.get("replicas", []))
@@ -121,7 +142,7 @@ class Transport:
         self._last = url, min(most, max(QUICKEST_PULSE, took * PULSE_MARGIN))
 
     def _attempt(
-        self, url: str, method: str, route: str, body: bytes | None, pulse: float, limit: float
+        self, url: str, method: str, route: str, body: bytes | None, pulse: float, limit: float, overdue: float
     ) -> tuple[int, Json]:
         answer: Future[int] = Future()
         parts: list[bytes] = []
@@ -141,8 +162,11 @@ class Transport:
 
         # A daemon, so that a request to a silent peer cannot keep the program from ending.
         threading.Thread(target=send, daemon=True).start()
+        due = time.monotonic() + overdue + sending
         while not wait([answer], pulse).done:
             arrived = len(parts)
+            if not arrived and time.monotonic() >= due:
+                raise _Overdue("its answer is overdue")
             try:
                 self._pool.request("GET", f"{url}/v1/health", timeout=urllib3.Timeout(total=limit))
             except HTTPError as error:
@@ -187,6 +211,12 @@ def _read(url: str, status: int, body: bytes) -> Json:
         # A proxy in front of a dead peer answers so.
         raise HTTPError(f"status {status}")
     raise RetractError(f"{url} is not a Retract peer: it answered with status {status}")
+
+
+def _was_not_sent(error: Exception) -> bool:
+    """Other errors of TLS can come while the reply is read."""
+    distrusted = isinstance(error, SSLError) and any(isinstance(cause, ssl.CertificateError) for cause in error.args)
+    return distrusted or isinstance(error, ConnectTimeoutError)
 
 
 def _is_failure(error: object) -> bool:

@@ -12,6 +12,8 @@ use crate::{Doc, Error, Result};
 
 /// How many edits may wait to be saved before the next one waits too.
 const WINDOW: usize = 1024;
+/// When nothing has been saved for this long, the peer is asked whether it can save.
+const SAVE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Writes one run without waiting for answers. Each edit sees the text at the session's base with the session's own
 /// earlier edits, and no others. An edit is kept until it is saved, and shows once however often it is sent.
@@ -32,6 +34,8 @@ pub struct Session {
     patience: Patience,
     /// Since when the peer has owed something and said nothing.
     quiet_since: Instant,
+    /// Since when it has owed a `saved`, or was last asked about that.
+    owed_since: Instant,
 }
 
 struct Unsaved {
@@ -57,6 +61,7 @@ impl Session {
             adjusted: None,
             patience,
             quiet_since: Instant::now(),
+            owed_since: Instant::now(),
         })
     }
 
@@ -77,7 +82,7 @@ impl Session {
             self.take(heard).await?;
         }
         if self.unsaved.is_empty() {
-            self.quiet_since = Instant::now();
+            (self.quiet_since, self.owed_since) = (Instant::now(), Instant::now());
         }
         while self.unsaved.len() >= WINDOW || self.quiet_since.elapsed() >= self.half_limit() {
             self.listen().await?;
@@ -138,6 +143,7 @@ impl Session {
                 {
                     self.unsaved.pop_front();
                     (self.base, self.saved) = (version, self.saved + 1);
+                    self.owed_since = Instant::now();
                 }
             }
             // These are the edits that were dropped above.
@@ -146,6 +152,19 @@ impl Session {
             Ok(_) => {}
             Err(error) => self.recover(error).await?,
         }
+        self.leave_if_stuck().await
+    }
+
+    /// A peer that cannot save still answers pings. The session stays with it only if no other can.
+    async fn leave_if_stuck(&mut self) -> Result<()> {
+        if self.unsaved.is_empty() || self.owed_since.elapsed() < SAVE_WITHIN {
+            return Ok(());
+        }
+        if let Some(better) = self.doc.transport.better_than(self.receiver.url(), false).await {
+            self.doc.transport.prefer(&better);
+            self.recover(Error::silent(self.receiver.url())).await?;
+        }
+        (self.quiet_since, self.owed_since) = (Instant::now(), Instant::now());
         Ok(())
     }
 

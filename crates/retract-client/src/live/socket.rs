@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use super::noting::Noting;
 use crate::progress::Progress;
-use crate::transport::{Request, Retry, refusal};
+use crate::transport::{Request, Retry, Terms, USUAL_WAIT, refusal};
 use crate::{Doc, Error, Result};
 
 /// A peer speaks at least every 5 s.
@@ -42,7 +42,8 @@ impl Doc {
     /// Connects to a replica, whichever peer the client started with. The client fills in `hello.token`.
     pub async fn live(&self, hello: Hello) -> Result<(Welcome, Sender, Receiver)> {
         let hello = ClientMessage::Hello(Hello { token: self.transport.token.to_string(), ..hello });
-        self.transport.persist(Retry::Anywhere, Duration::ZERO, |url, read| self.greet(url, read, &hello)).await
+        let terms = Terms { retry: Retry::Anywhere, writes: false, sending: Duration::ZERO, wait: USUAL_WAIT };
+        self.transport.persist(terms, |url, read| self.greet(url, read, &hello)).await
     }
 
     /// After a lost connection: tries that peer last from now on.
@@ -76,7 +77,7 @@ impl Doc {
     }
 
     async fn upgrade(&self, url: &str, read: Progress) -> Result<(Sender, Receiver)> {
-        let request = self.transport.http.get(format!("{url}{}", Request::get(&["docs", self.id(), "live"]).path()));
+        let request = self.transport.http().get(format!("{url}{}", Request::get(&["docs", self.id(), "live"]).path()));
         let request = request
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, "websocket")

@@ -1,7 +1,7 @@
 //! Puts the service behind axum.
 
 use axum::body::Body;
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::any;
@@ -14,9 +14,11 @@ use super::headers;
 
 /// Every route under `/v1`, and those that `extra` builds on them, all with the security headers.
 pub fn router(service: Service, extra: impl FnOnce(Router) -> Router) -> Router {
+    let guard = middleware::from_fn_with_state(service.clone(), guard_mcp);
     let answer = async move |request: Request| service.answer(request.map(payload)).await;
     let routes = Router::new().route("/v1/{*call}", any(answer));
     extra(routes.clone())
+        .layer(guard)
         .merge(routes)
         .fallback(async || no_such_route().into_response())
         .layer(middleware::from_fn(limit_head))
@@ -35,6 +37,16 @@ async fn limit_head(request: Request, next: Next) -> Response {
         return next.run(request).await;
     };
     Failure::new(Code::TooLarge, message).into_response().map(Body::new)
+}
+
+/// `/mcp` is the one route outside the service that takes a body.
+async fn guard_mcp(State(service): State<Service>, request: Request, next: Next) -> Response {
+    if request.uri().path() != "/mcp" {
+        return next.run(request).await;
+    }
+    let serve =
+        async |request: axum::http::Request<axum::body::Bytes>| next.run(request.map(Body::from)).await.map(payload);
+    service.answer_mcp(request.map(payload), serve).await.map(Body::new)
 }
 
 pub fn payload(body: Body) -> Payload {

@@ -11,7 +11,7 @@ use encoding_rs::Encoding;
 use retract_client::api;
 
 use super::{Action, Context, DocName, render};
-use crate::connect::short;
+use crate::connect::{all_docs, short};
 use crate::draft::write_whole;
 use crate::terminal::{self, brief, count, line, say};
 
@@ -118,17 +118,8 @@ pub struct List {
 impl Action for List {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let q = (!self.words.is_empty()).then(|| self.words.join(" "));
-        let mut query = api::ListDocs { q, ..Default::default() };
-        let mut list = api::DocList::default();
-        loop {
-            query.limit = Some((self.limit - list.docs.len() as u32).min(api::limits::PAGE));
-            let page = context.client.docs(&query).await?;
-            list = api::DocList { docs: [list.docs, page.docs].concat(), ..page };
-            if list.next.is_none() || list.docs.len() as u32 >= self.limit {
-                break;
-            }
-            query.cursor.clone_from(&list.next);
-        }
+        let query = api::ListDocs { q, ..Default::default() };
+        let list = all_docs(&context.client, query, self.limit as usize).await?;
         if !list.unreachable.is_empty() {
             render::warn(&format!("no answer from {}, so the list may be short", list.unreachable.join(", ")));
         }

@@ -92,7 +92,8 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
     // Only the edit waits in full to be saved. On a peer that is alone, each wait runs to its end.
     let wait_ms = Some(250);
     let opened = doc.open_run(api::OpenRun { label, wait_ms, ..Default::default() }).await?;
-    let (run, base) = (Some(opened.run.clone()), Some(read.version));
+    // The run may have opened on another peer, which lacks what the first could not save.
+    let (run, base) = (Some(opened.run.clone()), Some(opened.version));
     let edited = doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await;
     let closed = doc.close_run(&opened.run, &api::Write { key: None, wait_ms }).await;
     let edited = edited?;

@@ -129,7 +129,10 @@ fn failure(error: &api::Error) -> Value {
         RunClosed => "Nothing was changed. Call start_run, and send the edit in the new run.",
         RunReverted => "Nothing was changed. Stop, and tell your user that the run was taken back.",
         KeyReused => "Nothing was changed. Use a new key for a different request.",
-        MissingChanges | RateLimited | CatchingUp | Unavailable | Internal => {
+        Unavailable | Internal => {
+            "A write may have been made. Repeat this call unchanged in a moment. It cannot take effect twice."
+        }
+        MissingChanges | RateLimited | CatchingUp => {
             "Repeat this call unchanged in a moment. It cannot take effect twice."
         }
         _ => "Nothing was changed.",

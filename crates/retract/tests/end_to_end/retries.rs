@@ -73,3 +73,19 @@ async fn an_author_who_is_taken_back_on_two_peers_has_their_revert_lifted_once()
     assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 60 days, by post.");
     assert_eq!(listed(&doc, None).await.len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_and_a_command_leave_a_server_that_cannot_save() {
+    let cluster = Cluster::start(3).await;
+    let id = cluster.import("Terms", "Pay in 30 days.").await.id().to_owned();
+    let doc = cluster.client(0, "typist").doc(&id);
+    let run = doc.start_run("Typing").await.unwrap();
+    let mut session = retract_client::live::Session::start(&doc, &run.id, &run.base).await.unwrap();
+    cluster.agreed(&id, 0..3, SOON).await;
+    cluster.split(&[0]);
+    cluster.hindered(0, Some(api::NotReady::CutOff)).await;
+    session.edit(vec![crate::cluster::splice(7, 2, "60")]).await.unwrap();
+    tokio::time::timeout(SOON, session.flush()).await.expect("it stays").unwrap();
+    crate::cluster::succeed(&mut cluster.command(0, "ada", &["edit", &id, "days", "weeks"]));
+    assert_eq!(cluster.agreed(&id, 1..3, SOON).await.text, "Pay in 60 weeks.");
+}
