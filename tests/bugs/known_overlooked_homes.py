@@ -3,7 +3,6 @@ edit as all `in_touch`.
 """
 
 # needs: release
-# open, shows sometimes: known-6
 
 import signal
 import time

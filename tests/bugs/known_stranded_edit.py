@@ -3,7 +3,6 @@ saved with it.
 """
 
 # needs: time
-# open, shows sometimes: known-5
 
 import subprocess
 import time

@@ -3,7 +3,6 @@ a complete sweep, Safe.
 """
 
 # needs: time
-# open: known-7
 
 import time
 

@@ -1,7 +1,6 @@
 """The first Safe after a new disk gives counts from before the refill, such as 0 documents of 2,000."""
 
 # needs: release
-# open, shows sometimes: more-2
 
 import os
 import shutil

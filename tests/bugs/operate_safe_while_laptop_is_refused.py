@@ -2,8 +2,6 @@
 is held up.
 """
 
-# open: operate-7
-
 from _operate import (
     ADA,
     cli,

@@ -1,7 +1,6 @@
 """After a 4 s pause, a replica never catches up while agents on the other two keep writing edits of over 16 KiB."""
 
 # needs: release
-# open, shows sometimes: replica-3
 
 import signal
 import time

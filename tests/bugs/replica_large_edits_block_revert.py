@@ -3,7 +3,6 @@ missing_changes.
 """
 
 # needs: release
-# open, shows sometimes: replica-3
 
 import time
 

@@ -3,7 +3,6 @@ replica in_touch, and a short list with nobody unreachable.
 """
 
 # needs: time
-# open, shows sometimes: replica-11
 
 import shutil
 import time

@@ -3,7 +3,6 @@ stays far below, they abort. Needs 5 GB of disk.
 """
 
 # needs: release, memory
-# open, shows sometimes: replica-5
 
 import base64
 import os

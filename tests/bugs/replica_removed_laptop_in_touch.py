@@ -1,7 +1,5 @@
 """Once its owner is removed from a document, a laptop goes on serving the old text with every replica in_touch."""
 
-# open: replica-10
-
 import time
 
 from _peers import call, new, ok

@@ -3,7 +3,6 @@ says so at once, while saved edits are only on those disks.
 """
 
 # needs: time
-# open: replica-2
 
 import signal
 import time

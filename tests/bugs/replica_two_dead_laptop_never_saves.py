@@ -3,7 +3,6 @@ homes are up.
 """
 
 # needs: time
-# open: replica-8
 
 import time
 

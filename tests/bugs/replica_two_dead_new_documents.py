@@ -3,7 +3,6 @@ saved and then get 503 for good.
 """
 
 # needs: time
-# open, shows sometimes: replica-4
 
 import time
 

@@ -3,7 +3,6 @@ with all three replicas up get 503 for good.
 """
 
 # needs: time
-# open, shows sometimes: replica-4
 
 import time
 

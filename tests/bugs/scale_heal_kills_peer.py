@@ -3,7 +3,6 @@ itself, and dies. Takes two minutes.
 """
 
 # needs: release, memory
-# open, shows sometimes: scale-3
 
 import resource
 import signal

@@ -3,7 +3,6 @@ early, with no `next`.
 """
 
 # needs: release
-# open, shows sometimes: scale-4
 
 import sys
 import time

@@ -1,7 +1,5 @@
 """Paging through the documents leaves out one that someone edits meanwhile, and no reply says so."""
 
-# open: service-8
-
 import time
 
 from _peers import new, ok, token, up, verdict

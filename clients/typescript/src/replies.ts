@@ -251,6 +251,10 @@ export interface DocAtRisk {
 }
 export interface PeerStatus {
   /**
+   * A laptop that has not been online since a server lost data, and may hold the only copy of a saved edit.
+   */
+  awaited: boolean;
+  /**
    * Documents of which it knows that it lacks changes.
    */
   behind: number;
@@ -273,6 +277,10 @@ export interface PeerStatus {
   machine: string;
   office: string;
   peer: string;
+  /**
+   * Documents in which this laptop has edits that the servers refuse, since it cannot prove their author.
+   */
+  refused: number;
   short_of_copies: number;
   /**
    * Documents that a later release has written to. It cannot serve them until it is upgraded.

@@ -115,6 +115,14 @@ pub struct PeerStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub unreadable: u64,
+    /// A laptop that has not been online since a server lost data, and may hold the only copy of a saved edit.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub awaited: bool,
+    /// Documents in which this laptop has edits that the servers refuse, since it cannot prove their author.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub refused: u64,
     /// Why it can no longer write.
     #[schema(required = true)]
     pub disk_failure: Option<String>,
@@ -129,7 +137,7 @@ pub struct PeerStatus {
 pub enum PeerDoubt {
     /// It has not reached its cluster yet.
     Joining,
-    /// It knows no other machine and has no document, as a first peer that has lost its disk.
+    /// It cannot tell its cluster from a first server that has lost its disk, and those that have joined through it.
     Alone,
     /// An address in its `--join` has never answered, and may lead to the real cluster.
     UnmetAddress,
@@ -159,6 +167,10 @@ pub struct Drain {
     /// Calls the drain off. The documents move back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancel: bool,
+    /// Gives up a machine that does not answer although saved edits may be on its disk alone. That is so if it has
+    /// been out of reach since another was given up or lost data, and is otherwise refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_loss: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

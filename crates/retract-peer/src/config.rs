@@ -27,8 +27,10 @@ pub struct Config {
     /// The address that clients should use, if it does not follow from `http`.
     pub url: Option<String>,
     pub transport: Transport,
-    /// Any peers of the cluster. With none, and nothing stored, this peer begins a new cluster.
+    /// Any peers of the cluster. With none, this peer waits for no other.
     pub join: Vec<String>,
+    /// The cluster is new. Set it for one start only: after a lost disk it would deny the cluster's documents.
+    pub founds: bool,
     pub tuning: Tuning,
     /// Added to the time of day, so that a test can give peers in one process clocks that disagree.
     pub clock_error_ms: i64,
@@ -49,6 +51,7 @@ impl Config {
             url: None,
             transport: Transport::Loopback,
             join: Vec::new(),
+            founds: true,
             tuning: Tuning::default(),
             clock_error_ms: 0,
         }

@@ -146,7 +146,14 @@ async fn assemble(
     let (clock, metrics, secure) =
         (Clock::start(config.clock_error_ms), Metrics::new(), Secure::new(&config.credential)?);
     let (seed, key_mark) = (u64::from_le_bytes(random()), config.credential.key_mark());
-    let settings = retract_sync::Config { me: profile, join: config.join, key_mark, seed, tuning: config.tuning };
+    let settings = retract_sync::Config {
+        me: profile,
+        join: config.join,
+        founds: config.founds,
+        key_mark,
+        seed,
+        tuning: config.tuning,
+    };
     let documents = recovered.docs.len();
     let mut node = Node::new(clock.now(), settings, recovered);
     let profile = node.profile().clone();

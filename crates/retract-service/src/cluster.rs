@@ -55,8 +55,14 @@ pub(super) async fn status(api: Api, caller: Caller) -> Result<Reply<ClusterStat
     let survey = survey(&api, &caller, Query::Status).await?;
     let Survey { statuses, doubts, .. } = &survey;
     let by_peer: HashMap<PeerId, &Status> = statuses.iter().map(|status| (status.peer, status)).collect();
+    let awaited: BTreeSet<&PeerId> = statuses.iter().flat_map(|status| &status.awaited).collect();
+    let refused: BTreeSet<&(PeerId, DocId)> = statuses.iter().flat_map(|status| &status.refused).collect();
     let (mut peers, at_risk): (Vec<_>, _) = api.core.peek(|node| {
-        let describe = |it: &Member| peer_status(it, by_peer.get(&it.id()).copied(), doubts.get(&it.id()).copied());
+        let describe = |it: &Member| PeerStatus {
+            awaited: awaited.contains(&it.id()),
+            refused: refused.iter().filter(|(laptop, _)| *laptop == it.id()).count() as u64,
+            ..peer_status(it, by_peer.get(&it.id()).copied(), doubts.get(&it.id()).copied())
+        };
         (node.members().map(describe).collect(), at_risk(node, &caller, &by_peer))
     });
     peers.sort_by(|a: &PeerStatus, b| (&a.machine, &a.peer).cmp(&(&b.machine, &b.peer)));
@@ -107,6 +113,7 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
             Doubt::OtherRoster => Some(PeerDoubt::OtherRoster),
             Doubt::DiskFailed => None,
         }),
+        ..PeerStatus::default()
     }
 }
 

@@ -107,17 +107,21 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
     let limit = page_size(query.limit)?;
     let title = query.q.unwrap_or_default();
     check_name("q", &title)?;
+    let (before, as_of_ms) = query.cursor.as_deref().map(parse_cursor).transpose()?.unzip();
     let filter = Filter {
         title,
         id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
-        before: query.cursor.as_deref().map(parse_cursor).transpose()?,
+        before,
+        as_of_ms,
         limit: limit as u32 + 1,
         ..Filter::default()
     };
-    let Found { docs: mut found, unreachable, .. } = find(&api, &caller, filter).await?;
+    let Found { docs: mut found, resume, unreachable, slowest_clock_ms, .. } = find(&api, &caller, filter).await?;
     let more = found.len() > limit;
     found.truncate(limit);
-    let next = found.last().filter(|_| more).map(|(doc, listing)| format!("{}-{doc}", listing.changed_ms));
+    let last = found.last().filter(|_| more).map(|(doc, listing)| (listing.rank_ms, *doc));
+    let next =
+        last.or(resume).map(|(rank_ms, doc)| format!("{rank_ms}-{doc}-{}", as_of_ms.unwrap_or(slowest_clock_ms)));
     let view = |(doc, listing): (DocId, Listing)| DocSummary {
         id: doc.to_string(),
         restricted: listing.restricted,
@@ -130,6 +134,8 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
 /// The cluster's documents that pass a filter and that the caller may read.
 pub struct Found {
     pub docs: Vec<(DocId, Listing)>,
+    /// As in [`Survey`].
+    resume: Option<(u64, DocId)>,
     /// The peers that did not answer, or cannot vouch for their answer.
     pub unreachable: Vec<String>,
     /// As in [`Survey`].
@@ -140,7 +146,7 @@ pub struct Found {
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    let Survey { documents: mut docs, mut silent, clock_ms, slowest_clock_ms, .. } =
+    let Survey { documents: mut docs, resume, mut silent, clock_ms, slowest_clock_ms, .. } =
         survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
@@ -151,27 +157,33 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
                 node.members().filter(|it| it.can_be_home() || silent.contains(&it.id())).map(Member::id).collect();
         });
     }
-    Ok(Found { docs, unreachable: peer_names(api, &silent), clock_ms, slowest_clock_ms })
+    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), clock_ms, slowest_clock_ms })
 }
 
 /// Every document that passes the filter, fetched a page at a time. The clocks are read with the first.
 pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let page = |before| find(api, caller, Filter { before, by_id: true, limit: SURVEY_PAGE as u32, ..filter.clone() });
     let mut all = page(None).await?;
-    let mut is_full = all.docs.len() == SURVEY_PAGE;
-    while is_full {
-        let Found { docs, unreachable, .. } = page(all.docs.last().map(|(doc, _)| (0, *doc))).await?;
-        is_full = docs.len() == SURVEY_PAGE;
-        all.docs.extend(docs);
-        all.unreachable.extend(unreachable);
+    let next_of = |page: &Found| page.docs.get(SURVEY_PAGE - 1).map(|(doc, _)| (0, *doc)).or(page.resume);
+    let mut next = next_of(&all);
+    while next.is_some() {
+        let found = page(next).await?;
+        next = next_of(&found);
+        all.docs.extend(found.docs);
+        all.unreachable.extend(found.unreachable);
     }
     all.unreachable.sort();
     all.unreachable.dedup();
     Ok(all)
 }
 
-fn parse_cursor(cursor: &str) -> Result<(u64, DocId)> {
-    let parse = || cursor.split_once('-').and_then(|(time, doc)| Some((time.parse().ok()?, doc.parse().ok()?)));
+/// Where the last page ended, and when the first was read.
+fn parse_cursor(cursor: &str) -> Result<((u64, DocId), u64)> {
+    let parse = || {
+        let (rank_ms, (doc, as_of_ms)) =
+            cursor.split_once('-').and_then(|(a, rest)| Some((a, rest.split_once('-')?)))?;
+        Some(((rank_ms.parse().ok()?, doc.parse().ok()?), as_of_ms.parse().ok()?))
+    };
     parse().ok_or_else(|| Failure::bad("`cursor` must be the `next` of an earlier page"))
 }
 

@@ -42,7 +42,7 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
     } else {
         let statuses = survey(&api, &caller, Query::Status).await?.statuses;
         api.core.recheck(&caller.0)?;
-        api.core.with(|node, now| node.drain(now, &request.machine, &statuses))?
+        api.core.with(|node, now| node.drain(now, &request.machine, &statuses, request.accept_loss))?
     };
     if members.is_empty() {
         return Err(Failure::new(Code::NotFound, "no member is on a machine of that name"));

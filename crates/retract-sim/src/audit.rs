@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use retract_store::{MemoryDisk, Request, Stored};
-use retract_sync::{DocId, Node};
+use retract_sync::DocId;
 use retract_text::{Document, RunId, Version};
 
 use crate::copies::Copies;
@@ -39,10 +39,6 @@ pub(crate) struct Saved {
     pub written: Written,
     pub at_us: u64,
     pub origin: usize,
-    /// The origin was no home, so nobody else knows that it has the write.
-    by_guest: bool,
-    /// And then the only home that had it lost its disk.
-    pub is_stranded: bool,
 }
 
 #[derive(Default)]
@@ -51,6 +47,8 @@ pub(crate) struct Audit {
     pub saved: BTreeMap<DocId, Vec<Saved>>,
     /// Disks as they were just before a fault destroyed data on them. What they held was truly confirmed.
     destroyed: Vec<Destroyed>,
+    /// The copies that each peer has handed on, as its disk had them then, and when.
+    dropped: Vec<(usize, DocId, u64, Rc<Document>)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
     /// What each peer has given its store, and would have on a sound medium.
@@ -149,10 +147,13 @@ impl World {
 
     /// A peer has just told a client that it has the change on disk, and perhaps that it is saved.
     pub fn audit_answer(&mut self, origin: usize, doc: DocId, change: Written, saved: bool) {
+        self.audit_answer_since(self.now, origin, doc, change, saved);
+    }
+
+    /// The same for a reply that was made at some time since `sent_us`. The peer can have handed its copy on meanwhile.
+    pub fn audit_answer_since(&mut self, sent_us: u64, origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
-            let is_home = |node: &Node| node.placement(doc).iter().any(|it| it.peer == node.id() && !it.pinned);
-            let by_guest = self.peers[origin].peek(is_home) == Some(false);
-            let saved = Saved { written: change.clone(), at_us: self.now, origin, by_guest, is_stranded: false };
+            let saved = Saved { written: change.clone(), at_us: self.now, origin };
             self.audit.saved.entry(doc).or_default().push(saved);
         }
         // Reading disks is half the cost of a run, so only a quarter of the answers are held against them.
@@ -160,7 +161,9 @@ impl World {
             return;
         }
         let machine = self.peers[origin].machine;
-        if !self.is_held(doc, &change, 1, |peer| peer == origin) {
+        let mut dropped = self.audit.dropped.iter().filter(|it| (it.0, it.1) == (origin, doc));
+        let was_held = dropped.any(|(.., at_us, copy)| *at_us >= sent_us && change.is_in(copy));
+        if !was_held && !self.is_held(doc, &change, 1, |peer| peer == origin) {
             self.fail(format!("p{origin} confirmed {change:?} of {doc}, which its own disk lacks"));
         } else if saved && !self.is_held(doc, &change, 1, |peer| self.peers[peer].machine != machine) {
             self.fail(format!("p{origin} said that {change:?} of {doc} is saved, but no other machine has it on disk"));
@@ -181,6 +184,7 @@ impl World {
     fn audit_drop(&mut self, dropper: usize, doc: DocId) {
         trace!(self, "p{dropper} drops {doc}");
         let copy = self.peers[dropper].durable(doc);
+        self.audit.dropped.push((dropper, doc, self.now, copy.clone()));
         // Stray changes without the document's first were never confirmed to anyone.
         let Some(version) = copy.is_created().then(|| Written::Version(copy.version())) else { return };
         // Passing a copy to another peer of the same machine changes nothing.
@@ -193,6 +197,10 @@ impl World {
 
     pub fn has_lost_data(&self, peer: usize) -> bool {
         self.audit.destroyed.iter().any(|it| it.peer == peer)
+    }
+
+    pub fn was_data_lost_since(&self, moment: u64) -> bool {
+        self.destroyed(moment).any(|it| !self.peers[it.peer].is_laptop())
     }
 
     /// A crash alone must never look like damage.
@@ -228,13 +236,6 @@ impl World {
     }
 
     pub fn note_destruction(&mut self, machine: usize) {
-        let others = self.holders_of_sound_copies(machine);
-        for (&doc, saved) in &mut self.audit.saved {
-            for saved in saved.iter_mut().filter(|saved| saved.by_guest) {
-                let holders = others.machines(doc, |copy| saved.written.is_in(copy));
-                saved.is_stranded |= holders.iter().all(|&holder| holder == self.peers[saved.origin].machine);
-            }
-        }
         for peer in (0..self.peers.len()).filter(|&peer| self.peers[peer].machine == machine) {
             let disk = self.peers[peer].disk.durable_copy();
             self.audit.destroyed.push(Destroyed { peer, at_us: self.now, disk, documents: OnceCell::new() });
@@ -263,7 +264,7 @@ impl World {
         let named = |peer: usize, pinned: bool| {
             let replicas = self.peers[peer].peek(|node| node.summary(doc).map(|_| node.placement(doc)));
             let replicas = replicas.flatten().into_iter().flatten();
-            replicas.filter(move |it| it.pinned == pinned).map(|it| self.network.by_id[&it.peer])
+            replicas.filter(move |it| it.pinned == pinned).map(|it| self.owner_of(it.peer))
         };
         let homes = (0..self.peers.len()).flat_map(|peer| named(peer, false));
         let homes: BTreeSet<usize> = homes.filter(|&peer| self.peers[peer].process.is_some()).collect();

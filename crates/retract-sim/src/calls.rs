@@ -168,12 +168,23 @@ impl Client {
             sim.world(),
             "{author} p{peer} {method} {path} {sent} since {since_ms} ms: p{} {status} {got:.600}", by.peer
         );
-        sim.world().judge(&Exchange { client: self, request, sent_us, asked: peer, by: by.peer, status, body: &body });
+        let is_by_earlier_process = sim.world().peers[by.peer].starts != by.start;
+        let (client, asked, body) = (self, peer, &*body);
+        sim.world().judge(&Exchange {
+            client,
+            request,
+            sent_us,
+            asked,
+            by: by.peer,
+            is_by_earlier_process,
+            status,
+            body,
+        });
         let invalid = |why| panic!("the reply to {method} {path} is not valid: {why}");
         let result = match status {
-            200..300 => Ok(serde_json::from_slice(&body).unwrap_or_else(invalid)),
+            200..300 => Ok(serde_json::from_slice(body).unwrap_or_else(invalid)),
             0 | 421 => Err(Failed::Unknown),
-            _ => match serde_json::from_slice(&body).expect("a refusal is JSON") {
+            _ => match serde_json::from_slice(body).expect("a refusal is JSON") {
                 ErrorReply { error } if status < 500 || error.code == Code::CatchingUp => {
                     Err(Failed::Refused(error.into()))
                 }
@@ -235,7 +246,7 @@ impl Client {
         if let (Ok(receipt), Some(doc)) = (&answer.result, request.doc)
             && let Some(written) = receipt.written()
         {
-            self.sim.world().audit_answer(answer.by.peer, doc, written, receipt.is_saved());
+            self.sim.world().audit_answer_since(sent_us, answer.by.peer, doc, written, receipt.is_saved());
         }
         if let Some(observer) = observer {
             if answer.by.repeated {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use retract_sync::{Channel, PeerId};
 
-use crate::peer::Input;
+use crate::peer::{Input, Peer};
 use crate::world::{MS, World};
 
 /// How long a dial to a silent address takes to fail, and one over a long link to be called late.
@@ -30,6 +30,7 @@ pub(crate) struct Network {
     /// When the last frame that one of those has held up arrives.
     pub drained_us: u64,
     pub by_address: BTreeMap<String, usize>,
+    /// The first peer that has gone by each ID.
     pub by_id: BTreeMap<PeerId, usize>,
     connections: u64,
     /// How many more bytes may be sent, so that a storm fails its run before it fills the memory.
@@ -69,6 +70,12 @@ impl Network {
 }
 
 impl World {
+    /// The peer that goes by the ID. An empty folder can guess one, and leave it to another.
+    pub fn owner_of(&self, id: PeerId) -> usize {
+        let has_it = |peer: &Peer| peer.id() == id && peer.process.is_some() && !peer.is_twin;
+        self.peers.iter().position(has_it).unwrap_or_else(|| self.network.by_id[&id])
+    }
+
     pub fn can_send(&self, from: usize, to: usize) -> bool {
         let direction = (self.peers[from].machine, self.peers[to].machine);
         self.network.blocked.get(&direction).is_none_or(|&partitions| partitions == 0)

@@ -227,7 +227,7 @@ impl World {
         self.peers.push(Peer {
             id: me.id,
             is_twin: false,
-            config: Config { me, join, key_mark: [0; 8], seed: 0, tuning: setup.tuning.clone() },
+            config: Config { me, join, founds: number == 0, key_mark: [0; 8], seed: 0, tuning: setup.tuning.clone() },
             machine,
             disk: MemoryDisk::default(),
             copies: Copies::default(),
@@ -261,6 +261,7 @@ impl World {
         peer.starts += 1;
         let clock = Arc::new(PeerClock::new(&self.time, peer.clock_rate, peer.skew_ms, self.rng.u64(..)));
         let (mut node, mailbox) = (Node::new(clock.now(), peer.config.clone(), recovered), clock.mailbox());
+        peer.config.founds = false;
         if !peer.is_laptop() {
             node.set_notary(crate::tokens::notary());
         }

@@ -294,7 +294,7 @@ fn find_worry(world: &World, peer: &Peer, node: &Node) -> Option<String> {
     if worries > 0 || !status.ready || (left && status.documents > 0) {
         return Some(format!("{} has {status:?}", peer.name()));
     }
-    let is_running = |id| world.peers[world.network.by_id[&id]].process.is_some();
+    let is_running = |id| world.peers[world.owner_of(id)].process.is_some();
     let is_stale = |it: &&retract_sync::Member| {
         !it.is_laptop() && (it.state == MemberState::Draining && !it.down || it.down == is_running(it.id()))
     };

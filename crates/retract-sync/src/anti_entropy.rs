@@ -160,7 +160,7 @@ impl Node {
         let needs_listing = is_new && same_ring && (beat.has_extras || beat.echo_ms.is_none());
         if own == beat.docs && same_ring && is_new && !needs_listing {
             comparison.begin(stamp);
-            self.end_comparison(from, stamp);
+            self.end_comparison(from, stamp, beat.vouch);
         } else if needs_listing || (own != beat.docs && (is_new || quiet || overdue)) {
             self.ask_to_compare(from);
         }
@@ -221,7 +221,7 @@ impl Node {
         let Some(comparison) = self.links.open.get_mut(&from).map(|link| &mut link.comparison) else { return };
         comparison.trusted &= vouch.epoch == self.ring.epoch();
         if comparison.trusted && stamp >= comparison.unbroken_since && self.clock.has_made(stamp) {
-            self.end_comparison(from, stamp);
+            self.end_comparison(from, stamp, vouch);
             self.renew_word(from, vouch, asked_ms);
         }
     }
@@ -232,10 +232,13 @@ impl Node {
         self.knowledge.unshared.retain(|(doc, home), since| *home != peer || *since >= began || !is_digested(*doc));
     }
 
-    fn end_comparison(&mut self, peer: PeerId, stamp: Stamp) {
+    fn end_comparison(&mut self, peer: PeerId, stamp: Stamp, vouch: Vouch) {
         let Some(comparison) = self.links.open.get_mut(&peer).map(|link| &mut link.comparison) else { return };
         (comparison.compared, comparison.compared_ms) = (comparison.compared.max(stamp), self.now.steady_ms);
-        self.settle_unlisted_dues(peer, stamp);
+        // A server that has yet to read its disk may still have what it leaves out.
+        if vouch.is_word {
+            self.settle_unlisted_dues(peer, stamp);
+        }
         self.give_receipts_to(peer);
     }
 
@@ -255,6 +258,7 @@ impl Node {
         }
         // Only now, since the due must not rest on a word that left the document out.
         self.knowledge.unshared.remove(&(doc, from));
+        self.knowledge.end_refusal(doc, from);
         if !is_held {
             return self.context(doc).note_lag(from, version, false);
         }

@@ -1,9 +1,12 @@
 //! Large messages take a link's second channel, so that keystrokes and heartbeats get past them.
 //!
 //! The receiver reports how they are getting on. Until an answer has arrived or stopped moving, its sender ignores
-//! repeats of the question: on a thin link each would queue another copy, and the queue would never empty.
+//! repeats of the question: on a thin link each would queue another copy, and the queue would never empty. A push is
+//! no answer, so it silences no question. The answer leaves out its changes, and follows it.
 
 use std::collections::BTreeMap;
+
+use retract_text::Head;
 
 use crate::DocId;
 use crate::wire::{self, DocMessage, Message};
@@ -18,7 +21,9 @@ const TRIFLE_BYTES: usize = 512;
 /// What a large message is about.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject {
+    /// An answer to a pull.
     Changes(DocId),
+    Pushes(DocId),
     Listing,
 }
 
@@ -34,22 +39,22 @@ impl Subject {
 
     /// The subject of a message that may be large.
     fn carried_by(message: &Message) -> Option<Self> {
-        use DocMessage::{Part, Push, Sealed, Slice};
+        use DocMessage::{Part, Sealed, Slice};
         match message {
-            Message::Doc(doc, Push { .. } | Slice(_) | Part { .. } | Sealed { .. }) => Some(Self::Changes(*doc)),
+            Message::Doc(doc, _) if pushed(message).is_some() => Some(Self::Pushes(*doc)),
+            Message::Doc(doc, Slice(_) | Part { .. } | Sealed { .. }) => Some(Self::Changes(*doc)),
             Message::Listing(_) => Some(Self::Listing),
             _ => None,
         }
     }
 }
 
-fn is_push(message: &Message) -> bool {
+/// The changes of a push.
+fn pushed<'a>(message: &Message<'a>) -> Option<&'a [u8]> {
     match message {
-        Message::Doc(_, DocMessage::Push { .. }) => true,
-        Message::Doc(_, DocMessage::Sealed { message, .. }) => {
-            wire::take(message).is_ok_and(|(sealed, _)| sealed.as_ref().is_some_and(is_push))
-        }
-        _ => false,
+        Message::Doc(_, DocMessage::Push { changes, .. }) => Some(changes),
+        Message::Doc(_, DocMessage::Sealed { message, .. }) => pushed(&wire::take(message).ok()?.0?),
+        _ => None,
     }
 }
 
@@ -59,6 +64,8 @@ pub(crate) struct Bulk {
     sent: u32,
     /// The last frame about each subject, while the far end has not reported it.
     underway: BTreeMap<Subject, u32>,
+    /// The frame of each pushed change among those.
+    pushed: BTreeMap<(DocId, Head), u32>,
     /// When the far end last reported progress, or the wait for that began.
     taken_ms: u64,
     /// When the present ration began, and how much of it is used.
@@ -74,11 +81,12 @@ impl Bulk {
     /// The number of the bulk frame that a message of this size should travel in, if it should.
     pub fn claim(&mut self, message: &Message, bytes: usize, large_bytes: usize, now_ms: u64) -> Option<u32> {
         let subject = Subject::carried_by(message)?;
-        // The pieces of an answer must stay in order.
-        let follows = self.underway.contains_key(&subject);
+        // The pieces of an answer must stay in order, and behind the pushes that they leave out.
+        let follows = self.is_underway(subject)
+            || matches!(subject, Subject::Changes(doc) if self.is_underway(Subject::Pushes(doc)));
         let is_prompt = bytes <= large_bytes
             && ((bytes <= TRIFLE_BYTES && !follows)
-                || is_push(message)
+                || matches!(subject, Subject::Pushes(_))
                 || (!follows && self.fits_ration(bytes, large_bytes, now_ms)));
         if is_prompt {
             return None;
@@ -89,6 +97,9 @@ impl Bulk {
         let number = self.sent;
         self.sent = number.wrapping_add(1);
         self.underway.insert(subject, number);
+        if let (Subject::Pushes(doc), Some(changes)) = (subject, pushed(message)) {
+            self.pushed.extend(wire::heads_in(changes).into_iter().map(|head| ((doc, head), number)));
+        }
         Some(number)
     }
 
@@ -106,10 +117,15 @@ impl Bulk {
         self.underway.contains_key(&subject)
     }
 
+    pub fn is_pushing(&self, doc: DocId, change: Head) -> bool {
+        self.pushed.contains_key(&(doc, change))
+    }
+
     /// Takes all that is under way for lost, if the far end has reported nothing for so long.
     pub fn give_up_after(&mut self, patience_ms: u64, now_ms: u64) {
         if now_ms - self.taken_ms >= patience_ms {
             self.underway.clear();
+            self.pushed.clear();
         }
     }
 
@@ -117,6 +133,7 @@ impl Bulk {
     pub fn on_receipt(&mut self, expected: u32, now_ms: u64) {
         self.taken_ms = now_ms;
         self.underway.retain(|_, number| !is_before(*number, expected));
+        self.pushed.retain(|_, number| !is_before(*number, expected));
     }
 
     /// Bytes have arrived, which end the frame `whole` if there is one. Gives a receipt if one is due.

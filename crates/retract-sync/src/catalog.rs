@@ -35,6 +35,15 @@ struct Note<'a> {
     open_runs: bool,
 }
 
+/// Follows the [`Note`], unless an earlier release wrote that.
+#[derive(Default, Serialize, Deserialize)]
+struct Postscript {
+    /// What the document takes in memory.
+    weight: usize,
+    /// This laptop's pin is among the unsaved changes.
+    has_unsaved_pin: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CopyRole {
     Home,
@@ -81,6 +90,12 @@ impl Replica {
         }
         if (role, &others) == (self.role, &self.others) {
             return;
+        }
+        // Its heartbeats stop covering the document here, which the laptop must learn before the next.
+        for peer in &self.others[self.other_homes..] {
+            if cx.links.is_shut_out(*peer, &self.summary) {
+                cx.tell(*peer, DocMessage::Refused { stamp: 0 });
+            }
         }
         self.set_part(cx, Part::Nothing);
         let was = std::mem::replace(&mut self.role, role);
@@ -133,7 +148,8 @@ impl Replica {
             cx.agenda.resuming.contains(cx.doc) || self.loaded().is_some_and(|it| it.activity.has_automatic_run());
         let unsaved_changes = self.unsaved().map_or(0, |(_, count)| count);
         let note = Note { summary: Cow::Borrowed(summary), unsaved_changes, open_runs };
-        postcard::to_extend(&note, vec![NOTE_FORMAT]).expect("a vector takes any length")
+        let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin() };
+        postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 
     pub fn store_summary(&mut self, cx: &mut Context) {
@@ -210,7 +226,10 @@ impl Node {
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let doc = DocId(listed.doc);
         let encoded = listed.summary.as_deref().and_then(|bytes| bytes.strip_prefix(&[NOTE_FORMAT]));
-        let note = encoded.and_then(|bytes| postcard::from_bytes::<Note>(bytes).ok());
+        let (note, rest) = encoded.and_then(|bytes| postcard::take_from_bytes::<Note>(bytes).ok()).unzip();
+        let Postscript { weight, has_unsaved_pin } =
+            rest.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
+        self.agenda.residency.room.note_weight(doc, weight);
         let partial = listed.damaged || listed.summary.as_deref() == Some(PARTIAL_SUMMARY);
         let summary_is_old = note.is_none() || !listed.summary_is_current || partial;
         let Note { summary, unsaved_changes, open_runs } = note.unwrap_or_default();
@@ -224,8 +243,9 @@ impl Node {
         self.knowledge.unread.extend(summary_is_old.then_some(doc));
         self.docs.insert(doc, replica);
         self.twins.insert(doc);
-        if unsaved_changes > 0 {
-            self.with(doc, |replica, cx| replica.recover_unsaved(cx, unsaved_changes));
+        self.with(doc, |replica, cx| replica.recover_unsaved(cx, unsaved_changes));
+        if has_unsaved_pin {
+            self.with(doc, |replica, _| replica.note_unsaved_pin());
         }
         if summary_is_old || open_runs {
             self.agenda.residency.to_examine.push_back(doc);

@@ -3,7 +3,7 @@
 //! A peer cannot tell an old disk from a current one. So after a start it gets all that each possible holder in reach
 //! has. What is saved is on two machines, so that is everything if the others are all on one. If they are on more, it
 //! needs a witness: a copy that has caught up itself, or one that is older than the doubt. A copy that was made from
-//! this one meanwhile is neither.
+//! this one meanwhile is neither. That wait ends when all of them are marked down.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -83,14 +83,16 @@ impl Replica {
         self.state.is_caught_up() && self.role != CopyRole::Guest
     }
 
-    /// The document was made here just now, so there is nothing to catch up on elsewhere.
+    /// The document was made here, and nobody else had it when they were asked. That can be long ago, after a pause.
     pub fn note_made_here(&mut self, cx: &mut Context) {
         self.note_whole(cx);
-        self.state.note_made_here(cx.knowledge.elapsed_ms(cx.now));
+        let asked_ms = self.in_memory().answers.values().map(|answer| answer.asked_ms).min();
+        self.state.note_made_here(asked_ms.unwrap_or(cx.knowledge.elapsed_ms(cx.now)));
     }
 
     /// The copy holds less than was thought, so what its replicas have announced so far may not be here.
     pub fn fall_to(&mut self, cx: &mut Context, condition: Condition) {
+        cx.knowledge.losses.is_unannounced |= condition == Condition::Damaged;
         self.state.fall_to(condition, cx.clock.stamp());
         cx.links.open.values_mut().for_each(|link| link.comparison.start_over());
     }
@@ -168,7 +170,7 @@ impl Node {
             return CatchUp::CaughtUp;
         }
         if !self.has_found_its_cluster() {
-            return CatchUp::CutOff;
+            return if self.waits_to_be_dialled() { CatchUp::Waiting } else { CatchUp::CutOff };
         }
         let is_told = replica.role != CopyRole::Guest && replica.state.is_whole();
         let after = self.doubted_until(doc, None).max(if is_told { 0 } else { asked });
@@ -208,10 +210,12 @@ impl Node {
         CatchUp::CaughtUp
     }
 
+    /// Servers that are marked down may never return, so a copy is served without them, and its replies name them.
     fn can_do_without(&self, doc: DocId, holders: &[PeerId], missing: &[PeerId]) -> bool {
         let is_elsewhere = |peer: &PeerId| !missing.contains(peer) && self.count_machines(&[self.me, *peer]) == 2;
         let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
-        missing.is_empty() || (self.count_machines(missing) == 1 && holders.iter().any(is_elsewhere) && !is_damaged)
+        let is_bearable = self.count_machines(missing) == 1 || missing.iter().all(|peer| self.is_down(*peer));
+        missing.is_empty() || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged)
     }
 
     fn is_witness(&self, doc: DocId, peer: PeerId, after: Stamp) -> bool {

@@ -57,6 +57,8 @@ struct Dial {
 pub(crate) struct Contacts {
     /// Addresses to join through, until each has answered or turned up in the roster.
     pub seeds: BTreeSet<String>,
+    /// All that it was told to join, each with who has answered there.
+    named: BTreeMap<String, Option<PeerId>>,
     /// It was told to join nobody.
     pub is_founder: bool,
     /// Those of `seeds` that a newcomer has yet to try, and when it takes the next.
@@ -78,6 +80,7 @@ pub(crate) struct Contacts {
 impl Contacts {
     /// `salt` differs between peers, and so does the order in which they try the seeds.
     pub fn set_seeds(&mut self, seeds: BTreeSet<String>, salt: u64) {
+        self.named = seeds.iter().map(|seed| (seed.clone(), None)).collect();
         self.untried = seeds.iter().cloned().collect();
         self.untried.sort_by_key(|seed| mix(salt ^ hash_bytes(seed.as_bytes())));
         (self.is_founder, self.seeds) = (seeds.is_empty(), seeds);
@@ -113,6 +116,7 @@ impl Node {
         self.enter(now);
         if let Some(address) = dialed {
             self.contacts.seeds.remove(address);
+            self.contacts.named.entry(address.to_owned()).and_modify(|named| *named = Some(peer));
             self.end_dial(address).answered_by = Some(peer);
         }
         if peer == self.me {
@@ -312,6 +316,8 @@ impl Node {
             echo_ms: self.links.open.get(&peer).and_then(|link| link.comparison.echo_ms(self.now.steady_ms)),
             roster: self.roster.digest(),
             roster_weight: self.roster_weight(),
+            is_founded: self.roster.is_founded,
+            names_receiver: self.was_told_to_join(peer),
             docs: self.digests.total(peer),
             wanted: self.is_wanted(peer),
             disk_failed: self.disk.failure.is_some(),
@@ -331,8 +337,20 @@ impl Node {
         if !beat.disk_failed {
             self.contacts.absences.remove(&from);
         }
+        // Newcomers that join through a server with a new disk look like a new cluster, but it does not name them.
+        let is_mutual = || beat.names_receiver && self.was_told_to_join(from) && self.is_second_machine(from);
+        if !self.roster.is_founded && self.links.is_server(from) && (beat.is_founded || is_mutual()) {
+            self.roster.is_founded = true;
+            self.gossip.hasten_store();
+            self.beat_soon();
+        }
         self.compare_rosters(from, beat.roster);
         self.compare_digests(from, previous, beat);
+    }
+
+    fn was_told_to_join(&self, peer: PeerId) -> bool {
+        let address = self.member(peer).map(|member| &member.profile.address);
+        self.contacts.named.iter().any(|(named, answered_by)| Some(named) == address || *answered_by == Some(peer))
     }
 
     pub(crate) fn dial_absent(&mut self) {

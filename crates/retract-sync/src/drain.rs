@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Error, Member, MemberState, Node, PeerId, Status, Time};
+use crate::{Error, Marks, Member, MemberState, Node, PeerId, Status, Time};
 
 /// An operator's order must outrank whatever the peer says about itself meanwhile.
 const ORDER_STEP: u64 = 1_000;
@@ -40,7 +40,7 @@ impl Node {
     /// See [`Hindrance::CutOff`]. The only machine of a cluster is not.
     pub fn is_cut_off(&self) -> bool {
         let is_elsewhere = |member: &Member| member.profile.machine != self.profile().machine;
-        (!self.gossip.joined || !self.knows_all_seeds() || self.has_company())
+        (!self.gossip.joined || !self.knows_all_seeds() || !self.roster.is_founded || self.has_company())
             && !self.working_servers().any(|member| is_elsewhere(member) && !self.hears_only_old_news(member.id()))
     }
 
@@ -67,9 +67,16 @@ impl Node {
 
     /// Has the members that go by this name hand their documents on and leave: all of them, or on an error none.
     /// `statuses` are from a survey made just now. Laptops, and servers that nobody reaches, are given up at once.
+    /// One that may hold the only copy of a saved change is given up only with `accept_loss`.
     ///
     /// Gives their entries as they are now.
-    pub fn drain(&mut self, now: Time, name: &str, statuses: &[Status]) -> Result<Vec<Member>, Error> {
+    pub fn drain(
+        &mut self,
+        now: Time,
+        name: &str,
+        statuses: &[Status],
+        accept_loss: bool,
+    ) -> Result<Vec<Member>, Error> {
         self.enter(now);
         self.check_may_give_orders()?;
         let leaving = named(self.members(), name);
@@ -85,8 +92,20 @@ impl Node {
         if machines.len() < 2 && leaving.iter().any(Member::can_be_home) {
             return Err(Error::Refused("fewer than two working machines would remain, so nothing could be saved"));
         }
+        let has_copies =
+            |member: &Member| !member.is_laptop() || statuses.iter().any(|it| it.awaited.contains(&member.id()));
+        if !accept_loss && leaving.iter().any(|it| is_gone(it) && has_copies(it) && self.may_hold_only_copies(it)) {
+            return Err(Error::Refused(
+                "it has been out of reach since another machine was given up or lost data, so saved edits may be on \
+                 its disk alone; bring it back, or give those edits up with `--accept-loss`",
+            ));
+        }
+        let lost = self.next_loss();
         let ordered = |member: Member| match member.state {
-            _ if is_gone(&member) => Member { state: MemberState::Left, down: true, ..member }.raised(ORDER_STEP),
+            _ if is_gone(&member) => {
+                let marks = if member.is_laptop() { member.marks } else { Marks { lost, ..member.marks } };
+                Member { state: MemberState::Left, down: true, marks, ..member }.raised(ORDER_STEP)
+            }
             MemberState::Active => Member { state: MemberState::Draining, ..member }.raised(ORDER_STEP),
             _ => member,
         };

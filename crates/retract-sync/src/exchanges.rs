@@ -76,6 +76,7 @@ impl Node {
         if self.with(doc, |replica, cx| replica.admit_slice(cx, from, stamp)) != Some(true) {
             return;
         }
+        self.knowledge.end_refusal(doc, from);
         let progress = match end {
             Some(end) => Progress::Ended(end, quality),
             None if changes.is_empty() => Progress::Offered,
@@ -85,9 +86,13 @@ impl Node {
         if self.links.is_server(from) {
             self.with(doc, |replica, cx| replica.receive(cx, changes));
         } else if self.vet_slice(from, doc, stamp, changes, evidence.map(|it| *it)) == Verdict::Refused {
+            self.links.open.entry(from).and_modify(|link| _ = link.refused.insert(doc));
             // Requests that wait for the laptop's word must not wait for what will never be taken.
             self.with(doc, |replica, cx| replica.end_pull(cx, from, stamp, Some(Quality::Partial), None));
             return;
+        }
+        if matches!(&progress, Progress::Ended(end, _) if self.holds(doc, end)) {
+            self.links.open.entry(from).and_modify(|link| _ = link.refused.remove(&doc));
         }
         // As for `Absent`: the sender may know of homes that have more.
         if matches!(progress, Progress::Ended(..)) && self.links.is_server(from) && homes != self.ring.homes_digest(doc)

@@ -244,11 +244,15 @@ impl Node {
         let peer = member.id();
         // Every laptop restarts now and then, which must not have each server place its documents afresh.
         let matters = self.member(peer).is_none_or(|known| !known.is_but_for_life(&member));
-        if self.roster.merge(member) {
+        let has_new_marks = self.member(peer).is_some_and(|known| known.marks != member.marks);
+        if self.roster.merge(member.clone()) {
+            if self.ring.note_silence(&member) {
+                self.knowledge.settling.reconsider();
+            }
             self.gossip.news.insert(peer);
             self.gossip.changed_ms = self.now.steady_ms;
             self.gossip.ring_is_stale |= matters;
-            self.gossip.unstored |= matters || peer == self.me;
+            self.gossip.unstored |= matters || has_new_marks || peer == self.me;
         }
     }
 
@@ -310,6 +314,18 @@ impl Node {
         targets
     }
 
+    /// In a large cluster, a new home of a silent server's documents has no other way to learn of it.
+    fn mark_silent(&mut self, watched: &[Arc<Member>]) {
+        for member in watched.iter().filter(|member| !member.is_silent() && member.state != MemberState::Left) {
+            let is_absent = self.contacts.absent_ms(member.id(), self.now.steady_ms) >= self.tuning.patience_ms;
+            if self.ring.is_large() && is_absent && !self.links.open.contains_key(&member.id()) {
+                let mut marked = Member::clone(member);
+                marked.marks.silences += 1;
+                self.adopt(marked);
+            }
+        }
+    }
+
     /// Declares neighbours down after the grace period, and ends this peer's own drain.
     pub(crate) fn review_members(&mut self) {
         if self.own_entry().is_laptop() || !self.gossip.joined {
@@ -327,6 +343,7 @@ impl Node {
         if 2 * machines(true) <= machines(false) {
             self.gossip.outnumbered_ms = self.now.steady_ms;
         }
+        self.mark_silent(&watched);
         if self.now.steady_ms - self.gossip.outnumbered_ms >= RELINK_MS.min(self.tuning.grace_ms) {
             for member in watched {
                 if self.contacts.absent_ms(member.id(), self.now.steady_ms) >= self.tuning.grace_ms {

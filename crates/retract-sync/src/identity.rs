@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::member::KeyMark;
 use crate::roster::Roster;
-use crate::{DiskId, Life, Member, MemberState, Node, PeerId, Profile, Time};
+use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Time};
 
 /// Where a server kept its ID before the roster did.
 const ID_BLOB: &str = "peer-id";
@@ -30,6 +30,8 @@ pub(crate) struct Identity {
     is_unsettled: bool,
     /// Its name does not follow from its ID.
     is_named: bool,
+    /// The last life that the folder knows of, until another has shown that it has lost something.
+    last_life: Option<Life>,
 }
 
 /// A process's case for its identity.
@@ -90,8 +92,9 @@ impl Node {
     pub(crate) fn begin_life(&mut self, profile: Profile, key_mark: KeyMark, blobs: &BTreeMap<String, Vec<u8>>) {
         let stored = stored_id(&self.roster, blobs, &profile);
         let is_new = stored.is_none();
-        self.gossip.identity =
-            Identity { is_new, is_stored: !is_new, is_unsettled: is_new, is_named: !profile.name.is_empty() };
+        let last_life = Some(stored.and_then(|id| self.member(id)).map(|member| member.life).unwrap_or_default());
+        let is_named = !profile.name.is_empty();
+        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_unsettled: is_new, is_named, last_life };
         self.me = stored.unwrap_or(profile.id);
         self.roster.me = Some(self.me);
         let (profile, life) =
@@ -172,6 +175,9 @@ impl Node {
             return self.step_aside(theirs);
         }
         let is_other_disk = theirs.disk != own.disk;
+        let Identity { is_new, last_life, .. } = &mut self.gossip.identity;
+        let is_forgotten = |last: &mut Life| theirs.life != own.life && (theirs.life > *last || *is_new);
+        self.knowledge.losses.is_unannounced |= last_life.take_if(is_forgotten).is_some();
         if !self.roster.is_news(&theirs) || (is_other_disk && self.gossip.identity.is_unsettled) {
             return;
         }
@@ -183,9 +189,16 @@ impl Node {
             down: theirs.down && self.disk.failure.is_some(),
             joined_ms: theirs.joined_ms,
             rival: if theirs.life == own.life { own.rival } else { theirs.life.nonce },
+            marks: Marks {
+                lost: own.marks.lost.max(theirs.marks.lost),
+                shown: own.marks.shown,
+                silences: own.marks.silences.max(theirs.marks.silences.saturating_add(1) & !1),
+            },
             ..own
         };
-        self.adopt(if truth == *theirs { truth } else { truth.raised(1) });
+        // New marks alone must not make a new ring.
+        let is_enough = truth >= *theirs && Member { marks: theirs.marks, ..truth.clone() } == *theirs;
+        self.adopt(if is_enough { truth } else { truth.raised(1) });
     }
 
     /// What to tell a server that turns out to have this peer's ID. The two can have no link, and may know no third peer.
@@ -243,6 +256,8 @@ impl Node {
             .filter(|other| other.id() != peer && other.profile.has_place_of(&present.profile))
             .filter(|other| is_former(other, present))
             .map(|other| Member { state: MemberState::Left, down: true, ..other.clone() });
-        former.collect::<Vec<_>>().into_iter().for_each(|entry| self.adopt(entry));
+        let former: Vec<Member> = former.collect();
+        self.knowledge.losses.is_unannounced |= peer == self.me && !former.is_empty();
+        former.into_iter().for_each(|entry| self.adopt(entry));
     }
 }

@@ -205,9 +205,11 @@ pub struct Filter {
     pub id_prefix: String,
     /// Only documents in which this author began a run at or after this time.
     pub author: Option<(String, u64)>,
-    /// Results come by `(changed_ms, id)`, greatest first. Only those below this one, for the next page.
+    /// Results come by `(rank_ms, id)`, greatest first. Only those below this one, for the next page.
     pub before: Option<(u64, DocId)>,
-    /// Takes every `changed_ms` for 0 in that order, so that no document that changes meanwhile slips between pages.
+    /// When the first page was read. Later changes do not count in `rank_ms`.
+    pub as_of_ms: Option<u64>,
+    /// Takes every `rank_ms` for 0, so that no change at all moves a document.
     pub by_id: bool,
     /// Only these.
     pub only: Option<BTreeSet<DocId>>,
@@ -220,6 +222,8 @@ pub struct Filter {
 pub struct Listing {
     pub title: String,
     pub changed_ms: u64,
+    /// Its place in the list: `changed_ms`, as far as the filter lets that count.
+    pub rank_ms: u64,
     pub restricted: bool,
     /// When the filter's `author` last began a run or a revert.
     pub author_ms: u64,
@@ -231,6 +235,8 @@ pub struct Survey {
     pub statuses: Vec<Status>,
     /// For `Query::Documents`: each once, last changed first.
     pub documents: Vec<(DocId, Listing)>,
+    /// The page is short although the list goes on, with this for `Filter::before`.
+    pub resume: Option<(u64, DocId)>,
     /// For `Query::Authors` and `Query::Bearer`.
     pub authors: Names,
     /// For `Query::Revocation`.
@@ -239,7 +245,8 @@ pub struct Survey {
     pub clock_ms: u64,
     /// The lowest reading among them. Each was taken after the survey began.
     pub slowest_clock_ms: u64,
-    /// The servers that did not answer, and those of `doubts`. Without any, nothing that was saved is left out.
+    /// The servers that did not answer, those of `doubts`, and for a search by author any laptop that
+    /// [is awaited](Status::awaited). Without any, nothing that was saved is left out.
     pub silent: Vec<PeerId>,
     pub doubts: BTreeMap<PeerId, Doubt>,
 }
@@ -249,7 +256,7 @@ pub struct Survey {
 pub enum Doubt {
     /// It has no roster yet.
     Joining,
-    /// It knows no other machine and has no document, as a founder that has lost its disk.
+    /// It may be a first server that has lost its disk, or have joined through one.
     Alone,
     /// It was told to join an address that may lead to the real cluster, and has never met it.
     UnmetAddress,
@@ -298,6 +305,12 @@ pub struct Status {
     pub unreachable: Vec<PeerId>,
     /// Linked processes that have stepped aside for another of the same identity.
     pub twins: Vec<PeerId>,
+    /// Laptops with pins here that have not been online since a server lost data, and may have saved changes with it.
+    pub awaited: Vec<PeerId>,
+    /// The documents in which a linked laptop has changes whose author this peer cannot believe.
+    pub refused: Vec<(PeerId, DocId)>,
+    /// Copies may be on their way here, so its counts may rise.
+    pub is_filling: bool,
 }
 
 /// Totals since the start, for metrics.

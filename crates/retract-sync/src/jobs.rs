@@ -1,11 +1,12 @@
 //! Slow work on one document, which the driver runs off the event loop.
 
 use retract_store::Stored;
-use retract_text::{Change, Document, Error, Version};
+use retract_text::{Change, Document, Error, Head, Version};
 
 use crate::replica::{MergePlan, Merged, merge};
+use crate::residency::Lease;
 use crate::wire::Stamp;
-use crate::{DocId, PeerId, Summary};
+use crate::{DocId, Summary};
 
 /// Builds a document from its stored bytes, makes a snapshot of one, or checks or merges another peer's.
 pub struct Job(pub(crate) Work);
@@ -16,9 +17,9 @@ pub(crate) enum Work {
     Build { doc: DocId, stored: Stored },
     Snapshot { plan: SnapshotPlan, document: Box<Document> },
     Compact { plan: SnapshotPlan, version: Version, stored: Stored },
-    Export { doc: DocId, to: PeerId, stamp: Stamp, document: Box<Document> },
-    Check { doc: DocId, bytes: Vec<u8> },
-    Merge { plan: MergePlan, document: Box<Document>, theirs: Vec<u8> },
+    Export { doc: DocId, job: Stamp, document: Box<Document>, _lease: Lease },
+    Check { doc: DocId, bytes: Vec<u8>, _lease: Lease },
+    Merge { plan: MergePlan, document: Box<Document>, theirs: Vec<u8>, _lease: Lease },
 }
 
 pub(crate) enum Product {
@@ -34,8 +35,7 @@ pub(crate) enum Product {
     NotCompacted(SnapshotPlan),
     Exported {
         doc: DocId,
-        to: PeerId,
-        stamp: Stamp,
+        job: Stamp,
         bytes: Vec<u8>,
     },
     Checked {
@@ -54,6 +54,7 @@ pub(crate) struct SnapshotPlan {
     pub stamp: Stamp,
     pub through: u64,
     pub summary: Vec<u8>,
+    pub _lease: Lease,
 }
 
 #[derive(Default)]
@@ -67,6 +68,8 @@ pub(crate) struct Built {
     pub salvage: Vec<Change>,
     pub snapshot_bytes: usize,
     pub tail_bytes: usize,
+    /// The changes in the log, oldest first.
+    pub tail: Vec<Head>,
 }
 
 impl Built {
@@ -94,9 +97,9 @@ impl Job {
                 }
                 _ => Product::NotCompacted(plan),
             },
-            Work::Export { doc, to, stamp, document } => Product::Exported { doc, to, stamp, bytes: document.save() },
-            Work::Check { doc, bytes } => Product::Checked { doc, built: check(&bytes), bytes },
-            Work::Merge { plan, document, theirs } => Product::Merged { plan, merged: merge(*document, &theirs) },
+            Work::Export { doc, job, document, .. } => Product::Exported { doc, job, bytes: document.save() },
+            Work::Check { doc, bytes, .. } => Product::Checked { doc, built: check(&bytes), bytes },
+            Work::Merge { plan, document, theirs, .. } => Product::Merged { plan, merged: merge(*document, &theirs) },
         })
     }
 }
@@ -124,6 +127,7 @@ fn build(stored: Stored) -> Built {
     built.tail_bytes = stored.changes.iter().map(Vec::len).sum();
     let (mut undecoded, mut refused) = (Vec::new(), Vec::new());
     let changes = stored.changes.iter().filter_map(|bytes| Change::decode(bytes).map_err(|it| undecoded.push(it)).ok());
+    let changes = changes.inspect(|change| built.tail.push(change.id().head()));
     built.salvage = retract_store::receive_in_any_order(&mut built.document, changes, |error| refused.push(error));
     undecoded.iter().chain(&refused).for_each(|error| built.note(error));
     built.damaged |= !built.salvage.is_empty();

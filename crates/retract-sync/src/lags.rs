@@ -11,6 +11,7 @@ use retract_text::Version;
 
 use crate::ids::all_peers_of;
 use crate::replica::Context;
+use crate::residency::Errand;
 use crate::wire::Stamp;
 use crate::{DocId, MAX_REPLICAS, Node, PeerId};
 
@@ -171,6 +172,10 @@ impl Node {
             if !self.has_room_to_pull(rank, peer) {
                 passed = Place::InLine(rank, peer, u64::MAX);
             } else if self.needs_pull((doc, peer)) {
+                if !self.admit(Errand::Fetching, doc, peer) {
+                    passed = Place::InLine(rank, peer, u64::MAX);
+                    continue;
+                }
                 self.pull(doc, peer, 0);
                 self.agenda.lags.move_to((doc, peer), Place::Resting(self.now.steady_ms + LAG_GRACE_MS));
             }

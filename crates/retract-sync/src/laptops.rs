@@ -3,14 +3,14 @@
 use crate::catalog::CopyRole;
 use crate::catch_up::CatchUp;
 use crate::contacts::Reach;
-use crate::wire::DocMessage;
+use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, Node, PeerId};
 
 impl Node {
     /// True for a server's link, and for a document of which this peer knows nothing.
     pub(crate) fn link_may_touch(&self, peer: PeerId, doc: DocId) -> bool {
-        let Some(link) = self.links.open.get(&peer) else { return false };
-        link.owner().is_none_or(|owner| self.docs.get(&doc).is_none_or(|entry| entry.summary.may_read(owner)))
+        self.links.open.contains_key(&peer)
+            && self.docs.get(&doc).is_none_or(|entry| !self.links.is_shut_out(peer, &entry.summary))
     }
 
     /// A laptop repeats whatever is ignored for the moment.
@@ -19,6 +19,16 @@ impl Node {
             return true;
         }
         match message {
+            DocMessage::Pull { stamp, .. } | DocMessage::Confirm { stamp, .. } if !self.link_may_touch(peer, doc) => {
+                self.links.tell(peer, doc, DocMessage::Refused { stamp: *stamp });
+                false
+            }
+            // It may never take the answer, so asking again would keep its copy here for good.
+            DocMessage::Slice(_) if self.docs.get(&doc).is_some_and(|replica| replica.role != CopyRole::Home) => {
+                self.with(doc, |replica, _| replica.forget_peer(peer));
+                self.agenda.lags.note_answer(doc, peer, Stamp::MAX);
+                false
+            }
             DocMessage::Push { .. } | DocMessage::Confirm { .. } | DocMessage::Have(_) | DocMessage::Slice(_) => {
                 self.link_may_write(peer, doc)
             }
@@ -28,6 +38,19 @@ impl Node {
                 !partial && self.link_may_touch(peer, doc)
             }
             _ => self.link_may_touch(peer, doc),
+        }
+    }
+
+    /// On a laptop: the server tells it nothing more of the document, so its heartbeats and answers show nothing.
+    pub(crate) fn on_refused(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
+        if self.links.is_server(from) && self.docs.contains_key(&doc) {
+            self.knowledge.note_refusal(doc, from);
+            self.note_shown(doc, stamp);
+            self.with(doc, |replica, cx| {
+                if replica.awaits(cx, from, stamp) {
+                    replica.end_pull(cx, from, stamp, None, None);
+                }
+            });
         }
     }
 
@@ -48,7 +71,8 @@ impl Node {
         let holders = self.possible_holders(doc);
         if !self.docs[&doc].state.is_whole() {
             // The laptop may have the only copy. Any that a server has comes first.
-            let poll = self.poll_peers(doc, &holders, 0);
+            let mut poll = self.poll_peers(doc, &holders, 0);
+            poll.unreachable.retain(|peer| !self.is_down(*peer));
             return !poll.waiting && self.count_machines(&poll.unreachable) <= 1;
         }
         if self.catch_up(doc, 0) != CatchUp::CaughtUp {

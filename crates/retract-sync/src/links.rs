@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use retract_text::Head;
+
 use crate::anti_entropy::Comparison;
 use crate::bulk::{Bulk, Subject};
 use crate::knowledge::Calls;
 use crate::wire::{self, Beat, DocMessage, Header, Message, Urgency};
-use crate::{Action, Channel, Credential, DocId, Grant, PeerId, Tuning};
+use crate::{Action, Channel, Credential, DocId, Grant, PeerId, Summary, Tuning};
 
 /// A frame goes out once it is this full, so that a burst of messages does not sit in one allocation.
 const FULL_FRAME_BYTES: usize = 256 << 10;
@@ -34,6 +36,8 @@ pub(crate) struct Link {
     pub calls: Calls,
     /// The proofs of tokens that a laptop last sent, each with what it turned out to show.
     pub grants: BTreeMap<String, Option<Grant>>,
+    /// The documents in which the laptop's last answer had changes that this peer does not believe.
+    pub refused: BTreeSet<DocId>,
     /// The prompt frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
     sent: u32,
@@ -57,6 +61,7 @@ impl Link {
             comparison: Comparison::default(),
             calls: Calls::default(),
             grants: BTreeMap::new(),
+            refused: BTreeSet::new(),
             expected: 0,
             sent: 0,
             frame: Vec::new(),
@@ -118,6 +123,11 @@ impl Links {
         self.open.get(&peer).is_some_and(|link| !link.is_server())
     }
 
+    /// Whether the peer is a linked laptop whose owner may not read the document.
+    pub fn is_shut_out(&self, peer: PeerId, document: &Summary) -> bool {
+        self.open.get(&peer).and_then(Link::owner).is_some_and(|owner| !document.may_read(owner))
+    }
+
     /// By how much to multiply the work in flight, so that a long link moves about as much as a short one.
     pub fn stretch(&self, peer: PeerId) -> usize {
         let round_trip_ms = self.open.get(&peer).and_then(|link| link.round_trip_ms).unwrap_or(0);
@@ -137,6 +147,11 @@ impl Links {
             link.bulk.give_up_after(self.patience_ms + 4 * link.delay_ms, self.now_ms);
             link.bulk.is_underway(subject)
         })
+    }
+
+    /// Whether the change is on its way to the peer in a large push.
+    pub fn is_pushing(&self, peer: PeerId, doc: DocId, change: Head) -> bool {
+        self.open.get(&peer).is_some_and(|link| link.bulk.is_pushing(doc, change))
     }
 
     /// Bytes have come from the peer, which end the frame `whole` if there is one.

@@ -53,6 +53,17 @@ pub enum MemberState {
     Left,
 }
 
+/// What an entry says beyond placement. Each figure only rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Marks {
+    /// The number of the server's last loss of data: a new, old or damaged disk, or being given up.
+    pub lost: u64,
+    /// Since the loss with this number, a home on another machine has confirmed each of its copies.
+    pub shown: u64,
+    /// In a large cluster, made odd by a neighbour that cannot reach the server, and even again by the server.
+    pub silences: u64,
+}
+
 /// Of two entries for one peer the greater wins, so the order of the fields is the merge rule.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
@@ -70,6 +81,7 @@ pub struct Member {
     pub rival: u64,
     /// Set for a process that has stepped aside, with the member whose identity it had.
     pub twin_of: Option<PeerId>,
+    pub marks: Marks,
     /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
     /// passes on unread.
     pub more: Vec<u8>,
@@ -77,14 +89,18 @@ pub struct Member {
 
 impl Member {
     pub fn new(profile: Profile, joined_ms: u64) -> Self {
-        let (disk, life, rival, twin_of, more) = Default::default();
+        let (disk, life, rival, twin_of, marks, more) = Default::default();
         let state = MemberState::Active;
-        Self { incarnation: 0, state, down: false, joined_ms, profile, disk, life, rival, twin_of, more }
+        Self { incarnation: 0, state, down: false, joined_ms, profile, disk, life, rival, twin_of, marks, more }
     }
 
     /// It was removed without handing anything on, so what only it held is lost.
     pub fn is_given_up(&self) -> bool {
         self.state == MemberState::Left && self.down
+    }
+
+    pub(crate) fn is_silent(&self) -> bool {
+        self.down || self.marks.silences % 2 == 1
     }
 
     pub(crate) fn raised(self, step: u64) -> Self {

@@ -69,7 +69,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Config { me, join, key_mark, seed, tuning } = config;
+        let Config { me, join, founds, key_mark, seed, tuning } = config;
         let mut node = Self {
             me: me.id,
             links: Links::new(now.steady_ms, &tuning),
@@ -103,6 +103,7 @@ impl Node {
         };
         node.clock = Clock::starting_at(node.random() >> 9);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
+        node.roster.is_founded |= founds;
         node.start_membership(me, key_mark, join, &recovered.blobs);
         node.examine_some();
         node
@@ -210,6 +211,7 @@ impl Node {
     /// Does what replicas have asked for that concerns more than themselves.
     fn follow_agenda(&mut self) {
         self.advance_woken();
+        self.start_waiting_loads();
         if self.agenda.lags.due {
             self.start_background_pulls();
         }
@@ -276,6 +278,7 @@ impl Node {
             self.offered_ms = now_ms;
             self.review_handoffs();
         }
+        self.review_losses();
         self.follow_roster();
         self.review_briefing();
         self.tick_links();
@@ -365,7 +368,7 @@ impl Node {
                 Message::AskRevocations { stamp, digest, count } => self.on_ask_revocations(from, stamp, digest, count),
                 Message::Revocations { stamp, revoked } => self.on_revocations(from, stamp, revoked),
                 Message::Survey { id, question } => self.on_survey(from, id, question),
-                Message::Report { id, report } => self.on_report(from, id, *report),
+                Message::Report { id, number, report } => self.on_report(from, id, number, *report),
             }
         }
     }
@@ -377,12 +380,12 @@ impl Node {
             DocMessage::Warm | DocMessage::AskPart { offset: 0, .. } => self.docs.contains_key(&doc),
             _ => false,
         };
-        if needs_document && !self.ensure_loaded(doc) {
+        let is_errand = matches!(message, DocMessage::Pull { .. } | DocMessage::AskPart { .. });
+        if needs_document && !(if is_errand { self.load_for(from, doc) } else { self.ensure_loaded(doc) }) {
             self.with(doc, |replica, cx| replica.defer(cx, from, encoded));
             return;
         }
         match message {
-            DocMessage::Pull { stamp, .. } if !self.link_may_touch(from, doc) => self.say_absent(from, doc, stamp),
             _ if !self.link_may_say(from, doc, &message) => {}
             DocMessage::Sealed { seals, message } => self.on_sealed(from, doc, seals, message),
             DocMessage::Push { changes, .. } if self.links.is_laptop(from) && !self.vet_push(from, doc, changes) => {}
@@ -402,6 +405,7 @@ impl Node {
             DocMessage::More { two } => _ = self.with(doc, |replica, cx| replica.on_more(cx, from, two)),
             DocMessage::Slice(slice) => self.on_slice(from, doc, slice),
             DocMessage::Absent { stamp, homes, twin } => self.on_absent(from, doc, stamp, homes, twin),
+            DocMessage::Refused { stamp } => self.on_refused(from, doc, stamp),
             DocMessage::Warm => _ = self.document(doc),
             DocMessage::Presence(bytes) => {
                 if self.docs.get(&doc).is_some_and(Replica::is_watched) {

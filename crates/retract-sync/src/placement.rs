@@ -49,6 +49,8 @@ pub struct Ring {
     points: Points,
     several_offices: bool,
     has_down_seats: bool,
+    /// The servers that a neighbour cannot reach. They are no part of the epoch.
+    silent: BTreeSet<PeerId>,
     /// Digests the servers that have left.
     departed: u64,
     /// Digests all that decides the points, now or at any time before.
@@ -95,6 +97,7 @@ impl Ring {
         let servers = members.into_iter().filter(|member| !member.is_laptop());
         let (left, present): (Vec<_>, Vec<_>) = servers.partition(|member| member.state == MemberState::Left);
         let departed = left.iter().fold(0, |sum, member| sum ^ digest([member.id().0, member.incarnation]));
+        let silent = present.iter().filter(|member| member.is_silent()).map(|member| member.id()).collect();
         let seats = (present.into_iter())
             .map(|member| Seat {
                 peer: member.id(),
@@ -107,7 +110,7 @@ impl Ring {
                 down: member.down,
             })
             .collect();
-        Self::of_seats(seats, departed)
+        Self { silent, ..Self::of_seats(seats, departed) }
     }
 
     fn of_seats(mut seats: Vec<Seat>, departed: u64) -> Self {
@@ -125,7 +128,7 @@ impl Ring {
         let layout = digest(places.chain([departed]));
         let epoch = Epoch(digest(seats.iter().flat_map(|seat| [seat.incarnation, seat.down.into()]).chain([layout])));
         let has_down_seats = seats.iter().any(|seat| seat.down);
-        Self { seats, points, several_offices, has_down_seats, departed, layout, epoch }
+        Self { seats, points, several_offices, has_down_seats, silent: BTreeSet::new(), departed, layout, epoch }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -149,6 +152,16 @@ impl Ring {
     /// Every server is linked to every other.
     pub(crate) fn is_small(&self) -> bool {
         self.seats.len() <= ASK_ALL
+    }
+
+    /// It has too many servers to suspect them all of having been a document's home.
+    pub(crate) fn is_large(&self) -> bool {
+        self.seats.len() > SUSPECT_ALL
+    }
+
+    /// Says whether that is news.
+    pub(crate) fn note_silence(&mut self, member: &Member) -> bool {
+        if member.is_silent() { self.silent.insert(member.id()) } else { self.silent.remove(&member.id()) }
     }
 
     /// Each with whether it is down.
@@ -237,17 +250,19 @@ impl Ring {
     }
 
     /// The servers that can have been homes of the document at any time since the ring was `settled`, as far as
-    /// `peer` can tell. Where it was no home itself then, it has only the likely holders to go by.
+    /// `peer` can tell. Where it was no home itself then, it has only the likely holders to go by. One that
+    /// they leave out offers its copy by itself, unless it is silent, so all of those count too.
     pub(crate) fn homes_since(&self, settled: Option<&Ring>, peer: PeerId, doc: DocId, count: usize) -> Vec<PeerId> {
         self.homes_at_since(settled, peer, doc.scrambled(), count)
     }
 
     fn homes_at_since(&self, settled: Option<&Ring>, peer: PeerId, point: u64, count: usize) -> Vec<PeerId> {
-        let is_tight = self.seats.len() <= SUSPECT_ALL;
+        let is_tight = !self.is_large();
+        let silent = || self.silent.iter().filter_map(|peer| self.seat(*peer));
         let likely = || if is_tight { self.seats.iter().collect() } else { self.holders(point) }.into_iter();
         let known = settled.filter(|settled| settled.homes_at(point, count).contains(&peer));
         let Some(settled) = known.filter(|settled| settled.layout == self.layout || !is_tight) else {
-            return likely().map(|seat| seat.peer).collect();
+            return BTreeSet::from_iter(likely().chain(silent()).map(|seat| seat.peer)).into_iter().collect();
         };
         let moved = settled.layout != self.layout
             && settled.homes_at(point, MAX_REPLICAS) != self.homes_at(point, MAX_REPLICAS);
@@ -259,8 +274,8 @@ impl Ring {
         };
         let changed = likely().filter(|seat| !is_steady(seat) && with(Some(seat)).contains(seat));
         let former = settled.homes_at(point, count).into_iter().filter_map(|peer| self.seat(peer));
-        let found: BTreeSet<PeerId> = with(None).into_iter().chain(changed).chain(former).map(|it| it.peer).collect();
-        found.into_iter().collect()
+        let found = with(None).into_iter().chain(changed).chain(former).chain(silent().filter(|_| moved));
+        BTreeSet::from_iter(found.map(|it| it.peer)).into_iter().collect()
     }
 
     /// As [`Self::homes_since`], for all the documents that `peer` could be a home of. A document's present homes

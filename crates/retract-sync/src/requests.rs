@@ -334,6 +334,12 @@ impl Node {
         let (name, value) = (format!("{}{}", attribute::PIN, self.me), if pinned { "1" } else { "" });
         let change =
             self.write(self.now, doc, |document| document.set_attributes(&[(&name, value)], &signature, None))?;
+        if pinned {
+            self.with(doc, |replica, cx| {
+                replica.note_unsaved_pin();
+                replica.store_summary(cx);
+            });
+        }
         // It caught up for this very request, and may go offline before any other.
         self.docs.entry(doc).and_modify(|entry| entry.state.catch_up());
         Ok(Outcome::Written(change))

@@ -1,10 +1,14 @@
 //! Which documents are in memory, and whose turn it is to load, take a snapshot or leave.
 
+mod room;
+
 use std::collections::{BTreeMap, VecDeque, btree_map};
 
 use retract_store::Stored;
 use retract_text::Version;
 
+use self::room::Room;
+pub(crate) use self::room::{Errand, Lease};
 use crate::jobs::{Product, SnapshotPlan, Work};
 use crate::replica::{Eviction, Inbox, Replica};
 use crate::{DocId, JobResult, Node, Time};
@@ -19,6 +23,7 @@ pub(crate) struct Residency {
     /// Documents that changed after their last stored summary, or were left with automatic runs open.
     pub to_examine: VecDeque<DocId>,
     pub memory_bytes: usize,
+    pub room: Room,
     to_snapshot: VecDeque<DocId>,
     /// One of `to_snapshot` may be able to start.
     pub snapshots_due: bool,
@@ -57,14 +62,17 @@ impl Node {
     pub(crate) fn drop_copy(&mut self, doc: DocId) {
         self.with(doc, Replica::erase);
         self.docs.remove(&doc);
+        self.agenda.residency.room.note_weight(doc, 0);
         self.twins.remove(doc);
         self.keeping.forget(doc);
     }
 
     pub(crate) fn examine_some(&mut self) {
         while self.agenda.index.loading < BACKGROUND_LOADS
-            && let Some(doc) = self.agenda.residency.to_examine.pop_front()
+            && let Some(&doc) = self.agenda.residency.to_examine.front()
+            && self.admit(Errand::Examining, doc, self.me)
         {
+            self.agenda.residency.to_examine.pop_front();
             self.with(doc, Replica::ensure_loaded);
         }
     }
@@ -84,10 +92,7 @@ impl Node {
                 let inbox = self.with(doc, |replica, cx| replica.on_built(cx, *built));
                 self.after_load(doc, inbox.unwrap_or_default());
             }
-            Product::Exported { doc, to, .. } if !self.link_may_touch(to, doc) => {}
-            Product::Exported { doc, to, stamp, bytes } => {
-                self.with(doc, |replica, cx| replica.on_exported(cx, to, stamp, bytes));
-            }
+            Product::Exported { doc, job, bytes } => _ = self.with(doc, |it, cx| it.on_exported(cx, job, bytes)),
             Product::Checked { doc, bytes, built } => {
                 self.with(doc, |replica, cx| replica.on_transfer_checked(cx, bytes, built));
             }
@@ -130,6 +135,9 @@ impl Node {
             |index| &index.loaded,
             |replica, cx| evictable.extend(replica.review_memory(cx, pressed).map(|eviction| (eviction, cx.doc))),
         );
+        Errand::ALL.into_iter().for_each(|errand| self.end_errands(errand, false));
+        self.agenda.residency.snapshots_due = true;
+        self.examine_some();
         evictable.sort_unstable();
         for (Eviction { used_ms, cheap }, doc) in evictable {
             let memory_bytes = self.agenda.residency.memory_bytes;

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::ids::{hash_bytes, mix};
-use crate::{Member, MemberState, PeerId, Profile};
+use crate::{DiskId, Life, Member, MemberState, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Formats 1 and 2 have an `EarlyMember` and lack `me`, and format 1 also lacks `met_seeds`.
-const FORMAT: u8 = 3;
+/// Format 3 has an `UnmarkedMember` and lacks `is_founded`. Formats 1 and 2 have an `EarlyMember` and lack `me` too,
+/// and format 1 also lacks `met_seeds`.
+const FORMAT: u8 = 4;
 
 /// Incarnation, state, `down`, `joined_ms` and profile.
 type EarlyMember = (u64, MemberState, bool, u64, Profile);
+type UnmarkedMember = (EarlyMember, DiskId, Life, u64, Option<PeerId>, Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct Roster {
@@ -23,6 +25,9 @@ pub(crate) struct Roster {
     pub met_seeds: bool,
     /// Whose folder this is. Likewise.
     pub me: Option<PeerId>,
+    /// It goes back to a server that was told to found a cluster, or to two machines that name each other. Likewise.
+    pub is_founded: bool,
+    latest_loss: u64,
     members_digest: u64,
     revoked_digest: u64,
 }
@@ -42,6 +47,11 @@ impl Roster {
 
     pub fn revoked(&self) -> &BTreeSet<String> {
         &self.revoked
+    }
+
+    /// The greatest number that any server's loss of data has had.
+    pub fn latest_loss(&self) -> u64 {
+        self.latest_loss
     }
 
     pub fn digest(&self) -> u64 {
@@ -68,6 +78,9 @@ impl Roster {
             return false;
         }
         let hash = hash_bytes(&postcard::to_stdvec(&member).expect("a vector takes any length"));
+        if !member.is_laptop() {
+            self.latest_loss = self.latest_loss.max(member.marks.lost);
+        }
         let replaced = self.members.insert(member.id(), (member, hash));
         self.members_digest ^= hash ^ replaced.map_or(0, |(_, hash)| hash);
         true
@@ -114,26 +127,42 @@ impl Roster {
 
     pub fn encode(&self) -> Vec<u8> {
         let members: Vec<&Arc<Member>> = self.iter().collect();
-        let stored = (members, &self.revoked, self.met_seeds, self.me);
+        let stored = (members, &self.revoked, self.met_seeds, self.me, self.is_founded);
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (members, revoked, met_seeds, me): (Vec<Arc<Member>>, Vec<&str>, _, _) = match bytes.split_first()? {
+        let early = |(incarnation, state, down, joined_ms, profile): EarlyMember| Member {
+            incarnation,
+            state,
+            down,
+            ..Member::new(profile, joined_ms)
+        };
+        let (members, revoked, met_seeds, me, is_founded): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
+            (3, bytes) => {
+                let (members, revoked, met_seeds, me): (Vec<UnmarkedMember>, _, _, _) =
+                    postcard::from_bytes(bytes).ok()?;
+                let member = |(first, disk, life, rival, twin_of, more): UnmarkedMember| Member {
+                    disk,
+                    life,
+                    rival,
+                    twin_of,
+                    more,
+                    ..early(first)
+                };
+                (members.into_iter().map(member).collect(), revoked, met_seeds, me, true)
+            }
             (format @ (1 | 2), bytes) => {
                 let ((members, revoked), rest) = postcard::take_from_bytes::<(Vec<EarlyMember>, _)>(bytes).ok()?;
-                let member = |(incarnation, state, down, joined_ms, profile)| {
-                    Arc::new(Member { incarnation, state, down, ..Member::new(profile, joined_ms) })
-                };
                 let met_seeds = *format == 1 || postcard::from_bytes(rest).ok()?;
-                (members.into_iter().map(member).collect(), revoked, met_seeds, None)
+                (members.into_iter().map(early).collect(), revoked, met_seeds, None, true)
             }
             _ => return None,
         };
-        let mut roster = Self { met_seeds, me, ..Self::default() };
+        let mut roster = Self { met_seeds, me, is_founded, ..Self::default() };
         for member in members {
-            roster.merge(member);
+            roster.merge(Arc::new(member));
         }
         for credential in revoked {
             roster.revoke(credential);

@@ -11,6 +11,14 @@ use crate::replica::{Replica, Wait};
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, MAX_REPLICAS, Node, PeerId, Time};
 
+/// A home that has confirmed something.
+#[derive(Clone, Copy)]
+pub(crate) struct Confirmer {
+    pub peer: PeerId,
+    /// It is on another machine than this peer.
+    pub is_elsewhere: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Saving {
     /// Each with its change, and when to give up on the disk.
@@ -52,7 +60,7 @@ impl Node {
         self.with_each(|index| &index.saving, |replica, cx| replica.ask_to_confirm(cx, Some(peer)));
     }
 
-    fn is_second_machine(&self, peer: PeerId) -> bool {
+    pub(crate) fn is_second_machine(&self, peer: PeerId) -> bool {
         let own = &self.own_entry().profile.machine;
         // A twin's folder is about to be thrown away.
         !self.is_twin()
@@ -75,18 +83,21 @@ impl Node {
     }
 
     pub(crate) fn on_stored(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
-        if self.agenda.index.saving.contains(&doc) && self.is_second_machine(from) {
-            self.with(doc, |replica, cx| replica.on_stored(cx, stamp));
+        if self.agenda.index.saving.contains(&doc) && self.links.is_server(from) {
+            let home = Confirmer { peer: from, is_elsewhere: self.is_second_machine(from) };
+            self.with(doc, |replica, cx| replica.on_stored(cx, home, stamp));
         }
     }
 
     /// A home has all that this peer held at `stamp`.
     pub(crate) fn on_confirmed(&mut self, from: PeerId, doc: DocId, stamp: Stamp, epoch: Epoch) {
-        if !self.clock.has_made(stamp) {
+        if !self.clock.has_made(stamp) || !self.links.is_server(from) {
             return;
         }
-        if self.is_second_machine(from) {
-            self.with(doc, |replica, cx| replica.on_confirmed(cx, stamp));
+        let home = Confirmer { peer: from, is_elsewhere: self.is_second_machine(from) };
+        self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
+        if home.is_elsewhere {
+            self.note_shown(doc, stamp);
         }
         self.on_handed_over(from, doc, stamp, epoch);
     }
@@ -111,7 +122,7 @@ impl Node {
         }
         let durable: Vec<_> = saving.awaiting_disk.extract_if(.., |(appended, ..)| *appended <= through).collect();
         for (_, doc, stamp) in durable {
-            self.with(doc, |replica, cx| replica.on_stored(cx, stamp));
+            self.with(doc, |replica, cx| replica.end_saving(cx, stamp));
         }
     }
 

@@ -19,6 +19,8 @@ impl Survey {
         let is_well = |status: &Status| {
             status.disk_failure.is_none()
                 && status.seen_short + status.damaged + status.unreadable == 0
+                && status.awaited.is_empty()
+                && status.refused.is_empty()
                 && status.oldest_unsaved_ms < Status::UNSAVED_TOO_LONG_MS
         };
         self.silent.is_empty() && self.statuses.iter().all(is_well)
@@ -76,7 +78,19 @@ impl Node {
             links: self.links.open.len() as u64,
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
             twins: self.linked_twins(),
+            awaited: self.awaited_laptops(|_, _| true),
+            refused: self.refused_work(),
+            is_filling: self.is_filling(),
         }
+    }
+
+    /// A laptop whose owner has lost access is not held up: its edits are never taken.
+    fn refused_work(&self) -> Vec<(PeerId, DocId)> {
+        let refused = self.links.open.iter().flat_map(|(peer, link)| link.refused.iter().map(|doc| (*peer, *doc)));
+        let is_held_up = |(peer, doc): &(PeerId, DocId)| {
+            self.docs.get(doc).is_some_and(|it| it.role == CopyRole::Home) && self.link_may_touch(*peer, *doc)
+        };
+        refused.filter(is_held_up).collect()
     }
 
     /// It has joined its cluster, and can use its disk.

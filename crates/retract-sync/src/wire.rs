@@ -14,7 +14,7 @@ use crate::provenance::{Evidence, Seal};
 use crate::survey::{Offer, Wanted};
 use crate::{Channel, DocId, Doubt, Member, Names, PeerId, Query, Status};
 
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 
 /// A reading of the asker's logical clock. An answer echoes it, which shows what the answer came after.
 pub(crate) type Stamp = u64;
@@ -51,6 +51,8 @@ pub(crate) enum Message<'a> {
     },
     Report {
         id: u64,
+        /// For a list: how many the sender has passed back before. This one leaves out what those had.
+        number: Option<u32>,
         report: Box<Report>,
     },
     /// "These are the digest and the size of my set of revocations." Answered by `Revocations`.
@@ -143,6 +145,10 @@ pub(crate) enum DocMessage<'a> {
         #[serde(borrow)]
         message: &'a Bytes,
     },
+    /// For a laptop: its owner may not read the document. It answers a `Pull` or a `Confirm`, or nothing.
+    Refused {
+        stamp: Stamp,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -214,6 +220,10 @@ pub(crate) struct Beat {
     pub roster: u64,
     /// For how many machines the sender counts in saying that this is the whole cluster's.
     pub roster_weight: u8,
+    /// As `Roster::is_founded`.
+    pub is_founded: bool,
+    /// The sender was told to join the receiver.
+    pub names_receiver: bool,
     /// Digests the versions of all documents that the two ends share.
     pub docs: u64,
     /// The sender has a use for this link.
@@ -235,6 +245,8 @@ pub(crate) struct Report {
     pub from: PeerId,
     pub unreachable: Vec<PeerId>,
     pub status: Option<Status>,
+    /// For a search by author: the laptops that may hold saved work which no server has.
+    pub awaited: Vec<PeerId>,
     pub offer: Offer,
     pub epoch: Epoch,
     pub doubt: Option<Doubt>,

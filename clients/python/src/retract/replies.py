@@ -136,6 +136,8 @@ class PeerStatus:
     behind: int
     damaged: int
     unreadable: int
+    awaited: bool
+    refused: int
     disk_failure: str | None
     doubt: PeerDoubt | None
 

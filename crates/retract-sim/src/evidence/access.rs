@@ -89,8 +89,12 @@ impl World {
         let (started, Bars { revoked, removals, .. }) = (&self.peers[number], &self.evidence.access);
         let is_known = |other: &Peer| {
             let is_listed = |node: &retract_sync::Node| node.members().any(|member| member.id() == other.id());
-            let is_named = started.config.join.contains(&other.config.me.address);
-            other.peek(is_listed) == Some(true) && (is_named || started.peek(is_listed) == Some(true))
+            let address = &other.config.me.address;
+            let has_address = |node: &retract_sync::Node| {
+                node.members().any(|it| it.id() == other.id() && it.profile.address == *address)
+            };
+            let can_dial = started.config.join.contains(address) || started.peek(has_address) == Some(true);
+            other.peek(is_listed) == Some(true) && can_dial
         };
         let bars = revoked.keys().cloned().map(Bar::Token);
         let bars = bars.chain(removals.keys().map(|(doc, author)| Bar::Author(*doc, author.clone())));

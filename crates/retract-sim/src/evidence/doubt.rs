@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::inspector::SCRIBE;
 use crate::calls::{Client, Request, name};
 use crate::copies::durable_bytes;
-use crate::peer::machine_name;
+use crate::peer::{Peer, machine_name};
 use crate::tasks::Sim;
 use crate::world::{MS, SECOND, World, trace};
 
@@ -117,6 +117,22 @@ fn some_servers(sim: &Sim) -> Vec<usize> {
     world.rng.choose_multiple(servers, SAMPLE)
 }
 
+/// A laptop that has been off since a server lost data is rightly waited for. No other is.
+async fn give_up_stopped_laptops(admin: &Client, peer: usize) {
+    let sim = &admin.sim;
+    let is_stopped = |laptop: &Peer| laptop.is_laptop() && laptop.process.is_none();
+    let stopped = Vec::from_iter(sim.world().peers.iter().filter(|it| is_stopped(it)).map(|it| it.name().to_owned()));
+    if stopped.is_empty() || !sim.world().was_data_lost_since(0) {
+        return;
+    }
+    let Some(status) = admin.require::<ClusterStatus>(peer, &Request::get("/v1/cluster")).await else { return };
+    for laptop in status.peers.iter().filter(|it| it.awaited && stopped.contains(&it.peer)) {
+        let give_up = Request::post("/v1/cluster/drain", json!({"machine": laptop.machine, "accept_loss": true}));
+        admin.require::<Value>(peer, &give_up).await;
+        sim.sleep_until(sim.now() + SETTLING).await;
+    }
+}
+
 /// With every member up and the copies at rest, each claim must be positive.
 pub(crate) async fn expect_certainty(sim: &Sim) {
     trace!(sim.world(), "every claim must now be positive");
@@ -125,6 +141,7 @@ pub(crate) async fn expect_certainty(sim: &Sim) {
         let world = sim.world();
         (world.evidence.wanted.clone(), world.server_machines().len())
     };
+    give_up_stopped_laptops(&admin, servers[0]).await;
     let has_room = docs.values().all(|&wanted| wanted <= machines);
     // These come first, since a read can leave a copy to hand on.
     for &peer in &servers {
@@ -181,7 +198,10 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
     }
     if sim.world().server_machines().len() >= 3 && sim.chance(0.5) {
         sim.sleep_until(sim.now() + SETTLING).await;
-        let give_up = Request::post("/v1/cluster/drain", json!({"machine": machine_name(dead)}));
+        // Nothing is lost here, which the operator has to vouch for only if other disks went after that one fell silent.
+        let accept_loss = sim.world().audit.dead.is_some();
+        let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
+        let give_up = Request::post("/v1/cluster/drain", order);
         // It may have been drained before it died.
         admin.ask::<Value>(some_servers(sim)[0], &give_up, None).await;
         await_copies(sim).await;

@@ -49,6 +49,8 @@ pub(crate) struct Exchange<'a> {
     pub asked: usize,
     /// The peer that answered.
     pub by: usize,
+    /// It has stopped since, so what it could have learnt after a later start does not count.
+    pub is_by_earlier_process: bool,
     pub status: u16,
     pub body: &'a [u8],
 }
@@ -99,7 +101,7 @@ impl World {
             _ => {}
         }
         self.judge_token(exchange.asked, client);
-        if let Some(doc) = request.doc {
+        if let Some(doc) = request.doc.filter(|_| !exchange.is_by_earlier_process) {
             self.judge_admission(by, doc, client);
         }
     }
@@ -107,19 +109,9 @@ impl World {
     /// Gives the verdict on one claim, named as it is counted. `flaw` is what makes it false.
     pub fn rule(&mut self, claim: &'static str, by: usize, flaw: Option<String>) {
         self.count(claim, 1);
-        if let Some(flaw) = flaw.filter(|_| !self.is_marooned(by)) {
+        if let Some(flaw) = flaw {
             self.fail(format!("[{}] p{by} {flaw}", claim.trim_start_matches("claims judged: ")));
         }
-    }
-
-    /// A stated limit. Every peer that it was told to join has lost its disk and is known to it, and none has
-    /// met the rest, so they cannot tell themselves from a new cluster.
-    fn is_marooned(&self, peer: usize) -> bool {
-        let knows = |other: usize| self.peers[peer].peek(|it| it.member(self.peers[other].id()).is_some());
-        let mut seeds =
-            self.peers[peer].config.join.iter().filter_map(|address| self.network.by_address.get(address).copied());
-        seeds.all(|seed| self.has_lost_data(seed) && knows(seed) == Some(true))
-            && self.evidence.founders.iter().any(|&founder| knows(founder) == Some(false))
     }
 
     fn saved_before(&self, doc: DocId, moment: u64) -> impl Iterator<Item = &Saved> {
@@ -191,12 +183,18 @@ impl World {
 
     /// A read, or the welcome on a live socket.
     pub fn judge_read(&mut self, by: usize, doc: DocId, version: &Version, replicas: &[Replica], sent_us: u64) {
-        let servers = replicas.iter().map(|replica| (name::<usize>(&replica.peer[1..]), replica.in_touch));
-        let servers: BTreeMap<usize, bool> = servers.filter(|&(peer, _)| !self.peers[peer].is_laptop()).collect();
-        let is_whole = servers.values().all(|&in_touch| in_touch);
-        // An origin has its own change while nothing happens to its disk. A stranded one is a stated limit.
-        let is_vouched = |&&Saved { origin, is_stranded, .. }: &&Saved| {
-            (is_whole && !is_stranded) || (servers.get(&origin) == Some(&true) && !self.has_lost_data(origin))
+        let named = replicas.iter().map(|replica| (name::<usize>(&replica.peer[1..]), replica.in_touch));
+        let (laptops, servers): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            named.partition(|&(peer, _)| self.peers[peer].is_laptop());
+        // A laptop without a roster names only itself.
+        let claims = if servers.is_empty() { &laptops } else { &servers };
+        let is_whole = claims.values().all(|&in_touch| in_touch);
+        // What a laptop saved is on a server too, unless one has lost data. Then naming the laptop withdraws the claim.
+        let is_named = |origin, at_us| laptops.get(&origin) == Some(&false) && self.was_data_lost_since(at_us);
+        // An origin has its own change while nothing happens to its disk.
+        let is_vouched = |&&Saved { origin, at_us, .. }: &&Saved| {
+            (is_whole && !is_named(origin, at_us))
+                || (servers.get(&origin) == Some(&true) && !self.has_lost_data(origin))
         };
         let owed = || self.saved_before(doc, sent_us.saturating_sub(TRAIL)).filter(is_vouched);
         let find_flaw = |document: &retract_text::Document| {

@@ -20,7 +20,7 @@ pub(crate) struct CopyState {
     condition: Condition,
     /// What was heard before this says nothing about the copy. `None` stands for when the present ring was made.
     pub(super) doubted: Option<Stamp>,
-    /// When it was created here, if it was. Nothing of it can have been saved earlier.
+    /// If it was created here: a time before which nothing of it can have been saved.
     pub(super) made_ms: Option<u64>,
 }
 
@@ -68,8 +68,8 @@ impl CopyState {
         }
     }
 
-    pub fn note_made_here(&mut self, now_ms: u64) {
-        self.made_ms = Some(now_ms);
+    pub fn note_made_here(&mut self, absent_ms: u64) {
+        self.made_ms = Some(absent_ms);
         self.catch_up();
     }
 

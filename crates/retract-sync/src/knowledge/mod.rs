@@ -7,12 +7,14 @@
 //! | `dues` | What it told of and is not here yet | While that lasts |
 //! | `copy` | Whether a copy is whole, and has caught up | Per copy |
 //! | `returning` | Whether it has heard the others since a sleep or a partition | Per copy in memory |
+//! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
 //! | `roll_call` | The same from the holder's side, at once and on disk | Per link |
 //!
 //! journal/evidence.md has the argument.
 
 mod copy;
 mod dues;
+mod losses;
 mod returning;
 mod roll_call;
 mod settling;
@@ -57,12 +59,15 @@ pub struct Moment(Stamp);
 
 #[derive(Default)]
 pub(crate) struct Knowledge {
-    settling: Settling,
+    pub settling: Settling,
+    pub losses: losses::Losses,
     words: BTreeMap<PeerId, Word>,
     dues: Ledger,
     /// On a laptop: pinned documents that a home may not know to be pinned, so that its word leaves them out. Each has
     /// the time after which a comparison must have begun to show otherwise.
     pub unshared: BTreeMap<(DocId, PeerId), Stamp>,
+    /// On a laptop: the servers that have refused it a document, and have told it nothing of that since.
+    refusals: BTreeSet<(DocId, PeerId)>,
     /// The present ring, and when it was made.
     epoch: Epoch,
     epoch_stamp: Stamp,
@@ -100,6 +105,15 @@ impl Knowledge {
     /// This peer holds all of the document that the server had at `stamp`.
     pub fn note_answer(&mut self, doc: DocId, peer: PeerId, stamp: Stamp) {
         self.dues.settle(doc, peer, stamp);
+    }
+
+    pub fn note_refusal(&mut self, doc: DocId, peer: PeerId) {
+        self.refusals.insert((doc, peer));
+    }
+
+    /// The server has told of its copy.
+    pub fn end_refusal(&mut self, doc: DocId, peer: PeerId) {
+        self.refusals.remove(&(doc, peer));
     }
 
     pub fn is_busy(&self) -> bool {
@@ -165,6 +179,7 @@ impl Node {
             }
         }
         self.knowledge.unshared.retain(|(doc, _), _| self.docs.contains_key(doc));
+        self.knowledge.refusals.retain(|(doc, _)| self.docs.contains_key(doc));
         self.review_settling();
         self.gather_unchecked();
     }
@@ -211,6 +226,13 @@ impl Node {
         let owed = self.unmet_dues().filter(|(doc, peer, _)| self.is_owed(*doc) && !self.is_down(*peer));
         let lag_ms = owed.map(|(doc, _, due)| (behind.insert(doc), self.now.steady_ms - due.noted_ms).1).max();
         (behind.len() as u64, lag_ms.unwrap_or(0))
+    }
+
+    /// Copies may be on their way here.
+    pub(crate) fn is_filling(&self) -> bool {
+        let is_unheard = |peer: &PeerId| self.links.is_server(*peer) && !self.knowledge.has_word_on_this_ring(*peer);
+        self.neighbours().iter().any(is_unheard)
+            || self.unmet_dues().any(|(doc, ..)| self.summary(doc).is_none() && self.is_owed(doc))
     }
 
     pub(crate) fn is_known_to_lag(&self, doc: DocId) -> bool {
@@ -271,7 +293,7 @@ impl Node {
             Some(due) => due.whole_as_of_ms.map(|as_of_ms| as_of_ms.min(word.as_of_ms)),
             None => Some(word.as_of_ms),
         });
-        answer.max(by_word)
+        answer.max(by_word).filter(|_| !self.knowledge.refusals.contains(&(doc, peer)))
     }
 
     /// The copy has all that the server had when last heard from, however long ago that was.
@@ -280,7 +302,7 @@ impl Node {
     }
 
     pub(crate) fn answer_of(&self, doc: DocId, peer: PeerId) -> Option<&Answer> {
-        self.loaded(doc)?.answers.get(&peer)
+        self.loaded(doc)?.answers.get(&peer).filter(|_| !self.knowledge.refusals.contains(&(doc, peer)))
     }
 
     /// For a heartbeat to the server.
@@ -314,7 +336,10 @@ impl Node {
         for holder in holders.iter_mut().filter(|holder| !holder.pinned && holder.peer != self.me) {
             holder.in_touch = copy.is_some() && self.is_in_touch(doc, holder.peer);
         }
-        if !self.has_found_its_cluster() || !self.knows_all_seeds() {
+        for pin in holders.iter_mut().filter(|holder| holder.pinned && holder.peer != self.me) {
+            pin.in_touch &= !self.is_awaited(pin.peer);
+        }
+        if !self.has_found_its_cluster() || !self.knows_all_seeds() || !self.roster.is_founded {
             // It cannot name those that it is out of touch with.
             holders.iter_mut().for_each(|holder| holder.in_touch = false);
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use retract_store::Request;
 
+use crate::contacts::DIALLED_MS;
 use crate::placement::Epoch;
 use crate::wire::RosterTrust;
 use crate::{Action, DocId, MIN_REPLICAS, Node, PeerId, Ring};
@@ -17,6 +18,8 @@ pub(crate) const BLOB: &str = "settled";
 
 /// While the ring keeps changing, a word is void as soon as it is given, so nobody is dialled for one.
 const CALM_MS: u64 = 300;
+/// A large ring settles no sooner than this, by when the roster tells of a server that fell silent before it was made.
+const SILENCE_KNOWN_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(crate) struct Settling {
@@ -30,6 +33,11 @@ pub(crate) struct Settling {
 impl Settling {
     pub fn recover(stored: Option<&[u8]>) -> Self {
         Self { settled: stored.and_then(Ring::decode), ..Self::default() }
+    }
+
+    /// Other servers are silent than were when the awaited ones were worked out.
+    pub fn reconsider(&mut self) {
+        (self.awaited, self.durable_at) = (None, None);
     }
 }
 
@@ -45,7 +53,15 @@ impl Node {
         let is_forgotten = |(peer, _)| self.member(peer).is_none();
         let remembers_more = || settled.is_some_and(|settled| settled.servers().any(is_forgotten));
         let has_company = self.ring.has_machine_besides(&self.profile().machine);
-        self.is_ready() && (has_company || (self.roster_trust() != RosterTrust::Doubtful && !remembers_more()))
+        let is_all = || self.roster_trust() != RosterTrust::Doubtful && !remembers_more();
+        self.is_ready() && (has_company || (is_all() && !self.waits_to_be_dialled()))
+    }
+
+    /// It has just started and knows no other machine, but its disk may be from before the others joined.
+    pub(crate) fn waits_to_be_dialled(&self) -> bool {
+        self.is_ready()
+            && self.now.steady_ms - self.started_ms < DIALLED_MS
+            && !self.ring.has_machine_besides(&self.profile().machine)
     }
 
     /// This peer has what all former homes had, but for those that are marked down, which any peer can name.
@@ -92,7 +108,8 @@ impl Node {
             settling.durable_at = Some((epoch, self.disk.appended));
         }
         settling.awaited = Some((epoch, awaited));
-        if settling.durable_at.is_some_and(|(known, ticket)| known == epoch && ticket <= self.disk.durable) {
+        let is_due = !self.ring.is_large() || self.now.steady_ms - self.knowledge.epoch_ms >= SILENCE_KNOWN_MS;
+        if is_due && settling.durable_at.is_some_and(|(known, ticket)| known == epoch && ticket <= self.disk.durable) {
             let bytes = self.ring.encode();
             settling.settled = Ring::decode(&bytes);
             self.actions.push_back(Action::Disk(Request::PutBlob { name: BLOB.to_owned(), bytes }));

@@ -25,6 +25,8 @@ pub(super) struct Loading {
     inbox: Inbox,
     pub share: Share,
     pub wants_snapshot: bool,
+    /// The disk has not been asked yet, for lack of room.
+    is_queued: bool,
 }
 
 /// A document that could leave memory now. The least goes first.
@@ -58,12 +60,25 @@ impl Replica {
             loaded.touched_ms = cx.now.steady_ms;
             return true;
         }
-        if !self.needs_upgrade() && !self.is_loading() {
-            self.ongoing().loading = Some(Loading::default());
+        self.queue_load();
+        if self.ongoing().loading.as_mut().is_some_and(|loading| std::mem::take(&mut loading.is_queued)) {
             cx.counters.loads += 1;
             cx.ask_disk(Request::Load { doc: cx.doc.0 });
         }
         false
+    }
+
+    /// For a document that is not in memory: lets messages wait for it. Says whether it was not loading already.
+    pub fn queue_load(&mut self) -> bool {
+        let is_new = !self.needs_upgrade() && !self.is_loading();
+        if is_new {
+            self.ongoing().loading = Some(Loading { is_queued: true, ..Loading::default() });
+        }
+        is_new
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.ongoing.as_ref().and_then(|ongoing| ongoing.loading.as_ref()).is_some_and(|loading| loading.is_queued)
     }
 
     pub fn is_loading(&self) -> bool {
@@ -81,7 +96,9 @@ impl Replica {
 
     /// Ends a load, and gives the messages that waited for it.
     pub fn on_built(&mut self, cx: &mut Context, built: Built) -> Inbox {
-        let Some(Loading { inbox, share, wants_snapshot }) = self.ongoing().loading.take() else { return Inbox::new() };
+        let Some(Loading { inbox, share, wants_snapshot, .. }) = self.ongoing().loading.take() else {
+            return Inbox::new();
+        };
         cx.agenda.queued.close(share);
         if built.needs_upgrade {
             self.set_aside(cx);
@@ -94,6 +111,11 @@ impl Replica {
             let stranded = built.salvage.iter().map(|change| change.id().head());
             let expected = self.summary.version.heads().iter().copied().chain(stranded);
             cx.knowledge.expected.entry(cx.doc).or_insert_with(|| expected.collect());
+        }
+        if summary_was_old {
+            // The log does not say which of these were written here, or who has confirmed them.
+            let unnoted = built.tail.iter().rev().take_while(|head| !self.summary.version.heads().contains(head));
+            self.recover_unsaved(cx, unnoted.count() as u64);
         }
         let access = self.summary.access.clone();
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
@@ -109,6 +131,7 @@ impl Replica {
             cx.agenda.mending.insert(cx.doc);
         }
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
+        cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
             document: built.document,
             touched_ms: cx.now.steady_ms,
@@ -198,6 +221,7 @@ impl Replica {
         self.ongoing().cursors.clear();
         if let Some(mut loaded) = self.loaded.take() {
             loaded.orphans.take_all(&mut cx.agenda.queued);
+            cx.agenda.residency.room.note_weight(cx.doc, loaded.document.memory_bytes());
             let memory_bytes = &mut cx.agenda.residency.memory_bytes;
             *memory_bytes = memory_bytes.saturating_sub(loaded.document.memory_bytes());
         }

@@ -11,6 +11,7 @@ use retract_text::{ChangeId, Document, Error, Patches, RunId, Spare, Version};
 
 use super::{Context, Replica};
 use crate::jobs::Work;
+use crate::residency::Lease;
 use crate::wire::Stamp;
 use crate::{Action, Changed, DocId, Summary};
 
@@ -74,14 +75,14 @@ impl Replica {
     }
 
     /// A snapshot that is still being made is given up, since on a busy machine it can take seconds.
-    pub(super) fn begin_merge(&mut self, cx: &mut Context, theirs: Vec<u8>) {
+    pub(super) fn begin_merge(&mut self, cx: &mut Context, theirs: Vec<u8>, _lease: Lease) {
         let loaded = self.loaded.as_mut().expect("a document that would merge is in memory");
         cx.disk.appended += 1;
         let plan = MergePlan { doc: cx.doc, stamp: cx.clock.stamp(), through: cx.disk.appended };
         let supersedes = loaded.snapshots.job.replace(plan.stamp).is_some();
         (self.appended, loaded.snapshots.tail_bytes) = (plan.through, 0);
         cx.ask_disk(Request::Append(Appends::of(plan.doc.0, None::<&[u8]>, plan.through)));
-        cx.start_job(Work::Merge { plan, document: Box::new(loaded.document.clone()), theirs });
+        cx.start_job(Work::Merge { plan, document: Box::new(loaded.document.clone()), theirs, _lease });
         if supersedes {
             // The store may be waiting for it, and the merge may fail.
             self.want_snapshot(cx);

@@ -194,6 +194,9 @@ impl Replica {
         let is_offer = matches!(progress, Progress::Offered);
         let second = if is_offer { self.is_streaming_from_other(from) } else { self.is_second(from, now_ms) };
         let (Some(loaded), Some(ongoing)) = (&self.loaded, &mut self.ongoing) else { return };
+        if loaded.document.is_created() {
+            cx.agenda.residency.room.note_weight(cx.doc, loaded.document.memory_bytes());
+        }
         let Some(pull) = ongoing.pulls.get_mut(&from) else { return };
         match progress {
             Progress::Ended(end, quality) if loaded.document.holds(&end) => {

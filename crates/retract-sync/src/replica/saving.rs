@@ -1,5 +1,8 @@
 //! The saved rule. A change is saved once it is durable here, and a home on another machine has said that it has
 //! the change and all its ancestors on disk. No roster change, failure detector or leader is on that path.
+//!
+//! If that home loses its disk, the others must know whom else to ask. They know each other and the pins. So a change
+//! from any other peer needs two homes, and so does a pin itself.
 
 use std::collections::VecDeque;
 
@@ -9,6 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{Context, Replica};
 use crate::catalog::CopyRole;
 use crate::ids::all_peers_of;
+use crate::saving::Confirmer;
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, Error, Outcome, PeerId, Ticket};
 
@@ -34,6 +38,7 @@ struct Unsaved {
     since_ms: u64,
     /// It was written here just now, and is not an older change that a client asked about.
     written: bool,
+    first_home: Option<Confirmer>,
     confirmed: bool,
     waits: SmallVec<[Wait; 1]>,
 }
@@ -42,6 +47,8 @@ struct Unsaved {
 struct Backlog {
     count: u64,
     newest: Stamp,
+    /// With the time of what it has confirmed.
+    first_home: Option<(Confirmer, Stamp)>,
     since_ms: u64,
 }
 
@@ -51,6 +58,22 @@ pub(super) struct Pending {
     recent: VecDeque<Unsaved>,
     older: Option<Backlog>,
     asked_ms: u64,
+    /// This laptop's pin is among the changes.
+    has_pin: bool,
+}
+
+impl Backlog {
+    fn since(since_ms: u64) -> Self {
+        Self { count: 0, newest: 0, first_home: None, since_ms }
+    }
+}
+
+impl Confirmer {
+    /// Whether this confirmation is enough, after an earlier one of the same changes.
+    fn completes(self, first: Option<Self>, needs_two: bool) -> bool {
+        let is_second = |first: Self| first.peer != self.peer && (first.is_elsewhere || self.is_elsewhere);
+        (self.is_elsewhere && !needs_two) || first.is_some_and(is_second)
+    }
 }
 
 impl Pending {
@@ -73,7 +96,7 @@ impl Pending {
         };
         while let Some(change) = self.recent.pop_front_if(abandoned) {
             if change.written {
-                let older = self.older.get_or_insert(Backlog { count: 0, newest: 0, since_ms: change.since_ms });
+                let older = self.older.get_or_insert(Backlog::since(change.since_ms));
                 (older.count, older.newest) = (older.count + change.heads.len() as u64, change.stamp);
             }
         }
@@ -117,17 +140,19 @@ impl Replica {
         true
     }
 
-    /// The count is from the last stored summary, so a crash can leave out the last few seconds' changes. They
-    /// spread all the same.
+    /// After a start: so many more changes on this disk are not known to be saved.
     pub fn recover_unsaved(&mut self, cx: &mut Context, count: u64) {
-        let older = Some(Backlog { count, newest: cx.clock.stamp(), since_ms: cx.now.steady_ms });
-        self.ongoing().pending = Some(Pending { older, ..Pending::default() });
+        if count > 0 {
+            let pending = self.ongoing().pending.get_or_insert_default();
+            let older = pending.older.get_or_insert(Backlog::since(cx.now.steady_ms));
+            (older.count, older.newest) = (older.count + count, cx.clock.stamp());
+        }
     }
 
     pub(super) fn track(&mut self, cx: &mut Context, head: Head, written: bool) -> Stamp {
         let (stamp, appended, since_ms) = (cx.clock.stamp(), self.appended, cx.now.steady_ms);
-        let heads = smallvec![head];
-        let change = Unsaved { stamp, heads, appended, since_ms, written, confirmed: false, waits: SmallVec::new() };
+        let (heads, waits) = (smallvec![head], SmallVec::new());
+        let change = Unsaved { stamp, heads, appended, since_ms, written, first_home: None, confirmed: false, waits };
         self.ongoing().pending.get_or_insert_default().recent.push_back(change);
         stamp
     }
@@ -163,13 +188,33 @@ impl Replica {
         }
     }
 
-    /// A home on another machine has all that this peer held at `stamp`.
-    pub fn on_confirmed(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub fn is_saving_its_pin(&self) -> bool {
+        self.pending().is_some_and(|pending| pending.has_pin)
+    }
+
+    /// The unsaved changes include this laptop's pin.
+    pub fn note_unsaved_pin(&mut self) {
+        self.pending_mut().into_iter().for_each(|pending| pending.has_pin = true);
+    }
+
+    /// A server's import needs only one, since every search asks that server, and no older text can pass for it.
+    fn needs_two_homes(&self, cx: &Context) -> bool {
+        let is_import = || !cx.is_on_laptop() && self.loaded().is_some_and(|it| it.document.operations() <= 2);
+        self.other_homes >= 2 && (self.is_saving_its_pin() || (self.role == CopyRole::Guest && !is_import()))
+    }
+
+    /// A home has all that this peer held at `stamp`.
+    pub fn on_confirmed(&mut self, cx: &mut Context, home: Confirmer, stamp: Stamp) {
+        let needs_two = self.needs_two_homes(cx);
         let Some(pending) = self.pending_mut() else { return };
-        let had_backlog = pending.older.take_if(|older| older.newest < stamp).is_some();
+        let is_saved = |older: &mut Backlog| {
+            let first = older.first_home.replace((home, stamp)).filter(|(_, stamp)| older.newest < *stamp);
+            older.newest < stamp && home.completes(first.map(|(first, _)| first), needs_two)
+        };
+        let had_backlog = pending.older.take_if(is_saved).is_some();
         let covered = pending.recent.iter().map(|change| change.stamp).take_while(|other| *other < stamp);
         for stamp in covered.collect::<Vec<_>>() {
-            self.on_stored(cx, stamp);
+            self.on_stored(cx, home, stamp);
         }
         self.forget_if_saved();
         if had_backlog {
@@ -177,8 +222,16 @@ impl Replica {
         }
     }
 
-    /// A home on another machine has the push with this stamp.
-    pub fn on_stored(&mut self, cx: &mut Context, stamp: Stamp) {
+    /// A home has the push with this stamp.
+    pub fn on_stored(&mut self, cx: &mut Context, home: Confirmer, stamp: Stamp) {
+        let needs_two = self.needs_two_homes(cx);
+        if self.tracked(stamp).is_some_and(|change| home.completes(change.first_home.replace(home), needs_two)) {
+            self.end_saving(cx, stamp);
+        }
+    }
+
+    /// Enough homes have the push with this stamp, so it is saved once it is durable here.
+    pub fn end_saving(&mut self, cx: &mut Context, stamp: Stamp) {
         let Some(pending) = self.pending_mut() else { return };
         let Some(at) = pending.position(stamp) else { return };
         let change = &mut pending.recent[at];

@@ -1,5 +1,7 @@
 //! Answering another peer's pull, with slices of changes or with the parts of a snapshot.
 
+use std::sync::Arc;
+
 use retract_text::{Backlog, Change, Document, Head, Version};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -30,9 +32,10 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    fn prepare(&mut self, document: &Document, slice_bytes: usize) {
-        if self.next.is_empty() && !self.backlog.is_empty() {
-            self.next = document.next_changes(&mut self.backlog, slice_bytes);
+    fn prepare(&mut self, cx: &Context, to: PeerId, document: &Document) {
+        while self.next.is_empty() && !self.backlog.is_empty() {
+            self.next = document.next_changes(&mut self.backlog, cx.tuning.slice_bytes);
+            self.next.retain(|change| !cx.links.is_pushing(to, cx.doc, change.id().head()));
         }
     }
 }
@@ -40,8 +43,9 @@ impl Cursor {
 /// A snapshot on its way to another peer.
 pub(super) struct Export {
     stamp: Stamp,
-    /// `None` while the snapshot is being made.
-    bytes: Option<Vec<u8>>,
+    /// All who ask for the same version, or while a snapshot is being made, share that job and its bytes.
+    job: Stamp,
+    bytes: Option<Arc<Vec<u8>>>,
     version: Version,
     /// How far the receiver has got, and how far parts have gone out.
     asked: Option<u64>,
@@ -93,7 +97,7 @@ impl Replica {
         };
         let mut cursor =
             Cursor { stamp, next: Vec::new(), backlog, end: document.version(), used_ms: cx.now.steady_ms };
-        cursor.prepare(document, cx.tuning.slice_bytes);
+        cursor.prepare(cx, from, document);
         if cursor.next.iter().map(|change| change.bytes().len()).sum::<usize>() > OFFER_SLICES * cx.tuning.slice_bytes {
             cx.tell(
                 from,
@@ -117,7 +121,7 @@ impl Replica {
     }
 
     fn send_slice(&mut self, cx: &mut Context, to: PeerId, mut cursor: Cursor) {
-        cursor.prepare(&self.in_memory().document, cx.tuning.slice_bytes);
+        cursor.prepare(cx, to, &self.in_memory().document);
         let next = std::mem::take(&mut cursor.next);
         let changes = next.iter().map(|change| ByteBuf::from(change.bytes())).collect();
         let end = cursor.backlog.is_empty().then(|| cursor.end.clone());
@@ -145,24 +149,35 @@ impl Replica {
         let Some(loaded) = self.loaded.as_mut().filter(|_| offset == 0) else {
             return cx.deny_snapshot(from, stamp, offset);
         };
-        if room || exports.contains_key(&from) {
-            loaded.touched_ms = used_ms;
-            let version = loaded.document.version();
-            exports.insert(from, Export { stamp, bytes: None, version, asked: None, sent: 0, used_ms });
-            cx.start_job(Work::Export { doc: cx.doc, to: from, stamp, document: Box::new(loaded.document.clone()) });
-        }
+        loaded.touched_ms = used_ms;
+        let present = loaded.document.version();
+        let (job, bytes, version) = match exports.values().find(|it| it.bytes.is_none() || it.version == present) {
+            Some(shared) => (shared.job, shared.bytes.clone(), shared.version.clone()),
+            None => {
+                let has_room = room || exports.contains_key(&from);
+                let Some(_lease) = cx.lease(loaded.document.memory_bytes()).filter(|_| has_room) else { return };
+                let job = cx.clock.stamp();
+                cx.start_job(Work::Export { doc: cx.doc, job, document: Box::new(loaded.document.clone()), _lease });
+                (job, None, present)
+            }
+        };
+        exports.insert(from, Export { stamp, job, bytes, version, asked: None, sent: 0, used_ms });
+        self.send_parts(cx, from, 0);
     }
 
-    pub fn on_exported(&mut self, cx: &mut Context, to: PeerId, stamp: Stamp, bytes: Vec<u8>) {
-        if let Some(export) = self.ongoing().exports.get_mut(&to).filter(|export| export.stamp == stamp) {
-            export.bytes = Some(bytes);
-            self.send_parts(cx, to, 0);
+    pub fn on_exported(&mut self, cx: &mut Context, job: Stamp, bytes: Vec<u8>) {
+        let (bytes, mut askers) = (Arc::new(bytes), Vec::new());
+        for (peer, export) in self.ongoing().exports.iter_mut().filter(|(_, export)| export.job == job) {
+            export.bytes = Some(bytes.clone());
+            askers.push(*peer);
         }
+        askers.retain(|peer| !cx.links.is_shut_out(*peer, &self.summary));
+        askers.into_iter().for_each(|peer| self.send_parts(cx, peer, 0));
     }
 
     fn send_parts(&mut self, cx: &mut Context, to: PeerId, offset: u64) {
         let exports = &mut self.ongoing().exports;
-        let Some(Export { stamp, bytes, version, asked, sent, used_ms }) = exports.get_mut(&to) else { return };
+        let Some(Export { stamp, bytes, version, asked, sent, used_ms, .. }) = exports.get_mut(&to) else { return };
         *used_ms = cx.now.steady_ms;
         let Some(bytes) = bytes else { return };
         let (stamp, total, part_bytes) = (*stamp, bytes.len() as u64, 4 * cx.tuning.slice_bytes);

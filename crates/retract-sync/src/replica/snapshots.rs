@@ -64,6 +64,7 @@ impl Replica {
         if loaded.snapshots.job.is_some() {
             return true;
         }
+        let Some(_lease) = cx.lease(loaded.document.memory_bytes()) else { return true };
         loaded.snapshots.wanted = false;
         // A snapshot would throw away stored changes that may be the only copies.
         // And one of an empty copy would be taken for that of a transfer.
@@ -71,7 +72,7 @@ impl Replica {
             return false;
         }
         cx.agenda.residency.snapshots_running += 1;
-        let plan = SnapshotPlan { doc: cx.doc, stamp, through: self.appended, summary };
+        let plan = SnapshotPlan { doc: cx.doc, stamp, through: self.appended, summary, _lease };
         let from_disk = !std::mem::take(&mut loaded.snapshots.disk_differs)
             && !loaded.is_worth_copying(cx.tuning)
             && !cx.agenda.residency.compacting.contains_key(&cx.doc);
@@ -88,7 +89,7 @@ impl Replica {
 
     /// `bytes` is `None` if the stored bytes did not add up to the document in memory.
     pub fn on_snapshot_made(&mut self, cx: &mut Context, plan: SnapshotPlan, bytes: Option<Vec<u8>>) {
-        let SnapshotPlan { doc, stamp, through, summary } = plan;
+        let SnapshotPlan { doc, stamp, through, summary, .. } = plan;
         let is_current = self.appended == through && self.stored_summary(cx) == summary;
         let Some(loaded) = self.loaded_mut().filter(|loaded| loaded.snapshots.job == Some(stamp)) else { return };
         loaded.snapshots.job = None;

@@ -13,6 +13,8 @@ use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, PeerId, Summary};
 
 const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
+/// About how many times its size a snapshot of a long history takes once it is loaded.
+const UNPACKED: usize = 32;
 pub(super) const REPEAT_MS: u64 = 500;
 pub(super) const ABANDON_MS: u64 = 10_000;
 
@@ -22,6 +24,8 @@ enum Stage {
         asked_ms: u64,
         progress_ms: u64,
     },
+    /// It is all here, and waits for room in memory.
+    Fetched(Vec<u8>),
     Checking,
     /// The document counts as loading until its snapshot is durable, so nothing is confirmed before then.
     Storing(Box<Built>),
@@ -96,11 +100,18 @@ impl Replica {
             return;
         }
         let bytes = std::mem::take(bytes);
+        self.unpack(cx, bytes);
+    }
+
+    fn unpack(&mut self, cx: &mut Context, bytes: Vec<u8>) {
+        // A merge holds a copy of this document, and the sender's.
+        let weight = if self.would_merge() { 2 * self.weight(cx) } else { UNPACKED * bytes.len() };
+        let Some(lease) = cx.lease(weight) else { return self.enter_stage(Stage::Fetched(bytes)) };
         if self.would_merge() {
-            self.begin_merge(cx, bytes);
+            self.begin_merge(cx, bytes, lease);
             self.enter_stage(Stage::Merging);
         } else {
-            cx.start_job(Work::Check { doc: cx.doc, bytes });
+            cx.start_job(Work::Check { doc: cx.doc, bytes, _lease: lease });
             self.enter_stage(Stage::Checking);
         }
     }
@@ -166,7 +177,9 @@ impl Replica {
     pub(super) fn assert_transfer_fits(&self, doc: DocId) {
         let fits = match self.ongoing.as_ref().and_then(|ongoing| ongoing.incoming.as_ref()).map(|it| &it.stage) {
             None => true,
-            Some(Stage::Fetching { .. } | Stage::Checking) => self.loaded.is_some() || self.is_loading(),
+            Some(Stage::Fetching { .. } | Stage::Fetched(_) | Stage::Checking) => {
+                self.loaded.is_some() || self.is_loading()
+            }
             Some(Stage::Storing(_)) => self.is_loading(),
             Some(Stage::Merging) => self.loaded().is_some_and(|loaded| loaded.snapshots.job.is_some()),
             Some(Stage::StoringMerged(plan, _)) => self.is_merging(plan),
@@ -183,6 +196,10 @@ impl Replica {
 
     pub(super) fn review_transfer(&mut self, cx: &mut Context) {
         let Some(Incoming { from, stamp, stage }) = &mut self.ongoing().incoming else { return };
+        if let Stage::Fetched(bytes) = stage {
+            let bytes = std::mem::take(bytes);
+            return self.unpack(cx, bytes);
+        }
         let Stage::Fetching { bytes, asked_ms, progress_ms } = stage else { return };
         if cx.has_stalled(*from, *progress_ms, ABANDON_MS) {
             self.fail_transfer();

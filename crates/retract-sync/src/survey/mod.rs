@@ -24,7 +24,7 @@ const REPEAT_MS: u64 = 1_000;
 const OTHER_RING_REPEAT_MS: u64 = 200;
 /// A peer that its neighbours cannot reach may still answer by another way, so it gets this long.
 const STRAGGLER_MS: u64 = 100;
-/// A list is asked for again while copies disagree about it, but no more often than this.
+/// A list is asked for again while copies disagree about it. After so many rounds, the page ends where they do.
 const MOST_ROUNDS: u8 = 5;
 
 /// How long a search for a document waits for answers, and how long its result is of use.
@@ -74,6 +74,10 @@ struct Inquiry {
     /// Those of `unheard` that nobody has reported as unreachable.
     awaited: BTreeSet<PeerId>,
     heard: BTreeMap<PeerId, Heard>,
+    /// As in a `Relay`, for each of `ids`.
+    taken: BTreeMap<(u64, PeerId), u32>,
+    /// Those that may hold saved work which no server has.
+    laptops: BTreeSet<PeerId>,
     has_documents: bool,
     /// Up to two machines that have documents, and have met all that they were told to join.
     working: BTreeSet<String>,
@@ -156,6 +160,8 @@ impl Node {
             unheard: BTreeSet::from([self.me]),
             awaited: BTreeSet::from([self.me]),
             heard: BTreeMap::new(),
+            taken: BTreeMap::new(),
+            laptops: BTreeSet::new(),
             has_documents: false,
             working: BTreeSet::new(),
             statuses: BTreeMap::new(),
@@ -212,6 +218,9 @@ impl Node {
         self.follow_ring(asker);
         let Some(inquiry) = self.surveys.inquiries.get_mut(&asker) else { return };
         let Report { from, doubt, epoch, roster_trust, .. } = report;
+        // Later answers may leave out what this one has.
+        inquiry.documents.add(report.offer);
+        inquiry.laptops.extend(report.awaited);
         // A repeat of the question can be answered with a doubt that the first answer has already ended.
         let is_sure = |heard: &Heard| heard.doubt.is_none() && inquiry.epochs.contains(&heard.epoch);
         if inquiry.heard.get(&from).is_some_and(is_sure) && doubt.is_some() {
@@ -239,7 +248,6 @@ impl Node {
             let latest = inquiry.authors.entry(name).or_default();
             *latest = issued_ms.max(*latest);
         }
-        inquiry.documents.add(report.offer);
         if inquiry.unheard.is_empty() && !self.expects_more(asker) {
             self.end_survey(asker);
         }
@@ -248,8 +256,10 @@ impl Node {
     /// Of the servers that have answered, or of any that this peer has yet to learn of.
     fn expects_more(&self, asker: Asker) -> bool {
         let inquiry = &self.surveys.inquiries[&asker];
+        let is_unfounded = inquiry.question.is_about_documents() && self.is_ready() && !self.roster.is_founded;
         let is_blank = inquiry.question.is_about_documents() && !inquiry.has_documents && self.is_ready();
-        (is_blank && self.now.steady_ms - self.started_ms < DIALLED_MS)
+        ((is_blank || is_unfounded) && self.now.steady_ms - self.started_ms < DIALLED_MS)
+            || (inquiry.question.is_about_documents() && self.waits_to_be_dialled())
             || inquiry.doubts().any(|(_, doubt)| doubt.is_passing())
     }
 
@@ -258,7 +268,8 @@ impl Node {
         inquiry.ids.iter().for_each(|id| self.surveys.answering.ignore(*id, self.me, self.now.steady_ms));
         let mut doubts: BTreeMap<PeerId, Doubt> = inquiry.doubts().collect();
         // A founder that has lost its disk cannot tell itself from a new one.
-        let is_alone = (!inquiry.has_documents && !self.has_company()) || !self.has_found_its_cluster();
+        let is_alone =
+            (!inquiry.has_documents && !self.has_company()) || !self.has_found_its_cluster() || !self.roster.is_founded;
         if inquiry.question.is_about_documents() && is_alone {
             doubts.entry(self.me).or_insert(Doubt::Alone);
         }
@@ -272,21 +283,18 @@ impl Node {
                 return;
             }
         };
-        let mut documents = Vec::new();
+        let (mut documents, mut resume) = (Vec::new(), None);
         if let Question::List(wanted) = &mut inquiry.question {
-            let stands;
-            (documents, stands) = inquiry.documents.into_page(wanted);
-            if !stands && inquiry.round < MOST_ROUNDS {
-                return self.inquire(asker, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
-            }
-            doubts.extend((!stands).then_some((self.me, Doubt::CountingCopies)));
+            (documents, resume) = inquiry.documents.into_page(wanted);
         }
         let mut leads_ms: Vec<i64> = inquiry.leads_ms.into_values().collect();
         leads_ms.sort_unstable();
         inquiry.unheard.extend(doubts.keys());
+        inquiry.unheard.extend(inquiry.laptops);
         let survey = Survey {
             statuses: inquiry.statuses.into_values().collect(),
             documents,
+            resume,
             authors: inquiry.authors,
             holders: inquiry.found.holders,
             clock_ms: self.now.unix_ms.saturating_add_signed(leads_ms.get(leads_ms.len() / 2).copied().unwrap_or(0)),
@@ -294,6 +302,11 @@ impl Node {
             silent: inquiry.unheard.into_iter().collect(),
             doubts,
         };
+        // The receipts that make it safe are newer than the counts of a peer that was still filling.
+        let has_old_counts = inquiry.round == 1 && survey.statuses.iter().any(|it| it.is_filling) && survey.is_safe();
+        if has_old_counts || (resume.is_some() && inquiry.round < MOST_ROUNDS) {
+            return self.inquire(asker, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
+        }
         self.finish(ticket, Ok(Outcome::Surveyed(Box::new(survey))));
     }
 

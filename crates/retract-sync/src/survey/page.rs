@@ -48,34 +48,49 @@ pub(crate) struct Offer {
     objections: Vec<(DocId, Recency)>,
 }
 
-/// Which of the matching documents make a page.
-#[derive(Clone, Copy, Default)]
-struct Cut {
-    limit: usize,
-    by_id: bool,
+/// A document's place in a list. The greatest come first.
+type Place = (u64, DocId);
+
+/// Keeps those that make the page, in order.
+fn cut<T>(documents: &mut Vec<(DocId, T)>, limit: usize, rank_ms: impl Fn(&T) -> u64) {
+    let order = |(doc, it): &(DocId, T)| std::cmp::Reverse((rank_ms(it), *doc));
+    if limit < documents.len() {
+        documents.select_nth_unstable_by_key(limit, order);
+        documents.truncate(limit);
+    }
+    documents.sort_unstable_by_key(order);
 }
 
-impl Cut {
-    fn of(filter: &Filter) -> Self {
-        Self { limit: (filter.limit as usize).min(SURVEY_PAGE), by_id: filter.by_id }
-    }
-
-    /// The greatest come first.
-    fn rank(self, doc: DocId, changed_ms: u64) -> (u64, DocId) {
-        (if self.by_id { 0 } else { changed_ms }, doc)
-    }
-
-    fn apply<T>(self, documents: &mut Vec<(DocId, T)>, changed_ms: impl Fn(&T) -> u64) {
-        let order = |(doc, it): &(DocId, T)| std::cmp::Reverse(self.rank(*doc, changed_ms(it)));
-        if self.limit < documents.len() {
-            documents.select_nth_unstable_by_key(self.limit, order);
-            documents.truncate(self.limit);
-        }
-        documents.sort_unstable_by_key(order);
-    }
+/// The place just ahead of this one.
+fn ahead_of((rank_ms, doc): Place) -> Place {
+    let (next, has_wrapped) = u128::from_be_bytes(doc.0).overflowing_add(1);
+    (rank_ms.saturating_add(has_wrapped.into()), DocId(next.to_be_bytes()))
 }
 
 impl Filter {
+    fn page_size(&self) -> usize {
+        (self.limit as usize).min(SURVEY_PAGE)
+    }
+
+    /// A change after `as_of_ms` never raises it, so no document moves to a page that has been read.
+    fn rank_ms(&self, summary: &Summary) -> u64 {
+        match self.as_of_ms {
+            _ if self.by_id => 0,
+            Some(as_of_ms) if summary.changed_ms > as_of_ms => {
+                let times = summary.authors.iter().map(|(_, time_ms)| *time_ms).chain([summary.created_ms]);
+                times.filter(|time_ms| *time_ms <= as_of_ms).max().unwrap_or(0)
+            }
+            _ => summary.changed_ms,
+        }
+    }
+
+    /// Whether the asker may be told of the document.
+    pub(super) fn covers(&self, doc: DocId, summary: &Summary) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&doc))
+            && self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
+            && !summary.is_record()
+    }
+
     fn author_ms(&self, summary: &Summary) -> Option<u64> {
         let (author, _) = self.author.as_ref()?;
         summary.authors.binary_search_by(|(name, _)| name.cmp(author)).ok().map(|at| summary.authors[at].1)
@@ -83,18 +98,22 @@ impl Filter {
 
     fn listing(&self, summary: &Summary) -> Listing {
         let (title, changed_ms, restricted) = (summary.title.clone(), summary.changed_ms, !summary.access.is_empty());
-        Listing { title, changed_ms, restricted, author_ms: self.author_ms(summary).unwrap_or(0) }
+        Listing {
+            title,
+            changed_ms,
+            rank_ms: self.rank_ms(summary),
+            restricted,
+            author_ms: self.author_ms(summary).unwrap_or(0),
+        }
     }
 
     fn matches(&self, words: &[&str], doc: DocId, summary: &Summary) -> bool {
         let wrote = |(_, since_ms): &(String, u64)| self.author_ms(summary) >= Some(*since_ms);
         let has_words = |title: String| words.iter().all(|word| title.contains(word));
-        self.before.is_none_or(|before| Cut::of(self).rank(doc, summary.changed_ms) < before)
-            && self.only.as_ref().is_none_or(|only| only.contains(&doc))
+        self.before.is_none_or(|before| (self.rank_ms(summary), doc) < before)
+            && self.covers(doc, summary)
             && self.author.as_ref().is_none_or(wrote)
             && prints_with(doc, &self.id_prefix)
-            && self.reader.as_ref().is_none_or(|reader| summary.may_read(reader))
-            && !summary.is_record()
             && (words.is_empty() || has_words(title_key(&summary.title)))
     }
 }
@@ -125,33 +144,42 @@ impl Wanted {
                 objections.push((doc, (summary.changed_ms, standing(doc))));
             }
         }
-        Cut::of(&self.filter).apply(&mut found, |summary| summary.changed_ms);
+        cut(&mut found, self.filter.page_size(), |summary| self.filter.rank_ms(summary));
         let listed = found.into_iter().map(|(doc, summary)| (doc, self.filter.listing(summary), standing(doc)));
         Offer { listed: listed.collect(), objections }
     }
 }
 
 /// What a peer on the way back has passed on, so that it passes on only what can still make the page.
-#[derive(Default)]
 pub(super) struct Sieve {
-    cut: Cut,
-    /// By rank: the latest of each document's two times, and the best standing.
-    best: BTreeMap<(u64, DocId), [u64; 3]>,
+    limit: usize,
+    /// The latest of each document's three times, of which its rank is the first, and the best standing.
+    best: BTreeMap<DocId, [u64; 4]>,
+    places: BTreeSet<Place>,
+    sifted: u32,
 }
 
 impl Sieve {
     pub fn new(wanted: &Wanted) -> Self {
-        Self { cut: Cut::of(&wanted.filter), best: BTreeMap::new() }
+        Self { limit: wanted.filter.page_size(), best: BTreeMap::new(), places: BTreeSet::new(), sifted: 0 }
     }
 
-    pub fn sift(&mut self, offer: &mut Offer) {
+    /// Gives the number of offers that it has sifted before.
+    pub fn sift(&mut self, offer: &mut Offer) -> u32 {
         offer.listed.retain(|(doc, listing, standing)| {
-            let key = self.cut.rank(*doc, listing.changed_ms);
-            let (news, passed) = ([listing.changed_ms, listing.author_ms, *standing as u64], self.best.get(&key));
-            let latest = passed.map_or(news, |passed| [0, 1, 2].map(|which| news[which].max(passed[which])));
-            let is_news = self.best.insert(key, latest) != Some(latest);
-            is_news && (self.best.len() <= self.cut.limit || self.best.pop_first().is_some_and(|(last, _)| last != key))
+            let news = [listing.rank_ms, listing.changed_ms, listing.author_ms, *standing as u64];
+            let passed = self.best.get(doc).copied();
+            let latest = passed.map_or(news, |passed| std::array::from_fn(|which| news[which].max(passed[which])));
+            passed.inspect(|passed| _ = self.places.remove(&(passed[0], *doc)));
+            self.places.insert((latest[0], *doc));
+            self.best.insert(*doc, latest);
+            if self.places.len() > self.limit {
+                self.places.pop_first().inspect(|(_, last)| _ = self.best.remove(last));
+            }
+            passed != Some(latest) && self.best.contains_key(doc)
         });
+        self.sifted += 1;
+        self.sifted - 1
     }
 }
 
@@ -167,33 +195,37 @@ impl Gathered {
         for (doc, listing, standing) in offer.listed {
             // Where clocks disagree, the replica with the latest change need not be the one with the author's latest.
             let (known, best) = self.listed.entry(doc).or_insert_with(|| (listing.clone(), standing));
-            let author_ms = known.author_ms.max(listing.author_ms);
+            let (author_ms, rank_ms) = (known.author_ms.max(listing.author_ms), known.rank_ms.max(listing.rank_ms));
             if (known.changed_ms, *best) < (listing.changed_ms, standing) {
                 *known = listing;
             }
-            (known.author_ms, *best) = (author_ms, standing.max(*best));
+            (known.author_ms, known.rank_ms, *best) = (author_ms, rank_ms, standing.max(*best));
         }
         for (doc, recency) in offer.objections {
             self.objections.entry(doc).or_default().push(recency);
         }
     }
 
-    /// Gives the page, and says whether it stands. If not, `wanted` has become the question to ask next.
-    pub fn into_page(self, wanted: &mut Wanted) -> (Vec<(DocId, Listing)>, bool) {
-        let mut page = Vec::from_iter(self.listed);
-        Cut::of(&wanted.filter).apply(&mut page, |(listing, _)| listing.changed_ms);
-        let mut stands = true;
-        page.retain(|(doc, (listing, standing))| {
+    /// Gives as much of the page as stands. If that is not all, it gives the place after which the list goes on, and
+    /// `wanted` has become the question that gets further.
+    pub fn into_page(self, wanted: &mut Wanted) -> (Vec<(DocId, Listing)>, Option<Place>) {
+        let (mut listed, limit) = (Vec::from_iter(self.listed), wanted.filter.page_size());
+        cut(&mut listed, limit, |(listing, _)| listing.rank_ms);
+        let end = listed.last().filter(|_| listed.len() == limit).map(|(doc, (listing, _))| (listing.rank_ms, *doc));
+        let (mut page, mut first_doubted) = (Vec::new(), None);
+        for (doc, (listing, standing)) in listed {
             // A search by author must miss nothing, and its caller opens each result.
-            if *standing == Standing::Current || wanted.filter.author.is_some() {
-                return true;
+            let is_sure = standing == Standing::Current || wanted.filter.author.is_some();
+            let mut objections = self.objections.get(&doc).into_iter().flatten();
+            if !is_sure && objections.any(|objection| overrules(*objection, (listing.changed_ms, standing))) {
+                wanted.barred.insert(doc);
+            } else if !is_sure && wanted.doubted.insert(doc) {
+                first_doubted.get_or_insert((listing.rank_ms, doc));
+            } else if first_doubted.is_none() {
+                page.push((doc, listing));
             }
-            let mut objections = self.objections.get(doc).into_iter().flatten();
-            let is_barred = objections.any(|objection| overrules(*objection, (listing.changed_ms, *standing)));
-            let is_news = if is_barred { wanted.barred.insert(*doc) } else { wanted.doubted.insert(*doc) };
-            stands &= !is_news;
-            !is_news && !is_barred
-        });
-        (page.into_iter().map(|(doc, (listing, _))| (doc, listing)).collect(), stands)
+        }
+        let resume = first_doubted.map(ahead_of).or(end.filter(|_| page.len() < limit));
+        (page, resume)
     }
 }

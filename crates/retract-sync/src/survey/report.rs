@@ -21,16 +21,26 @@ const PROMPT_MS: u64 = 20;
 struct Relay {
     back: PeerId,
     since_ms: u64,
-    sieve: Sieve,
+    /// For a list.
+    sieve: Option<Sieve>,
+    /// How many answers to a list have come from each peer.
+    taken: BTreeMap<PeerId, u32>,
     /// A peer that has forgotten a survey can take it up again from one that it passed it to. The way back is then a
     /// circle, so each answer goes through only once.
     passed: BTreeSet<(PeerId, Option<Doubt>)>,
 }
 
 impl Relay {
-    fn new(back: PeerId, since_ms: u64, sieve: Sieve) -> Self {
-        Self { back, since_ms, sieve, passed: BTreeSet::new() }
+    fn new(back: PeerId, since_ms: u64, sieve: Option<Sieve>) -> Self {
+        Self { back, since_ms, sieve, taken: BTreeMap::new(), passed: BTreeSet::new() }
     }
+}
+
+/// A sifted answer is whole only with all that came before it. After a gap, the rest wait for the question's repeat.
+fn is_next(taken: &mut u32, number: Option<u32>) -> bool {
+    let is_next = number.is_none_or(|number| number == *taken);
+    *taken += u32::from(is_next);
+    is_next
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +77,7 @@ impl Answering {
 
     /// Echoes of a question are still to come, and must not start it again.
     pub(super) fn ignore(&mut self, id: u64, me: PeerId, now_ms: u64) {
-        self.relays.insert(id, Relay::new(me, now_ms, Sieve::default()));
+        self.relays.insert(id, Relay::new(me, now_ms, None));
     }
 
     pub(super) fn expire(&mut self, now_ms: u64) {
@@ -89,11 +99,11 @@ impl Node {
         if relays.contains_key(&id) || self.inquiry_of(id).is_some() || relays.len() >= MAX_RELAYS {
             return;
         }
-        let mut sieve = Sieve::default();
+        let mut sieve = None;
         if let Question::List(wanted) = &mut question {
             let owner = self.links.open.get(&from).and_then(|link| link.owner());
             wanted.filter.reader = owner.map(str::to_owned).or(wanted.filter.reader.take());
-            sieve = Sieve::new(wanted);
+            sieve = Some(Sieve::new(wanted));
         }
         self.surveys.answering.relays.insert(id, Relay::new(from, self.now.steady_ms, sieve));
         let message = Message::Survey { id, question: question.clone() };
@@ -158,6 +168,12 @@ impl Node {
             doubt,
             unreachable: self.neighbours().into_iter().filter(|peer| self.reach(*peer) == Reach::Unreachable).collect(),
             status: matches!(question, Question::Client(Query::Status)).then(|| self.status_as_of(Some(asked))),
+            awaited: match question {
+                Question::List(Wanted { filter, .. }) if filter.author.is_some() => {
+                    self.awaited_laptops(|doc, summary| filter.covers(doc, summary))
+                }
+                _ => Vec::new(),
+            },
             offer: match question {
                 Question::List(wanted) if doubt != Some(Doubt::DiskFailed) => self.offer(wanted),
                 _ => Offer::default(),
@@ -193,9 +209,15 @@ impl Node {
         wanted.offer(self.summaries().chain(gone), standing)
     }
 
-    pub(crate) fn on_report(&mut self, from: PeerId, id: u64, report: Report) {
-        match self.inquiry_of(id) {
-            _ if !self.links.is_server(from) => {}
+    pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {
+        let asker = self.inquiry_of(id);
+        let taken = match asker {
+            _ if !self.links.is_server(from) => None,
+            Some(asker) => self.surveys.inquiries.get_mut(&asker).map(|it| it.taken.entry((id, from)).or_default()),
+            None => self.surveys.answering.relays.get_mut(&id).map(|it| it.taken.entry(from).or_default()),
+        };
+        match asker {
+            _ if !taken.is_some_and(|taken| is_next(taken, number)) => {}
             Some(asker) => self.take_report(asker, report),
             None => self.pass_back(id, report),
         }
@@ -206,11 +228,11 @@ impl Node {
         if !relay.passed.insert((report.from, report.doubt)) {
             return;
         }
-        relay.sieve.sift(&mut report.offer);
+        let number = relay.sieve.as_mut().map(|sieve| sieve.sift(&mut report.offer));
         if let Some(status) = report.status.as_mut().filter(|_| !self.links.is_server(relay.back)) {
             status.short_examples.clear();
             status.unreadable_examples.clear();
         }
-        self.links.send(relay.back, &Message::Report { id, report: Box::new(report) });
+        self.links.send(relay.back, &Message::Report { id, number, report: Box::new(report) });
     }
 }

@@ -182,7 +182,8 @@ fn an_old_copy_and_those_made_from_it_do_not_vouch_for_each_other() {
     assert_eq!(cluster.holders(doc).len(), 5, "the new homes have copied the old text");
     for _ in 0..2 {
         for name in &rest {
-            assert_eq!(cluster.read(name, doc), Err(Error::CatchingUp));
+            // Both are marked down, so there is no more to learn. It serves what it has, and says who is missing.
+            assert_eq!(cluster.read(name, doc).unwrap(), "Old");
             assert_eq!(out_of_touch(&mut cluster, name, doc), cut_off);
         }
         rest.iter().for_each(|name| cluster.power_off(name));
@@ -493,4 +494,92 @@ fn idle_documents_cost_no_traffic() {
     };
     let (few, many) = (bytes_sent(10), bytes_sent(100));
     assert!(many < few + few / 10, "{few} bytes with 10 documents, and {many} with 100");
+}
+
+#[test]
+fn documents_open_after_restarts_while_two_machines_are_down_and_name_those() {
+    let (mut cluster, mut docs) = filled(&FIVE, 30);
+    for name in ["eve", "dot"] {
+        cluster.power_off(name);
+        cluster.pass(12_000);
+    }
+    docs.extend((0..10).map(|_| cluster.create("ada", "Old")));
+    for name in TRIO {
+        cluster.power_off(name);
+        cluster.start(name);
+        cluster.pass(3_000);
+    }
+    for name in TRIO {
+        assert!(docs.iter().all(|doc| cluster.read(name, *doc) == Ok("Old".into())), "{name}");
+        assert!(docs.iter().any(|doc| out_of_touch(&mut cluster, name, *doc) == ["dot", "eve"]), "{name}");
+    }
+}
+
+#[test]
+fn a_founder_on_a_disk_from_before_the_others_joined_waits_to_be_dialled() {
+    let mut cluster = Cluster::of(&["ada"]);
+    let doc = cluster.node("ada").new_doc_id();
+    cluster.written("ada", crate::cluster::creation(doc, "Old", None), 0).unwrap();
+    cluster.pass(3_000);
+    let alone = cluster.peer("ada").disk.durable_copy();
+    ["ben", "cyd"].into_iter().for_each(|name| cluster.add(name, |_| {}));
+    cluster.pass(3_000);
+    cluster.append_saved("ada", doc, " and new");
+    cluster.create("ben", "Another");
+    cluster.power_off("ada");
+    cluster.pass(2_000);
+    cluster.restart_with("ada", alone);
+    let listing = cluster.begin("ada", Need::Survey(Query::Documents(Filter { limit: 9, ..Filter::default() })), 2_000);
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Old and new");
+    cluster.pass(2_000);
+    let Some(Ok(Outcome::Surveyed(listed))) = cluster.result("ada", listing) else { panic!("no list") };
+    assert_eq!(listed.documents.len(), 2);
+}
+
+#[test]
+fn newcomers_that_join_through_a_first_server_with_a_new_disk_are_no_cluster() {
+    let (mut cluster, docs) = filled(&TRIO, 1);
+    cluster.isolate("ada");
+    cluster.restart_with("ada", MemoryDisk::default());
+    for name in &NEWCOMERS[..2] {
+        cluster.add(name, |_| {});
+        ["ben", "cyd"].into_iter().for_each(|old| cluster.cut(name, old));
+    }
+    cluster.pass(4_000);
+    cluster.create("n1", "New");
+    cluster.pass(4_000);
+    for name in ["ada", "n1"] {
+        assert!(!says_safe(&mut cluster, name) && !list(&mut cluster, name, Filter::default()).silent.is_empty());
+        assert_eq!(cluster.read(name, docs[0]), Err(Error::CatchingUp));
+    }
+    cluster.heal();
+    cluster.pass(8_000);
+    assert!(says_safe(&mut cluster, "n1") && cluster.read("n1", docs[0]).is_ok());
+}
+
+#[test]
+fn in_a_large_cluster_new_homes_name_the_former_ones_that_are_silent() {
+    let old = ["ada", "ben", "cyd", "dot", "eve", "fay", "gus"];
+    let mut cluster = Cluster::of(&old);
+    let create = |cluster: &mut Cluster| {
+        let doc = cluster.node("ada").new_doc_id();
+        let content = NewDocument { title: "Terms".into(), text: "Old".into(), replicas: 7, access: Vec::new() };
+        cluster
+            .written("ada", Need::Create { doc, content, writer: crate::cluster::writer("clerk"), key: None }, 0)
+            .unwrap();
+        doc
+    };
+    let docs: Vec<DocId> = (0..30).map(|_| create(&mut cluster)).collect();
+    cluster.pass(3_000);
+    docs.iter().for_each(|doc| _ = cluster.read("fay", *doc));
+    old[..5].iter().for_each(|name| cluster.power_off(name));
+    docs.iter().for_each(|doc| cluster.append_saved("fay", *doc, " and new"));
+    old[5..].iter().for_each(|name| cluster.power_off(name));
+    old[..5].iter().for_each(|name| cluster.start(name));
+    (0..65).for_each(|number| cluster.add(format!("n{number}").leak(), |_| {}));
+    cluster.pass(8_000);
+    for doc in &docs {
+        let home = *cluster.holders(*doc).last().unwrap();
+        assert_eq!(current_text(&mut cluster, home, *doc), None);
+    }
 }

@@ -21,6 +21,9 @@ pub struct Peer {
     pub files_stalled: bool,
     /// Jobs that are not urgent get no time, and never end.
     pub workers_starved: bool,
+    /// How long each job takes, and those that are running, with when they end.
+    pub job_ms: u64,
+    pub jobs: Vec<(u64, Job)>,
     /// Its frames are in another format, and it takes the others' to be.
     pub other_release: bool,
     /// Every frame for it takes this much longer.
@@ -96,7 +99,8 @@ impl Cluster {
         };
         adjust(&mut me);
         let join = self.peers.keys().take(1).map(|first| first.to_string()).collect();
-        let config = Config { me, join, key_mark: [0; 8], seed: 0, tuning: self.tuning.clone() };
+        let config =
+            Config { me, join, founds: self.peers.is_empty(), key_mark: [0; 8], seed: 0, tuning: self.tuning.clone() };
         let (disk, done, changed) = Default::default();
         self.peers.insert(
             name,
@@ -106,6 +110,8 @@ impl Cluster {
                 disk_stalled: false,
                 files_stalled: false,
                 workers_starved: false,
+                job_ms: 0,
+                jobs: Vec::new(),
                 other_release: false,
                 receives_late_ms: 0,
                 running: None,
@@ -123,6 +129,7 @@ impl Cluster {
         let options = Options { segment_bytes: 32 << 10, ..Options::default() };
         let (store, recovered) = Store::open(peer.disk.clone(), options).unwrap();
         let mut node = Node::new(now, peer.config.clone(), recovered);
+        peer.config.founds = false;
         if peer.config.me.owner.is_none() {
             node.set_notary(Notary { seal_key: [7; 32], check_proof: Box::new(check_proof) });
         }
@@ -233,6 +240,9 @@ impl Cluster {
         if stepped {
             node.handle_tick(now);
         }
+        for (_, job) in peer.jobs.extract_if(.., |(ends_ms, _)| *ends_ms <= now.steady_ms) {
+            node.handle_job(now, job.run());
+        }
         if !peer.disk_stalled {
             store.commit().into_iter().for_each(|completion| node.handle_disk(now, completion));
             while let Some(job) = (!peer.files_stalled).then(|| store.poll_job()).flatten() {
@@ -267,6 +277,10 @@ impl Cluster {
             Action::Close { peer } => self.far_end(name, peer).into_iter().for_each(|far| self.unlink(name, far)),
             Action::Disk(request) => self.peer(name).running.as_mut().unwrap().1.submit(request),
             Action::Work(job) if self.peers[name].workers_starved && !job.is_urgent() => {}
+            Action::Work(job) if self.peers[name].job_ms > 0 => {
+                let peer = self.peer(name);
+                peer.jobs.push((now.steady_ms + peer.job_ms, job));
+            }
             Action::Work(job) => self.node(name).handle_job(now, job.run()),
             Action::Done { ticket, result } => assert!(self.peer(name).done.insert(ticket, result).is_none()),
             Action::Changed(changed) => self.peer(name).changed.push(changed),
@@ -388,8 +402,12 @@ impl Cluster {
     }
 
     pub fn drain(&mut self, name: Name, machine: &str) -> Result<Vec<Member>, Error> {
+        self.order_drain(name, machine, false)
+    }
+
+    pub fn order_drain(&mut self, name: Name, machine: &str, accept_loss: bool) -> Result<Vec<Member>, Error> {
         let (statuses, now) = (self.survey(name, Query::Status).statuses, self.now());
-        self.node(name).drain(now, machine, &statuses)
+        self.node(name).drain(now, machine, &statuses, accept_loss)
     }
 
     pub fn survey(&mut self, name: Name, query: Query) -> Survey {

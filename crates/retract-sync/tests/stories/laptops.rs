@@ -147,3 +147,71 @@ fn a_document_made_offline_reaches_its_homes() {
     assert!(cluster.is_saved("laptop", doc, change));
     assert_eq!(cluster.read("ben", doc).unwrap(), "Draft.");
 }
+
+#[test]
+fn typing_just_before_a_crash_still_counts_as_unsaved() {
+    let (mut cluster, doc) = office();
+    cluster.pass(5_000);
+    cluster.isolate("laptop");
+    cluster.append("laptop", doc, "lou", None, " Train.");
+    cluster.pass(10);
+    for _ in 0..2 {
+        cluster.power_off("laptop");
+        cluster.start("laptop");
+        assert_eq!(cluster.own_text("laptop", doc), "Pay. Train.");
+        cluster.pass(3_000);
+        let now = cluster.now();
+        assert!(cluster.node("laptop").unsaved_ms(now, doc) > 0);
+        assert!(cluster.node("laptop").status().unsaved_changes >= 2, "the run's start, and its edit");
+    }
+    cluster.heal();
+    cluster.pass(2_000);
+    assert_eq!(cluster.node("laptop").status().unsaved_changes, 0);
+}
+
+#[test]
+fn a_laptop_whose_owner_is_removed_is_in_touch_with_no_home() {
+    let (mut cluster, doc) = office();
+    let homes_in_touch = |cluster: &mut Cluster| {
+        cluster.read("laptop", doc).unwrap();
+        let now = cluster.now();
+        cluster.node("laptop").replicas(now, doc).iter().filter(|it| it.in_touch && !it.pinned).count()
+    };
+    assert_eq!(homes_in_touch(&mut cluster), 3);
+    restrict(&mut cluster, doc, "clerk");
+    cluster.append_saved("ada", doc, " Secret.");
+    cluster.pass(2_000);
+    for _ in 0..20 {
+        assert_eq!(homes_in_touch(&mut cluster), 0);
+        cluster.pass(300);
+    }
+    restrict(&mut cluster, doc, "clerk\nlou");
+    cluster.pass(3_000);
+    assert_eq!((homes_in_touch(&mut cluster), &*cluster.own_text("laptop", doc)), (3, "Pay. Secret."));
+}
+
+#[test]
+fn a_laptop_saves_a_new_document_while_two_machines_are_down() {
+    let names = ["ada", "ben", "cyd", "dot", "eve", "fay", "gus"];
+    let mut cluster = Cluster::tuned(&names, Tuning { grace_ms: 2_000, ..Tuning::default() });
+    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+    cluster.pass(1_000);
+    ["fay", "gus"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.pass(8_000);
+    let doc = cluster.node("laptop").new_doc_id();
+    let content = NewDocument { title: "New".into(), text: "New.".into(), replicas: 3, access: Vec::new() };
+    let change = cluster.written("laptop", Need::Create { doc, content, writer: writer("lou"), key: None }, 0).unwrap();
+    assert!(cluster.is_saved("laptop", doc, change));
+}
+
+#[test]
+fn status_names_a_laptop_whose_edits_are_refused_until_it_proves_their_author() {
+    let (mut cluster, doc) = office();
+    cluster.append("laptop", doc, "kim", None, " Hers.");
+    cluster.pass(2_000);
+    let survey = cluster.survey("ben", Query::Status);
+    assert!(!survey.is_safe() && survey.statuses.iter().any(|status| status.refused == [(cluster.id("laptop"), doc)]));
+    cluster.node("laptop").keep_proof("kim".into(), "token of kim".into());
+    cluster.pass(3_000);
+    assert!(cluster.survey("ben", Query::Status).is_safe());
+}

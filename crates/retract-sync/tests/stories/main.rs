@@ -7,6 +7,8 @@ mod identity;
 mod laptops;
 mod later_release;
 mod line;
+mod lists;
+mod losses;
 mod membership;
 mod memory;
 mod offices;

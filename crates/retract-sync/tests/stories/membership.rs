@@ -285,11 +285,11 @@ fn a_drain_that_would_leave_one_home_calls_itself_off() {
         let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
         let doc = cluster.create("ada", "Pay.");
         let (statuses, now) = (cluster.survey("ada", Query::Status).statuses, cluster.now());
-        cluster.node("cyd").drain(now, "cyd", &statuses).unwrap();
+        cluster.node("cyd").drain(now, "cyd", &statuses, false).unwrap();
         if is_other_dead {
             cluster.power_off("ben");
         } else {
-            cluster.node("ben").drain(now, "ben", &statuses).unwrap();
+            cluster.node("ben").drain(now, "ben", &statuses, false).unwrap();
         }
         cluster.pass(12_000);
         cluster.append_saved("ada", doc, " Now.");

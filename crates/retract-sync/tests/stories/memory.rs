@@ -2,7 +2,7 @@
 
 use retract_sync::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, writer};
 
 const TRIO: [&str; 3] = ["ada", "ben", "cyd"];
 
@@ -88,4 +88,53 @@ fn snapshot_and_restart(copy_bytes: usize) {
     cluster.power_off("ada");
     cluster.start("ada");
     assert_eq!(cluster.own_text("ada", doc), "x".repeat(300));
+}
+
+#[test]
+fn refilling_a_disk_keeps_every_peer_near_its_budget() {
+    const BUDGET: usize = 8 << 20;
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { memory_budget_bytes: BUDGET, ..Tuning::default() });
+    let docs: Vec<DocId> = (0..80).map(|_| cluster.create("ada", &"x".repeat(200_000))).collect();
+    for name in ["ada", "ben"] {
+        cluster.pass(5_000);
+        cluster.power_off(name);
+        cluster.start(name);
+    }
+    cluster.restart_with("cyd", Default::default());
+    let mut most_loaded = 0;
+    for _ in 0..5_000 {
+        cluster.pass(1);
+        most_loaded = TRIO.map(|name| cluster.node(name).status().loaded).into_iter().fold(most_loaded, u64::max);
+    }
+    assert!(docs.iter().all(|doc| cluster.holders(*doc) == TRIO));
+    assert!(most_loaded as usize * 400_000 <= BUDGET, "{most_loaded} documents were in memory at once");
+}
+
+#[test]
+fn a_heal_makes_one_copy_of_a_large_document_at_a_time() {
+    let names = ["ada", "ben", "cyd", "dot", "eve", "fay", "gus"];
+    let tuning = Tuning { memory_budget_bytes: 4 << 20, merge_operations: 10, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&names, tuning);
+    let doc = cluster.node("ada").new_doc_id();
+    let content = NewDocument { title: "Long".into(), text: "x".repeat(1 << 20), replicas: 7, access: Vec::new() };
+    cluster.written("ada", Need::Create { doc, content, writer: writer("clerk"), key: None }, 1_000).unwrap();
+    cluster.pass(5_000);
+    for name in names {
+        cluster.read(name, doc).unwrap();
+        cluster.node(name).watch(doc).unwrap();
+    }
+    cluster.isolate("gus");
+    for (name, mark) in [("ada", "<"), ("gus", ">")] {
+        (0..30).for_each(|_| _ = cluster.append(name, doc, name, None, mark));
+    }
+    cluster.pass(4_000);
+    cluster.peer("gus").job_ms = 200;
+    cluster.heal();
+    for _ in 0..5_000 {
+        cluster.pass(1);
+        assert!(cluster.peer("gus").jobs.len() <= 1, "each job holds a copy");
+    }
+    assert!(cluster.node("gus").counters().transfers > 0);
+    let text = cluster.own_text("gus", doc);
+    assert!(text.len() == (1 << 20) + 60 && names.iter().all(|name| cluster.own_text(name, doc) == text));
 }

@@ -179,3 +179,18 @@ fn a_large_change_that_is_slow_to_start_or_pauses_is_fetched_once() {
         assert!(sent < 1_250_000, "{sent} bytes with a pause after {after_ms} ms");
     }
 }
+
+#[test]
+fn a_stream_of_large_edits_does_not_keep_another_home_from_asking() {
+    let mut cluster = Cluster::in_offices(&["a1", "b1", "c1"]);
+    let doc = cluster.create("a1", "");
+    cluster.pass(1_000);
+    cluster.read("b1", doc).unwrap();
+    let mut asked = None;
+    for number in 0..40 {
+        cluster.append("a1", doc, "agent", None, &noise(number, 20_000));
+        cluster.pass(40);
+        asked = asked.or_else(|| Some(cluster.begin("b1", Need::CaughtUp { doc }, 60_000)));
+    }
+    assert_eq!(cluster.result("b1", asked.unwrap()), Some(Ok(Outcome::Ready)));
+}

@@ -41,6 +41,7 @@ impl Action for Status {
             at_risk(&status.at_risk);
             status.twins.iter().for_each(twin);
             advise_on_the_dead(&status.peers);
+            advise_on_doubts(&status.peers);
         })?;
         Ok(if status.safe { done } else { ExitCode::from(NOT_SAFE) })
     }
@@ -70,6 +71,8 @@ fn verdict(status: &api::ClusterStatus) -> String {
         (status.peers.iter().filter(|peer| peer.unreadable > 0).count() as u64, "peer", "in need of an upgrade"),
         (status.twins.len() as u64, "peer", "under another's identity"),
         (servers().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
+        (status.peers.iter().filter(|peer| peer.awaited).count() as u64, "laptop", "offline since data was lost"),
+        (status.peers.iter().map(|peer| peer.refused).sum(), "document", "with a laptop's edits refused"),
         (status.unsaved, "change", "on one machine only"),
         (status.short_of_copies, "document", "short of copies"),
     ];
@@ -82,7 +85,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
 fn explain(doubt: api::PeerDoubt) -> &'static str {
     match doubt {
         api::PeerDoubt::Joining => "has not reached its cluster",
-        api::PeerDoubt::Alone => "knows no other machine",
+        api::PeerDoubt::Alone => "may lack its cluster",
         api::PeerDoubt::UnmetAddress => "an address in --join never answered",
         api::PeerDoubt::ReadingDisk => "reading its disk",
         api::PeerDoubt::CountingCopies => "counting its copies",
@@ -109,6 +112,8 @@ fn peers(status: &api::ClusterStatus, all: bool) {
             api::PeerStatus { unreadable: later @ 1.., .. } => {
                 paint(BAD, format_args!("upgrade it: {later} unreadable"))
             }
+            api::PeerStatus { refused: 1.., .. } => paint(BAD, "laptop, edits refused"),
+            api::PeerStatus { awaited: true, .. } => paint(NOTICE, "laptop, awaited"),
             api::PeerStatus { doubt: Some(doubt), .. } => paint(NOTICE, explain(*doubt)),
             api::PeerStatus { draining: true, .. } => paint(NOTICE, "draining"),
             api::PeerStatus { laptop: true, .. } => "laptop".into(),
@@ -144,6 +149,20 @@ fn advise_on_the_dead(peers: &[api::PeerStatus]) {
         let (machine, peer) = (line(&dead.machine), line(&dead.peer));
         say!(
             "\nOne peer on {machine} is down. If it is gone for good, this gives up on it alone: retract drain {peer}"
+        );
+    }
+}
+
+fn advise_on_doubts(peers: &[api::PeerStatus]) {
+    if peers.iter().any(|peer| peer.awaited) {
+        say!("\nAn awaited laptop may hold the only copy of a saved edit. Bring it online, or drain it if it is gone.");
+    }
+    if peers.iter().any(|peer| peer.refused > 0) {
+        say!("\nA laptop's edits are refused until each of their authors has used a valid token on it.");
+    }
+    if peers.iter().any(|peer| peer.doubt == Some(api::PeerDoubt::Alone)) {
+        say!(
+            "\nIf this cluster is new and stays in doubt, run `retract found --dir DIR` on one server and restart it."
         );
     }
 }

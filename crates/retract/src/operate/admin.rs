@@ -21,6 +21,9 @@ pub struct Drain {
     /// Call the drain off
     #[arg(long, conflicts_with = "no_wait")]
     cancel: bool,
+    /// Give up a machine that does not answer even if saved edits may be on its disk alone
+    #[arg(long, conflicts_with = "cancel")]
+    accept_loss: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -28,14 +31,19 @@ pub struct Drain {
 impl Drain {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.client(Kind::Admin)?;
-        let draining = client.drain(&api::Drain { machine: self.machine.clone(), cancel: self.cancel }).await?;
+        let request = api::Drain { machine: self.machine.clone(), cancel: self.cancel, accept_loss: self.accept_loss };
+        let draining = client.drain(&request).await?;
         let machine = line(&self.machine);
         if self.cancel {
             say!("{machine} stays in the cluster.");
             return Ok(());
         }
         say!("Draining {} on {machine}.", count(draining.peers.len(), "peer"));
-        if draining.given_up {
+        if draining.given_up && self.accept_loss {
+            render::warn(
+                "it does not answer, so it was given up; saved edits that only its disk holds are lost with it",
+            );
+        } else if draining.given_up {
             render::warn("it does not answer, so it was given up; keep its disk until `retract status` says Safe");
         }
         if self.no_wait {

@@ -14,6 +14,7 @@ const MAX_DOCS: usize = 100;
 
 pub fn init(path: &Path) -> Result<()> {
     ClusterKey::create(path)?;
+    super::founding::allow_with_key(path)?;
     println!("Wrote a new cluster's key to {}. Copy it to each server, and to nobody else.", path.display());
     Ok(())
 }

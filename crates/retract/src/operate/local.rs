@@ -172,6 +172,7 @@ impl LocalCluster {
         let key_file = dir.join("key");
         if !key_file.exists() {
             ClusterKey::create(&key_file)?;
+            super::founding::allow_with_key(&key_file)?;
         }
         Ok(Self { dir, file: ClusterFile { key_file, peers: Vec::new() }, children: BTreeMap::new(), _lock: lock })
     }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod archive;
+mod founding;
 mod keys;
 mod local;
 mod logging;
@@ -24,6 +25,12 @@ pub enum Command {
         /// The file to create. Every server needs a copy, and whoever has one can do anything
         #[arg(value_name = "KEYFILE")]
         key: PathBuf,
+    },
+    /// Say that a first server's cluster is new, if it has only a copy of the key and no --join
+    Found {
+        /// That server's folder. Never do this for a new disk in a cluster that exists
+        #[arg(long)]
+        dir: PathBuf,
     },
     /// Print a bearer token that every peer of the cluster accepts
     Token(keys::Token),
@@ -52,6 +59,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let done = match command {
         Command::Up(up) => up.run(),
         Command::Init { key } => keys::init(&key),
+        Command::Found { dir } => founding::found(&dir),
         Command::Token(token) => token.run(),
         Command::Laptop(laptop) => laptop.run(),
         Command::Peer(args) => args.run(),

@@ -46,7 +46,7 @@ async fn a_drain_that_would_leave_one_working_machine_is_refused() {
     replace(&doc, "30", "60").await;
 
     // The dead one can go, without its grace period.
-    let request = api::Drain { machine: "m2".into(), cancel: false };
+    let request = api::Drain { machine: "m2".into(), ..api::Drain::default() };
     assert!(cluster.only(0, "admin").drain(&request).await.unwrap().given_up);
     cluster.status_where(1, |status| is_untouched(status, 2)).await;
 }

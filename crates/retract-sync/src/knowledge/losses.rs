@@ -1,0 +1,106 @@
+//! After a server has lost data: who may now hold the only copy of a saved change.
+//!
+//! A change that was saved with that server is left on one other member, and only that member knows. So each loss gets
+//! a number in the roster. Every member then has a home confirm each of its copies, and notes the number in its own
+//! entry. Until it has, giving it up needs an explicit order, and if it is a laptop, its pinned documents are not safe.
+
+use std::collections::BTreeSet;
+
+use crate::catalog::{CopyRole, pins_of};
+use crate::replica::Replica;
+use crate::wire::Stamp;
+use crate::{DocId, Member, MemberState, Node, PeerId, Summary};
+
+/// How many copies are offered for confirmation at a time, and how long the homes get for them.
+const BATCH: usize = 2_000;
+const REPEAT_MS: u64 = 500;
+
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// This peer has lost data, and the roster does not say so yet.
+    pub is_unannounced: bool,
+    showing: Option<Showing>,
+}
+
+/// The copies that no home has confirmed since the loss with this number.
+struct Showing {
+    loss: u64,
+    began: Stamp,
+    docs: BTreeSet<DocId>,
+    /// The last one that was offered, and when the next are due.
+    last: Option<DocId>,
+    due_ms: u64,
+}
+
+impl Node {
+    /// Later than all that this peer knows of. The clock orders it among those that it does not.
+    pub(crate) fn next_loss(&self) -> u64 {
+        self.now.unix_ms.max(self.roster.latest_loss().saturating_add(1))
+    }
+
+    pub(crate) fn review_losses(&mut self) {
+        if !self.gossip.joined || !self.has_read_its_disk() {
+            return;
+        }
+        if std::mem::take(&mut self.knowledge.losses.is_unannounced) && !self.own_entry().is_laptop() {
+            let mut own = self.own_entry().clone();
+            own.marks.lost = self.next_loss();
+            self.adopt(own);
+        }
+        let (loss, now_ms) = (self.roster.latest_loss(), self.now.steady_ms);
+        if loss <= self.own_entry().marks.shown {
+            return;
+        }
+        let mut showing = self.knowledge.losses.showing.take().filter(|it| it.loss == loss).unwrap_or_else(|| {
+            Showing { loss, began: self.stamp(), docs: self.docs.keys().copied().collect(), last: None, due_ms: 0 }
+        });
+        if now_ms >= showing.due_ms {
+            showing.docs.retain(|doc| self.summary(*doc).is_some());
+            let (done, rest): (Vec<DocId>, Vec<_>) = showing.docs.iter().partition(|doc| Some(**doc) <= showing.last);
+            for doc in rest.into_iter().chain(done).take(BATCH) {
+                self.with(doc, |replica, cx| replica.ask_to_confirm(cx, None));
+                showing.last = Some(doc);
+            }
+            showing.due_ms = now_ms + REPEAT_MS;
+        }
+        self.knowledge.losses.showing = Some(showing);
+        self.end_showing_if_done();
+    }
+
+    /// A home on another machine has all that this peer held at `stamp`, or will never take it.
+    pub(crate) fn note_shown(&mut self, doc: DocId, stamp: Stamp) {
+        if let Some(showing) = self.knowledge.losses.showing.as_mut().filter(|showing| stamp > showing.began) {
+            showing.docs.remove(&doc);
+            self.end_showing_if_done();
+        }
+    }
+
+    fn end_showing_if_done(&mut self) {
+        if let Some(showing) = self.knowledge.losses.showing.take_if(|showing| showing.docs.is_empty()) {
+            let mut own = self.own_entry().clone();
+            own.marks.shown = showing.loss;
+            self.adopt(own);
+            self.follow_roster();
+        }
+    }
+
+    /// Whether a server on another machine has lost data since this member last had its copies confirmed.
+    pub(crate) fn may_hold_only_copies(&self, member: &Member) -> bool {
+        let mut others =
+            self.roster.iter().filter(|it| !it.is_laptop() && it.profile.machine != member.profile.machine);
+        member.state != MemberState::Left && others.any(|other| other.marks.lost > member.marks.shown)
+    }
+
+    /// The same for a laptop, about any server.
+    pub(crate) fn is_awaited(&self, laptop: PeerId) -> bool {
+        let is_late = |member: &Member| member.marks.shown < self.roster.latest_loss();
+        self.knowledge.losses.is_unannounced || self.member(laptop).is_some_and(is_late)
+    }
+
+    /// The laptops that may have saved a change of one of these documents with a server that has lost it.
+    pub(crate) fn awaited_laptops(&self, counts: impl Fn(DocId, &Summary) -> bool) -> Vec<PeerId> {
+        let is_counted = |(doc, it): &(&DocId, &Replica)| it.role != CopyRole::Pinned && counts(**doc, &it.summary);
+        let pins = self.docs.iter().filter(is_counted).flat_map(|(_, it)| pins_of(&self.roster, &it.summary));
+        pins.filter(|laptop| self.is_awaited(*laptop)).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+}

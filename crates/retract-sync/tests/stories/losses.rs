@@ -1,0 +1,166 @@
+//! After a server has lost data, whoever may hold the only copy of a saved change is waited for.
+
+use retract_store::MemoryDisk;
+use retract_sync::*;
+
+use crate::cluster::{Cluster, Name};
+use crate::laptops::office;
+
+fn says_safe(cluster: &mut Cluster, name: Name) -> bool {
+    cluster.survey(name, Query::Status).is_safe()
+}
+
+fn is_search_whole(cluster: &mut Cluster, name: Name) -> bool {
+    let filter = Filter { author: Some(("lou".into(), 0)), limit: 10, ..Filter::default() };
+    cluster.survey(name, Query::Documents(filter)).silent.is_empty()
+}
+
+/// The laptop saves an edit with Ada alone, and is switched off.
+fn strand(cluster: &mut Cluster, doc: DocId) {
+    for (near, far) in ["laptop", "ada"].into_iter().flat_map(|near| [(near, "ben"), (near, "cyd")]) {
+        cluster.cut(near, far);
+    }
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    assert!(cluster.is_saved("laptop", doc, change));
+    cluster.power_off("laptop");
+}
+
+fn assert_waits_for_the_laptop(cluster: &mut Cluster, doc: DocId) {
+    cluster.heal();
+    cluster.pass(6_000);
+    assert!(!says_safe(cluster, "ben") && !is_search_whole(cluster, "ben"));
+    assert!(matches!(cluster.drain("ben", "laptop"), Err(Error::Refused(_))));
+    for name in ["ben", "cyd"] {
+        cluster.power_off(name);
+        cluster.start(name);
+    }
+    cluster.pass(3_000);
+    assert!(!says_safe(cluster, "ben"), "a restart has ended the doubt");
+    cluster.start("laptop");
+    cluster.pass(4_000);
+    cluster.power_off("laptop");
+    assert!(says_safe(cluster, "ben") && is_search_whole(cluster, "ben"));
+    assert_eq!(cluster.read("ben", doc).unwrap(), "Pay. Mine.");
+}
+
+#[test]
+fn a_new_disk_is_not_safe_until_the_pins_have_been_online() {
+    let (mut cluster, doc) = office();
+    strand(&mut cluster, doc);
+    cluster.restart_with("ada", MemoryDisk::default());
+    assert_waits_for_the_laptop(&mut cluster, doc);
+}
+
+#[test]
+fn nor_is_an_old_disk() {
+    let (mut cluster, doc) = office();
+    cluster.power_off("ada");
+    let old = cluster.peer("ada").disk.durable_copy();
+    cluster.start("ada");
+    cluster.pass(3_000);
+    strand(&mut cluster, doc);
+    cluster.restart_with("ada", old);
+    assert_waits_for_the_laptop(&mut cluster, doc);
+}
+
+#[test]
+fn nor_is_a_cluster_that_has_given_a_machine_up() {
+    let (mut cluster, doc) = office();
+    strand(&mut cluster, doc);
+    cluster.power_off("ada");
+    cluster.add("dot", |_| {});
+    cluster.peer("dot").config.join = vec!["ben".into()];
+    cluster.restart_with("dot", MemoryDisk::default());
+    cluster.pass(4_000);
+    cluster.drain("ben", "ada").unwrap();
+    assert_waits_for_the_laptop(&mut cluster, doc);
+}
+
+#[test]
+fn restarts_and_newcomers_do_not_wait_for_an_offline_laptop() {
+    let (mut cluster, _) = office();
+    cluster.power_off("laptop");
+    cluster.add("dot", |_| {});
+    for name in ["ada", "ben", "ada", "dot"] {
+        cluster.pass(3_000);
+        cluster.power_off(name);
+        cluster.start(name);
+    }
+    cluster.pass(5_000);
+    assert!(says_safe(&mut cluster, "ben") && is_search_whole(&mut cluster, "ben"));
+}
+
+#[test]
+fn an_awaited_laptop_can_be_given_up() {
+    let (mut cluster, doc) = office();
+    strand(&mut cluster, doc);
+    cluster.heal();
+    cluster.restart_with("ada", MemoryDisk::default());
+    cluster.pass(6_000);
+    cluster.order_drain("ben", "laptop", true).unwrap();
+    cluster.pass(2_000);
+    assert!(says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+fn a_copy_that_the_homes_do_not_know_of_is_saved_only_with_two_of_them() {
+    let (mut cluster, _) = office();
+    let doc = cluster.create("ada", "Other.");
+    cluster.read("laptop", doc).unwrap();
+    cluster.node("laptop").watch(doc).unwrap();
+    for (near, far) in ["laptop", "ada"].into_iter().flat_map(|near| [(near, "ben"), (near, "cyd")]) {
+        cluster.cut(near, far);
+    }
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    assert!(!cluster.is_saved("laptop", doc, change));
+    cluster.heal();
+    cluster.pass(4_000);
+    assert!(cluster.is_saved("laptop", doc, change));
+}
+
+const FIVE: [Name; 5] = ["ada", "ben", "cyd", "dot", "eve"];
+
+fn five() -> Cluster {
+    let mut cluster = Cluster::of(&FIVE);
+    (0..20).for_each(|_| _ = cluster.create("ada", "Pay."));
+    cluster.pass(4_000);
+    cluster
+}
+
+#[test]
+fn the_second_of_two_machines_that_fell_silent_together_is_given_up_only_on_an_explicit_order() {
+    let mut cluster = five();
+    ["dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.pass(3_000);
+    cluster.drain("ada", "dot").unwrap();
+    for name in ["ada", "ben", "cyd"] {
+        cluster.pass(3_000);
+        cluster.power_off(name);
+        cluster.start(name);
+    }
+    cluster.pass(3_000);
+    assert!(matches!(cluster.drain("ben", "eve"), Err(Error::Refused(_))));
+    assert!(!says_safe(&mut cluster, "ben"));
+    cluster.order_drain("ben", "eve", true).unwrap();
+}
+
+#[test]
+fn so_is_one_that_was_silent_while_another_lost_its_disk() {
+    let mut cluster = five();
+    cluster.power_off("eve");
+    cluster.restart_with("dot", MemoryDisk::default());
+    cluster.pass(5_000);
+    assert!(matches!(cluster.drain("ben", "eve"), Err(Error::Refused(_))));
+}
+
+#[test]
+fn machines_that_die_one_after_the_other_are_given_up_as_usual() {
+    let mut cluster = five();
+    for name in ["dot", "eve"] {
+        cluster.power_off(name);
+        cluster.pass(3_000);
+        cluster.drain("ada", name).unwrap();
+        cluster.pass(4_000);
+        assert!(says_safe(&mut cluster, "ada"));
+    }
+}

@@ -1,0 +1,19 @@
+# known-5: one lost disk gave a false Safe and a false `complete`
+
+**How it showed.** A laptop saved an edit with one home and went offline, and that home lost its disk.
+
+**Cause.** Status and sweeps asked only servers.
+
+**Fix.** A loss is noted in the roster (see replica-2). A laptop with pins that has not had its copies confirmed since is awaited:
+status and searches by author name it. The homes know only of pins, so any other peer's change, and a pin itself, now needs two
+homes. A server's import is left at one, since every search asks that server. The judge's `is_stranded` is gone. It now lets a
+read lack a laptop's edit only if the reply names that laptop and a server has lost data since.
+
+**Test.** The stories in `losses.rs`, and `known_stranded_edit.py`.
+
+**Tries.** Doubting every laptop, pinned or not, would need no second home, but a firm would never be Safe.
+
+**Cost.** After any loss, Safe waits for every offline laptop that has a pin anywhere, also one whose documents that server never
+held. A laptop beside a single server saves no unpinned or new document, and no new pin. The simulator's operator now gives up a
+stopped, awaited laptop before it expects Safe. Still open, with no fix short of doubting every laptop at every restart: a disk
+put back to a copy from the same run of its peer is in the same state as after a power cut.

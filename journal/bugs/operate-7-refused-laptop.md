@@ -1,0 +1,13 @@
+# operate-7: Safe while a laptop's work was refused
+
+**How it showed.** After a new key, a linked laptop kept its offline edits, and status said that none was held up.
+
+**Cause.** A refusal was noted nowhere.
+
+**Fix.** Each link notes the documents whose last answer was refused. Status counts them as `refused` for that laptop, says what
+to do, and is not Safe.
+
+**Test.** `laptops::status_names_a_laptop_whose_edits_are_refused_until_it_proves_their_author`, and
+`operate_safe_while_laptop_is_refused.py`.
+
+**Cost.** A linked laptop with a forged edit keeps the cluster from being Safe, until it is revoked.

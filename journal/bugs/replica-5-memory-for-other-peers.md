@@ -1,0 +1,19 @@
+# replica-5 and scale-3: refills and heals killed peers
+
+**How it showed.** Refilling a disk made the donors load most of their documents. A heal made the cut-off peer copy one long
+document once for each replica.
+
+**Cause.** Loads for other peers and copies for workers counted against nothing.
+
+**Fix.** `residency/room.rs` gives each kind a share of the budget. Loads queue for theirs, and a document leaves as soon as it is
+sent or durable. Exports, checks, merges and snapshots take a lease, and all askers share one export. A document's weight is
+stored with its summary. Serving and fetching have separate shares, or two peers could wait for each other.
+
+**Test.** `memory::refilling_a_disk_keeps_every_peer_near_its_budget`, `a_heal_makes_one_copy_of_a_large_document_at_a_time`,
+`replica_refill_kills_healthy_peer.py` and `scale_heal_kills_peer.py`.
+
+**Tries.** The first version let 54 new copies in at once, as one that has yet to arrive weighed nothing. It is now taken to weigh
+as much as the last few.
+
+**Cost.** A merge still holds two more copies of its document, and a long backlog still travels as a whole snapshot. Exports and
+merges of a large document now take turns. A summary of an earlier release has no weight, so its first load is judged by its text.
