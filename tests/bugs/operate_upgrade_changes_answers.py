@@ -3,7 +3,6 @@ $RETRACT_OLD, a binary of ab9a881.
 """
 
 # needs: old
-# open: operate-8
 
 import os
 import time

@@ -4,9 +4,9 @@ use std::ops::{Bound, Range};
 
 use crate::checkout::{Checkout, View, Watch};
 use crate::history::{Cuts, History, add_cut};
-use crate::local::{Op, RunIx};
+use crate::local::{Effect, Op, RunIx};
 use crate::pool::Pool;
-use crate::{Error, Hunk, Patches, RunId, Size, Version};
+use crate::{ChangeId, Error, Hunk, Patches, RunId, Size, Version};
 
 /// One replica of one document: its history, and the text that all of that adds up to.
 ///
@@ -136,6 +136,26 @@ impl Document {
         let &((_, writer), latest) = self.history.latest_attributes.get(name)?;
         let among_copies = self.has_copies().then(|| self.attribute_among_copies(name, writer)).flatten();
         Some(&self.history.attributes[among_copies.unwrap_or(latest) as usize].1)
+    }
+
+    /// Every write of an attribute, by Lamport time. Looks at every run, unless there is only one write.
+    pub fn attribute_history(&self, name: &str) -> Vec<(ChangeId, &str)> {
+        let history = &self.history;
+        let write = |run: RunIx| {
+            let op = history.opening(run);
+            let value = history.effects(op).iter().find_map(|effect| match *effect {
+                Effect::Attribute(index) => Some(&history.attributes[index as usize]).filter(|it| it.0 == name),
+                _ => None,
+            })?;
+            Some(((history.clock(op), history.run(run).id), history.id(history.lv(op)), value.1.as_str()))
+        };
+        let is_only = history.attributes.iter().filter(|(other, _)| other == name).nth(1).is_none();
+        let mut writes: Vec<_> = match self.attribute_writer(name) {
+            Some(run) if is_only => history.find_run(run).ok().and_then(write).into_iter().collect(),
+            _ => (0..history.runs.len() as RunIx).filter_map(write).collect(),
+        };
+        writes.sort_unstable_by_key(|(rank, ..)| *rank);
+        writes.into_iter().map(|(_, change, value)| (change, value)).collect()
     }
 
     /// The attributes whose names start with `prefix`, in name order.

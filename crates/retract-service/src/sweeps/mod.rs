@@ -46,6 +46,8 @@ pub(super) async fn start(
     let SweepRequest { author, reason, key, dry_run, previewed, .. } = request;
     let content = ("sweep", &author, since_ms, until_ms, &reason, &previewed);
     let stored_key = caller.key(key.as_deref(), &content)?;
+    let plain_key = key.as_deref().filter(|_| previewed.is_none());
+    let first_releases_key = caller.key(plain_key, &("sweep", &author, since_ms, until_ms))?;
     let previewed = previewed.map(|preview| Scope::previewed(&author, &preview)).transpose()?;
     let nonce = key
         .as_ref()
@@ -69,7 +71,7 @@ pub(super) async fn start(
         None => sweeper.work_so_far(&found).await,
     };
     let (Sweeper { api, caller, plan, .. }, wait) = (&mut sweeper, wait_ms(request.wait_ms));
-    let (scope, record) = plan.settle(api, caller, scope, stored_key, wait).await?;
+    let (scope, record) = plan.settle(api, caller, scope, [stored_key, first_releases_key], wait).await?;
     let record_saved = record.map(|change| saved(api, plan.record(), change, wait));
     let reply = sweeper.run(found, scope, request.wait_ms).await?;
     OptionFuture::from(record_saved).await.transpose()?;

@@ -14,6 +14,7 @@ use crate::Api;
 use crate::docs::Found;
 use crate::extract::{Caller, check_name, parse_doc, parse_run, to_json, wait_ms};
 use crate::failure::{Failure, Result};
+use crate::handle::written;
 
 /// Each starts a kind of packed text, and carries its format's version.
 const NAME: &str = "s1";
@@ -150,7 +151,7 @@ impl Plan {
         api: &Api,
         caller: &Caller,
         scope: Scope,
-        key: Option<Key>,
+        [key, first_releases_key]: [Option<Key>; 2],
         wait: u64,
     ) -> Result<(Scope, Option<ChangeId>)> {
         if let (Some(time_ms), None) = (scope.as_time(), key) {
@@ -161,8 +162,20 @@ impl Plan {
         let (replicas, access) = (MIN_REPLICAS as u8, vec![attribute::RECORD.to_owned(), caller.author().to_owned()]);
         let content = NewDocument { title: String::new(), text: String::new(), replicas, access };
         let doc = self.record();
-        let create = Need::Create { doc, content, writer: caller.writer(), key };
-        api.core.request_as(&caller.0, create, wait, false).await??;
+        let create = async |key| {
+            let create = Need::Create { doc, content: content.clone(), writer: caller.writer(), key };
+            api.core.request_as(&caller.0, create, wait, false).await
+        };
+        match create(key).await? {
+            Err(retract_sync::Error::Text(retract_text::Error::KeyReused)) if first_releases_key.is_some() => {
+                // Its record holds no scope. The sweep took all the runs begun until the record was made.
+                let change = written(create(first_releases_key).await??);
+                let import = api.core.with(|node, now| node.read(now, doc, |record| record.run(change.run)))?;
+                self.began_ms = import.and_then(|import| import.closed_ms).ok_or_else(unrecorded)?;
+                return Ok((Scope::until(self.began_ms), Some(change)));
+            }
+            created => drop(created?),
+        }
         // The scope is a change of its own, since two tries must build the same first change.
         let (stored, once) = (pack(SCOPE, &scope), Some(Key::new("", RECORDED_SCOPE, &[])));
         let (change, scope) = api.core.with(|node, now| {

@@ -10,6 +10,7 @@
 //!   access to one that counts for nothing.
 //! - Whoever had seen one copy of a request that several peers took has seen them all.
 
+mod lists;
 mod order;
 mod rights;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use retract_text::{AuthorKind, ChangeId, Document, Key, Signature, Written};
 use serde::{Deserialize, Serialize};
 
+use self::lists::Lists;
 use self::order::Order;
 use crate::attribute;
 
@@ -60,7 +62,7 @@ pub struct Access {
     changes: Vec<AccessChange>,
     ids: Vec<EntryId>,
     order: Order,
-    /// Those that only repeat another copy of their request.
+    /// Those that only repeat another copy of their request, or the list before them.
     spare: BTreeSet<EntryId>,
 }
 
@@ -83,11 +85,19 @@ impl AccessChange {
         self.action == AccessAction::Restrict || !self.removed.is_empty()
     }
 
-    fn starting_from(list: &str) -> Self {
-        let added: Vec<String> = list.split('\n').filter(|name| !name.is_empty()).map(str::to_owned).collect();
-        let action = if added.is_empty() { AccessAction::Open } else { AccessAction::Restrict };
-        let (author, removed, after) = Default::default();
-        Self { author, by_admin: true, time_ms: 0, action, added, removed, after, nonce: 0 }
+    /// `None` stands for a document that is open to all.
+    fn between(now: Option<&[String]>, wanted: Option<&[String]>, signature: &Signature, after: Vec<String>) -> Self {
+        let lacking = |from: &[String], other: &[String]| -> Vec<String> {
+            let other: BTreeSet<&String> = other.iter().collect();
+            from.iter().filter(|name| !other.contains(name)).cloned().collect()
+        };
+        let (action, added, removed) = match (now, wanted) {
+            (_, None) => (AccessAction::Open, Vec::new(), Vec::new()),
+            (None, Some(wanted)) => (AccessAction::Restrict, wanted.to_vec(), Vec::new()),
+            (Some(now), Some(wanted)) => (AccessAction::Amend, lacking(wanted, now), lacking(now, wanted)),
+        };
+        let Signature { author, kind, time_ms, nonce, .. } = signature.clone();
+        Self { author, by_admin: kind == AuthorKind::Admin, time_ms, action, added, removed, after, nonce }
     }
 }
 
@@ -118,16 +128,25 @@ fn join_copies(document: &Document, all: &[(EntryId, AccessChange)], parents: &m
 
 impl Access {
     pub fn of(document: &Document) -> Self {
-        let start = document.attribute(attribute::ACCESS).unwrap_or_default();
+        let lists = Lists::of(document);
+        let (mut all, mut spare) = (Vec::new(), BTreeSet::new());
+        for (id, change, has_effect) in lists.changes() {
+            spare.extend((!has_effect).then_some(id));
+            all.push((id, change));
+        }
         let stored = document.attributes(attribute::ACCESS_CHANGE);
-        let read = stored.filter_map(|(name, value)| Some((id_of(value), AccessChange::read(name, value)?)));
-        let all: Vec<_> = std::iter::once((id_of(start), AccessChange::starting_from(start))).chain(read).collect();
+        all.extend(stored.filter_map(|(name, value)| Some((id_of(value), AccessChange::read(name, value)?))));
         let index: BTreeMap<EntryId, usize> = all.iter().enumerate().map(|(at, (id, _))| (*id, at)).collect();
-        // A parent is missing only where an earlier release has since rewritten the starting point.
-        let find = |hex: &String| index.get(&u128::from_str_radix(hex, 16).ok()?).copied();
+        let find = |change: EntryId, hex: &String| {
+            let parent = u128::from_str_radix(hex, 16).ok()?;
+            let known = index.get(&parent).copied();
+            known.filter(|at| *at > 0).or_else(|| lists.seen_by(change, parent)).or(known)
+        };
         let mut parents: Vec<Vec<usize>> =
-            all.iter().map(|(_, it)| it.after.iter().filter_map(find).collect()).collect();
-        let spare = if document.has_copies() { join_copies(document, &all, &mut parents) } else { BTreeSet::new() };
+            all.iter().map(|(id, it)| it.after.iter().filter_map(|hex| find(*id, hex)).collect()).collect();
+        if document.has_copies() {
+            spare.extend(join_copies(document, &all, &mut parents));
+        }
         let (sorted, order) = Order::of(&parents, |at| all[at].1.time_ms);
         let mut all: Vec<_> = all.into_iter().map(Some).collect();
         let (ids, changes) = sorted.into_iter().filter_map(|at| all[at].take()).unzip();
@@ -195,21 +214,14 @@ impl Access {
 
     /// What leads from this view to `wanted`, if they differ.
     pub fn change_to(&self, wanted: Option<&[String]>, signature: &Signature) -> Option<AccessChange> {
-        let lacking = |from: &[String], other: &[String]| -> Vec<String> {
-            let other: BTreeSet<&String> = other.iter().collect();
-            from.iter().filter(|name| !other.contains(name)).cloned().collect()
+        let now = self.authors();
+        let change = AccessChange::between(now.as_deref(), wanted, signature, self.heads());
+        let changes_nothing = match change.action {
+            AccessAction::Open => now.is_none(),
+            AccessAction::Amend => change.added.is_empty() && change.removed.is_empty(),
+            AccessAction::Restrict => false,
         };
-        let (action, added, removed) = match (self.authors(), wanted) {
-            (None, None) => return None,
-            (Some(_), None) => (AccessAction::Open, Vec::new(), Vec::new()),
-            (None, Some(wanted)) => (AccessAction::Restrict, wanted.to_vec(), Vec::new()),
-            (Some(now), Some(wanted)) => (AccessAction::Amend, lacking(wanted, &now), lacking(&now, wanted)),
-        };
-        let Signature { author, kind, time_ms, nonce, .. } = signature.clone();
-        let by_admin = kind == AuthorKind::Admin;
-        let changes_nothing = action == AccessAction::Amend && added.is_empty() && removed.is_empty();
-        let after = self.heads();
-        (!changes_nothing).then_some(AccessChange { author, by_admin, time_ms, action, added, removed, after, nonce })
+        (!changes_nothing).then_some(change)
     }
 
     /// Writes a change that [`Access::change_to`] gave for this document. With none, only the key is stored.

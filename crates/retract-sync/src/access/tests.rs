@@ -149,3 +149,45 @@ fn after_any_history_a_change_does_as_it_says_and_an_unseen_removal_holds() {
         }
     }
 }
+
+/// As the first release did.
+fn overwrite(document: &mut Document, author: &str, list: &str) {
+    NONCE.set(NONCE.get() + 1);
+    let list = list.replace('*', "").replace(' ', "\n");
+    document.set_attributes(&[(attribute::ACCESS, &list)], &signed(author, NONCE.get()), None).unwrap();
+}
+
+#[test]
+fn a_late_list_of_the_first_release_merges_like_any_change() {
+    for (late, merged) in [("*", "ada lee"), ("ada eve", "ada"), ("ada eve kim lee", "ada kim lee")] {
+        let (mut new, mut old) = (document("ada eve lee"), document("ada eve lee"));
+        share(&mut new, "ada", "ada lee");
+        overwrite(&mut old, "lee", late);
+        take_all(&mut new, &old);
+        take_all(&mut old, &new);
+        assert_eq!([shown(&new), shown(&old)], [merged; 2]);
+    }
+}
+
+#[test]
+fn the_lists_of_the_first_release_are_its_history_and_the_last_stands() {
+    let mut document = document("");
+    for list in ["ada eve", "ada", "ada", "*", "ada eve", "ada"] {
+        overwrite(&mut document, "ada", list);
+        assert_eq!(shown(&document), list);
+    }
+    let access = Access::of(&document);
+    let actions: Vec<AccessAction> = access.history().map(|(_, change)| change.action).collect();
+    use AccessAction::*;
+    assert_eq!((access.initial(), &actions[..]), (None, &[Restrict, Amend, Open, Restrict, Amend][..]));
+}
+
+#[test]
+fn a_change_that_names_a_list_by_its_content_comes_after_the_last_such_list_that_it_saw() {
+    let mut document = document("");
+    ["ada eve", "*"].into_iter().for_each(|list| overwrite(&mut document, "ada", list));
+    let (signature, wanted) = (signed("ada", 99), ["ada".to_owned(), "kim".to_owned()]);
+    let change = AccessChange::between(None, Some(&wanted), &signature, vec![format!("{:032x}", id_of(""))]);
+    Access::write(&mut document, Some(&change), &signature, None).unwrap();
+    assert_eq!(shown(&document), "ada kim");
+}
