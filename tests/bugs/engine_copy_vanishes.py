@@ -2,8 +2,6 @@
 in the copy are lost.
 """
 
-# open: engine-3
-
 from _engine import Doc, differs
 from _peers import verdict
 

@@ -2,8 +2,6 @@
 meanwhile.
 """
 
-# open: engine-2
-
 from _engine import Doc, differs
 from _peers import verdict
 

@@ -1,10 +1,12 @@
 //! A change while it is being written. Each operation takes effect at once, so the rules plan the next on its result.
 
+use std::borrow::Cow;
+
 use crate::checkout::{Checkout, Rewrites, Trail, Unsettled, View, Watch};
 use crate::codec::{Bytes, Sink};
 use crate::edit::Footing;
 use crate::history::{History, Namer, Path};
-use crate::local::{Op, Operation, Ops, RunIx, Slots, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
 use crate::rules::{pin_gaps, plain_keystroke};
 use crate::{Change, Hash, Key, Splice};
 
@@ -33,6 +35,10 @@ pub(crate) struct Draft<'a> {
     pub search_budget: u32,
     /// How many more parts the moves that nobody asked for may have, besides the first of each.
     pub parts_budget: usize,
+    /// While it is set, all that is written needs this operation.
+    pub rests_on: Option<Op>,
+    /// The step in hand has left another text than it spelt out.
+    pub is_adjusted: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -49,6 +55,8 @@ impl<'a> Draft<'a> {
             irregular: false,
             search_budget: SEARCH_BUDGET,
             parts_budget: PARTS_BUDGET,
+            rests_on: None,
+            is_adjusted: false,
         }
     }
 
@@ -81,6 +89,10 @@ impl<'a> Draft<'a> {
 
     pub fn ops_since(&self, start: Progress) -> Ops {
         Ops { chain: self.path.chain, start: start.seq, end: self.path.seq }
+    }
+
+    pub fn has_written(&self, op: Op) -> bool {
+        op.chain == self.path.chain && op.seq >= self.footing.path.seq
     }
 
     /// Tells what has happened to the text since `start`.
@@ -122,6 +134,11 @@ impl<'a> Draft<'a> {
 
     /// Returns the operation's name and its slots.
     pub fn write(&mut self, operation: &Operation) -> (Op, Slots) {
+        let mut operation = Cow::Borrowed(operation);
+        if let Some(needed) = self.rests_on {
+            operation.to_mut().effects.push(Effect::Op(Link::Needs, needed));
+        }
+        let operation = &*operation;
         if self.is_empty() {
             self.history.begin(&self.path, 1, &self.footing.parents);
             self.history.hashes.unsealed = Hash::default();

@@ -171,6 +171,10 @@ pub(crate) enum Link {
     Adjusted,
     /// This operation is the next line of the same splice.
     NextLine,
+    /// This operation is withdrawn in every version that holds a veto of that edit.
+    Unless,
+    /// A veto of an edit, which counts whatever the standing of this operation is.
+    Vetoes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -184,7 +188,7 @@ pub(crate) enum Payload {
 impl Link {
     #[inline]
     pub fn from_tag(tag: u32) -> Option<(Self, Payload)> {
-        const ALL: [(Link, Payload); 18] = [
+        const ALL: [(Link, Payload); 20] = [
             (Link::Release, Payload::Op),
             (Link::Needs, Payload::Op),
             (Link::Judges, Payload::Op),
@@ -203,6 +207,8 @@ impl Link {
             (Link::Aside, Payload::Number),
             (Link::Adjusted, Payload::Number),
             (Link::NextLine, Payload::Number),
+            (Link::Unless, Payload::Op),
+            (Link::Vetoes, Payload::Op),
         ];
         ALL.get(tag.checked_sub(Self::Release as u32)? as usize).copied()
     }
@@ -242,7 +248,7 @@ impl Effect {
     /// Whether it ties the standing of its operation to that of others.
     #[inline(always)]
     pub fn binds(self) -> bool {
-        matches!(self, Self::Op(Link::Release | Link::Needs, _) | Self::Target(..))
+        matches!(self, Self::Op(Link::Release | Link::Needs | Link::Unless | Link::Vetoes, _) | Self::Target(..))
     }
 
     pub fn closing_time(self) -> Option<u64> {

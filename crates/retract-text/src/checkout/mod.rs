@@ -21,6 +21,7 @@ mod standings;
 mod stretch;
 mod tree;
 mod version;
+mod vetoes;
 mod view;
 mod watch;
 
@@ -66,6 +67,8 @@ pub(crate) struct Checkout {
     /// The operations whose conditions do not hold, and those whose links on others are counted.
     unmet: FxHashSet<Op>,
     acting: FxHashSet<Op>,
+    /// Those that a veto has withdrawn.
+    lapsed: FxHashSet<Op>,
     /// Slots beside which a soft space may have to come or go. Empty between calls.
     stirred: Vec<Slots>,
     /// An edit is being drafted, and until its pins are written every soft space stays as it is.
@@ -160,6 +163,7 @@ impl Checkout {
         }
         fresh.look_at(history, own.cuts.clone(), &mut Watch::Nothing);
         assert!(own.shows_as(&fresh) && own.unmet == fresh.unmet && own.acting == fresh.acting);
+        assert!(own.lapsed == fresh.lapsed);
         let marked = |checkout: &Self| {
             let slots = checkout.tree.fragments().flat_map(|one| one.slots.each().map(move |slot| (slot, one.marks())));
             let marks = |(slot, list): (Slot, _)| {

@@ -109,7 +109,7 @@ impl Restoring {
                 Effect::Inherit(from) => heirs.push((op, from)),
                 Effect::Op(Link::Needs, needed) => self.needs.push((needed, op)),
                 Effect::Op(Link::Release, claim) if self.count_release(history, op, effects, claim) => {}
-                Effect::Op(Link::Release, _) | Effect::Target(..) | Effect::Slot(..) => {
+                Effect::Op(Link::Release | Link::Unless, _) | Effect::Target(..) | Effect::Slot(..) => {
                     self.linked.extend((self.linked.last() != Some(&op)).then_some(op));
                 }
                 _ => {}

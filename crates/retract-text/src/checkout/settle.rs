@@ -173,6 +173,7 @@ impl Checkout {
             );
             bound.dedup();
             for op in bound {
+                self.heed_vetoes(history, op, &mut unsettled);
                 let spared =
                     self.rebind(history, op, &mut unsettled).map(|target| history.targets[target as usize].run);
                 contested.extend(spared.filter(|run| !contested.contains(run)));
@@ -229,7 +230,7 @@ impl View<'_> {
         let (effects, is_upheld) = (self.history.effects(claim), !self.marks.heirs(claim).is_empty());
         let is_plain = |effect: &Effect| match effect {
             Effect::Keep(_) | Effect::Excuse(_) | Effect::Cover(_) | Effect::Number(Link::Aside, _) => true,
-            Effect::Op(link, _) => matches!(link, Link::Judges | Link::Needs),
+            Effect::Op(link, _) => matches!(link, Link::Judges | Link::Needs | Link::Unless),
             Effect::Inherit(_) => is_upheld,
             _ => false,
         };

@@ -1,5 +1,6 @@
 //! Appends operations, and keeps the tables that lead from what they name back to them.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
@@ -21,6 +22,11 @@ pub(crate) struct TargetUses {
 const RECENT_CHAINS: ChainIx = if cfg!(test) { 2 } else { 64 };
 
 static UNUSED: TargetUses = TargetUses { levels: SmallVec::new_const(), links: Vec::new() };
+
+fn paired_with(pairs: &BTreeSet<(Op, Op)>, op: Op) -> impl Iterator<Item = Op> {
+    let from = pairs.range((op, Op { chain: 0, seq: 0 })..);
+    from.take_while(move |(first, _)| *first == op).map(|&(_, second)| second)
+}
 
 impl History {
     /// Appends an operation to a chain, and returns it with its slots. Its change must already be in the graph.
@@ -56,7 +62,8 @@ impl History {
                 self.choices.entry(self.targets[target as usize].run).or_default().push(op);
             }
             Effect::Target(_, target) => self.uses_mut(target).links.push(op),
-            Effect::Op(Link::Needs, needed) => _ = self.needed.insert((needed, op)),
+            Effect::Op(Link::Needs | Link::Unless, needed) => _ = self.needed.insert((needed, op)),
+            Effect::Op(Link::Vetoes, vetoed) => _ = self.vetoed.insert((vetoed, op)),
             Effect::Op(Link::Release, released) => _ = self.released.insert((released, op)),
             Effect::Settles(index) => {
                 self.settlements.entry(self.attributes[index as usize].0.clone()).or_default().push(op);
@@ -120,7 +127,7 @@ impl History {
         &mut self.uses[target as usize]
     }
 
-    /// The operations that need one of `ops`.
+    /// The operations that need one of `ops`, or yield to its vetoes.
     #[inline]
     pub fn needing(&self, Ops { chain, start, end }: Ops) -> impl Iterator<Item = Op> {
         let [from, to] = [start, end.max(start)].map(|seq| (Op { chain, seq }, Op { chain: 0, seq: 0 }));
@@ -129,8 +136,18 @@ impl History {
 
     /// The operations that release one, whatever their standing.
     pub fn releasing(&self, op: Op) -> impl Iterator<Item = Op> {
-        let from = self.released.range((op, Op { chain: 0, seq: 0 })..);
-        from.take_while(move |(released, _)| *released == op).map(|&(_, by)| by)
+        paired_with(&self.released, op)
+    }
+
+    /// The same for those that veto it.
+    pub fn vetoing(&self, op: Op) -> impl Iterator<Item = Op> {
+        paired_with(&self.vetoed, op)
+    }
+
+    /// The vetoes that an operation yields to, whatever their standing.
+    pub fn vetoes_against(&self, op: Op) -> impl Iterator<Item = Op> {
+        let named = |effect: &Effect| if let Effect::Op(Link::Unless, edit) = *effect { Some(edit) } else { None };
+        self.effects(op).iter().filter_map(named).flat_map(|edit| self.vetoing(edit))
     }
 
     pub fn withdrawals(&self, run: RunIx) -> &[u32] {

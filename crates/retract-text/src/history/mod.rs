@@ -66,10 +66,12 @@ pub(crate) struct History {
     target_index: HashTable<u32>,
     /// By target. Those past the end have none.
     uses: Vec<TargetUses>,
-    /// Pairs of an operation and one that needs it.
+    /// Pairs of an operation and one that needs it, or yields to its vetoes.
     needed: BTreeSet<(Op, Op)>,
     /// The same for one that releases it.
     released: BTreeSet<(Op, Op)>,
+    /// And for one that vetoes it.
+    vetoed: BTreeSet<(Op, Op)>,
     /// The targets that their own authors have ever withdrawn, by run.
     withdrawals: FxHashMap<RunIx, Vec<u32>>,
     /// The chains that fork a run, by the operation that they follow and the [`History::site`] of their first.

@@ -372,15 +372,20 @@ impl<'a> Resolver<'a> {
 
     /// Refuses what could make a standing depend on itself, or a soft space of another character.
     fn link(&mut self, effect: &WireEffect, of: &WireOp) -> Result<Effect, Error> {
+        let holds_others = |effect: &WireEffect| {
+            matches!(
+                effect,
+                WireEffect::Op(Link::Release, _)
+                    | WireEffect::Target(Link::Withdraw | Link::Restates | Link::Spares, _)
+            )
+        };
         let is_choice = || of.effects.iter().any(|other| matches!(other, WireEffect::Target(Link::Original, _)));
         Ok(match *effect {
-            WireEffect::Op(Link::Needs, _) if !self.edits_text => return Err(MISPLACED),
-            WireEffect::Op(Link::Release, _)
-            | WireEffect::Target(Link::Withdraw | Link::Restates | Link::Spares, _)
-                if !self.edits_text && is_choice() =>
-            {
+            WireEffect::Op(Link::Unless | Link::Vetoes, _) if !self.edits_text => return Err(MISPLACED),
+            WireEffect::Op(Link::Needs, _) if !self.edits_text && of.effects.iter().any(holds_others) => {
                 return Err(MISPLACED);
             }
+            _ if holds_others(effect) && !self.edits_text && is_choice() => return Err(MISPLACED),
             WireEffect::Op(link, name) => Effect::Op(link, self.op(name)?),
             WireEffect::Slot(link, name) => Effect::Slot(link, Slot { chain: self.chain::<false>(name)?, n: name.n }),
             WireEffect::Target(Link::While, WireTarget::Run(run)) => Effect::Target(Link::While, self.run_target(run)?),

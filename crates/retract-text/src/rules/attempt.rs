@@ -40,13 +40,25 @@ impl Draft<'_> {
     pub(super) fn confirm_unseen(&mut self, start: Progress) -> bool {
         let is_unseen = self.slip(start, &[]).is_none();
         if !is_unseen {
-            self.give_up(start);
+            self.withdraw_since(start);
         }
         is_unseen
     }
 
-    /// Withdraws what was written since `start`, also for when this edit is taken back.
+    /// Goes back to the text at `start`. A veto cannot be withdrawn, so whatever one has uncovered is deleted.
     pub(super) fn give_up(&mut self, start: Progress) {
+        self.rests_on = None;
+        self.withdraw_since(start);
+        if let Some(Slip { at, shown, wanted }) = self.slip(start, &[]) {
+            for one in retract_prose::diff(&shown, &wanted) {
+                let splice = Splice { at: at + one.at, delete: one.delete, insert: &one.insert };
+                splice::write_bare(self, &splice, Some(Aside::Upkeep));
+            }
+        }
+    }
+
+    /// It lasts when this edit is taken back.
+    fn withdraw_since(&mut self, start: Progress) {
         let ops = self.ops_since(start);
         if !ops.is_empty() {
             let target = self.intern(Target { run: self.run(), edits: [ops].into(), own: true });

@@ -2,7 +2,8 @@
 
 use smallvec::SmallVec;
 
-use super::sight::Sight;
+use super::open_cuts::OpenCuts;
+use super::sight::{NOBODY, Sight};
 use crate::checkout::Standing;
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
@@ -16,6 +17,8 @@ pub(super) struct Claim {
     effects: Vec<Effect>,
     pub inherits: OpList,
     pub needs: OpList,
+    /// The cuts whose pastes end it.
+    unless: OpList,
     pub judges: Option<Op>,
     pub replaces: OpList,
 }
@@ -27,6 +30,7 @@ impl Claim {
             effects: Vec::new(),
             inherits: OpList::new(),
             needs: OpList::new(),
+            unless: OpList::new(),
             judges: None,
             replaces: OpList::new(),
         }
@@ -117,6 +121,36 @@ impl Claim {
         }
     }
 
+    /// Takes out its covers of text that a cut hides, as a claim that ends when that is pasted.
+    fn split_off_cuts(&mut self, sight: Sight) -> Self {
+        let (view, history) = (sight.view, sight.view.history);
+        let mut split = Self { judges: self.judges, needs: self.needs.clone(), ..Self::new(self.kind) };
+        // An heir would uphold such covers after the paste, so it states them again.
+        in_agreed_order(sight, &mut self.inherits);
+        let yields = |op: &Op| history.effects(*op).iter().any(|it| matches!(it, Effect::Op(Link::Unless, _)));
+        let (restated, inherits): (OpList, OpList) = self.inherits.iter().copied().partition(yields);
+        let restated = || restated.iter().flat_map(|&op| history.effects(op));
+        let inherited = restated().filter_map(|it| if let Effect::Inherit(op) = *it { Some(op) } else { None });
+        let covers = restated().filter(|it| matches!(it, Effect::Cover(_)));
+        self.inherits = inherits.into_iter().chain(inherited).collect();
+        let mut open_cuts = OpenCuts::new(sight);
+        for effect in std::mem::take(&mut self.effects).into_iter().chain(covers.copied()) {
+            let Effect::Cover(slots) = effect else {
+                self.effects.push(effect);
+                continue;
+            };
+            for stretch in view.stretches_in(slots, NOBODY) {
+                let cuts = open_cuts.holding(&stretch);
+                (if cuts.is_empty() { &mut *self } else { &mut split }).cover(stretch.slots);
+                split.unless.extend(cuts);
+            }
+        }
+        // A cut's own claims end with it.
+        let is_of_cut = |op: &Op| split.unless.contains(&Op { seq: history.whole_edits((*op).into()).start, ..*op });
+        (split.inherits, self.inherits) = self.inherits.iter().copied().partition(is_of_cut);
+        split
+    }
+
     fn operation(mut self, sight: Sight) -> Option<Operation<'static>> {
         if self.is_empty() {
             return None;
@@ -129,6 +163,8 @@ impl Claim {
         operation.effects.extend(self.effects);
         operation.effects.extend(self.inherits.iter().filter(|op| !has_heir_here(op)).map(|&op| Effect::Inherit(op)));
         operation.effects.extend(self.needs.into_iter().map(|op| Effect::Op(Link::Needs, op)));
+        in_agreed_order(sight, &mut self.unless);
+        operation.effects.extend(self.unless.into_iter().map(|op| Effect::Op(Link::Unless, op)));
         Some(operation)
     }
 }
@@ -153,7 +189,8 @@ impl Draft<'_> {
         for mut claim in claims {
             let mut replaced = std::mem::take(&mut claim.replaces);
             in_agreed_order(self.sight(), &mut replaced);
-            if let Some(operation) = claim.operation(self.sight()) {
+            let until_pasted = claim.split_off_cuts(self.sight());
+            for operation in [claim, until_pasted].map(|claim| claim.operation(self.sight())).into_iter().flatten() {
                 let same = replaced.iter().find(|&&op| self.view().history.effects(op) == &operation.effects[..]);
                 upheld.push(same.copied().unwrap_or_else(|| self.write(&operation).0));
             }

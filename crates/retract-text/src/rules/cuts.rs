@@ -5,16 +5,12 @@ use std::ops::Range;
 
 use retract_prose::{around_number, holds_sentence, is_line_end};
 
-use super::attempt::Wanted;
-use super::claim::Claim;
+use super::copies::move_to_copy;
 use super::halves::{self, Half};
-use super::moves::{Plan, destination};
 use super::pasting::paste;
-use super::sight::NOBODY;
 use super::splice;
-use crate::checkout::{Stretch, View};
+use crate::checkout::View;
 use crate::draft::Draft;
-use crate::local::Aside;
 use crate::{AuthorKind, Splice};
 
 /// An agent's lines are looked for in so many of its run's last edits.
@@ -50,54 +46,10 @@ pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_ad
             true
         }
         Some(cut) if is_paste && paste(draft, cut, at as u32, may_adjust) => true,
-        Some(copy) if !is_paste && move_to_copy(draft, copy, at as u32..(at + delete) as u32).is_some() => true,
+        Some(copy) if !is_paste && move_to_copy(draft, copy, at as u32..(at + delete) as u32, |_, _| ()) => true,
         _ if is_paste && delete > 0 => false,
-        _ => agents_lines(draft, at, text, is_paste) || (!is_paste && spare_copy(draft, splice, text)),
+        _ => agents_lines(draft, at, text, is_paste),
     }
-}
-
-/// Where a copy is, if the text would differ without it in just that.
-fn place_of(draft: &mut Draft, copy: Half) -> Option<u32> {
-    let (text, target) = (copy.text(draft.view()), copy.target(draft.view()));
-    let [hunk] = &draft.rewrites_without(&[target])[..] else { return None };
-    (hunk.inserted == text && hunk.removed.is_empty()).then_some(hunk.at.chars)
-}
-
-/// Moves a range to where a copy is, in place of that. Gives the offset at which it arrives. If it fails, the text is as
-/// it was.
-fn move_to_copy(draft: &mut Draft, copy: Half, range: Range<u32>) -> Option<u32> {
-    let at = draft.may_move().then(|| place_of(draft, copy)).flatten();
-    let at = at.filter(|&at| at + copy.len <= range.start || at >= range.end)?;
-    let (start, copied) = (draft.progress(), copy.text(draft.view()));
-    let text = draft.view().slice(range.start as usize..range.end as usize);
-    // After the copy, so that what others type at its start meanwhile still comes before the text.
-    let chosen = destination(draft, at + copy.len, &copied);
-    let (len, shift) = (range.len() as u32, if at < range.start { copy.len } else { 0 });
-    let arrives = if shift > 0 { at } else { at - len };
-    let wanted = [
-        Wanted { at: range.start, removed: &text, inserted: "" },
-        Wanted { at: arrives, removed: &copied, inserted: &text },
-    ];
-    copy.withdraw(draft);
-    let range = range.start - shift..range.end - shift;
-    Plan { range, ends: None, to: at, destination: Some(chosen), is_edit: false }.write_if_cheap(draft);
-    draft.confirm(start, &wanted).then_some(arrives)
-}
-
-/// The paster of a copy may be deleting its original too, which withdraws the copy. So this deletion keeps the copy.
-fn spare_copy(draft: &mut Draft, splice: &Splice, text: &str) -> bool {
-    let Some(copy) = halves::others_copy(draft.sight(), text) else { return false };
-    splice::write(draft, splice);
-    let (view, mut claim) = (draft.view(), Claim::new(Aside::Supplied));
-    let stretches: Vec<Stretch> =
-        copy.slots(view).into_iter().flat_map(|slots| view.stretches_in(slots, NOBODY)).collect();
-    if stretches.iter().all(|stretch| stretch.visible) {
-        for stretch in stretches {
-            stretch.slots.each().for_each(|slot| claim.keep(draft.sight(), slot));
-        }
-        draft.claim([claim]);
-    }
-    true
 }
 
 /// Moves those of an agent's lines that its run has deleted or inserted elsewhere, the same but for their numbers.
@@ -122,10 +74,11 @@ fn agents_lines(draft: &mut Draft, mut at: usize, text: &str, is_paste: bool) ->
                 reword(draft, at, &cut.text(draft.view()), lines)
             }
             _ if is_paste => splice::write(draft, &Splice { at, delete: 0, insert: lines }),
-            _ => match half.and_then(|copy| Some((copy, move_to_copy(draft, copy, at as u32..(at + len) as u32)?))) {
-                Some((copy, arrives)) => reword(draft, arrives as usize, lines, &copy.text(draft.view())),
-                None => splice::write(draft, &Splice { at, delete: len, insert: "" }),
-            },
+            Some(copy)
+                if move_to_copy(draft, copy, at as u32..(at + len) as u32, |draft, arrives| {
+                    reword(draft, arrives as usize, lines, &copy.text(draft.view()));
+                }) => {}
+            _ => splice::write(draft, &Splice { at, delete: len, insert: "" }),
         }
         at += if is_paste { len } else { 0 };
     }

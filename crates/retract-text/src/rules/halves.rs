@@ -1,5 +1,7 @@
 //! Finds the earlier splices that can be the first half of a move: a cut, or a pasted copy.
 
+use std::collections::BTreeMap;
+
 use retract_prose::is_line_end;
 
 use super::cuts::can_move;
@@ -30,6 +32,12 @@ impl Half {
         Op { chain: self.ops.chain, seq: self.ops.start }
     }
 
+    /// One for each of its lines.
+    pub fn edits(self, view: View<'_>) -> impl Iterator<Item = Op> + '_ {
+        let Ops { chain, start, end } = self.ops;
+        (start..end).map(move |seq| Op { chain, seq }).filter(move |&op| !view.history.is_aside(op))
+    }
+
     /// A revert of the edit that this begins moves the text back, and does not bring the half back.
     pub fn withdraw(self, draft: &mut Draft) {
         let target = draft.intern(self.target(draft.view()));
@@ -38,9 +46,8 @@ impl Half {
 
     /// What it deleted or wrote, in the order in which that showed.
     pub fn slots(self, view: View) -> Vec<Slots> {
-        let (history, Ops { chain, start, end }) = (view.history, self.ops);
-        let mut slots = Vec::new();
-        for op in (start..end).map(|seq| Op { chain, seq }).filter(|&op| !history.is_aside(op)) {
+        let (history, mut slots) = (view.history, Vec::new());
+        for op in self.edits(view) {
             slots.extend(Some(history.written(op.into())).filter(|written| !written.is_empty()));
             slots.extend(history.effects(op).iter().filter_map(deleted));
         }
@@ -145,8 +152,6 @@ pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half
     let (view, mut budget) = (sight.view, KEYSTROKES + 1);
     let run = view.history.run(sight.run);
     let signature = &run.opening.signature;
-    // Any other run is a piece of work that someone has named, and is taken back by itself.
-    let flows_on = |signature: &Signature| signature.automatic && signature.kind != AuthorKind::Agent;
     let earlier = runs_before(view, (signature.time_ms, run.id)).take_while(|_| flows_on(signature));
     let earlier = earlier.filter(|&other| {
         let theirs = &view.history.run(other).opening.signature;
@@ -161,23 +166,40 @@ pub(super) fn own(sight: Sight, last: Op, cuts: bool, text: &str) -> Option<Half
     None
 }
 
-/// A copy of exactly `text` that another person has just pasted, and may yet make a move of.
-pub(super) fn others_copy(sight: Sight, text: &str) -> Option<Half> {
-    let (view, history) = (sight.view, sight.view.history);
-    let is_open = |&run: &RunIx| {
-        let held = history.run(run);
-        // The first test spares unpacking the many runs that ended long ago.
-        let ended = held.closed_ms.is_some() && held.chains.iter().all(|&chain| view.cut(chain) == u32::MAX);
-        !ended
-            && !held.chains.iter().any(|&chain| {
-                let (numbers, cut) = (history.chain(chain).numbers::<true>(), view.cut(chain));
-                let last = numbers.end.min(cut).checked_sub(1).filter(|&seq| seq >= numbers.start);
-                last.is_some_and(|seq| {
-                    history.effects(Op { chain, seq }).iter().any(|effect| effect.closing_time().is_some())
-                })
+/// Whether a run's cuts and copies count in its author's next. Any other is a piece of work that is taken back by itself.
+fn flows_on(signature: &Signature) -> bool {
+    signature.automatic && signature.kind != AuthorKind::Agent
+}
+
+fn is_open(view: View, run: RunIx) -> bool {
+    let (history, held) = (view.history, view.history.run(run));
+    // The first test spares unpacking the many runs that ended long ago.
+    let ended = held.closed_ms.is_some() && held.chains.iter().all(|&chain| view.cut(chain) == u32::MAX);
+    !ended
+        && !held.chains.iter().any(|&chain| {
+            let (numbers, cut) = (history.chain(chain).numbers::<true>(), view.cut(chain));
+            let last = numbers.end.min(cut).checked_sub(1).filter(|&seq| seq >= numbers.start);
+            last.is_some_and(|seq| {
+                history.effects(Op { chain, seq }).iter().any(|effect| effect.closing_time().is_some())
             })
-    };
-    let is_persons = |&run: &RunIx| run != sight.run && history.run(run).opening.signature.kind != AuthorKind::Agent;
-    let mut runs = runs_before(view, (u64::MAX, crate::RunId(u64::MAX))).filter(is_persons).filter(is_open);
-    runs.find_map(|run| find(view, lines(view, view.tip(run), false, &mut (KEYSTROKES + 1)), text))
+        })
+}
+
+/// Whether a second half can still follow a run's first.
+pub(super) fn may_go_on(view: View, run: RunIx) -> bool {
+    flows_on(&view.history.run(run).opening.signature) || is_open(view, run)
+}
+
+/// The lines that other runs have just pasted, and may yet make a move of. The newest runs come first.
+pub(super) fn others_pastes(sight: Sight) -> Vec<Half> {
+    let (view, mut budgets, mut pastes) = (sight.view, BTreeMap::new(), Vec::new());
+    let runs = runs_before(view, (u64::MAX, crate::RunId(u64::MAX)));
+    for run in runs.filter(|&run| run != sight.run && may_go_on(view, run)) {
+        let (signature, mut whole) = (&view.history.run(run).opening.signature, KEYSTROKES + 1);
+        let budget = if flows_on(signature) { budgets.entry(&signature.author).or_insert(whole) } else { &mut whole };
+        if *budget > 0 {
+            pastes.extend(lines(view, view.tip(run), false, budget));
+        }
+    }
+    pastes
 }

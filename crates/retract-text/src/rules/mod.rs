@@ -7,6 +7,7 @@
 mod attempt;
 mod bearing;
 mod claim;
+mod copies;
 mod cuts;
 pub(crate) mod gaps;
 mod halves;
@@ -14,6 +15,7 @@ mod judging;
 mod keystroke;
 mod leans;
 mod moves;
+mod open_cuts;
 mod original;
 mod parts;
 mod paste;
@@ -37,7 +39,7 @@ pub(crate) use steady::pin_gaps;
 use attempt::Wanted;
 
 use crate::draft::Draft;
-use crate::local::{Effect, Link};
+use crate::local::{Aside, Effect, Link, Operation};
 use crate::{Splice, Step};
 
 /// Writes one step, whose offsets count characters. Only the last step of a request may leave another text than it
@@ -54,16 +56,19 @@ pub(crate) fn write(draft: &mut Draft, step: Step, is_last: bool) {
 fn write_splice(draft: &mut Draft, splice: &Splice, is_typed: bool, may_adjust: bool) {
     let (start, removed) = (draft.progress(), draft.view().slice(splice.at..splice.at + splice.delete));
     let wanted = [Wanted { at: splice.at as u32, removed: &removed, inserted: splice.insert }];
-    let is_written = draft.write_if_plain(splice)
-        || cuts::complete(draft, splice, &removed, may_adjust)
-        || (is_typed && paste::write(draft, splice));
-    // A paste that brings others' changes along has checked itself.
-    let is_adjusted = |draft: &Draft| {
-        !draft.ops_since(start).is_empty()
-            && draft.view().history.effects(draft.last()).contains(&Effect::Number(Link::Adjusted, 0))
-    };
-    if is_written && (is_adjusted(draft) || draft.confirm(start, &wanted)) {
+    if draft.write_if_plain(splice) && draft.confirm(start, &wanted) {
         return;
     }
-    splice::write(draft, splice);
+    let (start, veto) = (draft.progress(), copies::veto(draft.sight(), splice, &removed));
+    let is_written = cuts::complete(draft, splice, &removed, may_adjust) || (is_typed && paste::write(draft, splice));
+    // A paste that brings others' changes along has checked itself.
+    if !(is_written && (draft.is_adjusted || draft.confirm(start, &wanted))) {
+        splice::write(draft, splice);
+    }
+    if let Some(veto) = veto.filter(|_| !draft.ops_since(start).is_empty()) {
+        draft.write(&veto);
+    }
+    if draft.is_adjusted {
+        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
+    }
 }

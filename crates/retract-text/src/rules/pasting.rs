@@ -97,7 +97,10 @@ pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> 
     let carried: Vec<(Range<u32>, String)> = carried.map(|range| (range.clone(), read(view, &range))).collect();
     let shown: String = carried.iter().map(|(_, text)| &text[..]).collect();
     let arriving = |draft: &mut Draft, rivals: &Rivals| {
-        let targets: Vec<_> = rivals.targets(draft.view()).chain([cut.target(draft.view())]).collect();
+        let view = draft.view();
+        let cuts = || rivals.halves(view).chain([cut]);
+        let targets: Vec<_> =
+            cuts().map(|cut| cut.target(view)).chain(cuts().flat_map(|cut| cut.covers(view))).collect();
         draft.rewrites_without(&targets).iter().fold(shown.clone(), |all, hunk| all + &hunk.removed)
     };
     // Moving the scraps that reverts and others' deletions have left would make the paste vanish.
@@ -115,6 +118,9 @@ pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> 
     let before = to.checked_sub(1).map(|offset| draft.view().slot_at(offset).0);
     cut.withdraw(draft);
     rivals.overrule(draft);
+    let cuts = rivals.halves(draft.view()).chain([cut]).flat_map(|cut| cut.edits(draft.view()));
+    let vetoes = cuts.map(|edit| Effect::Op(Link::Vetoes, edit));
+    draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(vetoes)));
     let (view, moving) = (draft.view(), hole.moving(draft.view()));
     let moved: String = moving.iter().map(|range| read(view, range)).collect();
     let is_adjusted = !carried.is_empty() || (moved != text && !shows_just(view, &moving, &slots));
@@ -131,9 +137,7 @@ pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> 
     let gone = carried.iter().rev().map(|(range, removed)| Wanted { at: range.start, removed, inserted: "" });
     let arrival = Wanted { at, removed: "", inserted: if is_adjusted { &moved } else { &text } };
     let is_done = draft.confirm(start, &gone.chain([arrival]).collect::<Vec<_>>());
-    if is_done && is_adjusted {
-        draft.write(&Operation::with([Aside::Upkeep.effect(), Effect::Number(Link::Adjusted, 0)]));
-    }
+    draft.is_adjusted |= is_done && is_adjusted;
     is_done
 }
 

@@ -36,13 +36,8 @@ impl Rivals {
     }
 
     /// Their claims go too, or an original would stay away from a line that is back.
-    pub fn targets(&self, view: View) -> impl Iterator<Item = Target> {
-        let history = view.history;
-        self.edits.iter().map(move |&(op, _)| Target {
-            run: history.chain(op.chain).run,
-            edits: [history.whole_edits(op.into())].into(),
-            own: true,
-        })
+    pub fn halves(&self, view: View) -> impl Iterator<Item = Half> {
+        self.edits.iter().map(move |&(op, _)| Half { ops: view.history.whole_edits(op.into()), len: 0, goes_on: false })
     }
 
     pub fn overrule(&self, draft: &mut Draft) {
@@ -61,6 +56,16 @@ impl Rivals {
 }
 
 impl Half {
+    /// Others' claims that keep a cut's text away until it is pasted.
+    pub fn covers(self, view: View) -> Vec<Target> {
+        let history = view.history;
+        let yields = |edit: Op, op: Op| {
+            view.standing(op) == Standing::InEffect && history.effects(op).contains(&Effect::Op(Link::Unless, edit))
+        };
+        let claims = self.edits(view).flat_map(|edit| history.needing(edit.into()).filter(move |&op| yields(edit, op)));
+        claims.map(|op| Target { run: history.chain(op.chain).run, edits: [op.into()].into(), own: true }).collect()
+    }
+
     /// A cut's slots, but for the blanks at its ends that another's paste has left behind.
     pub fn slots_to_paste(self, view: View) -> Vec<Slots> {
         let all = self.slots(view);

@@ -137,19 +137,6 @@ fn ctrl_z_of_a_paste_leaves_the_cut() {
 }
 
 #[test]
-fn typing_in_a_copy_that_becomes_a_move_is_listed_as_stranded() {
-    let mut here = three();
-    let [lee, kim] = ["lee", "kim"].map(|author| here.start(author));
-    here.splice(lee, here.text().len(), 0, FEES);
-    let mut there = here.clone();
-    there.splice(kim, there.text().rfind("30").unwrap(), 2, "45");
-    here.splice(lee, 0, FEES.len(), "");
-    here.pull(&there);
-    assert_eq!(here.text(), [DATA, LAW, "45 ", FEES].concat());
-    assert_eq!(here.stranded().concat().trim(), "45");
-}
-
-#[test]
 fn the_loser_of_two_moves_at_once_is_listed() {
     let mut here = three();
     let [lee, kim] = ["lee", "kim"].map(|author| here.start(author));

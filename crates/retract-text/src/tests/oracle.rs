@@ -46,6 +46,8 @@ struct Effects {
     /// Its withdrawals outlast a revert of it.
     restates: bool,
     needs: Vec<usize>,
+    unless: BTreeSet<usize>,
+    vetoes: BTreeSet<usize>,
     whiles: Vec<Target>,
     spares: BTreeSet<usize>,
     original: BTreeSet<usize>,
@@ -177,6 +179,8 @@ impl Oracle {
                 }
                 WireEffect::Op(Link::Release, name) => _ = effects.withdraws.insert(self.resolve(OPS, *name)),
                 WireEffect::Op(Link::Needs, name) => effects.needs.push(self.resolve(OPS, *name)),
+                WireEffect::Op(Link::Unless, name) => _ = effects.unless.insert(self.resolve(OPS, *name)),
+                WireEffect::Op(Link::Vetoes, name) => _ = effects.vetoes.insert(self.resolve(OPS, *name)),
                 WireEffect::Target(_, WireTarget::Run(run)) => effects.whiles.push(Target::Run(*run)),
                 WireEffect::Target(link, WireTarget::Edits(spans)) => {
                     let ops = spans.iter().flat_map(|span| self.resolve_span(OPS, span)).collect();
@@ -254,17 +258,19 @@ impl Oracle {
         let acts = |other: usize| {
             in_effect(other) || (self.effects[other].restates && self.standing(other) == Standing::Reverted)
         };
-        let standing = if held(true) || all().any(|(other, its)| its.withdraws.contains(&op) && acts(other)) {
-            Standing::Withdrawn
-        } else if (!held(false) || all().any(|(other, its)| its.spares.contains(&op) && in_effect(other)))
-            && own.needs.iter().all(|&needed| in_effect(needed))
-            && own.whiles.iter().all(|target| self.is_odd(target))
-            && !self.is_outvoted(op)
-        {
-            Standing::InEffect
-        } else {
-            Standing::Reverted
-        };
+        let is_vetoed = all().any(|(_, its)| !its.vetoes.is_disjoint(&own.unless));
+        let standing =
+            if is_vetoed || held(true) || all().any(|(other, its)| its.withdraws.contains(&op) && acts(other)) {
+                Standing::Withdrawn
+            } else if (!held(false) || all().any(|(other, its)| its.spares.contains(&op) && in_effect(other)))
+                && own.needs.iter().all(|&needed| in_effect(needed))
+                && own.whiles.iter().all(|target| self.is_odd(target))
+                && !self.is_outvoted(op)
+            {
+                Standing::InEffect
+            } else {
+                Standing::Reverted
+            };
         self.standings.borrow_mut().insert(op, standing);
         standing
     }

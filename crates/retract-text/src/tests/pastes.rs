@@ -2,8 +2,9 @@
 
 use fastrand::Rng;
 
+use super::oracle::Oracle;
 use super::replica::{created, fresh};
-use super::splices::{exactly, rewrite};
+use super::splices::{exactly, rewrite, type_keys};
 use crate::{AuthorKind, Document, RunId, Signature, Splice};
 
 const FEES: &str = "Fees. Pay in 30 days.\n";
@@ -33,6 +34,86 @@ fn what_others_write_where_a_cut_was_stays_there() {
         let pasted = document.text();
         document.take_back(agent);
         assert_eq!(document.text(), pasted.replace("60", "30"), "it is still a move");
+    }
+}
+
+#[test]
+fn typing_that_raced_a_cut_comes_along_to_its_end() {
+    let mut here = created(&[FEES, DATA, LAW].concat());
+    let ([ann, bob], at) = (["ann", "bob"].map(|author| here.start(author)), FEES.len() + "Data. Keep".len());
+    let mut there = here.clone();
+    rewrite(&mut here, ann, &format!("[{DATA}|]"));
+    type_keys(&mut there, bob, at, " full and");
+    here.pull(&there);
+    type_keys(&mut here, bob, FEES.len() + " full and".len(), " daily");
+    let pasted = here.splice(ann, here.text().len(), 0, DATA);
+    assert_eq!(here.text(), [FEES, LAW, "Data. Keep full and daily backups.\n"].concat());
+    assert!(here.is_adjusted(&pasted.id));
+}
+
+/// The text once two replicas have met, which every way of reading their changes must give.
+fn merged(mut here: Document, there: &Document) -> Document {
+    let mut other = there.clone();
+    other.pull(&here);
+    here.pull(there);
+    here.assert_invariants();
+    let oracle = Oracle::of(&here.changes_for(&Document::new())).text();
+    assert_eq!([other.text(), Document::load(&here.save()).unwrap().text(), oracle], [(); 3].map(|()| here.text()));
+    here
+}
+
+#[test]
+fn a_paste_shows_although_the_surroundings_of_its_cut_are_deleted() {
+    let list = "1. Fees\n1.1 Pay in a week.\n1.2 Cap is 60 fees.\n1.3 Interest runs.\n2. Law applies.\n";
+    let line = "1. Pay in a week. Cap is 60 fees. Interest runs.\n2. Law applies.\n";
+    for (text, cut, around) in [
+        (list, "1.2 Cap is 60 fees.\n", "1. Fees\n1.1 Pay in a week.\n1.3 Interest runs.\n"),
+        (line, "Cap is 60 fees. ", "a week. Interest "),
+        (line, "Cap is 60 fees. ", "k. I"),
+    ] {
+        for is_seen in [false, true] {
+            let mut here = created(&text.replace("60", "30"));
+            let [agent, ann, bob] = ["agent", "ann", "bob"].map(|author| here.start(author));
+            rewrite(&mut here, agent, "[30|60]");
+            rewrite(&mut here, ann, &format!("[{cut}|]"));
+            let mut there = here.clone();
+            rewrite(&mut there, bob, &format!("[{around}|]"));
+            if is_seen {
+                here.pull(&there);
+            }
+            paste_at_end(&mut here, ann, cut);
+            let mut both = merged(here, &there);
+            assert_eq!(both.text(), there.text() + cut);
+            both.take_back(agent);
+            assert_eq!(both.text(), there.text() + &cut.replace("60", "30"));
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_someone_relies_on_stays_when_its_original_is_deleted() {
+    for kind in [AuthorKind::Person, AuthorKind::Agent] {
+        for (bobs, wanted) in [
+            (format!("[{FEES}\n|]Data"), [DATA, LAW, FEES].concat()),
+            (format!("[{FEES}|]\nData"), ["\n", DATA, LAW, FEES].concat()),
+            ("[ Pay in 30 days.|]\n\nData".into(), ["\n", DATA, LAW, FEES].concat()),
+            ("governs.\nFees. Pay[ in 30 days|]".into(), ["\n", DATA, LAW, "Fees. Pay.\n"].concat()),
+            ("governs.\nFees. Pay in [30|45]".into(), ["\n", DATA, LAW, "Fees. Pay in 45 days.\n"].concat()),
+            ("governs.\nFees. Pay [|net ]".into(), ["\n", DATA, LAW, "Fees. Pay net in 30 days.\n"].concat()),
+        ] {
+            let text = [FEES, "\n", DATA, LAW].concat();
+            let mut here = created(&text);
+            let (ann, bob) =
+                (here.open_run(&Signature { kind, ..fresh("ann") }, None).unwrap().id.run, here.start("bob"));
+            paste_at_end(&mut here, ann, FEES);
+            let mut there = here.clone();
+            rewrite(&mut there, bob, &bobs);
+            exactly(&mut here, ann, Splice { at: 0, delete: FEES.len(), insert: "" });
+            let mut both = merged(here, &there);
+            assert_eq!((both.text(), both.places().kept), (wanted, Vec::new()), "{bobs}");
+            [ann, bob].into_iter().for_each(|run| _ = both.take_back(run));
+            assert_eq!(both.text(), text);
+        }
     }
 }
 
