@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use crate::knowledge::Condition;
+use crate::replica::Replica;
 use crate::{Error, Marks, Member, MemberState, Node, PeerId, Status, Time};
 
 /// An operator's order must outrank whatever the peer says about itself meanwhile.
@@ -153,7 +155,10 @@ impl Node {
         if own.state == MemberState::Draining && self.is_needed_for_saving() {
             return self.adopt(Member { state: MemberState::Active, ..own.clone() }.raised(1));
         }
-        let state = if self.docs.is_empty() { MemberState::Left } else { MemberState::Draining };
+        // Any question about a document leaves an empty copy for a while.
+        let is_empty =
+            |it: &Replica| it.state.condition() == Condition::Arriving && !it.is_created() && it.loaded().is_some();
+        let state = if self.docs.values().all(is_empty) { MemberState::Left } else { MemberState::Draining };
         let holds_any = self.docs.keys().any(|doc| self.summary(*doc).is_some() || self.loaded(*doc).is_none());
         if own.state != MemberState::Active && own.state != state && (holds_any || state == MemberState::Left) {
             self.adopt(Member { state, ..own.clone() }.raised(1));

@@ -583,3 +583,44 @@ fn in_a_large_cluster_new_homes_name_the_former_ones_that_are_silent() {
         assert_eq!(current_text(&mut cluster, home, *doc), None);
     }
 }
+
+#[test]
+fn a_home_that_has_yet_to_read_its_disk_does_not_cancel_what_it_had_announced() {
+    let (mut cluster, docs) = filled(&TRIO, 1);
+    // Cyd is told of the edits, and has no room to fetch them.
+    cluster.peer("cyd").config.tuning.background_pulls = 0;
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    cluster.pass(3_000);
+    cluster.isolate("cyd");
+    cluster.append_saved("ada", docs[0], " and new");
+    cluster.pass(4_000);
+    cluster.heal();
+    cluster.pass(3_000);
+    cluster.append_saved("ada", docs[0], " again");
+    cluster.power_off("ada");
+    cluster.peer("ada").files_stalled = true;
+    cluster.start("ada");
+    for _ in 0..2_000 {
+        assert!(out_of_touch(&mut cluster, "cyd", docs[0]).contains(&"ada"));
+        cluster.pass(1);
+    }
+}
+
+#[test]
+fn a_create_is_only_as_current_as_the_answers_that_nobody_had_the_document() {
+    let (mut cluster, _) = filled(&TRIO, 0);
+    // Step by step, so that no link falls silent.
+    for late_ms in [500, 1_000, 1_500, 2_000, 2_500] {
+        cluster.peer("ada").receives_late_ms = late_ms;
+        cluster.pass(3_000);
+    }
+    let (doc, key) = (DocId([7; 16]), Some(retract_text::Key::new("clerk", "k", b"Old")));
+    let first_try = cluster.begin("ada", crate::cluster::creation(doc, "Old", key), 10_000);
+    cluster.pass(10);
+    cluster.written("ben", crate::cluster::creation(doc, "Old", key), 0).unwrap();
+    while cluster.result("ada", first_try).is_none() {
+        cluster.pass(1);
+    }
+    assert_eq!(out_of_touch(&mut cluster, "ada", doc), ["ben", "cyd"]);
+}

@@ -63,3 +63,33 @@ fn the_first_safe_after_a_new_disk_counts_what_it_holds() {
         assert_eq!(safe.statuses.iter().map(|status| status.first_home_of).sum::<u64>(), 40);
     }
 }
+
+#[test]
+fn answers_that_were_sifted_against_a_lost_one_do_not_count() {
+    for lost_at_ms in 0..6 {
+        let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dot"], Tuning::default());
+        for name in ["ada", "ben"] {
+            cluster.peer(name).config.tuning.background_pulls = 0;
+        }
+        // Only Ben links Ada to the rest, and Ada holds nothing.
+        cluster.isolate("ada");
+        cluster.power_off("ada");
+        cluster.start("ada");
+        cluster.pass(3_000);
+        let docs: Vec<DocId> = (0..8).map(|_| cluster.create("ben", "Pay.")).collect();
+        cluster.mend("ada", "ben");
+        cluster.pass(3_000);
+        let list = Need::Survey(Query::Documents(Filter { limit: 100, ..Filter::default() }));
+        let ticket = cluster.begin("ada", list, 5_000);
+        cluster.pass(lost_at_ms);
+        cluster.cut("ada", "ben");
+        cluster.pass(1);
+        cluster.mend("ada", "ben");
+        cluster.pass(10);
+        cluster.peer("ben").config.join = vec!["cyd".into()];
+        cluster.restart_with("ben", MemoryDisk::default());
+        cluster.pass(6_000);
+        let Some(Ok(Outcome::Surveyed(page))) = cluster.result("ada", ticket) else { panic!("no list") };
+        assert!(page.documents.len() == docs.len() || !page.silent.is_empty(), "{lost_at_ms}: {page:?}");
+    }
+}

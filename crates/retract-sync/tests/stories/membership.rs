@@ -295,3 +295,15 @@ fn a_drain_that_would_leave_one_home_calls_itself_off() {
         cluster.append_saved("ada", doc, " Now.");
     }
 }
+
+#[test]
+fn an_empty_copy_does_not_keep_a_drain_from_ending() {
+    let (mut cluster, _) = filled(&FIVE);
+    cluster.drain("ada", "eve").unwrap();
+    for _ in 0..20 {
+        cluster.begin("eve", Need::Open { doc: DocId([1; 16]), stale: false }, 1_000);
+        cluster.pass(500);
+    }
+    let eve = cluster.id("eve");
+    assert_eq!(cluster.node("ada").member(eve).unwrap().state, MemberState::Left);
+}
