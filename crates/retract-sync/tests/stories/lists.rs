@@ -55,10 +55,11 @@ fn old_copies_that_were_handed_on_do_not_end_the_list_early() {
 fn the_first_safe_after_a_new_disk_counts_what_it_holds() {
     let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
     (0..40).for_each(|_| _ = cluster.create("ada", "Pay."));
-    for name in ["ben", "cyd"] {
+    for asked_after_ms in (0..200).step_by(10) {
         cluster.pass(4_000);
-        cluster.restart_with(name, MemoryDisk::default());
-        let safe = (0..2_000).map(|_| cluster.survey(name, Query::Status)).find(Survey::is_safe).unwrap();
+        cluster.restart_with("ben", MemoryDisk::default());
+        cluster.pass(asked_after_ms);
+        let safe = (0..2_000).map(|_| cluster.survey("ada", Query::Status)).find(Survey::is_safe).unwrap();
         assert_eq!(Vec::from_iter(safe.statuses.iter().map(|status| status.documents)), [40; 3]);
         assert_eq!(safe.statuses.iter().map(|status| status.first_home_of).sum::<u64>(), 40);
     }
