@@ -1,0 +1,16 @@
+# more-10, and the judge's errors J1 to J5
+
+Each seed was replayed at 099a588, and again with only the change named. Seeds play differently after any change of the protocol.
+
+| Error | Checked | Change | Seeds that then pass |
+| --- | --- | --- | --- |
+| J1, disk | The peer had dropped its copy between the reply and its arrival. | Its own copy also counts if it was dropped after the request was sent, as the disk had it then. | 25034, 26254 |
+| J1, removal | The reply came from a process that had since stopped, and was held against the witnesses of the next start. | Admission is not judged for a process that has stopped. | 52846, 88001221 |
+| J2 | The reply named only the laptop, as not in touch. | With no server named, the laptops' entries decide. | 16046 |
+| J3 | The ID had passed to the heir of an address. | An ID belongs to the running peer that has it. | 5153, 7250, 12790, 14372, 22865, 35273, 36369, 45037, 46928, 49981, 88000825 |
+| J4 | In each, the witness had moved. | A witness counts only if the peer knew its address. | 14714, 15380, 30938 |
+
+Of the other seeds of more-10, 88008024 is load-6. In 88009965 the only copy is damaged, which is load-12. In 88003460 a laptop
+keeps a member that every server has forgotten, which looks like replica-9. 88006231 is J5.
+
+In 41913 an ID went with a twin that was thrown away. It still fails at 099a588 with these changes, and was not traced further.
