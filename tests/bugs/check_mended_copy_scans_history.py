@@ -3,7 +3,6 @@ as long as on the other replicas.
 """
 
 # needs: release
-# open, shows sometimes: check-5
 
 import glob
 import random

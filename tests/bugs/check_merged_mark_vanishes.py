@@ -2,8 +2,6 @@
 settled it or touched the word.
 """
 
-# open, shows sometimes: check-7
-
 from _peers import new, ok, token, up, verdict
 
 p = up()[0]

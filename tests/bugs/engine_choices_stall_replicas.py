@@ -3,7 +3,6 @@ seconds.
 """
 
 # needs: release, quiet
-# open, shows sometimes: engine-16
 
 from _engine import PEERS, Doc, longest_stall, need, tok
 from _peers import ok, verdict

@@ -1,7 +1,5 @@
 """`keep` does not keep a passage whose run cut it, pasted it and took the paste back with Ctrl-Z: the cut text returns."""
 
-# open: engine-11
-
 from _engine import Doc, differs, need
 from _peers import verdict
 

@@ -1,7 +1,5 @@
 """`original` leaves a broken word when the word beside the passage was replaced and the sentence was then cut."""
 
-# open: engine-10
-
 from _engine import Doc
 from _peers import verdict
 

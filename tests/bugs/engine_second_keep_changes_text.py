@@ -1,7 +1,5 @@
 """A revert of one edit with `keep` changes the text, if an earlier revert has kept the passage that holds that edit."""
 
-# open: engine-12
-
 from _engine import Doc, differs, need
 from _peers import verdict
 

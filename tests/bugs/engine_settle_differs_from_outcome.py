@@ -1,7 +1,5 @@
 """Settling a spot does not give the outcome that the spot showed for that action."""
 
-# open: engine-13
-
 from _engine import Doc, differs
 from _peers import verdict
 

@@ -3,7 +3,6 @@ seconds.
 """
 
 # needs: release
-# open, shows sometimes: known-11
 
 import os
 import random

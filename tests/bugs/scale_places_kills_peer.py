@@ -3,7 +3,6 @@ gigabytes and kills the peer.
 """
 
 # needs: release, memory
-# open, shows sometimes: scale-1
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -3,7 +3,6 @@ in a much-edited clause.
 """
 
 # needs: release
-# open, shows sometimes: scale-2
 
 from _peers import new, ok, token, up, verdict
 from _scale import dice, measure, prose, rework

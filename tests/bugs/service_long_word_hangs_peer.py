@@ -3,7 +3,6 @@ GET /places.
 """
 
 # needs: release
-# open, shows sometimes: service-15
 
 import base64
 import random

@@ -3,7 +3,6 @@ replica.
 """
 
 # needs: release, memory
-# open, shows sometimes: service-13
 
 from _peers import call, new, ok, token, up, verdict
 from _service import alive, homes, mib, text

@@ -1,7 +1,5 @@
 """A keyed `leave` of a place that is settled already stores no key, so its retry settles the place anew after an undo."""
 
-# open: service-7
-
 from _peers import new, ok, token, up, verdict
 
 p = up()[0]

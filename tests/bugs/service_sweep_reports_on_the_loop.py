@@ -3,7 +3,6 @@ another thread.
 """
 
 # needs: release
-# open, shows sometimes: service-20
 
 from _peers import new, ok, token, up, verdict
 from _service import Watch, text

@@ -2,8 +2,6 @@
 places: "late finterest".
 """
 
-# open: user-9
-
 import re
 
 from _user import Cases, Firm, quote

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use http::request::Parts;
 use retract_api::{Code, Read};
 use retract_sync::{DocId, Need, Node, Outcome, Time};
-use retract_text::{ChangeId, Document, RunId, Unit, Version};
+use retract_text::{ChangeId, Document, Patience, RunId, Unit, Version};
 
 use super::extract::{Caller, Params, parse_version, wait_ms};
 use super::failure::{Failure, Result};
@@ -204,6 +204,46 @@ impl Handle {
         let turn = self.api.pace.turn(&self.caller).await;
         let mut copy = self.read(|document| Ok(document.clone())).await?;
         turn.off_loop(move || work(&mut copy)).await
+    }
+
+    /// Runs a look at passages, reports or places on the event loop. `None` if it is known to be heavy, or turns out so.
+    pub async fn glance<T>(
+        &self,
+        is_heavy: impl FnOnce(&Document) -> bool,
+        look: impl FnOnce(&mut Document) -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.read(|it| if is_heavy(it) { Ok(None) } else { Patience::BRIEF.review(|| look(it)).transpose() }).await
+    }
+
+    /// Runs such a look on a copy, and ends it if the caller goes away.
+    pub async fn study<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        struct Caller(Arc<AtomicBool>);
+        impl Drop for Caller {
+            fn drop(&mut self) {
+                self.0.store(true, Ordering::Relaxed);
+            }
+        }
+        let caller = Caller(Arc::default());
+        let patience = Patience::Until(caller.0.clone());
+        let seen = self.on_copy(move |copy| patience.review(|| look(copy)).transpose()).await?;
+        Ok(seen.expect("its caller is still here"))
+    }
+
+    /// Runs such a look at some runs or reverts wherever that does not hold up typing.
+    pub async fn review<T: Send + 'static>(
+        &self,
+        runs: &[RunId],
+        look: impl Fn(&mut Document) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        const FEW_RUNS: usize = 16;
+        let is_heavy = |document: &Document| runs.len() > FEW_RUNS || runs.iter().any(|&run| document.is_heavy(run));
+        match self.glance(is_heavy, &look).await? {
+            Some(seen) => Ok(seen),
+            None => self.study(look).await,
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use retract_api::{Code, Place, Places, Settle, Settled, Settlement};
 use retract_sync::Node;
-use retract_text::{Action, ChangeId, Document, Hunk, Key, Refusal, Report, Size, Unit, Version};
+use retract_text::{Action, ChangeId, Document, Hunk, Key, Patience, Refusal, Report, Size, Unit, Version};
 use rustc_hash::FxHashMap;
 
 use super::extract::{Body, Name, Reply, check_name, parse_version, wait_ms};
@@ -13,19 +13,30 @@ use super::{rights, views};
 
 pub async fn list(handle: Handle) -> Result<Reply<Places>> {
     let unit = handle.unit;
-    if handle.read(|document| Ok(document.has_heavy_places())).await? {
-        let on_copy = move |copy: &mut Document| {
-            Reply::ok(describe(Outlined::new(copy.version().to_string(), copy.text()), copy.places(), unit))
-        };
-        return handle.on_copy(on_copy).await;
+    if let Some((all, version, text)) = glance(&handle).await? {
+        return handle.compute(text.len(), move || Reply::ok(describe(Outlined::new(version, text), all, unit))).await;
     }
-    // A pass over a big document takes too long for one turn of the event loop, and so would copying it.
-    let mut search = handle.read(|document| Ok(document.begin_search())).await?;
-    while handle.read(|document| Ok(document.search_on(&mut search))).await? {
-        handle.api.core.host().yield_now().await;
+    let on_copy = move |copy: &mut Document| {
+        Reply::ok(describe(Outlined::new(copy.version().to_string(), copy.text()), copy.places(), unit))
+    };
+    handle.study(on_copy).await
+}
+
+/// The places with their version and text, if short turns of the event loop are enough to find them.
+async fn glance(handle: &Handle) -> Result<Option<(Report, String, String)>> {
+    // A pass over a big document takes too long for one turn, and so would copying it.
+    let Some(mut search) = handle.glance(Document::has_heavy_places, |it| Ok(it.begin_search())).await? else {
+        return Ok(None);
+    };
+    loop {
+        match handle.glance(|_| false, |document| Ok(document.search_on(&mut search))).await? {
+            Some(true) => handle.api.core.host().yield_now().await,
+            Some(false) => break,
+            None => return Ok(None),
+        }
     }
-    let places = |document: &mut Document| Ok(document.places_after(search)?);
-    Outlined::read(&handle, places, move |text, all| Reply::ok(describe(text, all, unit))).await
+    let look = |it: &mut Document| Ok((it.places_after(search)?, it.version().to_string(), handle.text(it)?));
+    handle.glance(|_| false, look).await
 }
 
 fn describe(Outlined { version, text, outline }: Outlined, report: Report, unit: Unit) -> Places {
@@ -79,16 +90,18 @@ async fn write(
     let is_far = |document: &Document| previewed.as_ref().is_some_and(|version| document.is_far_back(version));
     let is_heavy = handle.read(|document| Ok(document.has_heavy_places() || is_far(document))).await?;
     let plan = move |document: &mut Document| {
-        previewed.map(|previewed| require_unchanged(document, &place, how.0, &previewed)).transpose()?;
+        previewed.as_ref().map(|previewed| require_unchanged(document, &place, how.0, previewed)).transpose()?;
         document.plan(&place, how.0, how.1).map_err(refusal)
     };
     let sign = |node: &mut Node, now| node.sign(now, &handle.caller.writer(), "");
-    if !is_heavy {
-        let write = |node: &mut Node, now| {
-            let (plan, signature) = (node.read(now, handle.doc, plan)??, sign(node, now));
-            Ok(node.write(now, handle.doc, |document| document.settle(plan, &signature, key))?)
-        };
-        return handle.with(write).await;
+    let write = |node: &mut Node, now| {
+        let brief = |document: &mut Document| Patience::BRIEF.review(|| plan(document));
+        let Some(plan) = node.read(now, handle.doc, brief)?.transpose()? else { return Ok(None) };
+        let signature = sign(node, now);
+        Ok(Some(node.write(now, handle.doc, |document| document.settle(plan, &signature, key))?))
+    };
+    if !is_heavy && let Some(change) = handle.with(write).await? {
+        return Ok(change);
     }
     let signature = handle.with(|node, now| Ok(sign(node, now))).await?;
     let drafted = handle.on_copy(move |copy| plan(copy).and_then(|plan| Ok(copy.settle(plan, &signature, key)?)));

@@ -39,13 +39,18 @@ impl Outlined {
     pub async fn review<M: Send + 'static, T: Send + 'static>(
         handle: &Handle,
         run: retract_text::RunId,
-        more: impl FnOnce(&mut Document) -> Result<M> + Send + 'static,
+        more: impl Fn(&mut Document) -> Result<M> + Send + Sync + 'static,
         work: impl FnOnce(Self, M) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        if !handle.read(|document| Ok(document.is_heavy(run))).await? {
-            return Self::read(handle, more, work).await;
+        let look = |doc: &mut Document| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)?));
+        if let Some((more, version, text)) = handle.glance(|document| document.is_heavy(run), look).await? {
+            return handle.compute(text.len(), move || work(Self::new(version, text), more)).await;
         }
-        handle.on_copy(move |copy| work(Self::new(copy.version().to_string(), copy.text()), more(copy)?)).await
+        handle
+            .study(move |copy| {
+                more(copy).and_then(|more| work(Self::new(copy.version().to_string(), copy.text()), more))
+            })
+            .await
     }
 }
 

@@ -139,6 +139,11 @@ async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<
             }
             Err(failure) => return Err(failure),
         };
+        if (0..passages.len()).any(|index| clauses.is_in(index, &span) && clauses.sticks_out(index, &span)) {
+            let message = "one edit of the run changed both this clause and text outside it, so the clause cannot be taken \
+                back alone; choose among the run's passages instead";
+            return Err(Failure::new(Code::Conflict, message));
+        }
         let inside = passages.into_iter().enumerate().filter(|&(index, _)| clauses.is_in(index, &span));
         let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
         if ids.is_empty() {
@@ -161,18 +166,6 @@ pub async fn select(handle: &Handle, target: RevertScope, choices: Choices, wait
     }
 }
 
-/// Runs a look at some runs or reverts wherever that does not hold up typing.
-async fn review<T: Send + 'static>(
-    handle: &Handle,
-    runs: &[RunId],
-    look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    const FEW_RUNS: usize = 16;
-    let is_heavy =
-        |document: &mut Document| Ok(runs.len() > FEW_RUNS || runs.iter().any(|&run| document.is_heavy(run)));
-    if handle.read(is_heavy).await? { handle.on_copy(look).await } else { handle.read(look).await }
-}
-
 async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: Unit, wait: u64) -> Result<RevertReply> {
     let Some(selection) = select(handle, target.clone(), choices.clone(), wait).await? else {
         return Ok(RevertReply { hunks: Some(Vec::new()), ..nothing_selected(handle).await? });
@@ -181,7 +174,7 @@ async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: U
         Selection::Runs(runs) | Selection::Author(runs) => runs.clone(),
         Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
     };
-    let names = runs.iter().map(RunId::to_string).collect();
+    let names: Vec<String> = runs.iter().map(RunId::to_string).collect();
     let preview = move |document: &mut Document| {
         let (Preview { hunks, kept, check, spots, contested }, lifts) = match &target {
             RevertScope::Author(work) => (work.preview(document, &choices)?, work.lifts(document)),
@@ -191,7 +184,7 @@ async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: U
             saved: false,
             kept: kept.into_iter().map(|kept| views::kept(kept, unit)).collect(),
             check: check.into_iter().map(|check| views::check(check, unit)).collect(),
-            runs: names,
+            runs: names.clone(),
             lifts: lifts.iter().map(RunId::to_string).collect(),
             changed: !hunks.is_empty(),
             hunks: Some(views::hunks(hunks, unit, Side::Older, &|range| document.slice(range))),
@@ -201,7 +194,7 @@ async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: U
         let text = if spots.is_empty() && contested.is_empty() { String::new() } else { document.text() };
         Ok((reply, spots, contested, text))
     };
-    let (reply, spots, contested, text) = review(handle, &runs, preview).await?;
+    let (reply, spots, contested, text) = handle.review(&runs, preview).await?;
     let complete = handle.compute(text.len(), move || {
         let Outlined { text, outline, .. } = Outlined::new(String::new(), text);
         RevertReply {
@@ -259,11 +252,11 @@ async fn receipt(
         let needs_effect = !surely_changed || previewed.is_some();
         let effect = if needs_effect { document.effect_with(change.run, &others)? } else { Vec::new() };
         let changed = surely_changed || !effect.is_empty();
-        let moved = match previewed {
+        let moved = match &previewed {
             Some(previewed) => {
-                !document.holds(&previewed)
-                    || moved(&effect, &kept, document.hunks_since(&previewed)?, unit)
-                    || document.differs_at(change.run, &others, &previewed)?
+                !document.holds(previewed)
+                    || moved(&effect, &kept, document.hunks_since(previewed)?, unit)
+                    || document.differs_at(change.run, &others, previewed)?
             }
             None => false,
         };
@@ -282,7 +275,7 @@ async fn receipt(
             ..no_revert(document)
         })
     };
-    Reply::written(saved, review(handle, &[change.run], receipt).await?)
+    Reply::written(saved, handle.review(&[change.run], receipt).await?)
 }
 
 /// Whether the revert did something other than its preview showed. If nobody touched its passages, each of its hunks
@@ -325,7 +318,7 @@ pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Optio
 pub async fn report(handle: Handle, name: Name) -> Result<Reply<Report>> {
     let (id, unit) = (name.run()?, handle.unit);
     handle.await_run(id, wait_ms(None)).await?;
-    Reply::ok(review(&handle, &[id], move |document| report_on(document, id, unit)).await?)
+    Reply::ok(handle.review(&[id], move |document| report_on(document, id, unit)).await?)
 }
 
 fn report_on(document: &Document, revert: RunId, unit: Unit) -> Result<Report> {

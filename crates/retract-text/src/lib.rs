@@ -68,5 +68,5 @@ pub use history::Backlog;
 pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use pool::{Errand, Spare};
 pub use requests::*;
-pub use review::{Clauses, Plan, Refusal, WordSearch};
+pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
 pub use views::*;

@@ -34,6 +34,9 @@ impl Document {
             let mut spaces = document.spaces_for(&targets, &document.odd_ones(&lifted));
             let decisions = document.view().decisions(&targets, choices, &mut spaces)?;
             let is_of_author = matches!(selection, Selection::Author(_));
+            if !decisions.is_empty() && !targets.iter().any(|target| document.view().is_raised(target)) {
+                return document.settle_anew(decisions, signature, key);
+            }
             let (mut further, mut found_held) = (Vec::new(), Vec::new());
             for target in targets {
                 if is_of_author && document.held_parts(target.run).next().is_some() {

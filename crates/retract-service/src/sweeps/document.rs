@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
 use retract_sync::{AuthorWork, DocId, InForce, RevertScope, lifted_by};
-use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, Version};
+use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, Unit, Version};
 
 use super::plan::{Bound, Plan};
 use crate::extract::{Body, Name, Reply, wait_ms};
@@ -113,12 +113,12 @@ async fn visit_this_copy(
             undo(handle, revert.run, wait).await?
         } else {
             let saved = handle.saved(revert, wait).await?;
-            handle.read(|document| swept(handle, document, revert.run, saved)).await?
+            swept(handle, revert.run, saved).await?
         };
         whole = Some(whole.into_iter().fold(part, |part, earlier| join(earlier, part)));
     }
     match whole {
-        None => handle.read(|document| unswept(handle, document, &work)).await,
+        None => unswept(handle, work).await,
         Some(whole) if has_more && action == SweepAction::Look => Ok(SweptDoc { state: SweptState::Pending, ..whole }),
         Some(whole) => {
             let check = |document: &mut Document| match action {
@@ -183,14 +183,11 @@ async fn undo(handle: &Handle, revert: RunId, wait: u64) -> Result<SweptDoc> {
         Ok(change) => handle.saved(*change, wait).await?,
         Err(_) => false,
     };
-    let describe = |document: &mut Document| {
-        let swept = swept(handle, document, revert, saved)?;
-        Ok(match change {
-            Ok(_) => swept,
-            Err(failure) => failed(swept, failure),
-        })
-    };
-    handle.read(describe).await
+    let swept = swept(handle, revert, saved).await?;
+    Ok(match change {
+        Ok(_) => swept,
+        Err(failure) => failed(swept, failure),
+    })
 }
 
 fn info(document: &Document, revert: RunId) -> Result<RevertInfo> {
@@ -234,41 +231,49 @@ fn runs_in_effect(document: &Document, work: &AuthorWork) -> Vec<RunId> {
     runs
 }
 
-fn describe(handle: &Handle, document: &Document, runs: &[RunId], lifts: &[RunId]) -> SweptDoc {
+fn describe(doc: DocId, document: &Document, runs: &[RunId], lifts: &[RunId]) -> SweptDoc {
     SweptDoc {
         runs: runs.iter().map(RunId::to_string).collect(),
         lifts: lifts.iter().map(RunId::to_string).collect(),
         edits: runs.iter().filter_map(|&run| document.run(run)).map(|info| info.edits).sum(),
-        ..pending(handle.doc, views::title(document))
+        ..pending(doc, views::title(document))
     }
 }
 
-fn unswept(handle: &Handle, document: &mut Document, work: &AuthorWork) -> Result<SweptDoc> {
-    let described = describe(handle, document, &runs_in_effect(document, work), &work.lifts(document));
-    if described.runs.is_empty() {
-        return Ok(described);
-    }
-    let Preview { kept, spots, .. } = work.preview(document, &Default::default())?;
-    Ok(with_marks(handle, described, Report { kept, spots, ..Report::default() }))
+async fn unswept(handle: &Handle, work: AuthorWork) -> Result<SweptDoc> {
+    let (doc, unit, runs) = (handle.doc, handle.unit, handle.read(|it| Ok(runs_in_effect(it, &work))).await?);
+    let look = move |document: &mut Document| {
+        let described = describe(doc, document, &runs_in_effect(document, &work), &work.lifts(document));
+        if described.runs.is_empty() {
+            return Ok(described);
+        }
+        let Preview { kept, spots, .. } = work.preview(document, &Default::default())?;
+        Ok(with_marks(unit, described, Report { kept, spots, ..Report::default() }))
+    };
+    handle.review(&runs, look).await
 }
 
-fn with_marks(handle: &Handle, doc: SweptDoc, Report { kept, spots, .. }: Report) -> SweptDoc {
-    let kept = kept.into_iter().map(|kept| views::kept(kept, handle.unit)).collect();
-    SweptDoc { kept, spots: views::spots(spots, &[], handle.unit), ..doc }
+fn with_marks(unit: Unit, doc: SweptDoc, Report { kept, spots, .. }: Report) -> SweptDoc {
+    let kept = kept.into_iter().map(|kept| views::kept(kept, unit)).collect();
+    SweptDoc { kept, spots: views::spots(spots, &[], unit), ..doc }
 }
 
-fn swept(handle: &Handle, document: &Document, revert: RunId, saved: bool) -> Result<SweptDoc> {
-    let own = info(document, revert)?;
-    // Where the author had only made reverts, the sweep's change is the lifting of one.
-    let (stands, runs, report) = match own.undoes {
-        Some(_) => (own.undone_by.is_none(), Vec::new(), Report::default()),
-        None => (own.reverted, own.runs, document.report(revert)?),
+async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> {
+    let (doc, unit) = (handle.doc, handle.unit);
+    let look = move |document: &mut Document| {
+        let own = info(document, revert)?;
+        // Where the author had only made reverts, the sweep's change is the lifting of one.
+        let (stands, runs, report) = match own.undoes {
+            Some(_) => (own.undone_by.is_none(), Vec::new(), Report::default()),
+            None => (own.reverted, own.runs, document.report(revert)?),
+        };
+        let swept = SweptDoc {
+            state: if stands { SweptState::Reverted } else { SweptState::Restored },
+            revert: Some(revert.to_string()),
+            saved,
+            ..describe(doc, document, &runs, &lifted_by(document, revert))
+        };
+        Ok(with_marks(unit, swept, report))
     };
-    let swept = SweptDoc {
-        state: if stands { SweptState::Reverted } else { SweptState::Restored },
-        revert: Some(revert.to_string()),
-        saved,
-        ..describe(handle, document, &runs, &lifted_by(document, revert))
-    };
-    Ok(with_marks(handle, swept, report))
+    handle.review(&[revert], look).await
 }

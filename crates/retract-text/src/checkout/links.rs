@@ -1,13 +1,22 @@
 //! Operations that put others out of effect, and those that are in effect only on a condition.
 
 use super::standings::Hold;
-use super::{Checkout, Standing, Unsettled};
+use super::{Checkout, Standing, Unsettled, Watch};
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Ops, Target};
+use crate::review::meter::spend;
 
 fn overlap(a: &Target, b: &Target) -> bool {
     let shared = |ops: &Ops| b.edits.iter().any(|other| other.overlap(*ops) > 0);
     a.run == b.run && (a.edits.is_empty() || b.edits.is_empty() || a.edits.iter().any(shared))
+}
+
+/// Some choices by the revert or settlement that made them. Each of those is one change, so its choices are in a row.
+fn by_change(mut choices: &[Op]) -> impl Iterator<Item = &[Op]> {
+    std::iter::from_fn(move || {
+        let chain = choices.first()?.chain;
+        choices.split_off(..choices.partition_point(|op| op.chain == chain))
+    })
 }
 
 /// Whether an effect changes the standing of other operations.
@@ -23,10 +32,11 @@ impl Checkout {
         let fails = |effect: &Effect| match *effect {
             Effect::Op(Link::Needs, needed) => self.standing(needed) != Standing::InEffect,
             Effect::Target(Link::While, target) => self.level(target).is_multiple_of(2),
-            Effect::Target(Link::Original, target) => self.outvoter(history, op, target).is_some(),
             _ => false,
         };
-        let unmet = self.standing(op) != Standing::Absent && effects.iter().any(fails);
+        let is_outvoted = |effect: &Effect| matches!(*effect, Effect::Target(Link::Original, target) if self.outvoter(history, op, target).is_some());
+        let unmet =
+            self.standing(op) != Standing::Absent && (effects.iter().any(fails) || effects.iter().any(is_outvoted));
         if if unmet { self.unmet.insert(op) } else { self.unmet.remove(&op) } {
             self.hold_ops(history, op.into(), Hold::Unmet, unmet, unsettled);
         }
@@ -61,6 +71,14 @@ impl Checkout {
         spared
     }
 
+    /// Shows the text as if a choice spared some edits and released some other choices, or ends that.
+    pub fn suppose_decided(&mut self, history: &History, spared: &[Ops], released: &[Op], holds: bool) {
+        let mut unsettled = Unsettled::new();
+        spared.iter().for_each(|&ops| self.hold_ops(history, ops, Hold::Spared, holds, &mut unsettled));
+        released.iter().for_each(|&op| self.hold_ops(history, op.into(), Hold::Withdrawn, holds, &mut unsettled));
+        self.settle(history, unsettled, &mut Watch::Nothing);
+    }
+
     /// The concurrent decision that beats the choice `original` for some edits: a `keep` of one of them, or a standing
     /// revert of one that did not choose `original` there too. Of several, the oldest.
     pub fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
@@ -70,17 +88,17 @@ impl Checkout {
                 matches!(*effect, Effect::Target(link, other) if link == wanted && overlap(&history.targets[other as usize], edits))
             })
         };
-        let others = || history.choices(edits.run).iter().copied().filter(|op| op.chain != choice.chain);
-        let keeps = others().filter(|&op| self.standing(op) == Standing::InEffect && chooses(op, Link::Spares));
+        let races = |rival: Op| rival.chain != choice.chain && history.are_concurrent(rival, choice);
+        let racing = || by_change(history.choices(edits.run)).filter(|ops| races(ops[0])).flatten().copied();
+        let racing = || racing().inspect(|_| spend(1));
+        let keeps = racing().filter(|&op| self.standing(op) == Standing::InEffect && chooses(op, Link::Spares));
         let stands =
             |target: &&u32| self.level(**target) % 2 == 1 && overlap(&history.targets[**target as usize], edits);
         let writes =
             history.run(edits.run).targets.iter().filter(stands).flat_map(|&target| &history.uses(target).levels);
-        let reverts = writes.filter(|&&(op, level)| {
-            level % 2 == 1 && op.chain != choice.chain && self.standing(op) != Standing::Absent
-        });
-        let agrees = |revert: &Op| others().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
-        let rivals = keeps.chain(reverts.map(|&(op, _)| op).filter(|revert| !agrees(revert)));
-        rivals.filter(|&rival| history.are_concurrent(rival, choice)).min_by(|a, b| history.by_age(a, b))
+        let reverts =
+            writes.filter(|&&(op, level)| level % 2 == 1 && self.standing(op) != Standing::Absent && races(op));
+        let agrees = |revert: &Op| racing().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
+        keeps.chain(reverts.map(|&(op, _)| op).filter(|revert| !agrees(revert))).min_by(|a, b| history.by_age(a, b))
     }
 }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::walk::Walk;
 use crate::local::{ChainIx, Lv, Op, count_step};
+use crate::review::meter::spend;
 use crate::snug::Snug;
 
 /// A walk shorter than this is not worth trying to end early.
@@ -25,9 +26,9 @@ pub(crate) struct Segment {
     pub seq: u32,
     /// The Lamport time of its first operation.
     pub clock: u32,
-    /// The parent of its first change if that has `one_parent`. Otherwise, where they are in the graph's lists.
+    /// The parent of its first change if that has `ONE_PARENT`. Otherwise, where they are in the graph's lists.
     parents: u32,
-    one_parent: bool,
+    flags: u8,
     /// It is one change. Otherwise the only parent of each but the first is the one before.
     pub batch: bool,
     /// How many heads the graph had once this was added, and the first change that names its last as a parent.
@@ -36,6 +37,16 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
+    const ONE_PARENT: u8 = 1;
+    /// It is a run's opening alone, with no parents and no children. Many may arrive ahead of their runs' edits.
+    const BARE: u8 = 2;
+    /// When it was added, every other head was bare. So it has seen all earlier changes that have parents.
+    const LEADS: u8 = 4;
+
+    fn is(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
     #[inline]
     pub fn op(&self, lv: Lv) -> Op {
         Op { chain: self.chain, seq: self.seq + (lv - self.lv) }
@@ -54,6 +65,8 @@ pub(crate) struct Graph {
     pub len: Lv,
     /// The changes without children, in order.
     pub heads: Lvs,
+    /// How many of them are bare.
+    bare: usize,
 }
 
 /// The last item of the leading ones that pass a test, which the first does. Gallops back from the end, since recent
@@ -81,6 +94,7 @@ impl Graph {
             (self.len..self.len + count - 1).for_each(|lv| self.flip_ending(lv));
         }
         if carries_on {
+            self.build_on(self.segments.len() - 1);
             self.len += count;
             *self.heads.last_mut().expect("the newest change is a head") = self.len - 1;
             return None;
@@ -92,6 +106,7 @@ impl Graph {
     pub fn lengthen(&mut self) -> Option<u32> {
         let (Range { start, end }, last) = (self.change_of(self.len - 1), self.segments.len() - 1);
         let segment = self.segments[last];
+        self.build_on(last);
         if !segment.batch && end - start < SHORT_BATCH {
             self.flip_ending(end - 1);
         } else if !segment.batch {
@@ -104,6 +119,14 @@ impl Graph {
         }
         (*self.heads.last_mut().expect("the newest change is a head"), self.len) = (end, end + 1);
         None
+    }
+
+    /// Notes that a segment is no longer bare, if it was.
+    #[inline]
+    fn build_on(&mut self, index: usize) {
+        let segment = &mut self.segments[index];
+        self.bare -= usize::from(segment.is(Segment::BARE));
+        segment.flags &= !Segment::BARE;
     }
 
     fn flip_ending(&mut self, lv: Lv) {
@@ -146,6 +169,7 @@ impl Graph {
         for &parent in parents {
             let index = self.segment_of(parent);
             let is_last = parent + 1 == self.segment_end(index);
+            self.build_on(index);
             let segment = &mut self.segments[index];
             clock = clock.max(segment.clock + (parent - segment.lv) + 1);
             if is_last && segment.first_child == Lv::MAX {
@@ -153,21 +177,15 @@ impl Graph {
                 self.heads.remove(self.heads.binary_search(&parent).expect("a change without children is a head"));
             }
         }
-        let (one_parent, parents) = if let [only] = *parents { (true, only) } else { (false, self.store(parents)) };
+        let (is_bare, leads) = (parents.is_empty() && count == 1, self.heads.len() == self.bare);
+        let (flags, parents) =
+            if let [only] = *parents { (Segment::ONE_PARENT, only) } else { (0, self.store(parents)) };
+        let flags = flags | (u8::from(is_bare) * Segment::BARE) | (u8::from(leads) * Segment::LEADS);
+        self.bare += usize::from(is_bare);
         self.len += count;
         self.heads.push(self.len - 1);
         let (Op { chain, seq }, width) = (first, self.heads.len().try_into().unwrap_or(u16::MAX));
-        self.segments.push_snug(Segment {
-            lv,
-            chain,
-            seq,
-            clock,
-            parents,
-            one_parent,
-            batch,
-            width,
-            first_child: Lv::MAX,
-        });
+        self.segments.push_snug(Segment { lv, chain, seq, clock, parents, flags, batch, width, first_child: Lv::MAX });
         self.segments.len() as u32 - 1
     }
 
@@ -185,13 +203,16 @@ impl Graph {
         self.last_list
     }
 
-    /// The chains with a change that had not seen all that came before it here, maybe more than once each. Of any two
+    /// The chains with a change that had not seen all edits that came before it here, maybe more than once each. Of any two
     /// concurrent edits, one is in such a chain.
     pub fn racing_chains(&self) -> impl Iterator<Item = ChainIx> {
         let only_opens =
             |index: usize| self.segments[index].seq == 0 && self.segment_end(index) == self.segments[index].lv + 1;
-        let wide =
-            self.segments.iter().enumerate().filter(move |(index, segment)| segment.width > 1 && !only_opens(*index));
+        let wide = self
+            .segments
+            .iter()
+            .enumerate()
+            .filter(move |(index, segment)| !segment.is(Segment::LEADS) && !only_opens(*index));
         wide.map(|(_, segment)| segment.chain)
     }
 
@@ -221,8 +242,8 @@ impl Graph {
     }
 
     pub fn segment_parents(&self, index: usize) -> &[Lv] {
-        let Segment { parents, one_parent, .. } = &self.segments[index];
-        if *one_parent {
+        let parents = &self.segments[index].parents;
+        if self.segments[index].is(Segment::ONE_PARENT) {
             std::slice::from_ref(parents)
         } else {
             &self.lists[*parents as usize + 1..][..self.lists[*parents as usize] as usize]
@@ -380,12 +401,15 @@ impl Graph {
         walk.add(heads.iter().filter(may_reach), true);
         let target = &self.segments[self.segment_of(change)];
         let time = target.clock + (change - target.lv);
+        // Only a change without parents, whose time is zero, may have been bare.
+        let saw_all = |segment: &Segment| segment.width == 1 || (time > 0 && segment.is(Segment::LEADS));
         while let Some((top, _)) = walk.next_from(0) {
             count_step();
+            spend(4);
             let index = self.segment_of(top);
             let start = self.segments[index].lv;
             // All that this replica held then, and all that came earlier in a chain, is among a change's ancestors.
-            if start <= change || self.segments[index].width == 1 || self.segments[index].chain == target.chain {
+            if start <= change || saw_all(&self.segments[index]) || self.segments[index].chain == target.chain {
                 return true;
             }
             walk.skip_from(start);

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::lens::{Edits, Lens, Past, When};
 use super::merged::Sieve;
+use super::meter::{is_spent, spend};
 use super::survey::Survey;
 use super::window::{Cell, Cells, Reading, Window};
 use crate::change::Role;
@@ -78,7 +79,8 @@ impl Survey<'_> {
     pub fn marks(&self, sieve: &Sieve, window: &Window, later: &[bool]) -> Vec<Mark> {
         let (now, mut marks) = (window.read(&window.all(), &self.scene.lens(When::Now)), Vec::new());
         let sentences: Vec<Range<usize>> = now.sentences().collect();
-        for (index, sentence) in sentences.iter().enumerate() {
+        let mut sifted = (Vec::new(), 0);
+        for (index, sentence) in sentences.iter().enumerate().take_while(|_| !is_spent()) {
             // All the cells up to the nearest character of the sentence on each side.
             let start = index.checked_sub(1).map_or(0, |before| now.cells_of(&sentences[before]).end - 1);
             let room = start..sentences.get(index + 1).map_or(window.cells.len(), |next| now.cells_of(next).start + 1);
@@ -86,7 +88,7 @@ impl Survey<'_> {
             let is_quiet = |cell: &Cell| self.scene.is_quiet(cell.slot.chain, cell.marks);
             if has_flipped && !window.cells[room.clone()].iter().all(is_quiet) {
                 marks.extend(self.unread(window, &now, sentence, &room));
-                marks.extend(self.formed(sieve, window, &cells));
+                marks.extend(self.formed(sieve, &mut sifted, window, &cells));
             }
             if later[cells.start]
                 && window.is_whole(&now, sentence, |cell| later[cell])
@@ -108,7 +110,9 @@ impl Survey<'_> {
     /// The sentences that a revert's edits had altered, as they left them, where others have since left nothing in their place.
     pub fn cut_sentences(&self) -> Vec<Vec<char>> {
         let mut cut = Vec::new();
-        for passage in self.passages.iter().filter(|it| self.scene.taken && !it.rivals.is_empty() && it.is_short()) {
+        for passage in
+            self.passages.iter().filter(|it| self.scene.taken && !it.rivals.is_empty() && it.is_short() && !is_spent())
+        {
             let (window, [before, after]) = (self.window(passage), self.ends(passage, &passage.margin));
             let now = window.read(&passage.margin, &self.scene.lens(When::Now));
             let is_cut = |sentence: &Range<usize>| {
@@ -134,6 +138,7 @@ impl Survey<'_> {
     fn unread(&self, window: &Window, now: &Reading, sentence: &Range<usize>, room: &Cells) -> Option<Mark> {
         let (scene, view) = (&self.scene, self.scene.view);
         let mut ops: Vec<Op> = Vec::new();
+        spend(4 * room.len());
         for op in window.cells[room.clone()].iter().flat_map(|cell| cell.ops(view)) {
             if !ops.iter().rev().take(4).any(|known| *known == op) && !scene.is_old(op.chain) {
                 ops.push(op);
@@ -151,16 +156,20 @@ impl Survey<'_> {
         Some(Mark::new(Why::Unread, window.extent(&now.cells_of(sentence)), ops))
     }
 
-    /// The words of a sentence that nobody wrote, where the revert has changed them or the text against them.
-    fn formed(&self, sieve: &Sieve, window: &Window, sentence: &Cells) -> Vec<Mark> {
+    /// The words of a sentence that nobody wrote, where the revert has changed them or the text against them. `sifted` has
+    /// the marks of the last pass and where it ended, since a row without spaces can hold many sentences.
+    fn formed(&self, sieve: &Sieve, sifted: &mut (Vec<Mark>, u32), window: &Window, sentence: &Cells) -> Vec<Mark> {
         let (at, len) = window.extent(sentence);
-        let mut marks = sieve.marks(at.chars..(at + len).chars);
-        marks.retain(|mark| {
+        if sifted.1 < (at + len).chars {
+            *sifted = sieve.pass(at.chars..(at + len).chars, u32::MAX);
+        }
+        let is_meant = |mark: &mut Mark| {
             let own = mark.at.chars..(mark.at + mark.len).chars;
             let is_in_it = own.start < (at + len).chars && at.chars < own.end;
             mark.why == Why::Merged && is_in_it && self.has_flipped(window, &window.cells_at(own))
-        });
-        marks
+        };
+        spend(sifted.0.len());
+        sifted.0.extract_if(.., is_meant).collect()
     }
 
     /// Whether a reviewer's choice has brought a character back.

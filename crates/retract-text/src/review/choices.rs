@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::lens::{When, holds};
+use super::meter::is_spent;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone, without};
 use super::survey::{Survey, Traced};
@@ -50,8 +51,8 @@ pub(super) fn overlaps(sorted: &[Ops], others: &[Ops]) -> bool {
 }
 
 impl View<'_> {
-    /// What a revert writes besides its levels. One that changes no level decides nothing anew. Of its `spaces`, those
-    /// go that would change a passage that it keeps.
+    /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
+    /// it makes another choice. Of its `spaces`, those go that would change a passage that it keeps.
     pub(crate) fn decisions(
         self,
         targets: &[Target],
@@ -59,11 +60,9 @@ impl View<'_> {
         spaces: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
         let history = self.history;
-        let is_raised =
-            |target: &&Target| history.find_target(target).is_none_or(|it| self.level(it).is_multiple_of(2));
-        let raised: Vec<Target> = targets.iter().filter(is_raised).cloned().collect();
+        let is_raised = |target: &Target| self.is_raised(target);
         let mut decisions: Vec<_> =
-            raised.iter().filter_map(|it| Decision::releasing(self, self.superseded(it), it)).collect();
+            targets.iter().filter(|it| is_raised(it)).flat_map(|it| self.superseding(it)).collect();
         let mut named = Vec::new();
         for (id, choice) in &choices.named {
             let edits = history.passage_edits([id])?;
@@ -74,7 +73,9 @@ impl View<'_> {
             }
             named.extend(edits.into_iter().map(|ops| (ops, *choice)));
         }
-        if choices.contested == Choice::Exact && named.iter().all(|(_, choice)| *choice == Choice::Exact) {
+        let is_anew = !targets.iter().any(is_raised);
+        let is_default = |(_, choice): &(Ops, Choice)| *choice == Choice::Exact && !is_anew;
+        if choices.contested == Choice::Exact && named.iter().all(is_default) {
             return Ok(decisions);
         }
         named.sort_by_key(|(ops, _)| *ops);
@@ -83,42 +84,65 @@ impl View<'_> {
         let is_unseen = |op: Op| unseen.as_ref().is_some_and(|cuts| op.seq >= cut_of(cuts, op.chain));
         let beyond = |cut: &Op| Ops { chain: cut.chain, start: cut.seq, end: history.chain(cut.chain).next_seq };
         let unseen_edits = Ops::normalize(unseen.iter().flatten().map(beyond));
-        let survey = Survey::noisy(Scene::new(self, raised, Some(Standing::InEffect)), |_, _: &Zone| !named.is_empty());
-        for passage in &survey.passages {
+        let is_open = |target: &&Target| if is_anew { !self.sparers(target).is_empty() } else { is_raised(target) };
+        let open = targets.iter().filter(is_open).cloned().collect();
+        let survey = Survey::noisy(Scene::new(self, open, Some(Standing::InEffect)), |_, _: &Zone| !named.is_empty())
+            .complete()?;
+        let mut reopened = Vec::new();
+        for passage in survey.passages.iter().take_while(|_| !is_spent()) {
             let choice_of = |ops: &Ops| {
                 let next = named.get(named.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start)));
                 next.filter(|(it, _)| it.overlap(*ops) > 0).map(|(_, choice)| *choice)
             };
             let contested = !passage.rivals.iter().all(|&op| is_unseen(op));
-            match passage.edits.iter().find_map(choice_of).or(contested.then_some(choices.contested)) {
-                Some(Choice::Keep) => {
-                    decisions.extend(survey.keeping(&without(&passage.edits, &unseen_edits)));
+            let for_all = Some(choices.contested).filter(|&choice| contested && choice != Choice::Exact);
+            let Some(choice) = passage.edits.iter().find_map(choice_of).or(for_all) else { continue };
+            let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, target)| !is_raised(target));
+            if let Some((edits, _)) = kept {
+                // A `keep` that this reviewer had not seen beats their choice.
+                if choice == Choice::Keep || self.sparers(&edits).into_iter().any(is_unseen) {
+                    continue;
+                }
+                reopened.extend(edits.edits);
+            }
+            match choice {
+                Choice::Keep => {
+                    decisions.extend(survey.keeping_passage(passage, &without(&passage.edits, &unseen_edits)));
                     survey.drop_spaces(passage, spaces);
                 }
-                Some(Choice::Original) if contested => {
+                Choice::Original if contested => {
                     let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell| is_unseen(cell.writer));
                     decisions.extend(survey.writing(passage, &rewrite, true));
                 }
                 _ => {}
             }
         }
+        for (edits, target) in survey.edits_by_target(&Ops::normalize(reopened)) {
+            decisions.extend(self.ending_keeps(&edits, Vec::new(), target));
+        }
         Ok(decisions)
     }
 
-    /// The choices that would come back with a target's level, and those that spare its edits now.
-    fn superseded(self, target: &Target) -> Vec<Op> {
+    /// Whether a revert of a target would change its level.
+    pub(crate) fn is_raised(self, target: &Target) -> bool {
+        self.history.find_target(target).is_none_or(|it| self.level(it).is_multiple_of(2))
+    }
+
+    /// Ends the choices that would come back with a target's level, and those that spare its edits now.
+    fn superseding(self, target: &Target) -> Vec<Decision> {
         let history = self.history;
         let links = history.find_target(target).map_or(&[][..], |it| &history.uses(it).links);
         let releases = |op: Op| matches!(history.effects(op).first(), Some(Effect::Op(Link::Release, _)));
-        let spares = |&op: &Op| {
-            let edits = chosen_edits(history, op).filter(|(link, _)| *link == Link::Spares);
-            self.standing(op) == Standing::InEffect
-                && edits.is_some_and(|(_, it)| {
-                    target.edits.is_empty() || overlaps(&target.edits, &history.targets[it as usize].edits)
-                })
-        };
-        let dormant = links.iter().copied().filter(|&op| !releases(op));
-        dormant.chain(history.choices(target.run).iter().copied().filter(spares)).collect()
+        self.ending_keeps(target, links.iter().copied().filter(|&op| !releases(op)).collect(), target)
+    }
+
+    /// Ends every `keep` of some edits, and some other `choices`, while a target stands taken back.
+    fn ending_keeps(self, edits: &Target, mut choices: Vec<Op>, target: &Target) -> Vec<Decision> {
+        let mut keeps = self.sparers(edits);
+        keeps.sort_by(|a, b| self.history.by_age(a, b));
+        choices.extend(&keeps);
+        let rest = keeps.into_iter().filter_map(|keep| self.sparing_the_rest(keep, &edits.edits, target));
+        Decision::releasing(self, choices, target).into_iter().chain(rest).collect()
     }
 }
 

@@ -80,6 +80,12 @@ impl<'a> Clauses<'a> {
         })
     }
 
+    /// Whether a passage that is in some characters of the full text also holds words outside them. A move has no outside.
+    pub fn sticks_out(&self, passage: usize, clause: &Range<usize>) -> bool {
+        let [here, there] = &self.spans[passage];
+        here == there && (here.start < clause.start || clause.end < here.end)
+    }
+
     /// The innermost and the outermost clause of an outline that hold an offset.
     pub fn holding(outline: &[Clause], at: usize) -> Option<[&Clause; 2]> {
         let (inner, begun) = (clause_at(outline, at)?, outline.partition_point(|it| it.span.chars.start <= at));

@@ -9,8 +9,9 @@ use retract_prose::is_line_end;
 
 use super::check::Mark;
 use super::cues::{Cues, net_work};
+use super::meter::{affords, spend};
 use super::repeats::Repeats;
-use super::scene::{Scene, Scope, Touched, without};
+use super::scene::{STRETCH_STEPS, Scene, Scope, Touched, without};
 use super::window::size_at;
 use crate::checkout::{Fate, Form, MarkKind, Standing, Stretch};
 use crate::local::{Op, Ops, Slots};
@@ -158,6 +159,7 @@ impl Scene<'_> {
             let in_effect = view.standings_of(Ops { chain, start, end }).filter(|(it, _)| *it == Standing::InEffect);
             ops.extend(in_effect.map(|(_, ops)| ops));
         }
+        let ops = if affords(ops.iter().map(|ops| 4 * ops.len() as usize).sum()) { ops } else { Vec::new() };
         without(&Ops::normalize(ops), &self.scope.named.ops)
     }
 }
@@ -239,6 +241,7 @@ impl<'a> Since<'a> {
         self.erased.get_or_init(|| {
             let (view, [_, deleted]) = (self.scene.view, net_work(self.scene.view.history, self.ops()));
             let stretches = deleted.into_iter().flat_map(|slots| view.stretches_in(slots, &self.scope().edits));
+            let stretches = stretches.take_while(|_| affords(STRETCH_STEPS));
             let touched = |stretch: Stretch| {
                 let (at, len) = (view.offset_of(stretch.start()), Size::default());
                 Touched { stretch, wrote: false, deleted: true, at, len }
@@ -255,7 +258,7 @@ impl<'a> Since<'a> {
         let (view, edits, mut erased) = (self.scene.view, &self.scope().edits, self.erased());
         let (mut touched, mut done) = (Vec::new(), None);
         for Range { start, end } in ranges {
-            if done >= Some(end) {
+            if done >= Some(end) || !affords(STRETCH_STEPS + (end - start) as usize) {
                 continue;
             }
             let text = self.row_end(start, false)..*done.insert(self.row_end(end, true));
@@ -282,7 +285,7 @@ impl<'a> Since<'a> {
     fn gather(&self, touched: Vec<Touched>) -> Vec<Made> {
         let (scene, view, others) = (self.scene, self.scene.view, self.scope());
         let mut edits: Vec<Made> = Vec::new();
-        for one in touched {
+        for one in touched.into_iter().take_while(|one| affords(STRETCH_STEPS + one.stretch.slots.len() as usize)) {
             // What counts is what they wrote and still shows, and what they deleted of the text before the scope.
             let counts = one.stretch.visible == one.wrote;
             for slots in scene.scope.named.others(one.stretch.slots).filter(|_| counts) {
@@ -312,6 +315,7 @@ impl Aftermath for Since<'_> {
     }
 
     fn text(&self, range: Range<usize>) -> String {
+        spend(range.len());
         self.scene.view.slice(range)
     }
 

@@ -5,16 +5,17 @@
 
 use std::ops::Range;
 
-use retract_prose::joins;
+use retract_prose::{VALUE_CONTEXT, joins};
 use rustc_hash::FxHashSet;
 
 use super::check::{Mark, ends_of_runs, has_sentence, witnesses};
 use super::lens::{Edits, Lens, Past, When};
-use super::window::{Cell, Cells, Reading, Window};
+use super::meter::{affords, is_spent, spend};
+use super::window::{Cell, Cells, MOST_CELLS, Reading, Window};
 use crate::Why;
 use crate::change::Role;
-use crate::checkout::{MarkKind, OpSet, Standing};
-use crate::local::Op;
+use crate::checkout::{Fragment, MarkKind, OpSet, Standing};
+use crate::local::{Op, Slots};
 
 /// A token is read with this much text around it, and again with a sentence's if that does not clear it.
 pub(super) const CONTEXT: u32 = 24;
@@ -23,6 +24,11 @@ pub(super) const SENTENCE_CONTEXT: u32 = 400;
 const PARTING: u32 = 2;
 /// Of the bursts at a word, this many are asked: first those that wrote some of it, then the latest.
 const MOST_BURSTS: usize = 16;
+/// Of the edits that forked runs made at a word, this many of the latest can end a burst.
+const MOST_NEWS: usize = 64;
+
+/// Of a long hidden text, only this many characters at each end can bear on a word beside it.
+const HIDDEN_ENDS: u32 = 2 * SENTENCE_CONTEXT;
 
 /// Something on the page that somebody must have written.
 enum Unit {
@@ -58,11 +64,16 @@ fn units(now: &Reading, chars: Range<usize>) -> Vec<Unit> {
 }
 
 impl<'a> Trial<'a> {
-    pub fn new(past: &'a Past<'a>, text: Range<u32>, context: u32) -> Self {
+    /// It leaves out each hidden fragment `from` some slot on. `None` if there is too much to read.
+    pub fn new(past: &'a Past<'a>, text: Range<u32>, context: u32, from: impl Fn(&Fragment) -> u32) -> Option<Self> {
         let around = text.start.saturating_sub(context)..(text.end + context).min(past.view.size().chars);
-        let window = Window::new(past.view, around, |_| false);
+        let left_out = |fragment: &Fragment| {
+            let (Slots { start, end, .. }, from) = (fragment.slots, from(fragment));
+            if from - start > 2 * HIDDEN_ENDS { start + HIDDEN_ENDS..from - HIDDEN_ENDS } else { from..end }
+        };
+        let window = Window::new(past.view, around, MOST_CELLS, left_out)?;
         let (now, cells) = (window.read(&window.all(), &Lens::new(past, When::Now)), window.cells_at(text));
-        Self { past, window, now, cells, context }
+        Some(Self { past, window, now, cells, context })
     }
 
     /// The marks for a row of characters without white space. It has none unless edits raced there, or are among those
@@ -95,7 +106,8 @@ impl<'a> Trial<'a> {
                 edits.into_iter().filter(|op| !is_import(op)).collect()
             };
         }
-        let unwritten = units(now, now.chars_in(cells)).into_iter().filter(|unit| !self.was_written(unit));
+        let units = units(now, now.chars_in(cells)).into_iter().take_while(|_| affords(VALUE_CONTEXT));
+        let unwritten = units.filter(|unit| !self.was_written(unit));
         let mut words: Vec<_> = unwritten.map(|(Unit::Value(it) | Unit::Seam(it, _))| it).collect();
         words.sort_by_key(|it| (it.start, usize::MAX - it.end));
         words.dedup_by(|next, last| next.end <= last.end);
@@ -125,6 +137,7 @@ impl<'a> Trial<'a> {
     /// Those who wrote what shows of some cells, deleted the rest or moved it, oldest first.
     fn edits(&self, cells: &Cells) -> Vec<Op> {
         let (view, mut edits) = (self.past.view, Vec::new());
+        spend(cells.len());
         let acts = |&op: &Op| view.standing(op) == Standing::InEffect;
         for cell in self.window.cells[cells.clone()].iter().filter(|cell| !cell.soft) {
             let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
@@ -187,12 +200,22 @@ impl<'a> Trial<'a> {
 
     /// The work at some cells, and the reverts and undos of it. A burst ends where its author sees someone else's.
     fn news(&self, cells: &Cells) -> Vec<Op> {
-        let view = self.past.view;
+        let (view, history) = (self.past.view, self.past.view.history);
         let ops = self.window.cells[cells.clone()].iter().flat_map(|cell| cell.ops(view));
-        let runs = ends_of_runs(self.past, ops.filter(|op| view.history.chain(op.chain).edits_text));
-        let targets = runs.iter().flat_map(|[first, _]| &view.history.run_of(first.chain).targets);
-        let decisions = targets.flat_map(|&target| &view.history.uses(target).levels).map(|&(op, _)| op);
-        runs.iter().flatten().copied().chain(decisions).collect()
+        let mut ops: Vec<Op> = ops.filter(|op| history.chain(op.chain).edits_text).collect();
+        let runs = ends_of_runs(self.past, ops.iter().copied());
+        // Where a run has forked, its first and last edit do not tell when the others were seen.
+        let is_forked = |op: &Op| {
+            let run = history.chain(op.chain).run;
+            history.run(run).chains.len() > 1 && runs.iter().any(|[first, _]| history.chain(first.chain).run == run)
+        };
+        ops.retain(is_forked);
+        ops.sort_by(|a, b| history.by_age(b, a));
+        ops.dedup();
+        ops.truncate(MOST_NEWS);
+        let targets = runs.iter().flat_map(|[first, _]| &history.run_of(first.chain).targets);
+        let decisions = targets.flat_map(|&target| &history.uses(target).levels).map(|&(op, _)| op);
+        runs.iter().flatten().copied().chain(ops).chain(decisions).collect()
     }
 
     fn was_written(&self, unit: &Unit) -> bool {
@@ -200,12 +223,19 @@ impl<'a> Trial<'a> {
             Unit::Value(chars) => chars.clone(),
             Unit::Seam(_, at) => at.saturating_sub(1)..self.now.chars.len().min(at + 1),
         });
+        // Most values in a long row without spaces are far from any edit.
+        if self.cells.len() > CONTEXT as usize
+            && self.is_as_written(&self.window.around(&own, VALUE_CONTEXT as u32, &self.window.all()))
+        {
+            return true;
+        }
         let context = self.window.around(&own, self.context, &self.window.all());
         let stands = |edit: Op, after: bool| {
             let when = if after { When::After } else { When::Before }(Edits::from_elem(edit, 1));
             self.is_in(unit, &self.window.read_as_arranged(&context, &Lens::new(self.past, when)), after)
         };
-        self.bursts(&own, &context).into_iter().any(|[first, last]| stands(last, true) && !stands(first, false))
+        let bursts = if affords(8 * context.len()) { self.bursts(&own, &context) } else { Vec::new() };
+        bursts.into_iter().take_while(|_| !is_spent()).any(|[first, last]| stands(last, true) && !stands(first, false))
     }
 
     /// `after` an edit its spelling at that place will do. Before one it takes the very characters, since an edit may

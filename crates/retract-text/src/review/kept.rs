@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::blame::Blame;
 use super::lens::Edits;
+use super::meter::{is_spent, spend};
 use super::scene::{Scene, Touched};
 use super::survey::{Survey, Traced};
 use super::window::{Cell, Cells, Window};
@@ -55,7 +56,7 @@ impl Scene<'_> {
     /// The touched stretches that are not as the plain inverse of the edits would leave them, in document order.
     pub fn departures(&self) -> Vec<Entry> {
         let (mut entries, mut blame) = (Vec::<Entry>::new(), Blame::new(self.view));
-        for (part, one) in self.touched.iter().enumerate() {
+        for (part, one) in self.touched.iter().enumerate().take_while(|_| !is_spent()) {
             let Some((kind, by)) = self.departure(one, &mut blame) else { continue };
             match entries.last_mut() {
                 Some(last) if last.kind == kind && last.at + last.len == one.at => {
@@ -183,7 +184,7 @@ impl Survey<'_> {
             let is_stranded = enclosed || (corrects && !gaps.iter().any(|gap| gap.holds) && has_changed(passage));
             self.row_entry(window, &row, part, |op| !self.scene.is_aware(op)).filter(|_| is_stranded)
         };
-        rows.into_iter().filter_map(entry).collect()
+        rows.into_iter().take_while(|_| !is_spent()).filter_map(entry).collect()
     }
 
     fn deleting_choices(&self, cell: &Cell) -> impl Iterator<Item = Op> {
@@ -208,6 +209,7 @@ impl Survey<'_> {
     fn gap<'a>(&self, outwards: impl Iterator<Item = &'a Cell>) -> Gap {
         let (mut gap, mut last) = (Gap::default(), None);
         for cell in outwards.filter(|cell| !cell.soft) {
+            spend(1);
             if let Some(one) = self.touched(cell).filter(|_| last != cell.part()) {
                 let (goes, comes) = (self.scene.goes(one), self.scene.comes(one));
                 gap.holds |= if cell.visible { goes } else { comes };

@@ -6,11 +6,16 @@ use std::cell::{Cell as Memo, RefCell};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::choices::Decision;
+use super::meter::{affords, spend};
 use super::scene::Scope;
 use super::window::Cell;
 use crate::change::Role;
-use crate::checkout::{MarkKind, MarkList, Standing, View};
+use crate::checkout::{MarkKind, MarkList, OpSet, Standing, View};
 use crate::local::{ChainIx, Effect, Link, Op, Target};
+
+/// Asking the graph costs this much, besides its walk.
+const SAW_STEPS: usize = 8;
 
 /// Which operations each writer had seen.
 pub(super) struct Past<'v> {
@@ -48,6 +53,9 @@ impl<'v> Past<'v> {
         if known.missed.is_some_and(|(seq, missed)| op.seq <= seq && other.seq >= missed) {
             return false;
         }
+        if !affords(SAW_STEPS) {
+            return false;
+        }
         let change = |op| history.graph.change_of(history.lv(op)).end - 1;
         let reaches =
             |op, other| history.clock(other) < history.clock(op) && history.graph.reaches(&[change(op)], change(other));
@@ -76,6 +84,8 @@ pub(super) type Edits = SmallVec<[Op; 2]>;
 
 pub(super) enum When<'a> {
     Now,
+    /// The present, with each soft space that would show if its neighbours touched.
+    Standing,
     /// What all these edits had seen.
     Before(Edits),
     /// These edits and all that they had seen.
@@ -85,6 +95,25 @@ pub(super) enum When<'a> {
     /// The present with the scope in effect, or taken back, and with no reviewer's choices about it.
     With(&'a Scope),
     Without(&'a Scope),
+    /// The present after some decisions that are not written.
+    Decided(&'a Supposal<'a>),
+}
+
+/// The edits of a scope that some decisions would spare, and the choices that they would end.
+pub(super) struct Supposal<'a> {
+    scope: &'a Scope,
+    pub spared: OpSet,
+    pub released: Vec<Op>,
+}
+
+impl<'a> Supposal<'a> {
+    pub fn of(view: View, scope: &'a Scope, decisions: &[Decision]) -> Self {
+        let spares = decisions.iter().flat_map(|it| &it.links).filter(|(link, _)| *link == Link::Spares);
+        let spared = OpSet::new(view.history, spares.flat_map(|(_, target)| target.edits.iter().copied()));
+        let released = |effect: &Effect| if let Effect::Op(Link::Release, op) = *effect { Some(op) } else { None };
+        let released = decisions.iter().flat_map(|it| &it.operation.effects).filter_map(released).collect();
+        Self { scope, spared, released }
+    }
 }
 
 /// One version, as far as single characters go.
@@ -144,14 +173,20 @@ impl<'a> Lens<'a> {
         self.past.view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Keep).any(|op| self.acts(MarkKind::Keep, op))
     }
 
-    /// Only the heirs that uphold a cover now are known.
+    /// The heirs that are known are those that uphold a cover now, and those of a scope that is supposed in effect.
     pub fn acts(&self, kind: MarkKind, op: Op) -> bool {
         let mut line = Edits::from_elem(op, 1);
         while let Some(op) = line.pop() {
             match self.standing(op) {
                 Standing::InEffect => return true,
                 Standing::Absent => {}
-                _ if kind == MarkKind::Cover => line.extend_from_slice(self.past.view.marks().heirs(op)),
+                _ if kind == MarkKind::Cover => {
+                    let known = self.past.view.marks().heirs(op);
+                    line.extend_from_slice(known);
+                    if let When::With(scope) | When::Decided(&Supposal { scope, .. }) = self.when {
+                        line.extend(scope.heirs(op).iter().copied().filter(|heir| !known.contains(heir)));
+                    }
+                }
                 _ => {}
             }
         }
@@ -163,7 +198,7 @@ impl<'a> Lens<'a> {
             When::Before(edits) => edits.iter().all(|&edit| self.past.saw(edit, op)),
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
             When::Base(edits, scope) => !scope.named.holds(op) && edits.iter().all(|&edit| self.past.saw(edit, op)),
-            When::Now | When::With(_) | When::Without(_) => true,
+            When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => true,
         }
     }
 
@@ -178,16 +213,21 @@ impl<'a> Lens<'a> {
 
     /// As [`crate::checkout::Checkout::standing`] would give it.
     pub fn standing(&self, op: Op) -> Standing {
+        if matches!(self.when, When::Now | When::Standing) {
+            return self.past.view.standing(op);
+        }
         if let Some(&known) = self.standings.borrow().get(&op) {
             return known;
         }
         let (view, history) = (self.past.view, self.past.view.history);
-        if !self.has(op) {
+        let (run, mut linked) = (history.chain(op.chain).run, false);
+        if !affords(2 + history.withdrawals(run).len() + history.run(run).targets.len()) || !self.has(op) {
             return Standing::Absent;
         }
-        let (run, mut linked) = (history.chain(op.chain).run, false);
         let names = |target: &&u32| holds(view, &history.targets[**target as usize], op);
-        let withdrawn = history.releasing(op).inspect(|_| linked = true).any(|other| self.withdraws(other))
+        let withdrawn = matches!(self.when, When::Decided(supposal) if supposal.released.contains(&op))
+            || history.vetoes_against(op).inspect(|_| linked = true).any(|veto| self.has(veto))
+            || history.releasing(op).inspect(|_| linked = true).any(|other| self.withdraws(other))
             || history
                 .withdrawals(run)
                 .iter()
@@ -197,13 +237,14 @@ impl<'a> Lens<'a> {
         let held = || match self.when {
             When::With(scope) if scope.named.holds(op) => false,
             When::Without(scope) if scope.named.holds(op) => true,
+            When::Decided(supposal) if supposal.spared.holds(op) => false,
             _ => {
                 let spares = |&choice: &Op| {
                     let spares = |it: &Effect| matches!(it, Effect::Target(Link::Spares, edits) if names(&edits));
                     history.effects(choice).iter().any(spares) && self.standing(choice) == Standing::InEffect
                 };
                 history.run(run).targets.iter().filter(names).any(|&target| self.is_odd(target))
-                    && !history.choices(run).iter().any(spares)
+                    && !history.choices(run).iter().inspect(|_| spend(1)).any(spares)
             }
         };
         let mut conditions = history.effects(op).iter().filter(|effect| effect.binds());

@@ -3,16 +3,17 @@
 
 use std::ops::Range;
 
-use retract_prose::{VALUE_CONTEXT, joins};
+use retract_prose::{VALUE_CONTEXT, is_letter, joins};
 use rustc_hash::FxHashSet;
 
 use super::check::Mark;
 use super::choices::overlaps;
 use super::formed::{CONTEXT, SENTENCE_CONTEXT, Trial};
 use super::lens::Past;
-use super::scene::Scope;
+use super::meter::{affords, spend};
+use super::scene::{Scene, Scope};
 use crate::checkout::{Form, Fragment, MarkKind, OpSet, View};
-use crate::local::{Effect, Link, Op, Ops, Slot, Slots};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, Slot, Slots};
 use crate::{Anchor, AnchorRange, Document, Error, RunId, Side, Size, Version};
 
 /// One step of a search passes this many fragments, which takes about a millisecond.
@@ -124,11 +125,17 @@ pub(super) struct Sieve<'a> {
     racing: Option<&'a FxHashSet<RunId>>,
     /// Words can form at these operations with no race.
     stirred: OpSet,
+    /// The revert that it is for, if it is for one.
+    scene: Option<&'a Scene<'a>>,
 }
 
 impl<'a> Sieve<'a> {
     pub fn new(view: View<'a>, racing: Option<&'a FxHashSet<RunId>>, stirred: impl IntoIterator<Item = Ops>) -> Self {
-        Self { past: Past::new(view), racing, stirred: OpSet::new(view.history, stirred) }
+        Self { past: Past::new(view), racing, stirred: OpSet::new(view.history, stirred), scene: None }
+    }
+
+    pub fn of(scene: &'a Scene<'a>) -> Self {
+        Self { scene: Some(scene), ..Self::new(scene.view, None, scene.scope.owned()) }
     }
 
     /// The marks of the tokens in and against a range of the text, and maybe of their neighbours.
@@ -137,19 +144,22 @@ impl<'a> Sieve<'a> {
     }
 
     /// The same until the `budget` is spent, with the offset at which it stopped.
-    fn pass(&self, text: Range<u32>, mut budget: u32) -> (Vec<Mark>, u32) {
+    pub fn pass(&self, text: Range<u32>, mut budget: u32) -> (Vec<Mark>, u32) {
         let (view, mut marks, len) = (self.past.view, Vec::new(), self.past.view.size().chars);
         if self.racing.is_some_and(FxHashSet::is_empty) && self.stirred.ops.is_empty() {
             return (marks, len);
         }
         let parts = |&at: &u32| {
             let (slot, point) = view.slot_at(at);
-            self.separates(&view.fragment(point.at), slot, at)
+            !affords(4) || self.separates(&view.fragment(point.at), slot, at)
         };
         let mut at = (0..text.start.min(len).saturating_sub(1)).rev().find(parts).unwrap_or(0);
         // The token that is being passed, and the one before it if a soft space parts them.
         let (mut token, mut spaced) = (Token { start: at, ..Token::default() }, None);
-        for (_, fragment) in view.fragments_in(at..len) {
+        for (_, fragment) in view
+            .fragments_in(at..len)
+            .take_while(|(_, it)| affords(2 + it.size().chars.min(SENTENCE_CONTEXT) as usize / 8))
+        {
             let (slots, start) = (fragment.slots, at);
             let part = |start, end| Fragment { slots: Slots { start, end, ..slots }, ..fragment };
             let separates = |slot: &Slot| self.separates(&fragment, *slot, start + slot.n - slots.start);
@@ -193,14 +203,49 @@ impl<'a> Sieve<'a> {
             && token.start < end
             && (token.parts.iter().any(|part| is_soft(part) || self.is_stirred(part)) || self.may_be_raced(token))
             && !self.is_as_written(token);
-        let formed = |context| Trial::new(&self.past, token.start..end, context).formed(&self.stirred);
-        if is_suspect && !formed(CONTEXT).is_empty() {
-            marks.extend(formed(SENTENCE_CONTEXT));
+        let (text, nothing) = (token.start..end, |fragment: &Fragment| fragment.slots.end);
+        let formed = |trial: Option<Trial>| trial.map_or_else(Vec::new, |it| it.formed(&self.stirred));
+        let is_cleared = || match self.scene {
+            None => formed(Trial::new(&self.past, text.clone(), CONTEXT, nothing)).is_empty(),
+            // A word that someone has typed with the revert in view is not the revert's.
+            Some(scene) if self.is_retyped(scene, token) => true,
+            Some(scene) => {
+                let has_a_past = self.has_a_past(scene, token);
+                let from = |it: &Fragment| {
+                    if !has_a_past && scene.is_dead(it) { it.slots.start } else { scene.passing_from(it) }
+                };
+                formed(Trial::new(&self.past, text.clone(), CONTEXT, from)).is_empty()
+            }
+        };
+        if is_suspect && !is_cleared() {
+            marks.extend(formed(Trial::new(&self.past, text, SENTENCE_CONTEXT, nothing)));
         }
         let both = spaced.map(|before| Token { parts: [&before.parts[..], &token.parts].concat(), ..before });
         let both = both.filter(|both| self.may_be_raced(both));
-        marks.extend(both.iter().flat_map(|it| Trial::new(&self.past, it.start..end, SENTENCE_CONTEXT).unread()));
+        let trial = both.as_ref().and_then(|it| Trial::new(&self.past, it.start..end, SENTENCE_CONTEXT, nothing));
+        marks.extend(trial.iter().flat_map(Trial::unread));
         is_suspect || both.is_some()
+    }
+
+    /// Whether all the letters of a token were written with a revert in view.
+    fn is_retyped(&self, scene: &Scene, token: &Token) -> bool {
+        let mut shown = token.parts.iter().filter(|part| part.visible()).flat_map(|part| part.slots.each());
+        shown.all(|slot| slot.n >= scene.first_aware(slot.chain) || !is_letter(self.past.view.history.char(slot)))
+    }
+
+    /// Whether a race or a revert may have formed a word in a token before a scene's edits, which their revert uncovers.
+    fn has_a_past(&self, scene: &Scene, token: &Token) -> bool {
+        let (view, history) = (self.past.view, self.past.view.history);
+        let is_stirred = |chain: ChainIx| {
+            let run = history.chain(chain).run;
+            let is_named = !history.run(run).targets.is_empty() || !history.withdrawals(run).is_empty();
+            !history.chain(chain).edits_text || (is_named && scene.is_old(chain))
+        };
+        let marking = |part: &Fragment| view.marks().iter(part.marks()).map(|mark| mark.chain);
+        let text = token.parts.iter().filter(|part| part.form() == Form::Text);
+        text.flat_map(|part| marking(part).chain([part.slots.chain])).any(is_stirred)
+            || token.parts.iter().any(|part| part.form() == Form::Marker)
+            || self.may_be_raced(token)
     }
 
     /// The rows of operations that mark a part in the ways `wanted`, each given by its ends.
@@ -241,6 +286,7 @@ impl<'a> Sieve<'a> {
             let counts = (part.visible() && part.form() == Form::Text) || part.form() == Form::Marker;
             rows.extend(counts.then(|| [part.slots.first(), part.slots.last()].map(|slot| history.writer(slot))));
         }
+        spend(4 * rows.len());
         rows.sort_by_cached_key(|row| row.map(|op| history.clock(op)));
         rows.dedup();
         rows.windows(2).any(|pair| !self.past.includes(pair[1][0], pair[0][1]))

@@ -7,6 +7,7 @@
 //! 2. A [`survey::Survey`] reads those lines character by character, hidden text included, and traces their passages.
 //! 3. The marks compare how such a [`window::Window`] reads through several [`lens::Lens`]es.
 
+mod apart;
 mod blame;
 mod check;
 mod choices;
@@ -17,19 +18,23 @@ mod formed;
 mod kept;
 mod lens;
 mod merged;
+pub(crate) mod meter;
 mod moves;
 mod names;
 mod passages;
 mod places;
 mod redline;
+mod rehearsal;
 mod repeats;
 mod report;
 mod rewrite;
 mod scene;
+mod sparing;
 mod spots;
 mod survey;
 mod window;
 
 pub use clauses::Clauses;
 pub use merged::WordSearch;
+pub use meter::Patience;
 pub use places::{Plan, Refusal};

@@ -52,7 +52,8 @@ impl Scene<'_> {
             if index + 1 < touched.len() {
                 let gap = self.bridge(index, [&edits[index], &edits[index + 1]]);
                 joined[index + 1] = index < reach || gap.is_some();
-                if index < reach || gap.is_some_and(|gap| !has_words || !self.ends_clause(first, index, gap)) {
+                let is_tied = edits[index + 1].iter().flat_map(ends).any(|op| last_touched[&op] > index + 1);
+                if index < reach || gap.is_some_and(|gap| !has_words || !self.ends_clause(first, index, gap, is_tied)) {
                     continue;
                 }
             }
@@ -121,11 +122,12 @@ impl Scene<'_> {
         Some(count)
     }
 
-    /// Whether the passage that began with stretch `first` ends after `index`, because its clause does.
-    fn ends_clause(&self, first: usize, index: usize, gap: usize) -> bool {
+    /// Whether the passage that began with stretch `first` ends after `index`, because its clause does. `is_tied` says that
+    /// the next stretch cannot be parted from the one after it.
+    fn ends_clause(&self, first: usize, index: usize, gap: usize, is_tied: bool) -> bool {
         let breaks = |part| self.chars(part).next().is_some_and(is_line_end);
-        // Lines that were put at the end of a line come after their line ends, and all others before.
-        if breaks(index) == breaks(index + 1) || breaks(index + 1) != breaks(first) {
+        // Lines that were put at the end of a line come after their line ends, and all others before, if their edits allow.
+        if !if breaks(index + 1) { is_tied || (breaks(first) && !breaks(index)) } else { breaks(index) } {
             return false;
         }
         let (left, right) = (&self.touched[index], &self.touched[index + 1]);

@@ -8,6 +8,7 @@ use super::distance::HORIZON;
 use super::formed::SENTENCE_CONTEXT;
 use super::kept::Entry;
 use super::merged::{Sieve, WordSearch};
+use super::meter::{is_spent, spend};
 use super::report::{Findings, Named};
 use super::rewrite::Rewrite;
 use super::survey::Traced;
@@ -21,6 +22,9 @@ use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, Ru
 const HEAVY: u32 = 200_000;
 /// Later edits are only sifted, which takes less.
 const SIFTED_PER_READ: u32 = 2;
+
+/// The place that a settlement names if it decides kept passages anew. They have no mark.
+const KEPT_PASSAGES: &str = "kept";
 
 /// Why a place cannot be settled in some way.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,20 +96,17 @@ impl Document {
         let (view, mut plan) =
             (self.view(), Plan { action, places: vec![place.to_owned()], decisions: Vec::new(), done: None });
         let mut settler = view.settler(place);
-        let mut all = view.marking().filter(|_| view.settler(place).is_none());
-        let found = all.find(|findings| {
-            let mut marks = findings
-                .kept
-                .iter()
-                .map(|it| (&it.id, &it.settled_by))
-                .chain(findings.check.iter().map(|it| (&it.id, &it.settled_by)));
-            marks.find(|(id, _)| *id == place).is_some_and(|(_, by)| {
-                settler = by.clone();
-                by.is_none()
-            })
+        // A mark that several reverts raise is in the spot of the first.
+        let mut earlier = FxHashSet::default();
+        let found = view.marking().take_while(|_| view.settler(place).is_none()).find(|findings| {
+            let own = findings.names().find(|(id, _)| *id == place);
+            settler = own.map_or(settler.take(), |(_, by)| by.clone());
+            let is_open = own.is_some_and(|(_, by)| by.is_none());
+            earlier.extend(findings.names().filter(|(_, by)| !is_open && by.is_none()).map(|(id, _)| id.clone()));
+            is_open
         });
         match (found, settler) {
-            (Some(findings), _) => findings.plan(&mut plan, whole_spot)?,
+            (Some(findings), _) => findings.plan(&mut plan, whole_spot, &earlier)?,
             (None, Some(_)) if action == Action::Leave => {
                 plan.done = view.settlement(place).map(|op| view.history.id(view.history.lv(op)));
             }
@@ -128,20 +129,35 @@ impl Document {
 
     /// The settlement is `written.id.run`. It is listed among the reverts, and undone like one.
     pub fn settle(&mut self, plan: Plan, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
-        self.once(key, |document| {
-            let Plan { action, places, decisions, done } = plan;
-            if let Some(done) = done {
-                return Ok(Written::retry(done));
-            }
-            let history = &mut document.history;
-            let operation =
-                Operation::with(places.iter().map(|place| Effect::Settles(history.log(place, action.name()))));
-            // What it did to the text goes with the revert, and then the place is open again.
-            let conditions = decisions.iter().flat_map(|it| &it.links).filter(|(link, _)| *link == Link::While);
-            let first = Decision { operation, links: conditions.take(1).cloned().collect() };
-            let operations: Vec<_> = [first].into_iter().chain(decisions).map(|it| it.intern(history)).collect();
-            document.open(Role::Settle, signature, &operations, key)
-        })
+        self.once(key, |document| document.write_plan(plan, signature, key))
+    }
+
+    /// Writes other choices for passages that an earlier revert has kept. That raises no level, so it is a settlement, whose
+    /// undo leaves the revert standing.
+    pub(crate) fn settle_anew(
+        &mut self,
+        decisions: Vec<Decision>,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Written, Error> {
+        let links = || decisions.iter().flat_map(|it| &it.links);
+        let action = if links().any(|(link, _)| *link == Link::Original) { Action::Restore } else { Action::Remove };
+        self.write_plan(Plan { action, places: vec![KEPT_PASSAGES.into()], decisions, done: None }, signature, key)
+    }
+
+    fn write_plan(&mut self, plan: Plan, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        let Plan { action, places, decisions, done } = plan;
+        // A key must be stored, or its retry would settle the place anew after an undo.
+        if let Some(done) = done.filter(|_| key.is_none()) {
+            return Ok(Written::retry(done));
+        }
+        let history = &mut self.history;
+        let operation = Operation::with(places.iter().map(|place| Effect::Settles(history.log(place, action.name()))));
+        // What it did to the text goes with the revert, and then the place is open again.
+        let conditions = decisions.iter().flat_map(|it| &it.links).filter(|(link, _)| *link == Link::While);
+        let first = Decision { operation, links: conditions.take(1).cloned().collect() };
+        let operations: Vec<_> = [first].into_iter().chain(decisions).map(|it| it.intern(history)).collect();
+        self.open(Role::Settle, signature, &operations, key)
     }
 
     /// Takes in, as its own write, a change that a copy of this document has made.
@@ -157,8 +173,7 @@ impl Document {
 
 impl<'v> View<'v> {
     fn places(self, merged: Vec<Mark>) -> Report {
-        let all: Vec<Findings> = self.marking().collect();
-        self.report(&all, self.loose_marks(merged), Option::is_none)
+        self.report(self.marking(), self.loose_marks(merged), Option::is_none)
     }
 
     /// The marks that belong to no revert.
@@ -202,18 +217,26 @@ impl<'v> View<'v> {
 
     /// All that standing reverts found.
     fn marking(self) -> impl Iterator<Item = Findings<'v>> {
-        let all = self.standing_reverts().flat_map(move |revert| self.findings(revert));
+        let all = self.standing_reverts().take_while(|_| !is_spent()).flat_map(move |revert| self.findings(revert));
         all.filter(|findings| findings.survey.scene.taken)
     }
 }
 
 impl Findings<'_> {
-    fn plan(&self, plan: &mut Plan, whole_spot: bool) -> Result<(), Refusal> {
+    /// Each mark's name, and who has settled it.
+    fn names(&self) -> impl Iterator<Item = (&String, &Option<String>)> {
+        let kept = self.kept.iter().map(|it| (&it.id, &it.settled_by));
+        kept.chain(self.check.iter().map(|it| (&it.id, &it.settled_by)))
+    }
+
+    fn plan(&self, plan: &mut Plan, whole_spot: bool, earlier: &FxHashSet<String>) -> Result<(), Refusal> {
         let (survey, place) = (&self.survey, plan.places[0].clone());
         let entry = self.kept.iter().find(|it| it.id == place).map(|it| &it.mark);
         let removes_corrections = plan.action == Action::Remove && entry.is_some_and(|entry| entry.len.chars == 0);
         if whole_spot || removes_corrections {
-            let spots = self.spots(&self.kept.iter().collect::<Vec<_>>(), &self.check.iter().collect::<Vec<_>>());
+            let kept: Vec<_> = self.kept.iter().filter(|it| !earlier.contains(&it.id)).collect();
+            let spots =
+                self.spots(&kept, &self.check.iter().filter(|it| !earlier.contains(&it.id)).collect::<Vec<_>>());
             plan.places =
                 spots.into_iter().map(|spot| spot.ids).find(|ids| ids.contains(&place)).unwrap_or(vec![place.clone()]);
         }
@@ -231,7 +254,7 @@ impl Findings<'_> {
         let passage = &survey.passages[index.ok_or(Refusal::OnlyLeave)?];
         let left = self.left();
         plan.decisions = match plan.action {
-            Action::Keep => self.releasing(passage).into_iter().chain(survey.keeping(&passage.edits)).collect(),
+            Action::Keep => self.keeping(passage),
             Action::Restore => {
                 let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));
                 survey.writing(passage, &rewrite, true)
@@ -283,6 +306,11 @@ impl Findings<'_> {
         survey.removing(passage, &all, &|cell| shown.iter().any(|it| it.contains(&cell)) || is_correction(cell))
     }
 
+    /// What the settlement `keep` writes.
+    pub fn keeping(&self, passage: &Traced) -> Vec<Decision> {
+        self.releasing(passage).into_iter().chain(self.survey.keeping_passage(passage, &passage.edits)).collect()
+    }
+
     /// Ends the standing choices about a passage.
     fn releasing(&self, passage: &Traced) -> Option<Decision> {
         let (survey, view) = (&self.survey, self.survey.scene.view);
@@ -291,6 +319,7 @@ impl Findings<'_> {
             chosen_edits(view.history, *op)
                 .is_some_and(|(_, it)| overlaps(&edits.edits, &view.history.targets[it as usize].edits))
         };
+        spend(view.history.choices(edits.run).len());
         let marking = survey.window(passage).cells[passage.reach.clone()].iter().flat_map(|cell| cell.ops(view));
         let named = view.history.choices(edits.run).iter().copied().filter(is_about_it);
         let standing = marking

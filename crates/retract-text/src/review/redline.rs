@@ -2,7 +2,9 @@
 
 use smallvec::SmallVec;
 
-use super::lens::When;
+use super::choices::overlaps;
+use super::lens::{Supposal, When};
+use super::meter::is_spent;
 use super::rewrite::Rewrite;
 use super::scene::Scene;
 use super::survey::{Survey, Traced};
@@ -28,9 +30,12 @@ impl Document {
         let mut moves: Vec<_> =
             self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)).collect();
         moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
-        let survey = Survey::whole(Scene::new(view, vec![whole], None));
-        let passages =
-            survey.passages.iter().map(|traced| (survey.with_readings(traced, &OpSet::EMPTY), &traced.edits[..]));
+        let survey = Survey::whole(Scene::new(view, vec![whole], None)).complete()?;
+        let passages = survey
+            .passages
+            .iter()
+            .take_while(|_| !is_spent())
+            .map(|traced| (survey.with_readings(traced, &OpSet::EMPTY), &traced.edits[..]));
         Ok(view.with_moves(passages.collect(), moves))
     }
 }
@@ -40,7 +45,7 @@ impl View<'_> {
     /// `spaced` slots.
     pub(crate) fn contested(self, targets: &[Target], spaced: impl Iterator<Item = Slot>) -> Vec<Passage> {
         let survey = Survey::noisy(Scene::new(self, targets.to_vec(), Some(Standing::InEffect)), |_, _| false);
-        let contested = survey.passages.iter().filter(|traced| !traced.rivals.is_empty());
+        let contested = survey.passages.iter().filter(|traced| !traced.rivals.is_empty() && !is_spent());
         let spaced = OpSet::of_slots(spaced.map(Into::into));
         contested.map(|traced| survey.with_readings(traced, &spaced)).collect()
     }
@@ -90,26 +95,37 @@ impl Survey<'_> {
         let spaced = || traced.margin.clone().filter(|&cell| spaced.wrote(window.cells[cell].slot));
         let [exact, rewrite] = [Rewrite::to(sides.without), rewrite].map(|it| it.with_spaces(window, spaced()));
         let readings = [&window.read(&traced.margin, &now), &exact.result, &rewrite.result];
-        let cells = window.with_changing_spaces(traced.reach.clone(), &traced.margin, &readings);
+        // An edit also keeps hidden what has since come back inside it.
+        let is_alone = self.windows[traced.window].1.len() == 1;
+        let is_own = |cell: usize| {
+            is_alone || window.cells[cell].ops(self.scene.view).any(|op| overlaps(&traced.edits, &[op.into()]))
+        };
+        let cells = exact.with_changes(readings[0], traced.reach.clone(), is_own);
+        let cells = window.with_changing_spaces(cells, &traced.margin, &readings);
         let passage = self.describe(traced, (passage.id, false), &traced.core, &cells);
+        let kept = Supposal::of(self.scene.view, &self.scene.scope, &self.keeping_passage(traced, &traced.edits));
+        let spell = |it: &Rewrite| self.rehearse(traced, &cells, None, it).unwrap_or_else(|| it.spell(&cells));
         let readings = Readings {
-            exact: exact.spell(&cells),
-            keep: passage.present.clone(),
-            original: rewrite.spell(&cells),
+            exact: spell(&exact),
+            keep: self
+                .rehearse(traced, &cells, Some(&kept), &Rewrite::default())
+                .unwrap_or_else(|| passage.present.clone()),
+            original: spell(&rewrite),
             by: self.scene.view.authors(traced.rivals.iter().copied()),
             removes: self.removals(traced, &rewrite),
         };
         Passage { readings: Some(readings), ..passage }
     }
 
-    /// Others' words that a rewrite deletes, each after its author.
+    /// The words that a rewrite deletes, each after its author. Before a revert, the run's own go anyway and are left out.
     pub fn removals(&self, traced: &Traced, rewrite: &Rewrite) -> Vec<(String, String)> {
         let (cells, mut removes) = (&self.window(traced).cells, Vec::<(String, String)>::new());
-        let mut last = None;
+        let (mut last, taken) = (None, self.scene.taken);
         for cell in rewrite.hides.iter().map(|&cell| &cells[cell]) {
             let author = self.scene.view.author(cell.writer);
+            let goes_anyway = if taken { !cell.visible } else { self.touched(cell).is_some_and(|it| it.wrote) };
             match removes.last_mut() {
-                _ if cell.soft || self.touched(cell).is_some_and(|it| it.wrote) => continue,
+                _ if cell.soft || goes_anyway => continue,
                 Some((known, text)) if known == author && last == Some(cell.at) => text.push(cell.char),
                 _ => removes.push((author.to_owned(), cell.char.into())),
             }

@@ -8,8 +8,10 @@ use super::check::Mark;
 use super::choices::{chosen_edits, overlaps};
 use super::kept::Entry;
 use super::merged::Sieve;
+use super::meter::{affords, is_spent};
 use super::scene::{Scene, Zone};
 use super::survey::Survey;
+use super::window::size_at;
 use crate::anchor::short_digest;
 use crate::checkout::{Standing, View};
 use crate::local::{Link, Op, Ops, RunIx, Target};
@@ -19,6 +21,9 @@ use crate::{Check, Choice, Document, Error, Kept, KeptKind, Outvoted, Report, Ru
 const SETTLED: &str = "settled/";
 /// Marked text is quoted up to this many characters.
 pub(super) const LONGEST_QUOTE: u32 = 600;
+
+/// Naming a mark, or the changes behind it, costs as much as reading this many characters.
+const NAME_STEPS: usize = 200;
 
 /// A mark with its name, and who has settled it.
 pub(super) struct Named<T> {
@@ -39,7 +44,7 @@ impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
-        Ok(Report { outvoted: view.outvoted(run), ..view.report(&view.findings(run), Vec::new(), |_| true) })
+        Ok(Report { outvoted: view.outvoted(run), ..view.report(view.findings(run), Vec::new(), |_| true) })
     }
 }
 
@@ -72,27 +77,36 @@ impl<'v> View<'v> {
     /// The report on some targets that are only supposed to be taken back.
     pub(crate) fn supposed_report(self, targets: &[Target]) -> Report {
         let findings = Findings::new(Scene::new(self, targets.to_vec(), Some(Standing::Reverted)), None);
-        self.report(&[findings], Vec::new(), |_| true)
+        self.report([findings], Vec::new(), |_| true)
     }
 
-    /// Puts findings together, with `loose` marks that no revert made. Of marks with one name, the first counts.
+    /// Puts findings together, with `loose` marks that no revert made. Of marks with one name, the first counts. It holds
+    /// one of the findings at a time.
     pub(super) fn report(
         self,
-        all: &[Findings],
+        all: impl IntoIterator<Item = Findings<'v>>,
         loose: Vec<Named<Mark>>,
         wanted: impl Fn(&Option<String>) -> bool,
     ) -> Report {
         let (mut seen, mut report) = (FxHashSet::default(), Report::default());
         let (mut kept, mut check) = (Vec::new(), Vec::new());
-        for findings in all {
-            let (own_kept, own_check) = (kept.len(), check.len());
-            kept.extend(findings.kept.iter().filter(|it| wanted(&it.settled_by) && seen.insert(&it.id)));
-            check.extend(findings.check.iter().filter(|it| wanted(&it.settled_by) && seen.insert(&it.id)));
-            report.spots.extend(findings.spots(&kept[own_kept..], &check[own_check..]));
+        for mut findings in all {
+            let mut is_new = |id: &String, settled_by: &_| wanted(settled_by) && seen.insert(id.clone());
+            let own_kept: Vec<bool> = findings.kept.iter().map(|it| is_new(&it.id, &it.settled_by)).collect();
+            findings.check.retain(|it| is_new(&it.id, &it.settled_by));
+            let entries = findings.kept.iter().zip(&own_kept).filter_map(|(it, own)| own.then_some(it));
+            report
+                .spots
+                .extend(findings.spots(&entries.collect::<Vec<_>>(), &findings.check.iter().collect::<Vec<_>>()));
+            kept.extend(findings.kept.into_iter().zip(own_kept).filter_map(|(it, own)| own.then_some(it)));
+            check.extend(findings.check);
         }
-        for mark in loose.iter().filter(|it| wanted(&it.settled_by) && seen.insert(&it.id)) {
-            report.spots.push(self.lone_spot(mark, None));
+        for mark in loose.into_iter().filter(|it| wanted(&it.settled_by) && seen.insert(it.id.clone())) {
+            report.spots.push(self.lone_spot(&mark, None));
             check.push(mark);
+        }
+        if !affords(NAME_STEPS * (kept.len() + check.len())) {
+            return report;
         }
         kept.sort_by_key(|it| it.mark.at);
         check.sort_by_key(|it| (it.mark.at, it.mark.why));
@@ -103,26 +117,16 @@ impl<'v> View<'v> {
         for Named { id, settled_by, mark } in kept {
             let mut text = String::new();
             mark.slots.iter().for_each(|&slots| self.history.spell(slots, &mut text));
-            let (id, settled_by) = (id.clone(), settled_by.clone());
             report.kept.push(Kept { id, kind: mark.kind, text, at: mark.at, by: by(&mark.by), settled_by });
         }
         for Named { id, settled_by, mark } in check {
-            let (id, settled_by, text) = (id.clone(), settled_by.clone(), self.quote(mark));
+            let (text, Mark { why, at, len, .. }, by) = (self.quote(&mark), &mark, by(&mark.by));
             if mark.moved {
-                let (kind, at) = (KeptKind::Stranded, mark.at);
-                let place = report.kept.partition_point(|it| it.at <= at);
-                report.kept.insert(place, Kept { id, kind, text, at, by: by(&mark.by), settled_by });
-                continue;
+                let place = report.kept.partition_point(|it| it.at <= *at);
+                report.kept.insert(place, Kept { id, kind: KeptKind::Stranded, text, at: *at, by, settled_by });
+            } else {
+                report.check.push(Check { id, why: *why, at: *at, len: *len, text, by, settled_by });
             }
-            report.check.push(Check {
-                id,
-                why: mark.why,
-                at: mark.at,
-                len: mark.len,
-                text,
-                by: by(&mark.by),
-                settled_by,
-            });
         }
         report
     }
@@ -212,13 +216,24 @@ impl<'v> Findings<'v> {
         let survey = Survey::noisy(scene, departs);
         // Tracing passages cuts the stretches, and so numbers them anew.
         let mut kept = if departures.is_empty() { departures } else { survey.scene.departures() };
+        if is_spent() {
+            return Self { survey, revert, kept: Vec::new(), check: Vec::new() };
+        }
         let mut check = survey.scene.breaks(&survey.cut_sentences());
+        for text in &survey.unread {
+            let [start, end] = [text.start, text.end].map(|offset| size_at(view, offset));
+            check.push(Mark::new(Why::Unread, (start, end - start), Vec::new()));
+        }
         check.extend(survey.scene.move_marks());
-        let sieve = LazyCell::new(|| Sieve::new(view, None, survey.scene.scope.owned()));
-        for window in &survey.windows {
+        let sieve = LazyCell::new(|| Sieve::of(&survey.scene));
+        for window in survey.windows.iter().take_while(|_| !is_spent()) {
             let later = survey.later_cells(window);
             kept.extend(survey.stranded(window, &later));
             check.extend(survey.marks(&sieve, &window.0, &later));
+        }
+        drop(sieve);
+        if !affords(NAME_STEPS * (kept.len() + check.len())) {
+            (kept, check) = Default::default();
         }
         kept.sort_by_cached_key(|entry| (entry.at, view.order(view.point_before(entry.slots[0].first()))));
         check.sort_by_key(|mark| (mark.at, mark.why, mark.len));

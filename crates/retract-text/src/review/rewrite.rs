@@ -1,13 +1,16 @@
 //! Which characters a reviewer's `original` or `remove` hides and shows, and how the text then reads.
 
-use retract_prose::{is_line_end, joins};
+use std::ops::Range;
+
+use retract_prose::{VALUE_CONTEXT, is_line_end, joins, values};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::lens::{Edits, When};
+use super::apart::Apart;
+use super::lens::{Edits, Lens, When};
+use super::meter::{affords, is_spent};
 use super::survey::{Sides, Survey, Traced};
 use super::window::{Cell, Cells, Reading, Window, whole_values};
-use crate::checkout::{MarkKind, Standing};
-use crate::local::Op;
+use crate::checkout::Standing;
 
 /// A change to some cells of a window.
 #[derive(Default)]
@@ -81,46 +84,122 @@ impl Rewrite {
         Self { spaces, result, ..self }
     }
 
+    /// The same with its result read over other cells. It is made on top of what a lens shows.
+    pub fn over(self, window: &Window, cells: &Cells, lens: &Lens) -> Self {
+        let result = self.read(window, cells, |_, cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell)));
+        let Self { spaces, .. } = self;
+        Self { result, spaces: Vec::new(), ..self }.with_spaces(window, spaces.into_iter())
+    }
+
+    /// Widens some cells over those that `count` in which the result differs from another reading, but for loose blanks.
+    pub fn with_changes(&self, other: &Reading, cells: Cells, counts: impl Fn(usize) -> bool) -> Cells {
+        let only_in = |one: &Reading, other: &Reading| {
+            one.cells.iter().map(|&cell| cell as usize).filter(|&cell| !other.has(cell)).collect::<Vec<_>>()
+        };
+        let changed = only_in(&self.result, other).into_iter().chain(only_in(other, &self.result));
+        changed
+            .filter(|&cell| !self.blanks.contains(&cell) && counts(cell))
+            .fold(cells, |cells, cell| cells.start.min(cell)..cells.end.max(cell + 1))
+    }
+
+    fn is_spaced(&self, at: usize) -> bool {
+        self.spaces.binary_search(&(self.result.cells[at] as usize)).is_ok()
+    }
+
+    /// The characters of each value of the result, as its spaces part them.
+    fn values(&self) -> Vec<Range<usize>> {
+        let (chars, mut all, mut start) = (&self.result.chars, Vec::new(), 0);
+        for end in (1..=chars.len()).filter(|&end| end == chars.len() || self.is_spaced(end - 1)) {
+            all.extend(values(&chars[start..end]).map(|it| start + it.start..start + it.end));
+            start = end;
+        }
+        all
+    }
+
     /// How some cells then read, with the spaces at their ends.
     pub fn spell(&self, cells: &Cells) -> String {
         let (chars, mut text) = (self.result.chars_in(cells), String::new());
-        let is_spaced = |at: usize| self.spaces.binary_search(&(self.result.cells[at] as usize)).is_ok();
-        text.extend(chars.start.checked_sub(1).filter(|&before| is_spaced(before)).map(|_| ' '));
+        text.extend(chars.start.checked_sub(1).filter(|&before| self.is_spaced(before)).map(|_| ' '));
         for at in chars {
             text.push(self.result.chars[at]);
-            text.extend(is_spaced(at).then_some(' '));
+            text.extend(self.is_spaced(at).then_some(' '));
         }
         text
     }
 }
 
 impl Survey<'_> {
-    /// Makes a passage read as it did before its edits, but for others' whole sentences and the cells to `leave`.
+    /// Makes a passage read as it did before its edits, but for others' whole sentences and the cells to `leave`. Edits
+    /// made away from it stay, as far as they leave whole values. A value that cannot come back whole, since something
+    /// that stays is inside it, is left as it is.
     pub fn restoring(&self, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Rewrite {
+        let (window, Sides { base, with, without, .. }) = (self.window(passage), sides);
+        let (mut apart, mut frozen) = (self.apart(passage, base), FxHashSet::default());
+        loop {
+            let (rewrite, mut is_done) = (self.restoring_around(passage, sides, leave, (&apart, &frozen)), true);
+            for value in rewrite.values().into_iter().take_while(|_| affords(1)) {
+                let (cells, chars) = (rewrite.result.cells_of(&value), &rewrite.result.cells[value]);
+                if [base, with, without].iter().any(|it| it.has_value(chars)) {
+                    continue;
+                }
+                let knot = whole_values(cells, &[base, with, without]);
+                // With all up to the old text on each side.
+                let Range { start, end } = base.chars_in(&knot);
+                let before = start.checked_sub(1).map_or(passage.margin.start, |at| base.cells[at] as usize);
+                let near = before..base.cells.get(end).map_or(passage.margin.end, |&cell| cell as usize + 1);
+                let edits = near.clone().filter_map(|cell| Some(apart.get(&cell)?.by));
+                if let Some(last) = edits.max_by(|a, b| self.scene.view.history.by_age(a, b)) {
+                    let context = window.around(&knot, VALUE_CONTEXT as u32, &passage.margin);
+                    let as_edited = window.read(&context, &self.scene.lens(When::After(Edits::from_elem(last, 1))));
+                    if !as_edited.has_value(chars) || self.is_typed_on(passage, last, &near) {
+                        near.for_each(|cell| _ = apart.remove(&cell));
+                        is_done = false;
+                    }
+                } else if is_done && !chars.iter().any(|&cell| leave(&window.cells[cell as usize])) {
+                    knot.for_each(|cell| is_done &= !frozen.insert(cell));
+                }
+            }
+            if is_done || is_spent() {
+                return rewrite;
+            }
+        }
+    }
+
+    fn restoring_around(
+        &self,
+        passage: &Traced,
+        sides: &Sides,
+        leave: &dyn Fn(&Cell) -> bool,
+        (apart, frozen): (&FxHashMap<usize, Apart>, &FxHashSet<usize>),
+    ) -> Rewrite {
         let (window, Sides { base, with, .. }) = (self.window(passage), sides);
         let lens = self.scene.lens(When::Without(&self.scene.scope));
+        // A settlement adds to the choices that stand, and must read the same if they are undone.
+        let standing =
+            self.scene.lens(if self.scene.taken { When::Standing } else { When::Without(&self.scene.scope) });
         let (mut hides, mut shows) = (Vec::new(), Vec::new());
         let is_left = |index: usize| sides.spares(index) || leave(&window.cells[index]);
-        let apart = self.apart(passage, base);
-        for index in passage.reach.clone() {
+        for index in passage.reach.clone().filter(|index| !frozen.contains(index)) {
             let cell = &window.cells[index];
-            if let Some(&returns) = apart.get(&index) {
+            let shown = [&lens, &standing].map(|lens| lens.shows(cell));
+            if let Some(Apart { returns, .. }) = apart.get(&index) {
                 shows.extend(returns.then_some(index));
+                hides.extend((shown == [false, true] && !returns).then_some(index));
                 continue;
             }
             let parts_old_word = || {
                 let at = base.chars_in(&(index..index)).start;
                 joins(&base.chars[..at], &base.chars[at..])
             };
-            match (base.has(index), lens.shows(cell)) {
+            match (base.has(index), shown) {
+                (true, [true, true]) | (false, [false, false]) => {}
                 // What its own author has withdrawn since is not the reviewer's to bring back.
-                (true, false) if lens.standing(cell.writer) == Standing::InEffect => shows.push(index),
-                (false, true) if cell.soft && !lens.keeps(cell) => hides.extend(parts_old_word().then_some(index)),
-                (false, true) if !is_left(index) => hides.push(index),
-                _ => {}
+                (true, _) => shows.extend((lens.standing(cell.writer) != Standing::Withdrawn).then_some(index)),
+                _ if cell.soft && !lens.keeps(cell) => hides.extend(parts_old_word().then_some(index)),
+                _ => hides.extend((!is_left(index)).then_some(index)),
             }
         }
-        let shown = |_, cell: &Cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell));
+        let shown = |_, cell: &Cell| standing.shows(cell).then(|| !cell.soft || standing.keeps(cell));
         let is_apart = |cell: &u32| apart.contains_key(&(*cell as usize));
         let stood = |pair: &[u32]| {
             // An edit made away from the passage meets the old text as its author left it.
@@ -128,65 +207,16 @@ impl Survey<'_> {
                 pair.iter().all(|cell| base.has(*cell as usize) || is_apart(cell))
                     && (pair[0]..=pair[1]).any(|cell| is_apart(&cell))
             };
-            base.has_pair(pair) || with.has_pair(pair) || as_edited()
+            let is_beyond = (pair[1] as usize) < passage.reach.start || passage.reach.end <= pair[0] as usize;
+            let is_frozen = pair.iter().all(|&cell| frozen.contains(&(cell as usize))) && sides.without.has_pair(pair);
+            is_beyond
+                || is_frozen
+                || !window.takes_space([pair[0], pair[1]])
+                || base.has_pair(pair)
+                || with.has_pair(pair)
+                || as_edited()
         };
         Rewrite { hides, shows, ..Rewrite::default() }.finish(window, &passage.margin, shown, stood)
-    }
-
-    /// Edits that were made away from a passage are no corrections of it, also once someone has cut the text between.
-    /// Gives the cells that they deleted or wrote, each with whether it returns.
-    fn apart(&self, passage: &Traced, base: &Reading) -> FxHashMap<usize, bool> {
-        let (view, window, Traced { core, margin, .. }) = (self.scene.view, self.window(passage), passage);
-        let counts = |op: Op| view.standing(op) == Standing::InEffect && self.is_later(passage, op);
-        let run = |op: Op| view.history.chain(op.chain).run;
-        let edit = |op: Op| Op { seq: view.history.whole_edits(op.into()).start, ..op };
-        let before_key = |key: Op| view.history.prev(key).map(edit);
-        let with_deleters = |index: usize| {
-            let cell = &window.cells[index];
-            let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
-            (!cell.soft).then(|| (index, deleters.filter(|&op| !cell.visible && counts(op)).collect::<Edits>()))
-        };
-        let (before, after) = ((margin.start..core.start).rev(), core.end..margin.end);
-        let mut apart = FxHashMap::default();
-        for outwards in
-            [before.filter_map(with_deleters).collect(), after.filter_map(with_deleters).collect::<Vec<_>>()]
-        {
-            let steps = outwards.iter().enumerate();
-            // For each edit, how far out its own deletion goes, or that of the key after it, and whose that is.
-            let mut furthest = FxHashMap::default();
-            for (step, key) in steps.clone().flat_map(|(step, (_, all))| all.iter().map(move |&op| (step, edit(op)))) {
-                furthest.insert((key, false), (step, key));
-                furthest.extend(before_key(key).map(|before| ((before, true), (step, key))));
-            }
-            // Who cut the nearest word, and the nearest character.
-            let (mut nearer, mut nearest): (&[Op], &[Op]) = (&[], &[]);
-            for (step, (index, deleters)) in steps.take_while(|(_, (index, _))| passage.reach.contains(index)) {
-                // Keys in a row are one cut. It is told from its author's earlier edits by going on beyond them.
-                let goes_past = |op: Op, cut: Op| {
-                    let row = [(edit(cut), false), (edit(cut), true)].into_iter();
-                    let row = row.chain(before_key(edit(cut)).map(|before| (before, false)));
-                    row.filter_map(|it| furthest.get(&it)).any(|&(reached, key)| {
-                        reached >= step && view.history.by_age(&op, &key).is_lt() && key != edit(op)
-                    })
-                };
-                let is_apart = |op: Op| {
-                    let is_other = |cut: Op| run(cut) != run(op) || nearest.iter().any(|&cut| goes_past(op, cut));
-                    !nearer.is_empty() && nearer.iter().all(|&cut| !self.scene.past.saw(op, cut) && is_other(cut))
-                };
-                let cell = &window.cells[*index];
-                if deleters.iter().any(|&op| is_apart(op)) {
-                    apart.insert(*index, false);
-                    continue;
-                }
-                if base.has(*index) {
-                    nearer = if cell.char.is_whitespace() { nearer } else { deleters };
-                } else if counts(cell.writer) && is_apart(cell.writer) {
-                    apart.insert(*index, !deleters.is_empty());
-                }
-                nearest = if deleters.is_empty() { nearest } else { deleters };
-            }
-        }
-        apart
     }
 
     /// Deletes what shows of some cells, as whole values, unless the text had it before the passage's edits.
@@ -215,13 +245,13 @@ impl Survey<'_> {
             going[value].fill(goes);
         }
         let mut hides: Vec<usize> = wide.filter(|&at| going[at]).map(|at| now.cells[at] as usize).collect();
-        let lens = scene.lens(When::Without(&scene.scope));
+        let lens = scene.lens(When::Standing);
         hides.retain(|&cell| !window.cells[cell].soft || lens.keeps(&window.cells[cell]));
         // Blanks alone would only push the words that stay together.
         if hides.iter().all(|&cell| window.cells[cell].char.is_whitespace()) {
             hides.clear();
         }
-        let shown = |_, cell: &Cell| cell.visible.then(|| !cell.soft || lens.keeps(cell));
+        let shown = |_, cell: &Cell| lens.shows(cell).then(|| !cell.soft || lens.keeps(cell));
         let rewrite = Rewrite { hides, ..Rewrite::default() };
         let blanks = loose_blanks(window, &rewrite.read(window, &margin, shown), &rewrite.hides);
         Rewrite { blanks, ..rewrite }.finish(window, &margin, shown, |pair| now.has_pair(pair))

@@ -7,15 +7,19 @@ use retract_prose::is_line_end;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::lens::{Lens, Past, When};
+use super::lens::{Edits, Lens, Past, When};
+use super::meter::{affords, spend};
 use crate::Size;
-use crate::checkout::{Form, MarkKind, MarkList, OpSet, Standing, Stretch, View};
+use crate::checkout::{Form, Fragment, Mark, MarkKind, MarkList, OpSet, Standing, Stretch, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Span, Target};
 
 /// A line is followed this far from an edit, in characters.
 const LINE_REACH: u32 = 2_048;
 /// Edits this close share a zone, whatever lies between them.
 const NEAR: u32 = 160;
+
+/// Finding a stretch on the page costs as much as reading this many characters.
+pub(super) const STRETCH_STEPS: usize = 16;
 
 /// The edits under review.
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub(super) struct Scope {
     /// All the edits that those took back, and all that they brought back.
     undone: OpSet,
     redone: OpSet,
+    /// For each operation whose covers the edits inherit, at any remove, its heirs on the way to them.
+    heirs: FxHashMap<Op, Edits>,
 }
 
 impl Scope {
@@ -54,9 +60,30 @@ impl Scope {
             runs.insert(target.run, whole);
         }
         let mut scope = Self { runs, ..Self::of(view, named) };
+        scope.find_heirs(view);
         let (borrowed, [undone, redone]) = scope.withdrawals(past, &mut withdrawn);
         scope.edits = OpSet::new(history, without(&scope.named.ops, &Ops::normalize(withdrawn)));
         Self { borrowed, undone: OpSet::new(history, undone), redone: OpSet::new(history, redone), ..scope }
+    }
+
+    fn find_heirs(&mut self, view: View) {
+        let mut links = Vec::new();
+        for &Ops { chain, start, end } in &self.named.ops {
+            view.history
+                .chain(chain)
+                .each_effect(start..end, |seq, effect| links.extend(inheritance(Op { chain, seq }, effect)));
+        }
+        while let Some((from, heir)) = links.pop() {
+            let heirs = self.heirs.entry(from).or_default();
+            if heirs.is_empty() && !self.named.holds(from) && !view.acts(MarkKind::Cover, from) {
+                links.extend(view.history.effects(from).iter().filter_map(|&effect| inheritance(from, effect)));
+            }
+            heirs.push(heir);
+        }
+    }
+
+    pub fn heirs(&self, op: Op) -> &[Op] {
+        self.heirs.get(&op).map_or(&[], Edits::as_slice)
     }
 
     /// What the scope does by Ctrl-Z and redo while it is in effect. What it withdraws of itself goes in `own`.
@@ -112,7 +139,7 @@ impl Scope {
         }
         let (mut touched, mut last) = (Vec::with_capacity(2 * named.len()), None);
         for mut slots in Slots::normalize(named) {
-            while !slots.is_empty() {
+            while !slots.is_empty() && affords(STRETCH_STEPS) {
                 let (cursor, before) = *last.insert(view.locate(slots.first(), last));
                 let mut stretch = view.stretch(cursor, slots, &self.edits);
                 let deletes = |stretch: &Stretch, set| view.marked_by(stretch, MarkKind::Delete, set);
@@ -178,6 +205,11 @@ impl Scope {
     }
 }
 
+/// The operation whose covers an effect inherits, and the heir.
+fn inheritance(op: Op, effect: Effect) -> Option<(Op, Op)> {
+    if let Effect::Inherit(from) = effect { Some((from, op)) } else { None }
+}
+
 /// The parts of some spans that are not among others. Both are normalized.
 pub(super) fn without<const OF_OPS: bool>(all: &[Span<OF_OPS>], others: &[Span<OF_OPS>]) -> Vec<Span<OF_OPS>> {
     let (mut left, mut from) = (Vec::with_capacity(all.len()), 0);
@@ -231,6 +263,8 @@ pub(super) struct Scene<'v> {
     /// The first of the edits.
     pub began: Option<Op>,
     old: RefCell<FxHashMap<RunIx, bool>>,
+    /// For each chain, the first character that it wrote with the revert in view.
+    aware: RefCell<FxHashMap<ChainIx, u32>>,
 }
 
 impl<'v> Scene<'v> {
@@ -244,7 +278,8 @@ impl<'v> Scene<'v> {
         let firsts = scope.named.ops.iter().filter_map(|ops| Some(Op { chain: ops.chain, seq: first(ops)? }));
         let (began, touched) = (firsts.min_by(|a, b| history.by_age(a, b)), scope.touched(view));
         let taken = wanted == Some(Standing::Reverted);
-        Self { view, past, targets, scope, touched, taken, deciders: Vec::new(), began, old: RefCell::default() }
+        let (deciders, old, aware) = Default::default();
+        Self { view, past, targets, scope, touched, taken, deciders, began, old, aware }
     }
 
     pub fn lens<'a>(&'a self, when: When<'a>) -> Lens<'a> {
@@ -287,6 +322,50 @@ impl<'v> Scene<'v> {
         })
     }
 
+    /// Whether a hidden fragment has been so since before the edits, and nothing but a cover has come to it since.
+    pub fn is_dead(&self, fragment: &Fragment) -> bool {
+        let (view, history, marks) = (self.view, self.view.history, || self.view.marks().iter(fragment.marks()));
+        let is_old = |mark: Mark| self.is_old(mark.chain);
+        let is_final = |mark: Mark| {
+            let run = history.chain(mark.chain).run;
+            mark.kind == MarkKind::Delete && history.run(run).targets.is_empty() && history.withdrawals(run).is_empty()
+        };
+        let stays_hidden = || {
+            (marks().any(is_final) || view.is_reverted(history, history.chain(fragment.slots.chain).run))
+                && marks().all(|mark| mark.kind == MarkKind::Cover || (mark.kind == MarkKind::Delete && is_old(mark)))
+        };
+        self.is_old(fragment.slots.chain) && (marks().all(is_old) || stays_hidden())
+    }
+
+    /// The first character that a chain of someone else wrote with the revert in view. All later ones were too.
+    pub fn first_aware(&self, chain: ChainIx) -> u32 {
+        *self.aware.borrow_mut().entry(chain).or_insert_with(|| {
+            let (held, is_aware) = (self.view.history.chain(chain), |seq| self.is_aware(Op { chain, seq }));
+            if self.scope.runs.contains_key(&held.run) {
+                return u32::MAX;
+            }
+            let (mut low, mut high) = (held.writer(held.first_char), held.next_seq);
+            // Most chains began after the revert.
+            high = if is_aware(low) { low } else { high };
+            while low < high {
+                let middle = low + (high - low) / 2;
+                if is_aware(middle) { high = middle } else { low = middle + 1 }
+            }
+            held.chars_before(low)
+        })
+    }
+
+    /// The slot of a hidden fragment from which on it was written with the revert in view, and has gone whichever way the
+    /// edits stand. Its end if there is none.
+    pub fn passing_from(&self, fragment: &Fragment) -> u32 {
+        let Slots { chain, start, end } = fragment.slots;
+        let from = self.first_aware(chain).clamp(start, end);
+        let is_ours = |mark: Mark| {
+            self.scope.runs.contains_key(&self.view.history.chain(mark.chain).run) || self.is_choice(mark.op(start))
+        };
+        if from == end || self.view.marks().iter(fragment.marks()).any(is_ours) { end } else { from }
+    }
+
     /// Whether only old runs, and runs that are wholly under review, wrote and marked some slots.
     pub fn is_quiet(&self, writer: ChainIx, marks: MarkList) -> bool {
         self.is_quiet_chain(writer) && self.view.marks().iter(marks).all(|mark| self.is_quiet_chain(mark.chain))
@@ -303,6 +382,7 @@ impl<'v> Scene<'v> {
             self.view.marks().iter(fragment.marks()).map(|mark| mark.chain).chain([fragment.slots.chain])
         });
         chains.any(|chain| {
+            spend(1);
             let is_known = quiet.contains(&chain);
             quiet = if is_known { quiet } else { [chain, quiet[0]] };
             !is_known && !self.is_quiet_chain(chain)

@@ -4,7 +4,8 @@ use retract_prose::{holds_sentence, is_letter, values};
 
 use super::check::Mark;
 use super::kept::Entry;
-use super::lens::When;
+use super::lens::{Supposal, When};
+use super::meter::is_spent;
 use super::report::{Findings, LONGEST_QUOTE, Named};
 use super::rewrite::Rewrite;
 use super::survey::Traced;
@@ -17,6 +18,9 @@ use crate::{Action, Outcome, RunId, Size, Spot, Stake, Why};
 const JUDGED: usize = 1_200;
 /// In a long passage, a spot does not grow past this many cells.
 const LONGEST_SPOT: usize = 240;
+
+/// An outcome is compared with the present text this far beyond the spot, in characters.
+const CONTEXT: u32 = 80;
 
 const NEGATIONS: [&str; 12] =
     ["no", "not", "non", "nor", "never", "neither", "none", "nothing", "cannot", "without", "except", "unless"];
@@ -127,7 +131,12 @@ impl Findings<'_> {
             }
         }
         let (mut long, left) = (None, self.left());
-        gathered.into_iter().map(|spot| self.spot(spot, &left, &mut long)).chain(lone).collect()
+        gathered
+            .into_iter()
+            .take_while(|_| !is_spent())
+            .map(|spot| self.spot(spot, &left, &mut long))
+            .chain(lone)
+            .collect()
     }
 
     /// The cells of an entry. Entries come in order, so the search goes on from the `cursor`'s window and cell.
@@ -160,12 +169,12 @@ impl Findings<'_> {
             let (passage, window) = (survey.passage(traced), survey.window(traced));
             let marked = if places.is_empty() { window.cells_at(start.chars..end.chars) } else { cells };
             let cells = marked.start.min(traced.reach.start)..marked.end.max(traced.reach.end);
-            (start, end) = (start.min(passage.at), end.max(passage.at + passage.len));
             if places.is_empty() {
                 stake = stake.min(self::stake(&passage.original)).min(self::stake(&passage.written));
             }
-            outcomes
-                .extend(survey.scene.taken.then(|| self.outcomes(traced, &places, left, &cells)).into_iter().flatten());
+            let (cells, all) = self.outcomes(traced, &places, left, cells);
+            let (at, len) = window.extent(&cells);
+            (start, end, outcomes) = (start.min(at), end.max(at + len), all);
             actions.extend(outcomes.iter().map(|outcome| outcome.action));
             passage
         } else {
@@ -182,24 +191,42 @@ impl Findings<'_> {
         Spot { ids, stake, at: start, len: end - start, by, passage, text, revert, actions, outcomes }
     }
 
-    /// How some cells, which hold a short passage, would read after each settlement that changes them.
-    fn outcomes(&self, traced: &Traced, places: &[&Named<Entry>], left: &OpSet, cells: &Cells) -> Vec<Outcome> {
-        let (survey, sides, reach) = (&self.survey, self.survey.sides(traced), &traced.reach);
-        let now = survey.window(traced).read(cells, &survey.scene.lens(When::Now));
-        let amid =
-            |middle: String| now.spell(&(cells.start..reach.start)) + &middle + &now.spell(&(reach.end..cells.end));
+    /// How some cells, which hold a short passage, would read after each settlement that changes them. They are widened
+    /// over the spaces beside them that one of those changes.
+    fn outcomes(&self, traced: &Traced, places: &[&Named<Entry>], left: &OpSet, cells: Cells) -> (Cells, Vec<Outcome>) {
+        let (survey, window) = (&self.survey, self.survey.window(traced));
+        if !survey.scene.taken {
+            return (cells, Vec::new());
+        }
+        let (sides, standing) = (survey.sides(traced), survey.scene.lens(When::Standing));
+        let keeping = Supposal::of(survey.scene.view, &survey.scene.scope, &self.keeping(traced));
+        let [kept, now] = [When::Decided(&keeping), When::Now].map(|when| survey.scene.lens(when));
+        // An edit that is kept also hides again what has since come back inside it, however far that goes.
+        let mut cells = cells;
+        let (context, kept, now) = loop {
+            let context = window.around(&cells, (cells.len() as u32).max(CONTEXT), &window.all());
+            let (kept, now) = (Rewrite::to(window.read(&context, &kept)), window.read(&context, &now));
+            let wider = kept.with_changes(&now, cells.clone(), |_| true);
+            if std::mem::replace(&mut cells, wider) == cells {
+                break (context, kept, now);
+            }
+        };
         let removal = (!places.is_empty()).then(|| self.removal(traced, places, left));
         let restoring = survey.restoring(traced, &sides, &|cell| left.wrote(cell.slot));
-        let outcome = |action, text, rewrite: Option<&Rewrite>| Outcome {
-            action,
-            text,
-            removes: rewrite.map_or_else(Vec::new, |it| survey.removals(traced, it)),
+        let rewrites = removal.map(|it| (Action::Remove, it)).into_iter().chain([(Action::Restore, restoring)]);
+        let rewrites = rewrites.map(|(action, it)| (action, it.over(window, &context, &standing)));
+        let results: Vec<_> = rewrites.chain([(Action::Keep, kept)]).collect();
+        let cells = results.iter().fold(cells, |cells, (_, it)| it.with_changes(&now, cells, |_| true));
+        let outcome = |(action, rewrite): &(Action, Rewrite)| Outcome {
+            action: *action,
+            text: (*action == Action::Keep)
+                .then(|| survey.rehearse(traced, &cells, Some(&keeping), rewrite))
+                .flatten()
+                .unwrap_or_else(|| rewrite.spell(&cells)),
+            removes: survey.removals(traced, rewrite),
         };
-        let all = removal.iter().map(|it| outcome(Action::Remove, it.spell(cells), Some(it))).chain([
-            outcome(Action::Restore, amid(restoring.spell(reach)), Some(&restoring)),
-            outcome(Action::Keep, amid(sides.with.spell(reach)), None),
-        ]);
-        let present = now.spell(cells);
-        all.filter(|outcome| outcome.text != present).collect()
+        let present = now.spell(&cells);
+        let outcomes = results.iter().map(outcome).filter(|outcome| outcome.text != present).collect();
+        (cells, outcomes)
     }
 }

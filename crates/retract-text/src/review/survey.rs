@@ -8,9 +8,13 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::lens::{Edits, When};
+use super::meter::{affords, is_spent};
 use super::passages::Group;
-use super::scene::{Scene, Touched, Zone};
-use super::window::{Cell, Cells, Reading, Window, whole_values};
+use super::rehearsal::Rehearsal;
+use super::scene::{STRETCH_STEPS, Scene, Touched, Zone};
+use super::sparing::Unplaced;
+use super::window::{Cell, Cells, MOST_CELLS, Reading, Window, whole_values};
+use crate::Error;
 use crate::checkout::{MarkKind, Standing};
 use crate::local::{Op, Ops};
 
@@ -83,6 +87,10 @@ pub(super) struct Survey<'v> {
     /// In document order, each with its passages.
     pub windows: Vec<(Window, Range<usize>)>,
     pub passages: Vec<Traced>,
+    pub unplaced: Unplaced,
+    pub rehearsal: Rehearsal,
+    /// The zones that were too large to read, as offsets of the present text.
+    pub unread: Vec<Range<u32>>,
 }
 
 impl<'v> Survey<'v> {
@@ -96,22 +104,47 @@ impl<'v> Survey<'v> {
         if scene.zones(|_| false).iter().any(|zone| wanted(&scene, zone) || scene.is_noisy(zone)) {
             return Self::new(scene, wanted);
         }
-        Self { scene, windows: Vec::new(), passages: Vec::new() }
+        Self::empty(scene)
+    }
+
+    fn empty(scene: Scene<'v>) -> Self {
+        let (windows, passages, unplaced, rehearsal, unread) = Default::default();
+        Self { scene, windows, passages, unplaced, rehearsal, unread }
+    }
+
+    /// Refuses where passages are missing.
+    pub fn complete(self) -> Result<Self, Error> {
+        const TOO_LARGE: &str = "these edits and the lines around them hold over 4 million characters, counting hidden \
+            ones, which is too much to list as passages; they can still be taken back whole, with no choices";
+        if self.unread.is_empty() { Ok(self) } else { Err(Error::TooLarge(TOO_LARGE)) }
     }
 
     fn new(mut scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool) -> Self {
+        let chars: usize = scene.touched.iter().map(|one| one.stretch.slots.len() as usize).sum();
+        if !affords(chars + STRETCH_STEPS * scene.touched.len()) || chars > MOST_CELLS {
+            let zones = scene.zones(|_| false).into_iter().filter(|zone| wanted(&scene, zone) || scene.is_noisy(zone));
+            return Self { unread: zones.map(|zone| zone.text).collect(), ..Self::empty(scene) };
+        }
         let (groups, joined) = scene.group();
+        let unplaced = Unplaced::of(&scene, groups.iter().flat_map(|it| &it.edits).copied());
         let (zones, mut groups) = (scene.zones(|part| joined[part]), groups.into_iter().peekable());
-        let mut survey = Self { scene, windows: Vec::new(), passages: Vec::new() };
-        for zone in zones {
+        let (mut survey, mut room) = (Self { unplaced, ..Self::empty(scene) }, MOST_CELLS);
+        for zone in zones.into_iter().take_while(|_| !is_spent()) {
             let groups: Vec<Group> =
                 std::iter::from_fn(|| groups.next_if(|it| it.parts.end <= zone.touched.end)).collect();
             let noisy = survey.scene.is_noisy(&zone);
-            if noisy || wanted(&survey.scene, &zone) {
-                survey.add(Window::of_zone(&survey.scene, &zone), groups, noisy);
+            if !noisy && !wanted(&survey.scene, &zone) {
+                continue;
+            }
+            match Window::of_zone(&survey.scene, &zone, room) {
+                Some(window) => {
+                    room -= window.cells.len();
+                    survey.add(window, groups, noisy);
+                }
+                None => survey.unread.push(zone.text),
             }
         }
-        survey
+        if is_spent() { Self::empty(survey.scene) } else { survey }
     }
 
     fn add(&mut self, window: Window, groups: Vec<Group>, noisy: bool) {
@@ -125,7 +158,7 @@ impl<'v> Survey<'v> {
         }
         let (index, from, mut free) = (self.windows.len(), self.passages.len(), 0);
         self.windows.push((window, from..from + groups.len()));
-        for (number, Group { parts, edits }) in groups.into_iter().enumerate() {
+        for (number, Group { parts, edits }) in groups.into_iter().enumerate().take_while(|_| !is_spent()) {
             let (window, core) = (&self.windows[index].0, cores[number].clone());
             let room = free..cores.get(number + 1).map_or(window.cells.len(), |next| next.start);
             let chains = || edits.chunk_by(|a, b| a.chain == b.chain);

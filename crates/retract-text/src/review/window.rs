@@ -5,10 +5,16 @@ use std::ops::Range;
 use retract_prose::{holds_sentence, is_line_end, joins, sentences, values};
 
 use super::lens::Lens;
+use super::meter::{affords, spend};
 use super::scene::{Scene, Zone};
 use crate::Size;
 use crate::checkout::{Form, Fragment, MarkKind, MarkList, View, would_touch};
-use crate::local::{Op, Slot, count_step};
+use crate::local::{ChainIx, Op, Slot, count_step};
+
+/// A review holds no more cells than this at a time, which take about 200 MiB.
+pub(super) const MOST_CELLS: usize = if cfg!(test) { 400_000 } else { 4_000_000 };
+/// Making a cell, and the passes over every cell, cost as much as reading it this many times.
+const CELL_STEPS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cell {
@@ -25,8 +31,8 @@ pub(super) struct Cell {
     pub soft: bool,
     /// Its marks name the same operations for every slot.
     pub like_its_neighbours: bool,
-    /// The slot that it is in a row with, if a soft space may lie between the two. None shows there.
-    follows: Option<Slot>,
+    /// The chain of the slot that it is in a row with, or `ChainIx::MAX`. No soft space shows between the two.
+    follows: ChainIx,
 }
 
 impl Cell {
@@ -57,17 +63,18 @@ pub(super) struct Window {
     /// For each marker among them, the cell after it and its move.
     markers: Vec<(usize, Op)>,
     end: Size,
+    /// The character of the present text before it.
+    before: Option<char>,
 }
 
 impl Window {
-    /// A zone, without the hidden text that nothing has stirred since before the edits.
-    pub fn of_zone(scene: &Scene, zone: &Zone) -> Self {
-        let is_dead = |fragment: &Fragment| {
-            let mut chains =
-                scene.view.marks().iter(fragment.marks()).map(|mark| mark.chain).chain([fragment.slots.chain]);
-            !fragment.visible() && fragment.form() == Form::Text && chains.all(|chain| scene.is_old(chain))
+    /// A zone, without the hidden text that was dead before the edits, or that came and went after their revert.
+    pub fn of_zone(scene: &Scene, zone: &Zone, most: usize) -> Option<Self> {
+        let left_out = |fragment: &Fragment| {
+            let start = if scene.is_dead(fragment) { fragment.slots.start } else { scene.passing_from(fragment) };
+            start..fragment.slots.end
         };
-        let mut window = Self::new(scene.view, zone.text.clone(), is_dead);
+        let mut window = Self::new(scene.view, zone.text.clone(), most, left_out)?;
         let mut parts = zone.touched.clone().peekable();
         for cell in &mut window.cells {
             let Some(&part) = parts.peek() else { break };
@@ -77,13 +84,30 @@ impl Window {
                 parts.next_if(|_| cell.slot == slots.last());
             }
         }
-        window
+        Some(window)
     }
 
-    pub fn new(view: View, text: Range<u32>, leaves_out: impl Fn(&Fragment) -> bool) -> Self {
-        let (mut cells, mut at) = (Vec::with_capacity(text.len()), size_at(view, text.start));
-        let mut markers = Vec::new();
-        for (_, fragment) in view.fragments_in(text).filter(|(_, it)| !leaves_out(it)) {
+    /// `left_out` gives the numbers of some slots of a hidden fragment. `None` if it would have more than the `most` cells,
+    /// or the review is given up.
+    pub fn new(view: View, text: Range<u32>, most: usize, left_out: impl Fn(&Fragment) -> Range<u32>) -> Option<Self> {
+        let (mut cells, mut at) = (Vec::with_capacity(text.len().min(most)), size_at(view, text.start));
+        let (mut markers, before) = (Vec::new(), view.chars_from(text.start, false).next());
+        let mut idle_until = None;
+        for (_, fragment) in view.fragments_in(text) {
+            let all = fragment.slots;
+            let is_hidden = !fragment.visible() && fragment.form() != Form::Marker;
+            let mut gap = if is_hidden { left_out(&fragment) } else { all.end..all.end };
+            // Of such soft spaces in a row, one can still show.
+            if fragment.form() == Form::Ready && !gap.is_empty() && idle_until != Some(cells.len()) {
+                (gap, idle_until) = (all.end..all.end, Some(cells.len() + 1));
+            }
+            let count = all.len() as usize - gap.len();
+            if !affords(1 + CELL_STEPS * count) || cells.len() + count > most {
+                return None;
+            }
+            if count == 0 {
+                continue;
+            }
             count_step();
             if fragment.form() == Form::Marker {
                 markers.extend(fragment.slots.each().map(|slot| (cells.len(), view.history.writer(slot))));
@@ -92,13 +116,16 @@ impl Window {
             let (marks, visible, soft) = (fragment.marks(), fragment.visible(), fragment.form() != Form::Text);
             let like_its_neighbours = view.marks().iter(marks).all(|mark| mark.step == 0);
             let (mut writer, mut next_writer) = (Op { chain: 0, seq: 0 }, 0);
-            for slot in fragment.slots.each() {
+            for slot in (all.start..gap.start).chain(gap.end..all.end).map(|n| Slot { chain: all.chain, n }) {
                 if slot.n >= next_writer {
                     writer = view.history.writer(slot);
                     next_writer = view.history.written(writer.into()).end;
                 }
                 let char = view.history.char(slot);
-                let follows = (slot.n == fragment.slots.start).then(|| view.history.row_before(slot)).flatten();
+                let follows = match slot.n == fragment.slots.start {
+                    true => view.history.row_before(slot).map_or(ChainIx::MAX, |left| left.chain),
+                    false => slot.chain,
+                };
                 cells.push(Cell {
                     slot,
                     writer,
@@ -114,7 +141,7 @@ impl Window {
                 at = at + fragment.measure(u32::from(visible));
             }
         }
-        Self { cells, markers, end: at }
+        Some(Self { cells, markers, end: at, before })
     }
 
     pub fn all(&self) -> Cells {
@@ -186,19 +213,22 @@ impl Window {
     /// Whether a soft space would show between two cells.
     pub fn takes_space(&self, pair: [u32; 2]) -> bool {
         let [left, right] = pair.map(|cell| &self.cells[cell as usize]);
-        would_touch(left.char, right.char) && right.follows != Some(left.slot)
+        would_touch(left.char, right.char) && (right.follows, right.slot.n) != (left.slot.chain, left.slot.n + 1)
     }
 
     /// `shows` gives `Some(false)` for a soft space that shows only if its neighbours would touch.
     pub fn read_if(&self, cells: &Cells, shows: impl Fn(usize, &Cell) -> Option<bool>) -> Reading {
         let (mut reading, mut ready) = (Reading::default(), None);
+        spend(cells.len());
         for (index, cell) in cells.clone().zip(&self.cells[cells.clone()]) {
             match shows(index, cell) {
                 None => {}
                 Some(false) => ready = ready.or(Some(index)),
                 Some(true) => {
-                    let touches =
-                        |_: &usize| reading.cells.last().is_some_and(|&left| self.takes_space([left, index as u32]));
+                    let touches = |_: &usize| match reading.cells.last() {
+                        Some(&left) => self.takes_space([left, index as u32]),
+                        None => cells.start == 0 && self.before.is_some_and(|left| would_touch(left, cell.char)),
+                    };
                     if let Some(space) = ready.take().filter(touches) {
                         reading.push(space, ' ');
                     }
@@ -248,6 +278,13 @@ impl Reading {
     /// Whether two cells are neighbours in it.
     pub fn has_pair(&self, pair: &[u32]) -> bool {
         self.cells.binary_search(&pair[0]).is_ok_and(|at| self.cells.get(at + 1) == Some(&pair[1]))
+    }
+
+    /// Whether some cells are a whole value in it.
+    pub fn has_value(&self, cells: &[u32]) -> bool {
+        let is_edge = |at: usize| !joins(&self.chars[..at], &self.chars[at..]);
+        let is_value = |at: usize| self.cells[at..].starts_with(cells) && is_edge(at) && is_edge(at + cells.len());
+        self.cells.binary_search(&cells[0]).is_ok_and(is_value)
     }
 
     /// Whether the characters on the two sides of a place would take a soft space.

@@ -95,3 +95,19 @@ fn a_search_in_steps_finds_what_one_pass_does_while_the_text_changes() {
         assert_eq!(in_steps, at_once, "seed {seed}");
     }
 }
+
+#[test]
+fn a_formed_word_stays_marked_when_a_forked_run_and_its_rival_edit_nearby() {
+    for _ in 0..24 {
+        let (mut document, ann, bob) = super::review::story("Buyer pays all agreed late fees monthly.\n", &[], &[]);
+        let base = document.version();
+        for (run, at, delete, insert) in [(ann, 22, 0, "annual "), (bob, 21, 5, "")] {
+            document.splices(run, Some(&base), &[crate::Splice { at, delete, insert }]);
+        }
+        let (seen, at) = (document.version(), document.text().find(" monthly").unwrap());
+        document.splices(bob, Some(&base), &[crate::Splice { at: 15, delete: 0, insert: "the " }]);
+        document.splices(ann, Some(&seen), &[crate::Splice { at, delete: 0, insert: " due" }]);
+        assert_eq!(document.text(), "Buyer pays all the agreedannual  fees due monthly.\n");
+        assert!(document.places().check.iter().any(|it| it.text == "agreedannual"));
+    }
+}

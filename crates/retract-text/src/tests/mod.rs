@@ -13,6 +13,8 @@ mod pairs;
 mod pastes;
 mod random;
 mod replica;
+mod reporting;
+mod restoring;
 mod review;
 mod rules;
 mod spans;

@@ -148,6 +148,12 @@ fn clauses_written_or_deleted_in_one_splice_are_a_passage_each() {
     assert_eq!([names(0), names(22), names(42)], [["Hire", "Hire"], ["1.1", "1"], ["More", "Notes"]]);
     let deleted = clauses("1. Fees.\n2. Term.\n3. Law.\n4. End.\n", "[2. Term.\n3. Law.\n|]");
     assert_eq!(deleted, ["2: 2. Term.\n", "3: 3. Law.\n"]);
+    // Blank lines may fall on either side of the clauses.
+    assert_eq!(clauses("1. Fees.\n", "Fees.\n[|\n2. Law.\n\n3. End.\n]"), ["2: \n2. Law.\n\n", "3: 3. End.\n"]);
+    assert_eq!(
+        clauses("1. Fees.\n\n2. Law.\n\n3. End.\n", "[\n2. Law.\n\n3. End.\n|]"),
+        ["2: \n2. Law.\n\n", "3: 3. End.\n"]
+    );
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! How a passage would read where a decision also moves text. A lens cannot tell that, so it is tried on a copy of the
+//! checkout.
+
+use std::cell::RefCell;
+
+use rustc_hash::FxHashMap;
+
+use super::lens::{Lens, Past, Supposal, When};
+use super::meter::affords;
+use super::rewrite::Rewrite;
+use super::survey::{Survey, Traced};
+use super::window::{Cells, MOST_CELLS, Window};
+use crate::checkout::{Checkout, View, Watch};
+
+/// Copying this many bytes is a step.
+const BYTES_PER_STEP: usize = 32;
+
+/// The copy, with the scope taken back. It is made when it is first needed.
+#[derive(Default)]
+pub(super) struct Rehearsal(RefCell<Option<Checkout>>);
+
+impl Survey<'_> {
+    /// How some cells read once the scope is taken back, but for what is `kept`, and a rewrite is made. `None` if none of the
+    /// scope's moves is among them.
+    pub fn rehearse(
+        &self,
+        passage: &Traced,
+        cells: &Cells,
+        kept: Option<&Supposal>,
+        rewrite: &Rewrite,
+    ) -> Option<String> {
+        let (scene, view, window) = (&self.scene, self.scene.view, self.window(passage));
+        window.moves_in(&window.around(cells, 1, &window.all())).find(|&op| scene.scope.owns(op))?;
+        let mut copy = self.rehearsal.0.borrow_mut();
+        if copy.is_none() && affords(view.memory_bytes() / BYTES_PER_STEP) {
+            let held = if scene.taken { &[] } else { &scene.targets[..] };
+            copy.insert((*view).clone()).suppose(view.history, held, &[], &mut Watch::Nothing);
+        }
+        let copy = copy.as_mut()?;
+        let suppose = |copy: &mut Checkout, holds| {
+            kept.inspect(|it| copy.suppose_decided(view.history, &it.spared.ops, &it.released, holds))
+        };
+        suppose(copy, true);
+        let text = spell_between(view, copy.view(view.history), (window, cells), rewrite);
+        suppose(copy, false);
+        text
+    }
+}
+
+/// What lies in the `other` view between the characters that are now on the two sides of some cells, after a rewrite of
+/// those. `None` if the two have changed places.
+fn spell_between(view: View, other: View, (window, cells): (&Window, &Cells), rewrite: &Rewrite) -> Option<String> {
+    let (at, len) = window.extent(cells);
+    let start = at.chars.checked_sub(1).map_or(0, |at| other.offset_of(other.point_after(view.slot_at(at).0)).chars);
+    let next = Some((at + len).chars).filter(|&end| end < view.size().chars);
+    let end = next.map_or(other.size(), |end| other.offset_of(other.point_before(view.slot_at(end).0))).chars;
+    let around = (start <= end).then(|| start.saturating_sub(1)..other.size().chars.min(end + 1))?;
+    let there = Window::new(other, around, MOST_CELLS, |it| it.slots.end..it.slots.end)?;
+    let indexes: FxHashMap<_, _> = there.cells.iter().zip(0..).map(|(it, n)| ((it.slot.chain, it.slot.n), n)).collect();
+    let moved = |own: &[usize]| {
+        let slots = own.iter().map(|&cell| window.cells[cell].slot);
+        let mut cells: Vec<usize> = slots.filter_map(|slot| indexes.get(&(slot.chain, slot.n)).copied()).collect();
+        cells.sort_unstable();
+        cells
+    };
+    let Rewrite { hides, shows, blanks, spaces, .. } = rewrite;
+    let [hides, shows, blanks, spaces] = [hides, shows, blanks, spaces].map(|cells| moved(cells));
+    let (rewrite, past) = (Rewrite { hides, shows, blanks, spaces, ..Rewrite::default() }, Past::new(other));
+    Some(rewrite.over(&there, &there.all(), &Lens::new(&past, When::Standing)).spell(&there.cells_at(start..end)))
+}

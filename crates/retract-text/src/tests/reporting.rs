@@ -1,0 +1,170 @@
+//! Bounds on the work of reports, counted as their budget counts it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use fastrand::Rng;
+
+use super::replica::{created, fresh};
+use super::review::story;
+use crate::review::meter::spent;
+use crate::{Choice, Choices, Document, Error, Patience, RunId, Selection, Splice, Why};
+
+fn work(job: impl FnOnce()) -> u64 {
+    let before = spent();
+    job();
+    spent() - before
+}
+
+fn phrase(rng: &mut Rng, words: usize) -> String {
+    let word = |_| (0..rng.u8(3..8)).map(|_| rng.lowercase()).collect::<String>();
+    (0..words).map(word).collect::<Vec<_>>().join(" ")
+}
+
+fn prose(rng: &mut Rng, lines: usize) -> String {
+    (0..lines).map(|_| format!("The {}. The {}.\n", phrase(rng, 12), phrase(rng, 12))).collect()
+}
+
+/// A run that replaces some phrases of up to so many words, each somewhere else.
+fn rework(document: &mut Document, rng: &mut Rng, count: usize, most_words: usize) -> RunId {
+    let run = document.start("writer");
+    for _ in 0..count {
+        let text = document.text();
+        let from = rng.usize(..text.len() - 30);
+        let at = from + text[from..].find(' ').unwrap() + 1;
+        let words = text[at..].split('.').next().unwrap().split(' ').take(rng.usize(1..=most_words));
+        let words: Vec<&str> = words.collect();
+        document.splice(run, at, words.join(" ").len(), &phrase(rng, words.len()));
+    }
+    run
+}
+
+#[test]
+fn a_report_reads_no_text_that_was_dead_before_its_run() {
+    let mut rng = Rng::with_seed(1);
+    let mut worn = created(&prose(&mut rng, 12));
+    (0..40).for_each(|_| _ = rework(&mut worn, &mut rng, 50, 12));
+    let [fresh, worn] = [created(&worn.text()), worn].map(|mut document| {
+        let mut rng = Rng::with_seed(2);
+        let [agent, ..] = [150, 20, 20].map(|count| rework(&mut document, &mut rng, count, 2));
+        let revert = document.take_back(agent);
+        work(|| assert!(!document.report(revert).unwrap().spots.is_empty()))
+    });
+    assert!(worn < 2 * fresh, "{fresh} steps in a new document, and {worn} in a worn one");
+}
+
+#[test]
+fn an_old_revert_reads_no_text_that_came_and_went_after_it() {
+    let mut rng = Rng::with_seed(1);
+    let mut document = created(&prose(&mut rng, 12));
+    let agent = rework(&mut document, &mut rng, 20, 3);
+    let revert = document.take_back(agent);
+    let [early, late] = [10, 50].map(|runs| {
+        (0..runs).for_each(|_| _ = rework(&mut document, &mut rng, 30, 8));
+        (work(|| _ = document.report(revert)), document.history.chars as u64)
+    });
+    assert!(late.0 - early.0 < 3 * (late.1 - early.1), "steps and characters: {early:?}, then {late:?}");
+}
+
+#[test]
+fn a_long_line_without_spaces_is_judged_once() {
+    let [few, many] = [3, 30].map(|edits| {
+        let mut rng = Rng::with_seed(1);
+        let letter = |n| if n % 20 == 19 { '。' } else { char::from_u32(0x4e00 + rng.u32(..3_000)).unwrap() };
+        let (mut document, agent, lawyer) = story(&(0..12_000).map(letter).collect::<String>(), &[], &[]);
+        let places = || (0..edits).rev().map(|n| 105 + n * 380);
+        places().for_each(|at| _ = document.splice(agent, at, 1, "甲"));
+        places().for_each(|at| _ = document.splice(lawyer, at, 0, "乙"));
+        let revert = document.take_back(agent);
+        work(|| _ = document.report(revert))
+    });
+    assert!(many < 4 * few && many < 12_000 * 120, "{few} steps for 3 edits, and {many} for 30");
+}
+
+#[test]
+fn reports_cost_the_same_if_all_openings_arrive_first() {
+    let mut rng = Rng::with_seed(1);
+    let mut document = created(&prose(&mut rng, 12));
+    for _ in 0..30 {
+        let [agent, ..] = [4, 2, 2].map(|count| rework(&mut document, &mut rng, count, 1));
+        document.take_back(agent);
+        let typists = [document.start("ann"), document.start("bob")];
+        (0..60).for_each(|turn| _ = document.splice(typists[turn % 2], 4, 0, "k "));
+    }
+    let (mut mended, mut waiting) = (Document::new(), document.changes_for(&Document::new()));
+    waiting.rotate_left(1);
+    while !waiting.is_empty() {
+        waiting.retain(|change| mended.receive(change).is_err());
+    }
+    assert_eq!(mended.places(), document.places());
+    let [sound, mended] = [document, mended].map(|it| work(|| _ = it.places()));
+    assert!(mended < sound + sound / 10, "{sound} steps, and {mended} on the mended copy");
+}
+
+#[test]
+fn a_choice_is_not_compared_with_each_earlier_choice() {
+    let [few, many] = [30, 300].map(|lines| {
+        let (mut document, agent, lawyer) = story(&"Pay within 30 days.\n".repeat(lines), &[], &[]);
+        (0..lines).rev().for_each(|line| _ = document.splice(agent, 20 * line + 11, 2, "60"));
+        (0..lines).rev().for_each(|line| _ = document.splice(lawyer, 20 * line + 13, 0, " business"));
+        let mut replica = document.clone();
+        for choice in [Choice::Original, Choice::Keep, Choice::Original, Choice::Keep] {
+            let revert = document.choose(agent, choice);
+            document.bring_back(revert);
+        }
+        work(|| replica.pull(&document))
+    });
+    assert!(many < 12 * few, "{few} steps for 30 passages, and {many} for 300");
+}
+
+#[test]
+fn a_review_that_runs_out_of_steps_ends_soon_and_leaves_the_document_as_it_was() {
+    let mut rng = Rng::with_seed(1);
+    let mut document = created(&prose(&mut rng, 20));
+    let runs = [60, 60, 60, 60].map(|count| rework(&mut document, &mut rng, count, 4));
+    let revert = document.choose(runs[1], Choice::Original);
+    let (text, places) = (document.text(), document.places());
+    let choices = Choices { contested: Choice::Original, ..Choices::default() };
+    let looks: [&dyn Fn(&mut Document) -> String; 6] = [
+        &|it| format!("{:?}", it.places()),
+        &|it| format!("{:?}", it.report(revert)),
+        &|it| format!("{:?}", it.redline(runs[0])),
+        &|it| format!("{:?}", it.preview(&Selection::Runs(vec![runs[2]]))),
+        &|it| format!("{:?}", it.preview_with(&Selection::Runs(vec![runs[0]]), &choices)),
+        &|it| format!("{:?}", it.plan(&places.spots[0].ids[0], crate::Action::Restore, true).is_ok()),
+    ];
+    for look in looks {
+        let mut whole = String::new();
+        let needed = work(|| whole = look(&mut document));
+        for budget in (0..40).map(|part| needed * part / 41) {
+            let used = work(|| assert_eq!(Patience::Steps(budget).review(|| look(&mut document)), None));
+            assert!(used < budget + needed / 8 + 20_000, "{used} steps of {budget}");
+        }
+        assert_eq!(Patience::Until(Arc::new(AtomicBool::new(true))).review(|| look(&mut document)), None);
+        assert_eq!(Patience::Steps(needed).review(|| look(&mut document)), Some(whole));
+    }
+    document.assert_invariants();
+    assert_eq!((document.text(), document.places()), (text, places));
+}
+
+#[test]
+fn a_run_with_too_much_text_to_list_can_be_taken_back_and_its_lines_are_marked() {
+    let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|60]"], &[]);
+    let draft = "The fee is due. ".repeat(10_000);
+    for number in 0..5 {
+        let draft = draft.replace("due", &format!("{number:03}"));
+        let splices = [Splice { at: 5, delete: 0, insert: &draft }, Splice { at: 5, delete: draft.len(), insert: "" }];
+        splices.into_iter().for_each(|splice| _ = document.splices(agent, None, &[splice]));
+    }
+    document.change(lawyer, "60[| business]");
+    let (run, choices) = (Selection::Runs(vec![agent]), Choices { contested: Choice::Keep, ..Choices::default() });
+    assert!(matches!(document.redline(agent), Err(Error::TooLarge(_))));
+    assert!(matches!(document.revert_with(&run, &choices, &fresh("reviewer"), None), Err(Error::TooLarge(_))));
+    document.take_back(agent);
+    assert_eq!(document.text(), "One.\nPay within 30 business days.\nTwo.\n");
+    let steps = work(|| {
+        let [mark] = &document.places().check[..] else { panic!() };
+        assert!(mark.why == Why::Unread && mark.text.contains("Pay within 30 business days."));
+    });
+    assert!(steps < 2 * 5 * draft.len() as u64, "{steps}");
+}

@@ -1,0 +1,336 @@
+//! Choices and settlements in seeded tangled stories: they form no word, and give what they showed.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use fastrand::Rng;
+
+use super::replica::{created, fresh};
+use super::review::story;
+use crate::{
+    Action, Choice, Choices, Document, Edit, KeptKind, OwnUndo, Readings, RunId, Selection, Splice, Step, Unit,
+};
+
+fn value_ranges(text: &str) -> Vec<Range<usize>> {
+    retract_prose::values(&text.chars().collect::<Vec<_>>()).collect()
+}
+
+fn values(text: &str) -> BTreeSet<String> {
+    value_ranges(text).into_iter().map(|value| text[value].to_owned()).collect()
+}
+
+/// Several authors at work on a few lines, with every value that any of them has had before their eyes.
+struct Tangle {
+    rng: Rng,
+    document: Document,
+    runs: Vec<RunId>,
+    stood: BTreeSet<String>,
+    log: Vec<String>,
+}
+
+impl Tangle {
+    fn new(seed: u64) -> Self {
+        let (rng, document) = (Rng::with_seed(seed), Document::new());
+        let mut tangle = Self { rng, document, runs: Vec::new(), stood: BTreeSet::new(), log: Vec::new() };
+        let text = [" ", "\n", "\n"].map(|end| tangle.sentence() + end).concat();
+        (tangle.document, tangle.stood) = (created(&text), values(&text));
+        tangle.log.push(format!("{text:?}"));
+        for turn in 0..tangle.rng.u64(2..6) {
+            let signature = super::replica::signed(&format!("author{turn}"), seed * 8 + turn + 1);
+            tangle.runs.push(tangle.document.open_run(&signature, None).unwrap().id.run);
+        }
+        for turn in 0..tangle.runs.len() {
+            let rival = (turn > 0 && tangle.rng.u8(..6) == 0).then(|| tangle.document.clone());
+            (0..tangle.rng.u8(1..4)).for_each(|_| tangle.edit(turn));
+            if let Some(rival) = rival {
+                let own = std::mem::replace(&mut tangle.document, rival);
+                tangle.log.push("meanwhile".into());
+                tangle.edit(turn - 1);
+                tangle.document.pull(&own);
+            } else if tangle.rng.u8(..8) == 0 {
+                let earlier = tangle.rng.usize(..=turn);
+                tangle.document.take_back(tangle.runs.remove(earlier));
+                let signature = super::replica::signed("anew", (1 << 32) + seed * 8 + turn as u64);
+                tangle.runs.insert(earlier, tangle.document.open_run(&signature, None).unwrap().id.run);
+                tangle.log.push(format!("revert {earlier}"));
+            }
+            tangle.note();
+        }
+        tangle
+    }
+
+    fn note(&mut self) {
+        self.stood.extend(values(&self.document.text()));
+        self.log.push(format!("{:?}", self.document.text()));
+    }
+
+    fn word(&mut self) -> String {
+        match self.rng.u8(..8) {
+            0 => self.rng.u32(100..1_000).to_string(),
+            1 => format!("${},{}", self.rng.u32(10..100), self.rng.u32(100..1_000)),
+            _ => (0..self.rng.u8(4..7)).map(|_| self.rng.lowercase()).collect(),
+        }
+    }
+
+    fn words(&mut self, most: u8) -> String {
+        (0..self.rng.u8(1..=most)).map(|_| self.word()).collect::<Vec<_>>().join(" ")
+    }
+
+    fn sentence(&mut self) -> String {
+        let comma = if self.rng.bool() { ", " } else { " " };
+        format!("{}word {}{comma}{}.", self.rng.uppercase(), self.words(2), self.words(3))
+    }
+
+    fn splice(&mut self) -> Option<(Range<usize>, String)> {
+        let text = self.document.text();
+        let all = value_ranges(&text);
+        let first = self.rng.choice(0..all.len())?;
+        let last = (first + [0, 0, 0, 1, 2, 4][self.rng.usize(..6)]).min(all.len() - 1);
+        let (start, end) = (all[first].start, all[last].end);
+        Some(match self.rng.u8(..10) {
+            0..3 => (start..end, self.words(3)),
+            3 => (start - usize::from(text[..start].ends_with(' '))..end, String::new()),
+            4 => (start..end + usize::from(text[end..].starts_with(' ')), String::new()),
+            5 => (start..start, self.words(2) + " "),
+            6 => (end..end, " ".to_owned() + &self.words(2)),
+            7 => {
+                let at = self.rng.usize(all[first].clone());
+                let key = if text[at..].starts_with(char::is_alphabetic) { self.rng.lowercase() } else { '7' };
+                (at..at + self.rng.usize(..2), key.into())
+            }
+            _ => {
+                let start = text[..start].rfind(['.', '\n']).map_or(0, |at| at + 1);
+                let end = text[end..].find('.').map_or(end, |at| end + at + 1);
+                (start..end, if self.rng.u8(..3) == 0 { " ".to_owned() + &self.sentence() } else { String::new() })
+            }
+        })
+    }
+
+    fn edit(&mut self, turn: usize) {
+        let (run, way) = (self.runs[turn], self.rng.u8(..5));
+        let Some((range, insert)) = self.splice() else { return };
+        self.log.push(format!("{turn} in way {way}: {range:?} {insert:?}"));
+        let mut splices = vec![Splice { at: range.start, delete: range.len(), insert: &insert }];
+        if way < 2 {
+            let erasing = range.clone().rev().map(|at| if way == 0 { at } else { range.start });
+            splices = erasing.map(|at| Splice { at, delete: 1, insert: "" }).collect();
+            splices.extend((0..insert.len()).map(|n| Splice {
+                at: range.start + n,
+                delete: 0,
+                insert: &insert[n..=n],
+            }));
+        }
+        splices.iter().for_each(|&splice| _ = self.document.splices(run, None, &[splice]));
+        self.note();
+    }
+
+    /// Fails if a text has a value that nobody has seen.
+    fn require_whole(&self, text: &str, what: impl std::fmt::Debug) -> Result<(), String> {
+        let formed: Vec<_> = values(text).difference(&self.stood).cloned().collect();
+        if formed.is_empty() { Ok(()) } else { Err(format!("{what:?} forms {formed:?} in {text:?}")) }
+    }
+}
+
+/// Plays a test on each run of each story, and shows the shortest stories that fail.
+fn each_tangle(stories: u64, test: impl Fn(&mut Tangle, RunId) -> Result<(), String>) {
+    let stories = std::env::var("TANGLES").map_or(stories, |count| count.parse().unwrap());
+    let mut failures = Vec::new();
+    for seed in 0..stories {
+        let mut tangle = Tangle::new(seed);
+        for (turn, run) in tangle.runs.clone().into_iter().enumerate() {
+            if let Err(failure) = test(&mut tangle, run) {
+                failures.push(format!("seed {seed}:\n{}\nrun {turn}: {failure}\n", tangle.log.join("\n")));
+            }
+        }
+    }
+    failures.sort_by_key(String::len);
+    assert!(failures.is_empty(), "{} fail\n{}", failures.len(), failures[..failures.len().min(4)].join("\n"));
+}
+
+fn settled(document: &Document, place: &str, action: Action) -> Document {
+    let (mut copy, plan) = (document.clone(), document.plan(place, action, true).unwrap());
+    copy.settle(plan, &fresh("settler"), None).unwrap();
+    copy
+}
+
+#[test]
+fn original_and_restore_form_no_word_in_tangled_stories() {
+    each_tangle(1_500, |tangle, run| {
+        let (mut exact, mut original) = (tangle.document.clone(), tangle.document.clone());
+        exact.take_back(run);
+        tangle.stood.extend(values(&exact.text()));
+        original.choose(run, Choice::Original);
+        tangle.require_whole(&original.text(), Choice::Original)?;
+        for spot in exact.places().spots {
+            for &action in spot.actions.iter().filter(|&&action| action != Action::Keep) {
+                tangle.require_whole(&settled(&exact, &spot.ids[0], action).text(), (action, exact.text()))?;
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn each_outcome_of_a_spot_is_what_settling_it_gives_in_tangled_stories() {
+    each_tangle(1_000, |tangle, run| {
+        for choice in [Choice::Exact, Choice::Original] {
+            let mut document = tangle.document.clone();
+            document.choose(run, choice);
+            let text = document.text();
+            for spot in document.places().spots {
+                for outcome in &spot.outcomes {
+                    let (start, end) = (spot.at.chars as usize, (spot.at + spot.len).chars as usize);
+                    let shown = [&text[..start], &outcome.text, &text[end..]].concat();
+                    let given = settled(&document, &spot.ids[0], outcome.action).text();
+                    // `remove` also deletes a space beside the spot that it would leave doubled or loose.
+                    let beside = [start.wrapping_sub(1), start + outcome.text.len()].into_iter();
+                    let mut tidied = beside.filter(|&at| {
+                        outcome.action == Action::Remove && shown.get(at..).is_some_and(|it| it.starts_with(' '))
+                    });
+                    if given != shown && !tidied.any(|at| given == [&shown[..at], &shown[at + 1..]].concat()) {
+                        return Err(format!(
+                            "{choice:?} {text:?}, {:?}\nshows {shown:?}\ngives {given:?}",
+                            outcome.action
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn each_reading_is_what_choosing_it_gives_in_tangled_stories() {
+    each_tangle(1_000, |tangle, run| {
+        let (text, preview) = (tangle.document.text(), tangle.document.preview(&Selection::Runs(vec![run])).unwrap());
+        let ([passage], 1) = (&preview.contested[..], tangle.document.passages(run).unwrap().len()) else {
+            return Ok(());
+        };
+        let (readings, at) = (passage.readings.clone().unwrap(), passage.at.chars as usize);
+        for (choice, reading) in
+            [(Choice::Exact, readings.exact), (Choice::Keep, readings.keep), (Choice::Original, readings.original)]
+        {
+            let mut copy = tangle.document.clone();
+            copy.choose(run, choice);
+            let shown = [&text[..at], &reading, &text[at + passage.len.chars as usize..]].concat();
+            if copy.text() != shown {
+                return Err(format!("{choice:?}\nshows {shown:?}\ngives {:?}", copy.text()));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn original_and_restore_bring_back_whole_words_and_all_of_one_cut() {
+    let stories: [(&str, &str, &[&str], &str); 4] = [
+        (
+            "Assure matter 903 attach.",
+            "[ attach|]",
+            &["[903|201]", "[matter 201|essential]"],
+            "Assure matter 903 attach.",
+        ),
+        (
+            "Buyer shall promptly pay within 30 days. Tax is extra.",
+            "[promptly |]",
+            &["[pay|remit]", "[Buyer shall remit within 30 days. |]"],
+            "Buyer shall promptly pay within 30 days. Tax is extra.",
+        ),
+        ("Pay late fees, interest and costs.", "[late |]", &["[fees, |]", "[ and costs|]"], "Pay late fees, interest."),
+        (
+            "The laws of England apply. The courts of London have jurisdiction.",
+            "[London|Paris]",
+            &["[ The courts of Paris have jurisdiction.|]", "[apply|govern]"],
+            "The laws of England govern. The courts of London have jurisdiction.",
+        ),
+    ];
+    for (text, by_agent, by_lawyer, wanted) in stories {
+        let (mut chosen, agent, _) = story(text, &[by_agent], by_lawyer);
+        let mut exact = chosen.clone();
+        chosen.choose(agent, Choice::Original);
+        assert_eq!(chosen.text(), wanted);
+        exact.take_back(agent);
+        let spot = exact.places().spots.remove(0);
+        assert_eq!(settled(&exact, &spot.ids[0], Action::Restore).text(), wanted);
+    }
+}
+
+#[test]
+fn removing_a_kept_value_names_all_that_goes() {
+    let (mut document, agent, _) = story("The cap is $250,000 per year.", &["[$250,000|$1,000]"], &["1,000[|,000]"]);
+    document.take_back(agent);
+    let spot = document.places().spots.remove(0);
+    let outcome = spot.outcomes.iter().find(|it| it.action == Action::Remove).unwrap();
+    assert_eq!(outcome.removes, [("agent".into(), "$1,000".into()), ("lawyer".into(), ",000".into())]);
+    document.decide(KeptKind::NotRemoved, Action::Remove).unwrap();
+    assert_eq!(document.text(), "The cap is per year.");
+}
+
+#[test]
+fn keep_holds_the_ctrl_z_of_a_paste_too() {
+    let (mut document, ann, bob) = story("Fees are due. Liability is capped. Interest runs.\nLaw applies. ", &[], &[]);
+    document.change(ann, "[Liability is capped. |]");
+    let paste = document.change(ann, "applies. [|Liability is capped. ]").id;
+    document.undo_own(&OwnUndo { run: ann, base: None, first: paste, last: paste, redo: false, key: None }).unwrap();
+    document.change(bob, "due. [|Late ]");
+    let before = document.text();
+    document.choose(ann, Choice::Keep);
+    assert_eq!(document.text(), before);
+}
+
+#[test]
+fn a_revert_of_one_edit_of_a_kept_passage_leaves_the_others_kept() {
+    for (contested, wanted) in [(Choice::Keep, "Pay in 60 full weeks."), (Choice::Exact, "Pay in 30 full weeks.")] {
+        let (mut document, agent, lawyer) = story("Pay in 30 days.", &[], &[]);
+        let first = document.change(agent, "[30|60]").id;
+        document.change(agent, "[days|weeks]");
+        document.change(lawyer, "60[| full]");
+        let whole = document.choose(agent, Choice::Keep);
+        let (span, choices) = (Selection::Span { first, last: first }, Choices { contested, ..Choices::default() });
+        let part = document.revert_with(&span, &choices, &fresh("reviewer"), None).unwrap().id.run;
+        assert_eq!(document.text(), wanted);
+        for revert in [part, whole] {
+            document.bring_back(revert);
+            assert_eq!(document.text(), "Pay in 60 full weeks.");
+        }
+        document.take_back(agent);
+        assert_eq!(document.text(), "Pay in 30 full days.");
+    }
+}
+
+#[test]
+fn another_choice_for_a_kept_passage_is_applied_if_its_reviewer_saw_the_keep() {
+    let text = "Pay in 30 days.\nThe law of Ohio applies.";
+    for (choice, wanted) in [(Choice::Original, "30"), (Choice::Exact, "30 full"), (Choice::Keep, "60 full")] {
+        let (mut document, agent, _) = story(text, &["[30|60]", "[Ohio|Utah]"], &["60[| full]", "Utah[| alone]"]);
+        let (run, before) = (Selection::Runs(vec![agent]), document.version());
+        document.choose(agent, Choice::Keep);
+        let (kept, id) = (document.text(), document.preview(&run).unwrap().contested.remove(0).id);
+        document.take_back(agent);
+        for (seen, wanted) in [(before, "60 full"), (document.version(), wanted)] {
+            let choices = Choices { contested: Choice::Exact, named: vec![(id.clone(), choice)], seen: Some(seen) };
+            document.revert_with(&run, &choices, &fresh("reviewer"), None).unwrap();
+            assert_eq!(document.text(), kept.replace("60 full", wanted));
+        }
+    }
+}
+
+#[test]
+fn a_reading_leaves_out_a_sentence_that_the_run_moved_into_the_passage() {
+    let text = "Fees are due. Tax is extra.\nNotices go by post.\n";
+    let (mut document, agent, lawyer) = story(text, &["post.[| We pay in 60 days. We audit yearly.]"], &[]);
+    let steps = [Step::Move { at: 0, len: 14, to: document.text().find("We audit").unwrap() }];
+    document.edit(&Edit { run: agent, base: None, steps: &steps, unit: Unit::Scalar, key: None }).unwrap();
+    document.change(lawyer, "60[| full]");
+    let (text, passage) =
+        (document.text(), document.preview(&Selection::Runs(vec![agent])).unwrap().contested.remove(0));
+    assert!(passage.present.contains("Fees are due."), "{passage:?}");
+    let (Readings { exact, keep, original, .. }, at) = (passage.readings.unwrap(), passage.at.chars as usize);
+    for (choice, reading) in [(Choice::Exact, exact), (Choice::Keep, keep), (Choice::Original, original)] {
+        let mut copy = document.clone();
+        copy.choose(agent, choice);
+        let shown = ["Fees are due. ", &text[..at], &reading, &text[at + passage.len.chars as usize..]].concat();
+        assert_eq!(copy.text(), shown, "{choice:?}");
+    }
+}

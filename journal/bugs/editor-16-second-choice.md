@@ -1,0 +1,9 @@
+# editor-16: a second choice for a kept change was previewed but not applied
+
+**Cause.** A revert that raised no level decided nothing, although the passage that an earlier revert had kept was still listed as contested.
+
+**Fix.** Such a revert applies `original`, or an `exact` that names the passage, to the kept passages. A plain repeat still changes nothing, and a `keep` that the reviewer's `previewed` version lacks still wins.
+
+**Failed try.** Written as a revert of the same level, its undo lifted the first revert too, which the random test caught. It is written as a settlement, whose undo is exact.
+
+**Test.** `restoring::another_choice_for_a_kept_passage_is_applied_if_its_reviewer_saw_the_keep`.

@@ -1,0 +1,22 @@
+# revert-2: `original` and `restore` left part of a word
+
+Also engine-10, user-9 and editor-11.
+
+**How it showed.** `Assure matter 3 attach.`, `Pay late finterest.` and `England govern.f London`. A test of seeded tangled stories failed 226 times in 1,500 stories.
+
+**Cause.** The guess was that a passage's reach ends inside a hidden word. It does not. `Survey::apart` decides which of others' edits were
+made away from the passage and so stay, and it decided by character: the nearest letter of a word counted as a correction, and the rest, deleted by the same edit, as apart from that.
+The random stories showed three more causes:
+
+- An edit typed key by key was judged at a spelling that its author only passed through.
+- A letter that a claim keeps, of a run that stands taken back, was not brought back with the rest of its word.
+- Something that stays, such as another's whole sentence, lay inside the hidden word.
+
+**Fix.** `review/apart.rs` judges each edit once, and measures from whole values. `Survey::restoring` then checks every value of its result. One that never stood loses its
+exceptions and comes back whole. If that cannot be, because something that stays is inside it, the value is left as `exact` leaves it, and the card shows that.
+A settlement is now worked out on top of the choices that stand.
+
+**Tests.** `restoring::original_and_restore_form_no_word_in_tangled_stories` (`TANGLES=N` plays more), `original_and_restore_bring_back_whole_words_and_all_of_one_cut`,
+`engine_original_breaks_word.py` and `user_original_leaves_one_letter.py`.
+
+**Cost.** One more pass over a passage's values. No format changes.

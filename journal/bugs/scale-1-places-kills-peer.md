@@ -1,0 +1,10 @@
+# scale-1: `places` killed a peer with many standing reverts
+
+**Cause.** It held the findings of all standing reverts at once, and each had a cell for every character written in its lines since.
+
+**Fix.** It holds one revert's findings at a time. A window leaves out hidden text that was written with the revert in view, and idle soft spaces, and so does the search for formed words.
+A report is given up when its caller has gone. With 180 reverts the peer now takes 62 MiB.
+
+**Left.** Time is still reverts times the later *fragments* in their lines, which are passed but not read, plus the checks at a distance, which end 50,000 operations after each revert. Nothing is cached between calls.
+
+**Tests.** `reporting::an_old_revert_reads_no_text_that_came_and_went_after_it` and `scale_places_kills_peer.py`.

@@ -1,0 +1,12 @@
+# service-13: one redline killed all replicas
+
+**Cause.** A window has a cell for each character, hidden ones too, and nothing bounded their number.
+
+**Fix.** A review holds at most 4 million cells. Past that, a redline and a revert with choices are refused with 413, after a sum over the run's stretches. The run can still be taken back whole.
+Its report then has `kept` in full, and marks each line that others came near as `unread`. The search for formed words reads only the ends of a long hidden text.
+
+Windows by fragment were not built: a text of many short clauses needs nearly every cell anyway.
+
+**Tests.** `reporting::a_run_with_too_much_text_to_list_can_be_taken_back_and_its_lines_are_marked` and `service_redline_kills_all_replicas.py`.
+
+**Cost.** A run of 4 to about 30 million characters had a redline before, at 550 MiB for each 9 million, and now has none.
