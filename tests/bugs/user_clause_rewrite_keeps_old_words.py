@@ -2,7 +2,6 @@
 goes.
 """
 
-# open: user-7
 
 from _user import Cases, Firm, clause
 

@@ -2,7 +2,6 @@
 an emphasis torn by a move.
 """
 
-# open: user-12
 
 from _user import Cases, Firm, quote
 

@@ -2,7 +2,6 @@
 it is not.
 """
 
-# open: user-11
 
 from _user import Cases, Firm
 

@@ -3,16 +3,13 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use unicode_segmentation::UnicodeSegmentation;
 
-use crate::fold::Folded;
-use crate::outline::{Line, Marker, after_separator, is_caption, lines};
+use crate::heading::{LONGEST_RUN_IN, split_caption, with_heading, words};
+use crate::outline::{Line, Marker, lines};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Excerpt, Styles, compare_in, outline};
 
 const MOST_NAMED: usize = 8;
-/// A first sentence of up to this many words is a caption, whatever its case.
-const LONGEST_RUN_IN: usize = 4;
 /// How many bytes of a passage name it in a refusal.
 const OPENING: usize = 160;
 /// What follows the number of a clause that was put in later.
@@ -32,6 +29,10 @@ pub enum RewriteError {
     DropsDoubtful(Vec<Excerpt>),
     #[error("the new text has the heading of another clause; name the one that you mean")]
     OtherClause(Vec<Excerpt>),
+    #[error(
+        "it is not clear which words are this clause's heading; send the whole clause, with its number and any title"
+    )]
+    UnclearHeading(Vec<Excerpt>),
 }
 
 /// The steps that give `clause`, one of `clauses`, the text `new`. An empty text deletes it with its sub-clauses.
@@ -43,12 +44,9 @@ pub fn rewrite_clause(
     clause: &Clause,
     new: &str,
 ) -> Result<Vec<Difference>, RewriteError> {
-    let old = &text[clause.span.bytes.clone()];
-    let whole = with_heading(old, clause, new);
-    let excerpts = |places: Vec<Range<usize>>| {
-        let mut ruler = Ruler::new(text);
-        let opening = |place: Range<usize>| place.start..text.floor_char_boundary(place.end.min(place.start + OPENING));
-        places.into_iter().map(opening).map(|place| ruler.excerpt(place.clone(), place)).collect()
+    let excerpts = |places| openings(text, places);
+    let Some(whole) = with_heading(text, clauses, clause, new) else {
+        return Err(RewriteError::UnclearHeading(excerpts(vec![clause.span.bytes.clone()])));
     };
     if let Some(other) = mistaken_for(clauses, clause, &whole) {
         return Err(RewriteError::OtherClause(excerpts(vec![clause.span.bytes.clone(), other.span.bytes.clone()])));
@@ -65,119 +63,15 @@ pub fn rewrite_clause(
     Ok(compare_in(text, &clause.span, &whole, Styles::Keep))
 }
 
-/// Where a part of a line's text begins in `text`, which holds the line.
-fn offset_in(text: &str, part: &str) -> usize {
-    part.as_ptr().addr() - text.as_ptr().addr()
+/// The starts of the passages in a clause that may not be part of it, and so must not move with it unasked.
+pub fn doubtful_parts(text: &str, clauses: &[Clause], clause: &Clause) -> Vec<Excerpt> {
+    openings(text, dropped_in_doubt(text, clauses, clause, "", &Wording::new("")))
 }
 
-fn words(text: &str) -> Vec<String> {
-    Folded::caseless(text).text.unicode_words().map(str::to_owned).collect()
-}
-
-/// The caption that a line's text begins with, as in "Fees. Buyer pays", and what follows it.
-fn split_caption<'a>(line: &Line<'a>) -> (&'a str, &'a str) {
-    let rest = line.marker.as_deref().map_or(line.text, |marker| after_separator(marker.rest));
-    if line.is_caption() {
-        return rest.split_at(rest.len());
-    }
-    let bold = line.text[..offset_in(line.text, rest)].contains("**");
-    let titles = |end: &usize| {
-        let (caption, after) = rest.split_at(*end);
-        let set_off = bold && after.trim_start_matches(['.', ':']).starts_with("**") || caption.ends_with("**");
-        let short = caption.split_whitespace().count() <= LONGEST_RUN_IN && after.starts_with(". ");
-        !after_separator(after).is_empty() && (set_off || short) || is_caption(caption)
-    };
-    let end = rest.find(['.', ':', '）', '】']).filter(titles);
-    end.map_or(rest.split_at(0), |end| (&rest[..end], after_separator(rest[end..].trim_start_matches('】'))))
-}
-
-/// Whether the `first` line of a new text takes the place of the clause's `own`, rather than beginning its body.
-fn begins_with_heading(own: &Line, first: &Line, same_title: bool) -> bool {
-    let headed = first.heading.is_some_and(|level| same_title || own.heading.is_none_or(|own| level <= own));
-    let Some((own_marker, marker)) = own.marker.as_deref().zip(first.marker.as_deref()) else {
-        return headed || same_title && first.marker.is_some();
-    };
-    let same_number = own_marker.cites_same(marker) && (own_marker.has_word() || own_marker.is_sibling_of(marker));
-    let alike = match (own.heading.is_some() || own_marker.has_word() && !marker.has_word(), own.is_caption()) {
-        (true, _) => same_number && first.is_caption() && (!first.is_stopped() || own.is_stopped()),
-        (false, true) => {
-            same_number
-                || own_marker.is_sibling_of(marker) && first.is_caption() && first.is_stopped() == own.is_stopped()
-        }
-        (false, false) => same_number || own_marker.is_sibling_of(marker),
-    };
-    !marker.extends(own_marker) && (headed || same_title || alike)
-}
-
-/// The rest of a new text that has the clause's number but no title, where the clause has one.
-fn after_repeated_number<'a>(own: &Line, first: &Line<'a>, new: &'a str) -> Option<&'a str> {
-    let (own_marker, marker) = own.marker.as_deref().zip(first.marker.as_deref())?;
-    let titled = own.heading.is_some() || is_caption(split_caption(own).0);
-    let untitled = first.heading.is_none() && split_caption(first).0.is_empty();
-    let listed = || lines(new).skip(1).any(|line| line.marker.is_some_and(|next| next.is_sibling_of(marker)));
-    let body = after_separator(marker.rest);
-    let repeats = titled && untitled && own_marker.cited == marker.cited && Marker::parse(body, false).is_none();
-    (repeats && !body.is_empty() && !listed()).then(|| &new[offset_in(new, body)..])
-}
-
-/// `new` as the whole clause: with as much of the old heading as it lacks, and without blank space around it.
-fn with_heading(old: &str, clause: &Clause, new: &str) -> String {
-    let new = new[lines(new).next().map_or(0, |first| first.bytes.start)..].trim_end();
-    let mut old_lines = lines(old);
-    let (Some(own), Some(first)) = (old_lines.next(), lines(new).next()) else { return new.to_owned() };
-    let ((caption, body), (new_caption, new_body)) = (split_caption(&own), split_caption(&first));
-    // Without its number, a title in lower case does not look like one.
-    let is_title = |text| !clause.title.is_empty() && words(text) == words(&clause.title);
-    let bare_title = body.is_empty() && first.marker.is_none() && is_title(first.text);
-    let (new_caption, same_title) = if bare_title { (first.text, true) } else { (new_caption, is_title(new_caption)) };
-    let title_line = bare_title || first.is_caption();
-    if let Some(body) = after_repeated_number(&own, &first, new).filter(|_| !same_title) {
-        return with_heading(old, clause, body);
-    }
-    if begins_with_heading(&own, &first, same_title) {
-        let marked = first.heading.is_none() && own.heading.is_some();
-        let lead = &old[..if marked { offset_in(old, own.text) } else { old.len() - old.trim_start().len() }];
-        return if new.starts_with([' ', '\t']) && !marked {
-            new.to_owned()
-        } else {
-            format!("{lead}{}", new.trim_start())
-        };
-    }
-    if same_title && !caption.is_empty() {
-        let after_title = &new[offset_in(new, new_caption) + new_caption.len()..];
-        let title_end = if body.is_empty() { own.bytes.end } else { offset_in(old, body) };
-        let rest = if body.is_empty() && title_line { after_title } else { after_separator(after_title) };
-        let gap = if body.is_empty() && !title_line { "\n\n" } else { "" };
-        return format!("{}{gap}{rest}", &old[..title_end]);
-    }
-    // An item that is only a caption has no other words to rewrite.
-    let only_words = own.bytes.end == old.len()
-        && own.heading.is_none()
-        && !caption.is_empty()
-        && body.is_empty()
-        && first.bytes.end == new.len()
-        && (first.is_caption() && !first.is_stopped()
-            || clause.number.as_ref().is_some_and(|number| number.ends_with(')')));
-    if first.marker.is_none() && (only_words || !body.is_empty()) {
-        let emphasised = old[..offset_in(old, caption)].contains(['*', '_']);
-        let recaptioned = !emphasised && (only_words || !new_caption.is_empty() && !new_body.is_empty());
-        if recaptioned || !body.is_empty() {
-            return format!("{}{}", &old[..offset_in(old, if recaptioned { caption } else { body })], new.trim_start());
-        }
-    }
-    // A title on the line below its number is part of the heading.
-    let mut end = if body.is_empty() { own.bytes.end } else { old[..offset_in(old, body)].trim_end().len() };
-    let mut next = old_lines.next();
-    if let Some(title) = next.take_if(|line| {
-        caption.is_empty() && body.is_empty() && !same_title && words(line.text) == words(&clause.title)
-    }) {
-        (end, next) = (title.bytes.end, old_lines.next());
-    }
-    match next.filter(|_| body.is_empty()) {
-        Some(line) if new.starts_with([' ', '\t']) => format!("{}{new}", &old[..line.bytes.start]),
-        Some(line) => format!("{}{new}", &old[..old.len() - old[line.bytes.start..].trim_start().len()]),
-        None => format!("{}\n\n{new}", &old[..end]),
-    }
+fn openings(text: &str, places: Vec<Range<usize>>) -> Vec<Excerpt> {
+    let mut ruler = Ruler::new(text);
+    let opening = |place: Range<usize>| place.start..text.floor_char_boundary(place.end.min(place.start + OPENING));
+    places.into_iter().map(opening).map(|place| ruler.excerpt(place.clone(), place)).collect()
 }
 
 /// The other clause whose number and title the new text has.

@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 
+use crate::markup::{past_marks, with_marks};
+use crate::outline::{Line, lines};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Span, Splice, is_line_end};
 
@@ -19,11 +21,20 @@ pub enum RelocateError {
     IntoItself,
     #[error("a part of a line cannot go before a clause's number or heading; quote the words that it should precede")]
     BeforeHeading,
+    #[error("that would part an emphasis or a link; quote all of it, or none")]
+    PartsMarks,
+    #[error(
+        "a whole line goes between paragraphs, and is beside that one already; to put it inside, delete it and write it there"
+    )]
+    InsideParagraph,
 }
 
 type Bytes = Range<usize>;
 
-/// The moves that put `passage` on one side of `target`. Whole lines go beside the lines that hold the target.
+/// A line that was wrapped has at least so many words.
+const FEWEST_WRAPPED: usize = 4;
+
+/// The moves that put `passage` on one side of `target`. Whole lines go beside the paragraph that holds the target.
 /// Empty if it is there already.
 pub fn relocate(
     text: &str,
@@ -31,25 +42,60 @@ pub fn relocate(
     passage: &Span,
     (side, target): (Side, &Span),
 ) -> Result<Vec<Difference>, RelocateError> {
-    let (mut passage, mut target) = (trimmed(text, &passage.bytes), trimmed(text, &target.bytes));
+    let mut passage = with_marks(text, &trimmed(text, &passage.bytes)).ok_or(RelocateError::PartsMarks)?;
     let is_lines = trimmed(text, &lines_of(text, &passage)) == passage;
     if is_lines {
-        (passage, target) = (lines_of(text, &passage), lines_of(text, &target));
+        passage = lines_of(text, &passage);
     }
-    let place = if side == Side::Before { target.start } else { target.end };
+    let gap = if is_lines { gap_of_lines(text, clauses, &passage) } else { gap_in_line(text, &passage) };
+    let target = trimmed(text, &target.bytes);
+    let asked = if side == Side::Before { target.start } else { target.end };
+    let place = match is_lines {
+        true => paragraph_edge(text, clauses, (&passage, gap), side, asked),
+        false => past_marks(text, asked, side == Side::Before),
+    };
     if passage.start < place && place < passage.end {
         return Err(RelocateError::IntoItself);
     }
     let between = &text[place.min(passage.end)..place.max(passage.end)];
     let between = if place <= passage.start { &text[place..passage.start] } else { between };
     if between.trim().is_empty() && (is_lines || !between.contains(is_line_end)) {
-        return Ok(Vec::new());
+        let is_clause = clauses.iter().any(|clause| lines_of(text, &clause.span.bytes) == passage);
+        let is_beside = is_clause || !text[place.min(asked)..place.max(asked)].contains(char::is_alphabetic);
+        return if is_beside { Ok(Vec::new()) } else { Err(RelocateError::InsideParagraph) };
     }
     if !is_lines && side == Side::Before && clauses.iter().any(|it| trimmed(text, &it.span.bytes).start == place) {
         return Err(RelocateError::BeforeHeading);
     }
-    let gap = if is_lines { gap_of_lines(text, clauses, &passage) } else { gap_in_line(text, &passage) };
     Ok(moves(text, passage, gap, side, place))
+}
+
+/// The start or end of the paragraph that holds `at`, for lines that are to move there with their `gap`. A line that a
+/// blank one sets off goes only to a blank line or a clause. Any other goes wherever it cuts no sentence.
+fn paragraph_edge(text: &str, clauses: &[Clause], (moved, gap): (&Bytes, &str), side: Side, at: usize) -> usize {
+    let is_set_off = gap.replace("\r\n", "\n").matches(is_line_end).count() > 1;
+    let goes_on = |above: &Line, line: &Line| {
+        let is_edge = clauses.binary_search_by_key(&line.bytes.start, |clause| clause.span.bytes.start).is_ok()
+            || moved.contains(&above.bytes.start) != moved.contains(&line.bytes.start);
+        let is_wrapped = above.runs_on() && above.text.split_whitespace().count() >= FEWEST_WRAPPED;
+        !line.apart
+            && !is_edge
+            && (is_set_off && !above.is_long() && !above.is_caption() || is_wrapped && !above.text.starts_with('|'))
+    };
+    let (mut paragraph, mut above) = (at..at, None::<Line>);
+    for line in lines(text) {
+        if above.is_some_and(|above| goes_on(&above, &line)) {
+            paragraph.end = line.bytes.end;
+        } else if line.bytes.start < at + usize::from(side == Side::Before) {
+            paragraph = line.bytes.clone();
+        } else {
+            break;
+        }
+        above = Some(line);
+    }
+    // A rule or a page's number is in no paragraph.
+    let whole = lines_of(text, &if at <= paragraph.end { paragraph.start.min(at)..paragraph.end } else { at..at });
+    if side == Side::Before { whole.start } else { whole.end }
 }
 
 /// One move wherever the blank space at both places allows it. Otherwise the gap is written on the passage's other side
@@ -180,6 +226,42 @@ mod tests {
         );
         assert_eq!(moved(text, "Pay now. ", After, "#2"), "1. Fees. Pay in full.\n2. Tax. Add it. Pay now.\n");
         assert_eq!(moved("甲は支払う。乙は納める。", "乙は納める。", Before, "甲は"), "乙は納める。甲は支払う。");
+    }
+
+    #[test]
+    fn a_paragraph_goes_between_paragraphs() {
+        let (wrapped, time) = ("Buyer pays in full. Seller is not\nliable for delay.\nIt may wait.", "Time matters.");
+        let text = format!("Terms apply.\n\n{wrapped}\n\nNo set-off.\n\n{time}\n");
+        assert_eq!(
+            moved(&text, time, After, "in full."),
+            format!("Terms apply.\n\n{wrapped}\n\n{time}\n\nNo set-off.\n")
+        );
+        assert_eq!(
+            moved(&text, time, Before, "It may"),
+            format!("Terms apply.\n\n{time}\n\n{wrapped}\n\nNo set-off.\n")
+        );
+        let close = "1. Pay in full. Seller is not\nliable for delay.\n2. Tax.\n3. Law.\n";
+        assert_eq!(moved(close, "#3", After, "in full."), close.replace("2. Tax.\n3. Law.", "3. Law.\n2. Tax."));
+        assert_eq!(steps("Pay. Ship.\n\nTime matters.\n", time, After, "Pay."), Err(RelocateError::InsideParagraph));
+        assert_eq!(steps("Pay. Ship.\n\nTime matters.\n", time, After, "Ship"), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn marks_move_with_their_words() {
+        for sentence in
+            ["**Buyer** pays now.", "**Buyer pays now.**", "[_Buyer_](b) pays `now.`", "Buyer **pays now.**"]
+        {
+            let text = format!("Note. {sentence} **Seller ships.** Done.");
+            assert_eq!(
+                moved(&text, "Buyer pays now.", After, "ships."),
+                format!("Note. **Seller ships.** {sentence} Done.")
+            );
+            assert_eq!(
+                moved(&text, "Done.", Before, "Buyer pays"),
+                format!("Note. Done. {sentence} **Seller ships.**")
+            );
+        }
+        assert_eq!(steps("**Note. Buyer** pays. Done.", "Buyer pays.", After, "Done."), Err(RelocateError::PartsMarks));
     }
 
     #[test]

@@ -172,3 +172,44 @@ fn an_underlined_caption_does_not_make_its_whole_line_a_heading() {
     let steps = retract_prose::rewrite_clause(text, &clauses, &clauses[0], "Nobody lends.").unwrap();
     assert_eq!(retract_prose::apply(text, &steps), "     1.  Loans.  Nobody lends.\n\n     2.  Law.  English.\n");
 }
+
+#[test]
+fn a_body_alone_replaces_all_the_old_body_and_none_of_the_title() {
+    let text = |clause: &str| format!("1. Fees. Pay now.\n\n{clause}\n\n3. Law. Ohio.\n");
+    for (head, old, new) in [
+        ("2. ", "Subject to Paragraph 2.4, the Supplier pays.", "Buyer pays."),
+        ("2. ", "Acme Inc. shall pay. It may wait.", "Buyer pays."),
+        ("2. ", "It is due. It may wait.", "Buyer pays."),
+        ("2. ", "**Customer** may renew.", "Buyer pays."),
+        ("2. ", "\\[Customer\\] may renew.", "Buyer pays."),
+        ("2. Term. ", "**Customer** may renew.", "Buyer pays."),
+        ("**2. Term.** ", "_Customer_ may renew.", "**Buyer** pays."),
+        ("2. <u>Law that applies to the deal</u>. ", "Ohio's.", "Buyer pays."),
+        ("## 2. <u>Term</u>. ", "It lasts for a year.", "Buyer pays."),
+        ("2. **<span class=\"smallcaps\">TERM</span>**\n\n", "One year.", "Buyer pays."),
+        ("2. U.S. GOVERNMENT END USERS.\n\n", "None.", "Buyer pays."),
+        ("2. U.S. Rights. ", "None.", "Buyer pays."),
+        ("2. Term. ", "One year.", "Acme Inc. decides the term."),
+        ("2. Term. ", "One year.", "Two years. It renews by itself."),
+        ("2. Term. ", "One year.", "Section 2.4 applies."),
+    ] {
+        assert_eq!(rewritten(&text(&format!("{head}{old}")), "2", new), Ok(text(&format!("{head}{new}"))));
+    }
+    assert_eq!(
+        rewritten(&text("2. Term. One year."), "2", "Term. **Buyer** says."),
+        Ok(text("2. Term. **Buyer** says."))
+    );
+    assert_eq!(rewritten(&text("2. Term. One year."), "2", "Duration. One year."), Ok(text("2. Duration. One year.")));
+    for (old, new) in [
+        ("2. Term. One year.", "None. It ends at once."),
+        ("**2. Term. One year.**", "Two years."),
+        ("2. **Term** Customer may renew.", "Two years."),
+        ("2. THE GOODS COME AS THEY ARE, WITHOUT ANY EXPRESS OR\nIMPLIED WARRANTY OF TITLE.", "All is warranted."),
+    ] {
+        let unsure = rewritten(&text(old), "2", new);
+        assert!(matches!(unsure, Err(RewriteError::UnclearHeading(_))), "{old}: {unsure:?}");
+        assert_eq!(rewritten(&text(old), "2", &format!("2. End. {new}")), Ok(text(&format!("2. End. {new}"))));
+    }
+    let untitled = "1. The Seller ships the goods by road.\n2. Buyer pays. It may wait.\n";
+    assert!(matches!(rewritten(untitled, "2", "Nobody pays for them."), Err(RewriteError::UnclearHeading(_))));
+}

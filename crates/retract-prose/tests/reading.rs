@@ -111,3 +111,57 @@ fn words_match_across_a_link_and_the_link_stays_whole() {
         assert!(matches!(find_quote(text, quote, None), Err(QuoteError::NoMatch { .. })), "{quote}");
     }
 }
+
+#[test]
+fn marks_and_escapes_stay_whole() {
+    for (text, quote, replacement, wanted) in [
+        ("is \\$500 a year", "$500", "€450", "is €450 a year"),
+        ("is \\$500 a year", "is $500", "is $750", "is \\$750 a year"),
+        ("is \\$500 a year", "$500", "about $500", "is about \\$500 a year"),
+        ("is \\[name\\] of", "[name]", "Acme", "is Acme of"),
+        ("is \\[name\\] of", "[name]", "[buyer]", "is \\[buyer\\] of"),
+        ("Each **Customer** party", "Each Customer party", "Each party", "Each party"),
+        ("Pay (**_now_**).", "now", "", "Pay ()."),
+        ("The **Big Customer** pays", "The Big Customer", "The Customer", "The **Customer** pays"),
+        ("The **Big Customer** pays", "Big Customer pays", "Big pays", "The **Big** pays"),
+        ("The **Customer** pays", "The Customer pays", "The **Client** pays", "The **Client** pays"),
+        ("The **Customer** pays", "The Customer pays", "The **Customer** owes", "The **Customer** owes"),
+        ("The **Customer** pays", "Customer", "**Client**", "The **Client** pays"),
+        ("The **Customer** pays", "The Customer pays", "**The Customer pays**", "**The Customer pays**"),
+        ("The **Customer** pays", "Customer", "[Client](c)", "The **[Client](c)** pays"),
+        ("**A** and **B** pay", "A and B", "Both", "**Both** pay"),
+        ("See [the DPA](old.md) too", "the DPA", "[the DPA](new.md)", "See [the DPA](new.md) too"),
+        ("See [the DPA](old.md) too", "See the DPA too", "See too", "See too"),
+        ("```\nf(*a, *b)\n```", "a,", "", "```\nf(* *b)\n```"),
+    ] {
+        assert_eq!(replaced(text, quote, replacement), wanted, "{quote:?} to {replacement:?}");
+    }
+    for (text, quote, replacement) in [
+        ("See [the old DPA](a) too", "DPA", "[DPA](b)"),
+        ("**The Customer pays.**", "Customer", "**Client**"),
+        ("**Pay now.**", "Pay now.", "Pay now.\n\nShip later."),
+    ] {
+        assert!(matches!(replace_quote(text, quote, replacement, None), Err(QuoteError::Marked { .. })), "{text}");
+    }
+}
+
+#[test]
+fn only_prose_takes_the_documents_quotation_marks() {
+    let text = "The “Fee” is the Buyer’s. Send TBD today.\n";
+    for code in [
+        "`{\"mode\": 'strict'}`",
+        "{\"a\": {\"b\": \"c\"}}",
+        "o'brien@example.com",
+        "[terms](https://example.com/buyer's \"T\")",
+        "https://example.com/buyer's-terms",
+        "<a name=\"fees\"></a>",
+        "this:\n```\nsay \"it's\"\n```\n",
+    ] {
+        let new = replaced(text, "TBD", &format!("\"it\" and {code} and Acme's"));
+        assert_eq!(new, text.replace("TBD", &format!("“it” and {code} and Acme’s")));
+    }
+    assert_eq!(replaced(text, "TBD", "\"a@b.com\""), text.replace("TBD", "“a@b.com”"));
+    for around in ["The “Fee” is `f(TBD)`.", "The “Fee”:\n\n```\nx = TBD\n```\n"] {
+        assert_eq!(replaced(around, "TBD", "\"a\""), around.replace("TBD", "\"a\""));
+    }
+}

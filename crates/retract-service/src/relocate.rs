@@ -1,12 +1,12 @@
 //! Moves that name their text and its destination by clause or by quote.
 
-use retract_api::{Named, Relocate};
-use retract_prose::{Side, Span};
+use retract_api::{Code, Named, Relocate};
+use retract_prose::{RelocateError, Side, Span};
 use retract_text::Unit;
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
-use super::resolve::{Naming, Placed, quote_failure};
+use super::resolve::{Naming, Placed, quote_failure, with_passages};
 
 pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
     let (side, target) = match (&edit.before, &edit.after) {
@@ -15,7 +15,7 @@ pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
         _ => return Err(Failure::bad("a move needs either `before` or `after`")),
     };
     let outline = retract_prose::outline(text);
-    let span = |Named { clause, find }: &Named| -> Result<Span> {
+    let span = |Named { clause, find }: &Named, needs_end: bool| -> Result<Span> {
         let clause = clause.as_deref().map(|name| find_clause_to_write(text, &outline, name, unit)).transpose()?;
         let within = clause.map(|clause| &clause.span);
         match find {
@@ -23,13 +23,24 @@ pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
                 retract_prose::find_quote(text, find, within).map_err(|error| quote_failure(text, error, unit))
             }
             None => {
-                within.cloned().ok_or_else(|| Failure::bad("name what moves, and its place, by `clause` or `find`"))
+                let clause =
+                    clause.ok_or_else(|| Failure::bad("name what moves, and its place, by `clause` or `find`"))?;
+                let doubtful =
+                    if needs_end { retract_prose::doubtful_parts(text, &outline, clause) } else { Vec::new() };
+                if doubtful.is_empty() {
+                    return Ok(clause.span.clone());
+                }
+                let message =
+                    "these passages may not be part of that clause; name what moves, or its place, by a quote";
+                Err(with_passages(Failure::new(Code::Ambiguous, message), text, &doubtful, unit))
             }
         }
     };
-    let (passage, place) = (span(&edit.moved)?, span(target)?);
-    let moves = retract_prose::relocate(text, &outline, &passage, (side, &place))
-        .map_err(|error| Failure::bad(error.to_string()))?;
+    let (passage, place) = (span(&edit.moved, true)?, span(target, side == Side::After)?);
+    let moves = retract_prose::relocate(text, &outline, &passage, (side, &place)).map_err(|error| {
+        let is_unclear = matches!(error, RelocateError::PartsMarks | RelocateError::InsideParagraph);
+        Failure::new(if is_unclear { Code::Ambiguous } else { Code::BadRequest }, error.to_string())
+    })?;
     let naming = |named: &Named| if named.find.is_some() { Naming::Quote } else { Naming::Bounds };
     Ok((moves, vec![(naming(&edit.moved), passage), (naming(target), place)]))
 }

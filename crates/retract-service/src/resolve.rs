@@ -166,7 +166,8 @@ fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
     let within: Result<Option<Span>> = quote.clause.as_deref().map(span).transpose();
     let passage = retract_prose::find_quote(text, &quote.find, within?.as_ref())
         .map_err(|error| quote_failure(text, error, unit))?;
-    Ok((retract_prose::replace_match(text, &passage, &quote.find, &quote.replace), vec![(Naming::Quote, passage)]))
+    let steps = retract_prose::replace_match(text, &passage, &quote.find, &quote.replace);
+    Ok((steps.map_err(|error| quote_failure(text, error, unit))?, vec![(Naming::Quote, passage)]))
 }
 
 fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
@@ -178,6 +179,7 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
     let splices = retract_prose::rewrite_clause(text, &outline, clause, &rewrite.text).map_err(|error| {
         let (RewriteError::DropsParts(excerpts)
         | RewriteError::DropsDoubtful(excerpts)
+        | RewriteError::UnclearHeading(excerpts)
         | RewriteError::OtherClause(excerpts)) = &error;
         with_passages(Failure::new(Code::Ambiguous, error.to_string()), text, excerpts, unit)
     })?;
@@ -185,10 +187,11 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
 }
 
 pub fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
-    let (code, advice, excerpts) = match &error {
+    let (code, advice, excerpts): (_, _, &[Excerpt]) = match &error {
         QuoteError::Empty => return Failure::bad("`find` is empty"),
         QuoteError::NoMatch { nearest } if nearest.is_empty() => (Code::NoMatch, "nothing there is like it", nearest),
         QuoteError::NoMatch { nearest } => (Code::NoMatch, "these passages are the nearest, as they are now", nearest),
+        QuoteError::Marked { passage } => (Code::Ambiguous, "quote it with its marks", std::slice::from_ref(passage)),
         QuoteError::Ambiguous { candidates, .. } => {
             (Code::Ambiguous, "quote more of one of these passages, or name its clause", candidates)
         }
@@ -196,7 +199,7 @@ pub fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {
     with_passages(Failure::new(code, format!("{error}; {advice}")), text, excerpts, unit)
 }
 
-fn with_passages(failure: Failure, text: &str, excerpts: &[Excerpt], unit: Unit) -> Failure {
+pub fn with_passages(failure: Failure, text: &str, excerpts: &[Excerpt], unit: Unit) -> Failure {
     let (outline, text) = (retract_prose::outline(text), Text::new(text.to_owned()));
     let passages = excerpts.iter().map(|excerpt| text.excerpt(excerpt.clone(), &outline, unit)).collect();
     failure.with(|error| error.passages = passages)

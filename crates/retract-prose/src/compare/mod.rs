@@ -145,9 +145,9 @@ impl<'a> Passage<'a> {
         }
         let near = text.floor_char_boundary(bytes.start.saturating_sub(STYLE_REACH))
             ..text.floor_char_boundary(bytes.end + STYLE_REACH);
-        let samples = [&text[bytes.clone()], &text[near]];
+        let samples = [&text[bytes.clone()], &text[near.clone()]];
         let asked = style::with_line_ends(asked, &samples);
-        let styled = style::with_quotes(&asked, text[..bytes.start].chars().next_back().unwrap_or('\n'), &samples);
+        let styled = style::with_quotes(&asked, [&text[..bytes.start], &text[bytes.end..near.end]], &samples);
         let steps = self.steps(&bytes, &styled, OnStyle::Ignore, true);
         if steps.is_empty() { self.steps(&bytes, &asked, OnStyle::SpliceButForLineEnds, false) } else { steps }
     }

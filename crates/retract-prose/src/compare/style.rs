@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use crate::markup::{is_inside, verbatim};
 use crate::words::{is_blank, is_line_end};
 
 /// What a character is compared as.
@@ -40,8 +41,13 @@ pub(super) fn with_line_ends<'a>(new: &'a str, samples: &[&str]) -> Cow<'a, str>
 const DOUBLE: [[char; 2]; 3] = [['"', '"'], ['“', '”'], ['„', '“']];
 const SINGLE: [[char; 2]; 2] = [['\'', '\''], ['‘', '’']];
 
-/// `new`, which is to follow the character `last`, with the quotation marks of the first of `samples` that has any.
-pub(super) fn with_quotes(new: &str, last: char, samples: &[&str]) -> String {
+/// `new`, which is to stand between `before` and `after`, with the quotation marks of the first of `samples` that has
+/// any. Code and addresses keep theirs.
+pub(super) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str]) -> String {
+    let is_mark = |c: char| matches!(plain(c), '"' | '\'');
+    if !new.contains(is_mark) {
+        return new.to_owned();
+    }
     let count = |sample: &str, mark: &str| memchr::memmem::find_iter(sample.as_bytes(), mark).count();
     let commonest = |counts: &[usize]| (0..counts.len()).max_by_key(|&at| counts[at]).filter(|&at| counts[at] > 0);
     let double = samples.iter().find_map(|s| commonest(&[count(s, "\""), 2 * count(s, "“"), 4 * count(s, "„")]));
@@ -50,8 +56,9 @@ pub(super) fn with_quotes(new: &str, last: char, samples: &[&str]) -> String {
     let single = single.or(double.map(|marks| usize::from(marks != DOUBLE[0]))).map(|style| SINGLE[style]);
     let (Some(double), Some(single)) = (double, single) else { return new.to_owned() };
 
+    let (verbatim, last) = (verbatim(&[before, new, after].concat()), before.chars().next_back().unwrap_or('\n'));
     let (mut styled, mut copied, mut opens) = (String::with_capacity(new.len()), 0, false);
-    for (at, c) in new.char_indices().filter(|&(_, c)| matches!(plain(c), '"' | '\'')) {
+    for (at, c) in new.char_indices().filter(|&(at, c)| is_mark(c) && !is_inside(&verbatim, before.len() + at)) {
         // Emphasis may stand on either side of a mark, so it is looked past. A mark after a mark does as that did.
         let between = new[copied..at].trim_end_matches(['*', '_']).chars().next_back();
         if let Some(last) = between.or((copied == 0).then_some(last)) {

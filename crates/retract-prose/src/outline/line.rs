@@ -11,7 +11,7 @@ const DEEPEST_RULE: usize = 3;
 const CENTRED: usize = 24;
 const LONGEST_CAPTION: usize = 12;
 /// In bytes. A line that was wrapped by hand is longer.
-pub(super) const LONGEST_PLAIN_CAPTION: usize = 50;
+pub(crate) const LONGEST_PLAIN_CAPTION: usize = 50;
 const SMALL_WORDS: [&str; 8] = ["with", "from", "upon", "into", "under", "that", "this", "these"];
 /// No heading ends in one of these.
 const JOINING_WORDS: [&str; 12] = ["a", "an", "the", "of", "to", "and", "or", "by", "for", "is", "that", "with"];

@@ -9,7 +9,7 @@ mod marker;
 mod nesting;
 mod sequence;
 
-pub(crate) use line::{Line, is_caption, lines};
+pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, lines};
 use marker::Counting;
 pub(crate) use marker::{ATTACHMENTS, Marker, is_digit, level_words};
 use nesting::{Candidate, Open};
@@ -154,8 +154,7 @@ impl<'a, 'b> Builder<'a, 'b> {
         }
         // A disclaimer in capitals that was wrapped by hand is no row of captions.
         let goes_on = !begins_paragraph && !above.is_stopped() && self.prose_end == above.bytes.end;
-        let caption =
-            is_caption(line.text) && line.text.len() <= line::LONGEST_PLAIN_CAPTION && !under_heading && !goes_on;
+        let caption = is_caption(line.text) && line.text.len() <= LONGEST_PLAIN_CAPTION && !under_heading && !goes_on;
         let stands_over = caption
             && line.apart
             && below.is_some_and(|below| below.apart)

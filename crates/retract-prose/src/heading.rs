@@ -1,0 +1,246 @@
+//! Where a clause's heading ends, and how much of it a new text has.
+
+use unicode_segmentation::UnicodeSegmentation;
+
+use crate::fold::Folded;
+use crate::markup::{is_escaped, pairs_near, past_marks};
+use crate::outline::{LONGEST_PLAIN_CAPTION, Line, Marker, after_separator, is_caption, lines};
+use crate::{Clause, sentences};
+
+/// A first sentence of up to this many words may be a caption, whatever its case.
+pub(crate) const LONGEST_RUN_IN: usize = 4;
+/// So may one of up to this many that is in bold or underlined.
+const LONGEST_SET_OFF: usize = 12;
+/// No caption in lower case has one of these words, and most short sentences of a contract do.
+const VERBS: [&str; 19] = [
+    "shall", "will", "must", "may", "can", "cannot", "should", "is", "are", "was", "were", "has", "have", "does", "do",
+    "means", "agrees", "applies", "apply",
+];
+/// In characters. A caption's stop is looked for only so far into a line.
+const CAPTION_REACH: usize = 250;
+
+/// Where a part of a line's text begins in `text`, which holds the line.
+fn offset_in(text: &str, part: &str) -> usize {
+    part.as_ptr().addr() - text.as_ptr().addr()
+}
+
+pub(crate) fn words(text: &str) -> Vec<String> {
+    Folded::caseless(text).text.unicode_words().map(str::to_owned).collect()
+}
+
+fn after_number<'a>(line: &Line<'a>) -> &'a str {
+    line.marker.as_deref().map_or(line.text, |marker| after_separator(marker.rest))
+}
+
+/// Whether the words that a line's text begins with are in an emphasis or a tag of their own.
+fn is_set_off(line: &Line, caption: &str) -> bool {
+    let (lead, rest) = line.text.split_at(offset_in(line.text, caption));
+    let closes = |marks: &str| marks.starts_with(['*', '_']) || marks.starts_with("</");
+    let opens = lead.contains(['*', '_']) || caption.starts_with(['*', '_', '<']);
+    opens && (caption.ends_with(['*', '_', '>']) || closes(rest[caption.len()..].trim_start_matches(['.', ':'])))
+}
+
+/// The caption that a line's text begins with, as in "Fees. Buyer pays", and what follows it.
+pub(crate) fn split_caption<'a>(line: &Line<'a>) -> (&'a str, &'a str) {
+    let rest = after_number(line);
+    if line.is_caption() || !line.continued && is_title_alone(rest) {
+        return rest.split_at(rest.len());
+    }
+    let titles = |end: &usize| {
+        let (caption, after) = rest.split_at(*end);
+        let set_off = is_set_off(line, caption) && caption.split_whitespace().count() <= LONGEST_SET_OFF;
+        let short =
+            caption.split_whitespace().count() <= LONGEST_RUN_IN && after.starts_with(". ") && !has_verb(caption);
+        let introduces = after.starts_with(':') && caption.contains(" this ");
+        let titled = is_caption(&untagged(caption)) && !has_verb(caption) && !introduces;
+        !after_separator(after).is_empty() && (set_off || short) || titled
+    };
+    let end = first_stop(rest).filter(titles);
+    end.map_or(rest.split_at(0), |end| (&rest[..end], after_separator(rest[end..].trim_start_matches('】'))))
+}
+
+/// The first stop or colon that is not inside a number or an address, and is not an abbreviation's.
+fn first_stop(text: &str) -> Option<usize> {
+    let chars: Vec<char> = text.chars().take(CAPTION_REACH).collect();
+    let sentence: usize = chars[..sentences(&chars).next()?.end].iter().map(|c| c.len_utf8()).sum();
+    let stops = |&(at, mark): &(usize, &str)| match (mark, &text[at + mark.len()..]) {
+        (".", after) => at + 1 >= sentence || after.starts_with(['*', '_', '<', '-', '–', '—']),
+        (":", after) => !after.starts_with(|c: char| c.is_numeric() || c == '/'),
+        _ => true,
+    };
+    text[..sentence].match_indices(['.', ':', '）', '】']).find(stops).map(|(at, _)| at)
+}
+
+/// Whether these words are a title and nothing more, whatever tags and abbreviations are in it.
+fn is_title_alone(words: &str) -> bool {
+    let plain = untagged(words);
+    let plain = plain.trim_end_matches(['*', '_', '.', ':', ' ']);
+    first_stop(plain).is_none() && is_caption(&plain.replace(". ", " ")) && !has_verb(plain)
+}
+
+/// Without HTML's tags, which converters leave in Markdown.
+fn untagged(words: &str) -> String {
+    let mut parts = words.split('<');
+    parts.next().into_iter().chain(parts.map(|part| part.split_once('>').map_or(part, |(_, after)| after))).collect()
+}
+
+fn has_verb(words: &str) -> bool {
+    words.split_whitespace().any(|word| VERBS.contains(&word))
+}
+
+/// Whether some of the clauses beside this one have a title, or it has no such neighbours. A short first sentence is a
+/// title only where clauses have titles.
+fn has_titled_siblings(text: &str, clauses: &[Clause], clause: &Clause) -> bool {
+    let (earlier, later) =
+        clauses.split_at(clauses.partition_point(|it| it.span.bytes.start < clause.span.bytes.start));
+    let within = |other: &&Clause| other.depth >= clause.depth;
+    let siblings = earlier.iter().rev().take_while(within).chain(later.iter().skip(1).take_while(within));
+    let is_titled = |other: &Clause| {
+        lines(&text[other.span.bytes.clone()]).next().is_some_and(|line| !split_caption(&line).0.is_empty())
+    };
+    let titled: Vec<bool> = siblings.filter(|other| other.depth == clause.depth).map(is_titled).collect();
+    2 * titled.iter().filter(|&&is_titled| is_titled).count() >= titled.len()
+}
+
+/// The start of a clause up to its `body`, without the marks that open that. `None` if an emphasis spans both.
+fn head_before<'a>(old: &'a str, body: &str) -> Option<&'a str> {
+    let start = offset_in(old, body);
+    let mut end = start - usize::from(is_escaped(old, start));
+    for pair in pairs_near(old, &(end..end)).into_iter().rev() {
+        if pair.opening.end == end {
+            // Bold words before a capital may be a title that has no stop.
+            let is_run_in = old[pair.closing.end..].trim_start_matches([' ', '\t']).starts_with(char::is_uppercase);
+            (!is_run_in).then_some(())?;
+            end = pair.opening.start;
+        } else if pair.opening.start < end && end <= pair.closing.start {
+            return None;
+        }
+    }
+    Some(&old[..end])
+}
+
+/// A text from its `body` on, with the marks that open that.
+fn with_opening<'a>(text: &'a str, body: &str) -> &'a str {
+    &text[past_marks(text, offset_in(text, body), true)..]
+}
+
+/// Whether another number than the clause's `own` is only a sentence's first word: "Section 4 applies", "1.5 times".
+fn begins_sentence(marker: &Marker, own: &Line) -> bool {
+    let runs_on = |marker: &Marker| marker.rest.trim_start_matches([' ', ',']).starts_with(char::is_lowercase);
+    let is_like_own = |own: &Marker| own.cited == marker.cited || runs_on(own) && own.is_sibling_of(marker);
+    runs_on(marker) && !marker.is_bracketed() && !own.marker.as_deref().is_some_and(is_like_own)
+}
+
+/// Whether the `first` line of a new text takes the place of the clause's `own`, rather than beginning its body.
+fn begins_with_heading(own: &Line, first: &Line, same_title: bool) -> bool {
+    let headed = first.heading.is_some_and(|level| same_title || own.heading.is_none_or(|own| level <= own));
+    let Some((own_marker, marker)) = own.marker.as_deref().zip(first.marker.as_deref()) else {
+        return headed || same_title && first.marker.is_some();
+    };
+    let same_number = own_marker.cites_same(marker) && (own_marker.has_word() || own_marker.is_sibling_of(marker));
+    let alike = match (own.heading.is_some() || own_marker.has_word() && !marker.has_word(), own.is_caption()) {
+        (true, _) => same_number && first.is_caption() && (!first.is_stopped() || own.is_stopped()),
+        (false, true) => {
+            same_number
+                || own_marker.is_sibling_of(marker) && first.is_caption() && first.is_stopped() == own.is_stopped()
+        }
+        (false, false) => same_number || own_marker.is_sibling_of(marker),
+    };
+    !marker.extends(own_marker) && (headed || same_title || alike)
+}
+
+/// The rest of a new text that has the clause's number but no title, where the clause has one.
+fn after_repeated_number<'a>(own: &Line, first: &Line<'a>, new: &'a str) -> Option<&'a str> {
+    let (own_marker, marker) = own.marker.as_deref().zip(first.marker.as_deref())?;
+    let titled = own.heading.is_some() || is_caption(split_caption(own).0);
+    let untitled = first.heading.is_none() && split_caption(first).0.is_empty();
+    let listed = || lines(new).skip(1).any(|line| line.marker.is_some_and(|next| next.is_sibling_of(marker)));
+    let body = after_separator(marker.rest);
+    let repeats = titled && untitled && own_marker.cited == marker.cited && Marker::parse(body, false).is_none();
+    (repeats && !body.is_empty() && !listed()).then(|| with_opening(new, body))
+}
+
+/// `new` as the whole clause: with as much of the old heading as it lacks, and without blank space around it.
+/// `None` if it is not clear where either heading ends.
+pub(crate) fn with_heading(text: &str, clauses: &[Clause], clause: &Clause, new: &str) -> Option<String> {
+    let old = &text[clause.span.bytes.clone()];
+    let new = new[lines(new).next().map_or(0, |first| first.bytes.start)..].trim_end();
+    let mut old_lines = lines(old);
+    let (Some(mut own), Some(mut first)) = (old_lines.next(), lines(new).next()) else { return Some(new.to_owned()) };
+    // Word's heading styles are often used to number whole paragraphs.
+    let is_sentence = own.is_stopped() && !own.text.ends_with('?') && !is_title_alone(after_number(&own));
+    if own.is_long() || is_sentence && own.bytes.end == old.len() {
+        own.heading = None;
+    }
+    first.marker.take_if(|marker| begins_sentence(marker, &own));
+    let ((caption, body), (new_caption, new_body)) = (split_caption(&own), split_caption(&first));
+    // Without its number, a title in lower case does not look like one.
+    let is_title = |text| [&clause.title, caption].iter().any(|title| !title.is_empty() && words(text) == words(title));
+    let bare_title = body.is_empty() && first.marker.is_none() && is_title(first.text);
+    let (new_caption, same_title) = if bare_title { (first.text, true) } else { (new_caption, is_title(new_caption)) };
+    let title_line = bare_title || first.is_caption();
+    if let Some(body) = after_repeated_number(&own, &first, new).filter(|_| !same_title) {
+        return with_heading(text, clauses, clause, body);
+    }
+    if begins_with_heading(&own, &first, same_title) {
+        let marked = first.heading.is_none() && own.heading.is_some();
+        let lead = &old[..if marked { offset_in(old, own.text) } else { old.len() - old.trim_start().len() }];
+        let is_indented = new.starts_with([' ', '\t']) && !marked;
+        return Some(if is_indented { new.to_owned() } else { format!("{lead}{}", new.trim_start()) });
+    }
+    if same_title && !caption.is_empty() {
+        let after_title = &new[offset_in(new, new_caption) + new_caption.len()..];
+        let head = if body.is_empty() { &old[..own.bytes.end] } else { head_before(old, body)? };
+        let is_whole_line = body.is_empty() && title_line;
+        let rest = if is_whole_line { after_title } else { with_opening(new, after_separator(after_title)) };
+        let gap = if body.is_empty() && !title_line { "\n\n" } else { "" };
+        return Some(format!("{head}{gap}{rest}"));
+    }
+    // A first line in capitals, or one that cites a clause, can look like a title although its sentence goes on.
+    let goes_on = |next: &Line| !next.apart && next.marker.is_none() && own.heading.is_none() && !own.is_stopped();
+    if body.is_empty() && own.text.len() > LONGEST_PLAIN_CAPTION && lines(old).nth(1).is_some_and(|next| goes_on(&next))
+    {
+        return None;
+    }
+    // An item that is only a caption has no other words to rewrite.
+    let only_words = own.bytes.end == old.len()
+        && own.heading.is_none()
+        && !caption.is_empty()
+        && body.is_empty()
+        && first.bytes.end == new.len()
+        && (first.is_caption() && !first.is_stopped()
+            || clause.number.as_ref().is_some_and(|number| number.ends_with(')')));
+    let is_emphasised = old[..offset_in(old, caption)].contains(['*', '_']);
+    if first.marker.is_none() && only_words && !is_emphasised {
+        return Some(format!("{}{}", &old[..offset_in(old, caption)], new.trim_start()));
+    }
+    if !body.is_empty() && !caption.is_empty() {
+        // Either text may begin with a title or with a short sentence. They are of one kind only if they look alike.
+        let is_plain = |caption: &str, line: &Line| !is_caption(&untagged(caption)) && !is_set_off(line, caption);
+        let (old_is_plain, new_is_plain) = (is_plain(caption, &own), is_plain(new_caption, &first));
+        let may_be_titled = first.marker.is_none() && !new_caption.is_empty() && !new_body.is_empty();
+        if may_be_titled && (old_is_plain || !new_is_plain) {
+            let only_start_differs = words(with_opening(new, new_body)) == words(with_opening(old, body));
+            let replaces = only_start_differs && !is_emphasised;
+            return replaces.then(|| format!("{}{}", &old[..offset_in(old, caption)], new.trim_start()));
+        } else if old_is_plain && !has_titled_siblings(text, clauses, clause) {
+            return None;
+        }
+    }
+    if first.marker.is_none() && !body.is_empty() {
+        return Some(format!("{}{}", head_before(old, body)?, new.trim_start()));
+    }
+    // A title on the line below its number is part of the heading.
+    let mut end = if body.is_empty() { own.bytes.end } else { head_before(old, body)?.trim_end().len() };
+    let mut next = old_lines.next();
+    if let Some(title) = next.take_if(|line| {
+        caption.is_empty() && body.is_empty() && !same_title && words(line.text) == words(&clause.title)
+    }) {
+        (end, next) = (title.bytes.end, old_lines.next());
+    }
+    Some(match next.filter(|_| body.is_empty()) {
+        Some(line) if new.starts_with([' ', '\t']) => format!("{}{new}", &old[..line.bytes.start]),
+        Some(line) => format!("{}{new}", &old[..old.len() - old[line.bytes.start..].trim_start().len()]),
+        None => format!("{}\n\n{new}", &old[..end]),
+    })
+}

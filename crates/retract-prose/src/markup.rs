@@ -1,0 +1,157 @@
+//! Which of Markdown's marks belong together, and which parts of a text are not prose.
+
+use std::ops::Range;
+
+use crate::fold::mark_len;
+use crate::links::links_near;
+use crate::outline::lines;
+use crate::words::is_letter;
+
+/// In bytes. Marks that are further apart are not taken for a pair.
+const REACH: usize = 4_096;
+
+/// The marks around an emphasis, a code span or a link's words.
+#[derive(Clone)]
+pub(crate) struct Pair {
+    pub opening: Range<usize>,
+    pub closing: Range<usize>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    /// With the length of its mark.
+    Emphasis(usize),
+    Code,
+    Link,
+}
+
+/// The pairs that may reach into a part of a text, outer ones first.
+pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
+    let links = links_near(text, part).into_iter();
+    let mut pairs: Vec<Pair> =
+        links.map(|it| Pair { opening: it.opening..it.opening + 1, closing: it.closing, kind: Kind::Link }).collect();
+    let near = text.floor_char_boundary(part.start.saturating_sub(REACH))..text.floor_char_boundary(part.end + REACH);
+    if pairs.is_empty() && !text[near.clone()].contains(['*', '_', '`']) {
+        return pairs;
+    }
+    let (verbatim, mut open, mut last) = (verbatim(&text[..near.end]), Vec::<Range<usize>>::new(), near.start);
+    pairs.retain(|link| !is_inside(&verbatim, link.opening.start));
+    for (at, _) in text[near.clone()].match_indices(['*', '_', '`']).map(|(by, mark)| (near.start + by, mark)) {
+        let mark = at..at + mark_len(text, at);
+        if mark.is_empty() || is_inside(&verbatim, at) {
+            continue;
+        }
+        if ends_paragraph(&text[std::mem::replace(&mut last, at)..at]) {
+            open.clear();
+        }
+        if let Some(depth) = open.iter().rposition(|opening| text[opening.clone()] == text[mark.clone()]) {
+            let kind = if text[at..].starts_with('`') { Kind::Code } else { Kind::Emphasis(mark.len()) };
+            pairs.extend(open.drain(depth..).next().map(|opening| Pair { opening, closing: mark, kind }));
+        } else if text[mark.end..]
+            .starts_with(|next: char| !next.is_whitespace() && (is_letter(next) || !text[..at].ends_with(is_letter)))
+        {
+            open.push(mark);
+        }
+    }
+    pairs.sort_by_key(|pair| pair.opening.start);
+    pairs
+}
+
+fn ends_paragraph(between: &str) -> bool {
+    between.split_inclusive('\n').skip(1).any(|line| line.ends_with('\n') && line.trim().is_empty())
+}
+
+/// Whether a backslash that escapes the next character ends at `at`.
+pub(crate) fn is_escaped(text: &str, at: usize) -> bool {
+    text[..at].ends_with('\\') && mark_len(text, at - 1) == 1
+}
+
+/// `part` with the marks at its edges that go with its words, or `None` if it would still have only one of a pair.
+pub(crate) fn with_marks(text: &str, part: &Range<usize>) -> Option<Range<usize>> {
+    let mut part = part.start - usize::from(is_escaped(text, part.start))..part.end;
+    let mut pairs = pairs_near(text, &part);
+    pairs.sort_by_key(|pair| pair.closing.start - pair.opening.start);
+    for Pair { opening, closing, .. } in pairs {
+        let holds = |mark: &Range<usize>| part.start < mark.end && mark.start < part.end;
+        if part.start <= opening.end && closing.start <= part.end {
+            part = part.start.min(opening.start)..part.end.max(closing.end);
+        } else if holds(&opening) || holds(&closing) {
+            return None;
+        }
+    }
+    Some(part)
+}
+
+/// The same place outside the marks that stand at it, for text that is to go `before` its words, or else after them.
+pub(crate) fn past_marks(text: &str, mut at: usize, before: bool) -> usize {
+    at -= usize::from(is_escaped(text, at));
+    for pair in pairs_near(text, &(at..at)).into_iter().rev() {
+        at = match before {
+            true if pair.opening.end == at => pair.opening.start,
+            false if pair.closing.start == at => pair.closing.end,
+            _ => at,
+        };
+    }
+    at
+}
+
+/// Whether one of these parts, which are in order, holds the byte at `at`.
+pub(crate) fn is_inside(parts: &[Range<usize>], at: usize) -> bool {
+    parts.get(parts.partition_point(|part| part.end <= at)).is_some_and(|part| part.start <= at)
+}
+
+/// What a machine may read, in order: fenced code, the inside of code spans, tags, braces and addresses.
+pub(crate) fn verbatim(text: &str) -> Vec<Range<usize>> {
+    let mut parts = Vec::new();
+    for line in lines(text) {
+        if line.fenced {
+            parts.push(line.bytes);
+            continue;
+        }
+        let (mut at, own) = (line.bytes.start, &text[..line.bytes.end]);
+        while let Some(by) = own[at..].find(['`', '<', '{', ']', '@', ':', '=']) {
+            let (part, next) = verbatim_at(own, at + by, at);
+            parts.extend(part);
+            at = next;
+        }
+    }
+    parts
+}
+
+/// The part that the sign at `at` belongs to, which begins no earlier than `from`, and where to look next.
+fn verbatim_at(line: &str, at: usize, from: usize) -> (Option<Range<usize>>, usize) {
+    let rest = &line[at..line.floor_char_boundary(at + REACH)];
+    // No other opening sign may come first, so that a row of them is read once.
+    let closed = |skip: usize, [opening, closing]: [char; 2]| {
+        let end = skip + rest[skip..].find([opening, closing])?;
+        rest[end..].starts_with(closing).then(|| at + skip..at + end)
+    };
+    let part = match rest.as_bytes() {
+        [b'`', ..] => {
+            let ticks = rest.len() - rest.trim_start_matches('`').len();
+            let end = rest[ticks..].find(&rest[..ticks]).map(|len| at + ticks + len);
+            return (end.map(|end| at + ticks..end), end.unwrap_or(at) + ticks);
+        }
+        [b'<', next, ..] if next.is_ascii_alphabetic() => closed(1, ['<', '>']),
+        [b'{', ..] => {
+            let mut depth = 0;
+            let closes = |byte: u8| {
+                depth += i32::from(byte == b'{') - i32::from(byte == b'}');
+                depth == 0
+            };
+            Some(at..at + rest.bytes().position(closes).unwrap_or(rest.len()))
+        }
+        [b']', b'(', ..] => closed(2, [']', ')']),
+        [b'=', b'"', ..] => rest[2..].find('"').map(|len| at..at + len + 3),
+        [b'@', b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9', ..] | [b':', b'/', b'/', ..] => {
+            // A quotation mark around an address is prose.
+            let ends = |c: char| c.is_whitespace() || "\"“”<>()[]`*".contains(c);
+            let lead = line[from..at].rsplit(ends).next().unwrap_or_default().trim_start_matches(|c| !is_letter(c));
+            let tail = rest.split(ends).next().unwrap_or_default();
+            return (Some(at - lead.len()..at + tail.trim_end_matches(|c| !is_letter(c)).len()), at + tail.len());
+        }
+        _ => None,
+    };
+    (part.clone(), part.map_or(at, |part| part.end).max(at + 1))
+}

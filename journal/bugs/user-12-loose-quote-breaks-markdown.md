@@ -1,0 +1,10 @@
+# user-12: a loose quote broke Markdown
+
+**Cause.** Only marks inside the match were looked at, one by one.
+
+**Fix.** `markup.rs` pairs the marks around the match. `replacing.rs` makes the new text without them, and puts each pair back unless its words are gone or the replacement has its own.
+Marks that would cross or nest in their like are refused. A backslash goes with its sign. A move widens to whole pairs, and lands outside the marks at its place.
+
+**Tests.** `marks_and_escapes_stay_whole`, `marks_move_with_their_words`, `user_loose_quote_breaks_markdown.py`.
+
+**Cost.** A quote near any mark reads the lines before it once, to know whether it is in a code fence.

@@ -1,0 +1,9 @@
+# user-13: new code and addresses got curly quotes
+
+**Cause.** Every quotation mark of the new text was restyled.
+
+**Fix.** Marks in fenced code, code spans, tags, braces, attributes and addresses stay, also where the code begins outside the quote.
+
+**Tests.** `only_prose_takes_the_documents_quotation_marks`, `user_new_text_gets_curly_quotes.py`.
+
+**Cost.** New text with a quotation mark reads the lines before it once. Indented code counts as prose, since contracts indent that.
