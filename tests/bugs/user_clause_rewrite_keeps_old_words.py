@@ -2,7 +2,6 @@
 goes.
 """
 
-
 from _user import Cases, Firm, clause
 
 firm, cases = Firm(), Cases()

@@ -2,7 +2,6 @@
 an emphasis torn by a move.
 """
 
-
 from _user import Cases, Firm, quote
 
 firm, cases = Firm(), Cases()

@@ -2,7 +2,6 @@
 it is not.
 """
 
-
 from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()

@@ -1,6 +1,5 @@
 """Straight quotation marks in new code, addresses and HTML are silently made curly, which breaks them."""
 
-
 from _user import Cases, Firm, quote
 
 firm, cases = Firm(), Cases()
