@@ -2,8 +2,6 @@
 the other copy arrives.
 """
 
-# open, shows sometimes: check-2
-
 import sys
 import time
 

@@ -2,8 +2,6 @@
 torn from its place.
 """
 
-# open, shows sometimes: known-8
-
 import time
 
 from _known import cluster, cut, give_up, heal, settle, text

@@ -1,7 +1,5 @@
 """A keyed edit that two peers took shows twice if a lawyer has meanwhile typed against the copy that is then withdrawn."""
 
-# open, shows sometimes: load-3
-
 import time
 
 from _known import cluster, cut, heal, settle, text

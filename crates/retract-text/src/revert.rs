@@ -42,7 +42,9 @@ impl Document {
                 if is_of_author && document.held_parts(target.run).next().is_some() {
                     found_held.push(Effect::Op(Link::Judges, document.history.opening(target.run)));
                 }
+                let tied = document.tied_to(&target);
                 let target = document.history.intern(target);
+                further.extend((!tied.is_empty()).then(|| document.tying(target, tied)));
                 levels.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
                 if is_of_author || signature.kind != AuthorKind::Agent {
                     further.extend(document.overruling(target));
@@ -115,7 +117,9 @@ impl Document {
     pub fn preview_with(&mut self, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
         // Earlier choices stand or fall with a revert, which supposing one does not follow.
-        let has_choices = targets.iter().any(|target| !self.history.choices(target.run).is_empty());
+        let has_choices = targets
+            .iter()
+            .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target).is_empty());
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let spaces = self.spaces_for(&targets, &lifted);
         let contested = self.view().contested(&targets, spaces.iter().filter_map(|space| space.origins.left));

@@ -86,13 +86,27 @@ impl Document {
         operations: &[Operation],
         key: Option<Key>,
     ) -> Result<Written, Error> {
+        let parents = if role.edits_text() { Lvs::new() } else { self.history.graph.heads.clone() };
+        self.open_on(role, signature, operations, key, parents)
+    }
+
+    /// The same on any version, for operations that write no text.
+    pub(crate) fn open_on(
+        &mut self,
+        role: Role,
+        signature: &Signature,
+        operations: &[Operation],
+        key: Option<Key>,
+        parents: Lvs,
+    ) -> Result<Written, Error> {
         let history = &self.history;
         let opening = Box::new(Opening::new(role, signature));
-        let parents = if role.edits_text() { Lvs::new() } else { history.graph.heads.clone() };
+        let is_old = !role.edits_text() && parents != history.graph.heads;
+        let cuts = if is_old { history.cuts(&parents) } else { Default::default() };
         let (path, mut bytes) = (Path::opening(history), Bytes::new());
         let place = Place::Opens(opening.clone());
         history.header_at(&place, parents.iter().copied(), key, |lv| history.hash(lv), &mut bytes);
-        let mut namer = Namer::writing(history, &path, &[]);
+        let mut namer = Namer::writing(history, &path, &cuts);
         operations.iter().for_each(|operation| namer.operation(operation).write(opening.format, &mut bytes));
         let (change, irregular) = (Change::seal(bytes, None, operations.len() as u32), namer.irregular);
         if history.find_change(&change.id()).is_ok() {

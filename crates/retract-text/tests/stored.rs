@@ -70,7 +70,7 @@ fn a_keyed_edit_that_was_made_again_after_the_upgrade_gives_way_to_its_first_cop
         let steps = &[Step::Typed(Splice { at: 0, delete: 0, insert: "Again: " })];
         let again = new.edit(&Edit { run: opening.id.run, base: None, steps, unit: Unit::Scalar, key: Some(key) });
         [opening, again.unwrap()].into_iter().for_each(|written| _ = old.receive(&written.change.unwrap()).unwrap());
-        assert!(old.withdraw_second_copy().is_some());
+        assert!(old.reconcile().is_some());
         assert_eq!((old.text(), old.written_with(key)), (TEXT.to_owned(), stored().written_with(key)));
     }
 }

@@ -29,6 +29,12 @@ struct NotTaken(Option<Head>);
 impl Replica {
     /// Logs and pushes a change just written here. A retry has neither to do.
     pub fn publish(&mut self, cx: &mut Context, written: Written) -> ChangeId {
+        let id = self.log_and_push(cx, written);
+        self.reconcile(cx);
+        id
+    }
+
+    fn log_and_push(&mut self, cx: &mut Context, written: Written) -> ChangeId {
         let Some(change) = written.change else { return written.id };
         cx.counters.changes_written += 1;
         let before = cx.clock.last();
@@ -90,21 +96,28 @@ impl Replica {
     fn finish_intake(&mut self, cx: &mut Context, mut intake: Intake) {
         self.take_freed(cx, &mut intake);
         if intake.grew {
-            self.withdraw_second_copies(cx);
+            self.reconcile(cx);
             self.answer_confirms(cx);
             self.wake_waiters(cx);
         }
     }
 
-    /// A keyed edit that two peers took shows once from the moment that one replica holds both copies. A laptop may
+    /// A keyed request that two peers took counts once from the moment that one replica holds both copies. A laptop may
     /// write only in its owner's name, so it leaves that to the servers.
+    #[inline]
+    fn reconcile(&mut self, cx: &mut Context) {
+        if self.loaded().is_some_and(|loaded| loaded.document.has_copies()) && !cx.is_on_laptop() {
+            self.withdraw_second_copies(cx);
+        }
+    }
+
+    #[cold]
     fn withdraw_second_copies(&mut self, cx: &mut Context) {
         while cx.is_writable()
-            && !cx.is_on_laptop()
             && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
-            && let Some(written) = document.withdraw_second_copy().or_else(|| undo_late_copy(document))
+            && let Some(written) = document.reconcile().or_else(|| undo_late_copy(document))
         {
-            self.publish(cx, written);
+            self.log_and_push(cx, written);
         }
     }
 

@@ -91,8 +91,7 @@ pub(crate) struct History {
     pub copies: BTreeMap<[u8; 12], Vec<(Lv, Key)>>,
     /// How many reverts there were when [`crate::Document::has_new_reverts`] last asked.
     pub reverts_noted: usize,
-    /// How many of the keys [`History::next_copies`] has passed.
-    keys_compared: usize,
+    pub reconciling: crate::retries::Reconciling,
     /// The few changes whose bytes do not follow from their operations, because they name places in a forked run or hold
     /// parts that a later release wrote.
     pub verbatim: FxHashMap<Lv, Box<[u8]>>,
@@ -192,26 +191,6 @@ impl History {
             self.copies.entry(key.name).or_insert_with(|| vec![first]).push((change, key));
         }
         self.keys.push_snug((change, key));
-    }
-
-    /// The next two edits that carry the same key. The first is of the older format or else has the lesser name, and
-    /// the key stands for it from now on.
-    pub fn next_copies(&mut self) -> Option<(ChangeId, ChangeId)> {
-        while let Some(&(change, key)) = self.keys.get(self.keys_compared) {
-            let (index, (first, used)) = (self.keys_compared as u32, self.keys[self.key_index[&key.name] as usize]);
-            self.keys_compared += 1;
-            let rank = |change: Lv| (self.chain(self.graph.op(change).chain).format, self.id(change));
-            let Some((first, later)) = (first != change && used == key).then(|| (rank(first), rank(change))) else {
-                continue;
-            };
-            if first.1.seq > 0 && later.1.seq > 0 {
-                if later < first {
-                    self.key_index.insert(key.name, index);
-                }
-                return Some((first.min(later).1, first.max(later).1));
-            }
-        }
-        None
     }
 
     /// The changes that carry a key, in the order of their arrival.

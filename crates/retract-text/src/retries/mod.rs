@@ -1,9 +1,15 @@
 //! What a retry needs beyond its first copy's name: the same receipt, and to show once if it became a second change.
 
+mod again;
+mod edits;
+mod ties;
+
+pub(crate) use edits::Reconciling;
+
 use crate::change::Role;
-use crate::checkout::{Standing, Watch};
-use crate::local::{Effect, Link, Lv, Op, Operation, RunIx, Target};
-use crate::{ChangeId, Document, Edit, Error, Key, RunId, Version, Written};
+use crate::checkout::Watch;
+use crate::local::{Effect, Lv, Op, RunIx};
+use crate::{ChangeId, Document, Edit, Error, Key, RunId};
 
 impl Document {
     /// The change that an edit has made before, for a caller that would refuse a new one.
@@ -53,7 +59,10 @@ impl Document {
     pub(crate) fn standing_copy(&self, key: Key) -> Option<ChangeId> {
         let first = self.history.carriers(key).next().filter(|_| self.history.copies.contains_key(&key.name))?;
         let run = self.history.chain(self.history.graph.op(first).chain).name;
-        if self.key_of(run) == Some(key) { self.copies_of(run).pop() } else { None }
+        if self.key_of(run) == Some(key) {
+            return self.copies_of(run).pop();
+        }
+        self.standing_edit(key).map(|copy| self.history.id(copy))
     }
 
     /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is
@@ -102,27 +111,5 @@ impl Document {
         checkout.shift(history, &[Op { seq: last.seq + 1, ..last }], &mut Watch::Nothing);
         self.look_at_present();
         Ok(!hunks.is_empty())
-    }
-
-    /// Takes back one of two edits that carry the same key, as Ctrl-Z would. Call it until it gives `None`.
-    ///
-    /// Two peers that each took the request made two changes of it, unless it named its run and base. The newer format
-    /// or the greater name goes, by a change that is a function of the two, so every replica may write it.
-    pub fn withdraw_second_copy(&mut self) -> Option<Written> {
-        loop {
-            let (kept, second) = self.history.next_copies()?;
-            let (op, _) = self.history.find_change(&second).ok()?;
-            let chain = self.history.chain(op.chain);
-            // The first release let both stand, and what it stored must go on reading the same.
-            if chain.format == 1 || self.present.standing(op) == Standing::Withdrawn {
-                continue;
-            }
-            let (run, both) = (chain.run, Version::from_iter([kept.head(), second.head()]));
-            let target = Target { own: true, ..self.span_target(&second, &second).ok()? };
-            let (footing, target) = (self.footing(run, Some(&both)).ok()?, self.history.intern(target));
-            return self
-                .write_one(&footing, &Operation::with([Effect::Target(Link::Withdraw, target)]), None, Ok(()))
-                .ok();
-        }
     }
 }

@@ -1,0 +1,308 @@
+//! Writes again, on the copy of an edit that stands, an operation that was made on a withdrawn one.
+//!
+//! The new operation is in the same run, says the same of the matching characters, and *restates* the old one. What was
+//! built on the old one is then written again in turn. Each is a function of the two, so every server builds one change.
+
+use smallvec::SmallVec;
+
+use crate::checkout::View;
+use crate::history::History;
+use crate::local::{Aside, Effect, Link, Lv, Op, Operation, Ops, Origins, Slot, Slots, Target};
+use crate::rules::gaps::origins_after;
+use crate::{Document, Key, Version, Written};
+
+/// In place of a request's content, in the key of an operation that was written again.
+const AGAIN: [u8; 4] = *b"anew";
+
+impl History {
+    /// The operation that a change writes again.
+    pub(super) fn first_of(&self, change: Lv, key: Key) -> Option<Op> {
+        self.restated((key.content == AGAIN).then(|| self.effects(self.graph.op(change)).last())??)
+    }
+
+    fn restated(&self, effect: &Effect) -> Option<Op> {
+        let &Effect::Target(Link::Restates, target) = effect else { return None };
+        self.targets[target as usize].edits.first().map(|ops| Op { chain: ops.chain, seq: ops.start })
+    }
+
+    /// An operation as its writer made it.
+    pub(super) fn root(&self, op: Op) -> Op {
+        self.reconciling.first.get(&op).copied().unwrap_or(op)
+    }
+
+    /// An operation, and each time that it was written again.
+    pub(super) fn forms(&self, root: Op) -> impl DoubleEndedIterator<Item = Op> {
+        [root].into_iter().chain(self.reconciling.again.get(&root).into_iter().flatten().copied())
+    }
+
+    /// Copies that were made on different texts can differ in their asides, and rarely in their edits.
+    fn counterpart(&self, op: Op, own: Ops, other: Ops) -> Option<Op> {
+        let at = |ops: Ops, seq| Op { chain: ops.chain, seq };
+        let edits = |ops: Ops| (ops.start..ops.end).filter(|&seq| !self.is_aside(at(ops, seq))).collect::<Vec<_>>();
+        let (own_edits, other_edits) = (edits(own), edits(other));
+        let index = own_edits.partition_point(|&seq| seq <= op.seq).checked_sub(1)?;
+        let text = |op: Op| self.chain(op.chain).operation(op.chain, op.seq).text;
+        let edit = if own_edits.len() == other_edits.len() {
+            other_edits[index]
+        } else {
+            let wanted = text(at(own, own_edits[index]));
+            let alike = other_edits.iter().enumerate().filter(|&(_, &seq)| text(at(other, seq)) == wanted);
+            let nearest = alike.min_by_key(|(place, _)| place.abs_diff(index)).map(|(_, seq)| seq);
+            *nearest.or(other_edits.get(index)).or(other_edits.last())?
+        };
+        let found = at(other, edit + (op.seq - own_edits[index]));
+        let kind = |op: Op| self.effects(op).iter().find(|it| matches!(it, Effect::Number(Link::Aside, _)));
+        (found.seq < self.whole_edits(at(other, edit).into()).end.min(other.end) && kind(found) == kind(op))
+            .then_some(found)
+    }
+
+    /// How many characters at the start and at the end of two texts are the same.
+    fn shared_ends(&self, own: Slots, other: Slots) -> (u32, u32) {
+        let is_same = |(a, b): &(Slot, Slot)| self.char(*a) == self.char(*b);
+        let start = own.each().zip(other.each()).take_while(is_same).count() as u32;
+        let end = own.each().rev().zip(other.each().rev()).take_while(is_same).count() as u32;
+        (start, end.min(own.len().min(other.len()) - start))
+    }
+}
+
+/// What has become of an operation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Stands,
+    Replaced(Op),
+    /// It is an aside of a withdrawn copy, and the one that stands has none like it.
+    Dropped,
+}
+
+impl Document {
+    pub(super) fn fate(&self, op: Op) -> Fate {
+        let (history, root) = (&self.history, self.history.root(op));
+        let retired = history.copy_at(root).filter(|&(copy, _)| !self.retirers(copy).is_empty());
+        let root = match retired.and_then(|(copy, key)| Some((copy, self.standing_edit(key)?))) {
+            Some((copy, standing)) => history.counterpart(root, history.change_ops(copy), history.change_ops(standing)),
+            None => Some(root),
+        };
+        match root.and_then(|root| history.forms(root).next_back()) {
+            None => Fate::Dropped,
+            Some(now) if now == op => Fate::Stands,
+            Some(now) => Fate::Replaced(now),
+        }
+    }
+
+    /// Withdraws for good all but the last form of the operations that were written again. The last restates only those
+    /// that its server knew of, and only until it is withdrawn itself.
+    pub(super) fn end_outdated(&mut self) -> Option<Written> {
+        let (outdated, history) = (std::mem::take(&mut self.history.reconciling.outdated), &self.history);
+        let is_ended = |op: &Op| {
+            let target = history.find_target(&history.own_target((*op).into()));
+            let mut links = target.into_iter().flat_map(|target| &history.uses(target).links);
+            links.any(|&other| history.is_aside(other) && !history.chain(other.chain).edits_text)
+        };
+        let mut ops: Vec<Op> = outdated.iter().flat_map(|&root| history.forms(root).rev().skip(1)).collect();
+        ops.retain(|op| !is_ended(op));
+        ops.sort_by(|a, b| history.by_age(a, b));
+        let basis =
+            ops.iter().flat_map(|&op| history.forms(history.root(op))).map(|op| history.change_at(op)).collect();
+        let ending = |&op: &Op| {
+            let target = self.history.intern(self.history.own_target(op.into()));
+            Operation::with([Aside::Upkeep.effect(), Effect::Target(Link::Restates, target)])
+        };
+        let operations: Vec<Operation> = ops.iter().map(ending).collect();
+        self.write_apart(*ops.first()?, &operations, basis)
+    }
+
+    /// The steps by which another operation came to stand in this one's place, each as the changes that took it. Whoever
+    /// had seen one of each did not build on it.
+    fn ended_by(&self, op: Op) -> Vec<Vec<Lv>> {
+        let history = &self.history;
+        let copies = |op: Op| history.copy_at(history.root(op)).into_iter().map(|(copy, _)| copy);
+        let mut steps = vec![copies(op).flat_map(|copy| self.retirers(copy)).collect::<Vec<Op>>()];
+        if let Fate::Replaced(now) = self.fate(op) {
+            let withdrawers = copies(now).flat_map(|copy| history.withdrawers(history.change_ops(copy)));
+            steps.extend(withdrawers.map(|withdrawer| history.releasing(withdrawer).collect()));
+            steps.push(vec![now]);
+        }
+        steps.retain(|step| !step.is_empty());
+        steps.into_iter().map(|step| step.into_iter().map(|op| history.change_at(op)).collect()).collect()
+    }
+
+    /// Writes the next operation again that needs it.
+    pub(super) fn write_again(&mut self) -> Option<Written> {
+        while self.history.reconciling.mended_to < self.history.graph.len {
+            let op = self.history.graph.op(self.history.reconciling.mended_to);
+            self.history.reconciling.mended_to += 1;
+            if let Some(written) = self.astray(op).and_then(|named| self.restate(op, &named)) {
+                return Some(written);
+            }
+        }
+        None
+    }
+
+    /// The replaced operations that one builds on, unless its writer knew of that.
+    fn astray(&self, op: Op) -> Option<SmallVec<[Op; 2]>> {
+        let (history, chain) = (&self.history, self.history.chain(op.chain));
+        let mut named = (chain.edits_text && chain.format > 1).then(|| history.named_by(op))?;
+        // An aside goes with its edit.
+        let before = history.prev(op).filter(|before| history.reconciling.again.contains_key(before));
+        named.extend(
+            before.filter(|&before| history.is_aside(op) && history.change_at(before) == history.change_at(op)),
+        );
+        named.retain(|other| self.fate(*other) != Fate::Stands);
+        let own = (!named.is_empty()).then(|| history.change_at(op))?;
+        let saw = |step: &Vec<Lv>| step.iter().any(|&change| history.graph.reaches(&[own], change));
+        let is_unaware = |other: &Op| !self.ended_by(*other).iter().all(saw);
+        (self.fate(op) == Fate::Stands && named.iter().any(is_unaware)).then_some(named)
+    }
+
+    fn restate(&mut self, op: Op, named: &[Op]) -> Option<Written> {
+        let history = &self.history;
+        let basis = named.iter().flat_map(|&other| self.ended_by(other)).flatten().chain([history.change_at(op)]);
+        let base: Version = history.latest(basis).iter().map(|&change| history.id(change).head()).collect();
+        let own = history.id(history.lv(op));
+        let key = Key { content: AGAIN, ..Key::new("", &format!("{own} {}", op.seq), b"") };
+        let (run, old) = (history.chain(op.chain).run, history.chain(op.chain).operation(op.chain, op.seq));
+        let (parent, written) = (old.origins.right.or(old.origins.left), history.written(op.into()));
+        let place = parent.filter(|_| !written.is_empty()).and_then(|parent| self.place_for(parent, old.origins));
+        let (root, is_of_itself) = (history.root(op), |it: &&Effect| {
+            history.restated(it).is_some_and(|it| history.root(it) == history.root(op))
+        });
+        let said: Vec<Effect> = old.effects.iter().filter(|it| !is_of_itself(it)).copied().collect();
+        let mut effects = self.carried_over(&said, named);
+        for earlier in (op != root).then_some(op).into_iter().chain([root]) {
+            effects.push(Effect::Target(Link::Restates, self.history.intern(self.history.own_target(earlier.into()))));
+        }
+        let footing = self.footing(run, Some(&base)).ok()?;
+        let after = |view: View, left| Origins {
+            lean: old.origins.lean,
+            ..origins_after(view, Some(left), old.origins.replaces)
+        };
+        let origins = match place {
+            _ if written.is_empty() => Origins::default(),
+            Some(Place::Before(right)) => {
+                let left = self.history.chain(right.chain).origins(right.chain, right.n).left;
+                Origins { left, right: Some(right), ..old.origins }
+            }
+            Some(Place::After(left)) => after(self.base(&footing), left),
+            None => after(self.base(&footing), written.last()),
+        };
+        let written = self.write_one(&footing, &Operation { origins, effects, ..old }, Some(key), Ok(()));
+        written.ok().filter(|written| written.change.is_some())
+    }
+
+    /// Where text goes whose parent among the slots has been replaced.
+    fn place_for(&self, parent: Slot, origins: Origins) -> Option<Place> {
+        let Fate::Replaced(now) = self.fate(self.history.writer(parent)) else { return None };
+        let (own, other) = (self.history.written(self.history.writer(parent).into()), self.history.written(now.into()));
+        match (self.matching(parent.into()).first(), origins.right) {
+            (Some(slots), Some(_)) => Some(Place::Before(slots.first())),
+            (Some(slots), None) => Some(Place::After(slots.first())),
+            (None, _) if other.is_empty() => None,
+            (None, None) if parent == own.last() => Some(Place::After(other.last())),
+            (None, _) => match self.history.shared_ends(own, other).0 {
+                0 => Some(Place::Before(other.first())),
+                shared => Some(Place::After(Slot { n: other.start + shared - 1, ..other.first() })),
+            },
+        }
+    }
+
+    /// The characters that stand for some.
+    fn matching(&self, mut slots: Slots) -> Vec<Slots> {
+        let (history, mut found) = (&self.history, Vec::<Slots>::new());
+        let mut add = |next: Slots| {
+            if !next.is_empty() && !found.last_mut().is_some_and(|last| last.join(next)) {
+                found.push(next);
+            }
+        };
+        if !history.reconciling.chains.contains(&slots.chain) {
+            return vec![slots];
+        }
+        while !slots.is_empty() {
+            let writer = history.writer(slots.first());
+            let own = history.written(writer.into());
+            let part = Slots { end: own.end.min(slots.end), ..slots };
+            match self.fate(writer) {
+                Fate::Stands => add(part),
+                Fate::Dropped => {}
+                Fate::Replaced(now) => {
+                    let other = history.written(now.into());
+                    let (start, end) = history.shared_ends(own, other);
+                    let (from, to) = (part.start - own.start, part.end - own.start);
+                    add(Slots { start: other.start + from, end: other.start + to.min(start), ..other });
+                    let (from, to) = ((own.len() - from).min(end), own.len() - to);
+                    add(Slots { start: other.end - from, end: other.end.saturating_sub(to), ..other });
+                }
+            }
+            slots.start = part.end;
+        }
+        found
+    }
+
+    /// An operation's effects, on what stands now. What it ends or excuses, it goes on doing so as well.
+    fn carried_over(&mut self, effects: &[Effect], named: &[Op]) -> SmallVec<[Effect; 2]> {
+        let fates: Vec<(Op, Fate)> = named.iter().map(|&op| (op, self.fate(op))).collect();
+        let replaced = |op: Op| {
+            fates
+                .iter()
+                .find_map(|&(old, fate)| if let Fate::Replaced(now) = fate { (old == op).then_some(now) } else { None })
+        };
+        let mut carried = SmallVec::new();
+        for (index, &effect) in effects.iter().enumerate() {
+            match effect {
+                Effect::Delete(slots) => carried.extend(self.matching(slots).into_iter().map(Effect::Delete)),
+                Effect::Cover(slots) => carried.extend(self.matching(slots).into_iter().map(Effect::Cover)),
+                Effect::Keep(slots) => {
+                    let excused = effects[index + 1..]
+                        .iter()
+                        .map_while(|it| if let Effect::Excuse(op) = *it { Some(op) } else { None });
+                    let excuses = excused.flat_map(|op| [Some(op), replaced(op)]).flatten().map(Effect::Excuse);
+                    let kept = self.matching(slots).into_iter().map(Effect::Keep);
+                    carried.extend(kept.flat_map(|keep| [keep].into_iter().chain(excuses.clone())));
+                }
+                Effect::Excuse(_) => {}
+                Effect::Slot(link, slot) => {
+                    carried.push(Effect::Slot(link, self.matching(slot.into()).first().map_or(slot, |it| it.first())));
+                }
+                Effect::Inherit(op) => carried.push(Effect::Inherit(replaced(op).unwrap_or(op))),
+                Effect::Op(Link::Release, op) => {
+                    carried
+                        .extend([Some(op), replaced(op)].into_iter().flatten().map(|op| Effect::Op(Link::Release, op)));
+                }
+                Effect::Op(Link::Judges, opening) => {
+                    let run = |op: Op| self.history.chain(op.chain).run;
+                    let now = named.iter().filter(|&&op| run(op) == run(opening)).find_map(|&op| replaced(op));
+                    carried.push(Effect::Op(Link::Judges, now.map_or(opening, |now| self.history.opening(run(now)))));
+                }
+                Effect::Op(link, op) => carried.push(Effect::Op(link, replaced(op).unwrap_or(op))),
+                Effect::Target(Link::Restates, target) => {
+                    let edits = self.history.targets[target as usize].edits.clone();
+                    let held = named.iter().filter(|op| edits.iter().any(|ops| ops.covers((**op).into())));
+                    let others = self.own_targets(held.filter_map(|&op| replaced(op)).map(Ops::from).collect());
+                    carried.push(effect);
+                    carried.extend(others.into_iter().map(|target| Effect::Target(Link::Restates, target)));
+                }
+                _ => carried.push(effect),
+            }
+        }
+        carried
+    }
+
+    /// One target for each run that some operations are in, by the runs' names.
+    pub(super) fn own_targets(&mut self, mut all: Vec<Ops>) -> Vec<u32> {
+        let history = &self.history;
+        all.sort_by_key(|ops| history.chain(ops.chain).name);
+        let target = |ops: &[Ops]| Target {
+            run: history.chain(ops[0].chain).run,
+            edits: Ops::normalize(ops.iter().copied()),
+            own: true,
+        };
+        let targets: Vec<Target> =
+            all.chunk_by(|a, b| history.chain(a.chain).run == history.chain(b.chain).run).map(target).collect();
+        targets.into_iter().map(|target| self.history.intern(target)).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    Before(Slot),
+    After(Slot),
+}

@@ -1,0 +1,309 @@
+//! Makes one edit of the several changes that a keyed request became, on peers that could not see each other.
+//!
+//! One copy stands and the others are withdrawn. That is the copy which others have built on, so mostly nothing more is
+//! needed. Where they have built on several, each operation that names a withdrawn one is written again on the one that
+//! stands (`again.rs`), and whatever takes back one copy takes back the edit (`ties.rs`).
+//!
+//! Every server does this, and writes plain operations. What it aims at is a function of the changes held, so servers
+//! that decided on different knowledge agree once they have each other's changes.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+
+use crate::change::Role;
+use crate::checkout::Standing;
+use crate::history::History;
+use crate::history::graph::Lvs;
+use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, Slots, Target};
+use crate::{ChangeId, Document, Key, Signature, Written};
+
+/// How far a replica has got with that. It is only a cache of what the history says.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reconciling {
+    /// The operations before this came from a snapshot, whose writer had dealt with them.
+    loaded: Lv,
+    keys_read: usize,
+    /// The operations before these have been checked for building on a copy, and for having to be written again.
+    surveyed_to: Lv,
+    pub(super) mended_to: Lv,
+    /// The copies that someone has built on, complete for the keys in `surveyed`.
+    built_on: BTreeSet<Lv>,
+    surveyed: BTreeSet<Key>,
+    undecided: BTreeSet<Key>,
+    pub(super) ties_due: bool,
+    /// Each operation that was written again, with the new ones by age, and the other way round. The last stands.
+    pub(super) again: BTreeMap<Op, Vec<Op>>,
+    pub(super) first: BTreeMap<Op, Op>,
+    /// Those of `again` whose earlier forms may still have to be ended.
+    pub(super) outdated: BTreeSet<Op>,
+    /// The last operations of the copies, and the chains that hold those or any of `again`.
+    pub(super) copies: BTreeSet<Lv>,
+    pub(super) chains: FxHashSet<ChainIx>,
+}
+
+impl Reconciling {
+    pub fn loaded(operations: Lv) -> Self {
+        Self { loaded: operations, surveyed_to: operations, mended_to: operations, ..Self::default() }
+    }
+}
+
+impl History {
+    /// The operations of the change that holds one.
+    pub(super) fn change_ops(&self, lv: Lv) -> Ops {
+        let change = self.graph.change_of(lv);
+        let first = self.graph.op(change.start);
+        Ops { chain: first.chain, start: first.seq, end: first.seq + change.len() as u32 }
+    }
+
+    pub(super) fn change_at(&self, op: Op) -> Lv {
+        self.graph.change_of(self.lv(op)).end - 1
+    }
+
+    /// The copy that an operation is part of.
+    pub(super) fn copy_at(&self, op: Op) -> Option<(Lv, Key)> {
+        let change = self.reconciling.chains.contains(&op.chain).then(|| self.change_at(op))?;
+        self.reconciling.copies.contains(&change).then(|| Some((change, self.key_of(change)?)))?
+    }
+
+    /// The operations of copies and of `again` that an operation names, or whose characters it does.
+    pub(super) fn named_by(&self, op: Op) -> SmallVec<[Op; 2]> {
+        let (chain, state, mut named) = (self.chain(op.chain), &self.reconciling, SmallVec::new());
+        let is_watched =
+            |op: &Op| self.copy_at(*op).is_some() || state.again.contains_key(op) || state.first.contains_key(op);
+        let mut add = |Ops { chain, start, end }: Ops| {
+            if state.chains.contains(&chain) {
+                named.extend((start..end).map(|seq| Op { chain, seq }).filter(is_watched));
+            }
+        };
+        let writers = |slots: Slots| match state.chains.contains(&slots.chain) {
+            true => Ops { end: self.writer(slots.last()).seq + 1, ..self.writer(slots.first()).into() },
+            false => Ops { chain: slots.chain, start: 0, end: 0 },
+        };
+        let written = self.written(op.into());
+        if !written.is_empty() {
+            let origins = chain.origins(op.chain, written.start);
+            origins.right.or(origins.left).into_iter().for_each(|parent| add(writers(parent.into())));
+        }
+        chain.each_effect(op.seq..op.seq + u32::from(chain.edits_text), |_, effect| match effect {
+            Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => add(writers(slots)),
+            Effect::Slot(_, slot) => add(writers(slot.into())),
+            Effect::Op(Link::Judges | Link::SpanEnd, _) => {}
+            Effect::Inherit(other) | Effect::Excuse(other) | Effect::Op(_, other) => add(other.into()),
+            Effect::Target(Link::Restates, target) => {
+                self.targets[target as usize].edits.iter().copied().for_each(&mut add)
+            }
+            _ => {}
+        });
+        named.retain(|other| self.root(*other) != self.root(op));
+        named
+    }
+
+    pub(super) fn own_target(&self, ops: Ops) -> Target {
+        Target { run: self.chain(ops.chain).run, edits: [ops].into(), own: true }
+    }
+
+    fn is_decision(&self, op: Op) -> bool {
+        self.run_of(op.chain).opening.role == Role::Attributes && self.effects(op).len() == 1
+    }
+
+    /// The operations that withdraw a copy, or one that was written again, for the sake of another. They restate it,
+    /// since a redo would end a plain withdrawal.
+    pub(super) fn withdrawers(&self, ops: Ops) -> impl Iterator<Item = Op> {
+        let links = self.find_target(&self.own_target(ops)).map_or(&[][..], |target| &self.uses(target).links);
+        links.iter().copied().filter(|&op| self.is_decision(op))
+    }
+
+    /// Whether an operation is how a copy was withdrawn before copies were merged: in its run, directly on top of both.
+    pub(super) fn only_withdrew_copy(&self, op: Op) -> bool {
+        let parents = self.graph.parents(self.change_at(op));
+        let [one, other] = parents[..] else { return false };
+        self.chain(op.chain).edits_text && self.key_of(one).is_some_and(|key| self.key_of(other) == Some(key))
+    }
+
+    /// The changes that a keyed edit became, but for those that were dropped for good.
+    fn edit_copies(&self, key: Key) -> Vec<Lv> {
+        let is_dropped = |ops: Ops| {
+            let named = self.withdrawals(self.chain(ops.chain).run).iter();
+            let named = named.filter(|&&target| self.targets[target as usize].edits.iter().any(|it| it.covers(ops)));
+            named.flat_map(|&target| &self.uses(target).links).any(|&op| self.only_withdrew_copy(op))
+        };
+        let is_edit = |ops: Ops| ops.start > 0 && !is_dropped(ops);
+        self.carriers(key).filter(|&copy| is_edit(self.change_ops(copy))).collect()
+    }
+
+    /// Those of some changes that none of the others had seen.
+    pub(super) fn latest(&self, changes: impl IntoIterator<Item = Lv>) -> Lvs {
+        let mut latest = Lvs::new();
+        for change in BTreeSet::from_iter(changes).into_iter().rev() {
+            if !self.graph.reaches(&latest, change) {
+                latest.push(change);
+            }
+        }
+        latest.reverse();
+        latest
+    }
+}
+
+impl Document {
+    /// The next change that it takes for every keyed edit to show once, with all that was done to any copy of it. Call it
+    /// after each new change until it gives `None`. It costs in proportion to the changes since a copy that is new.
+    pub fn reconcile(&mut self) -> Option<Written> {
+        if !self.has_copies() {
+            return None;
+        }
+        self.read_keys();
+        self.survey();
+        while let Some(&key) = self.history.reconciling.undecided.first() {
+            if let Some(written) = self.choose_copy(key) {
+                return Some(written);
+            }
+            self.history.reconciling.undecided.remove(&key);
+        }
+        self.write_again().or_else(|| self.end_outdated()).or_else(|| self.tie())
+    }
+
+    /// Notes the copies, and the operations written again, that have come since it last ran.
+    pub(super) fn read_keys(&mut self) {
+        while let Some(&(change, key)) = self.history.keys.get(self.history.reconciling.keys_read) {
+            let is_new = change >= self.history.reconciling.loaded;
+            self.history.reconciling.keys_read += 1;
+            if let Some(first) = self.history.first_of(change, key) {
+                let (op, lv) = (self.history.graph.op(change), self.history.lv(first));
+                let mut forms = self.history.reconciling.again.remove(&first).unwrap_or_default();
+                forms.insert(forms.partition_point(|other| self.history.by_age(other, &op).is_lt()), op);
+                let state = &mut self.history.reconciling;
+                state.again.insert(first, forms);
+                state.first.insert(op, first);
+                state.chains.extend([first.chain, op.chain]);
+                if is_new {
+                    (state.mended_to, state.ties_due) = (state.mended_to.min(lv), true);
+                    state.outdated.insert(first);
+                    self.history.copy_at(first).into_iter().for_each(|(_, key)| self.reopen(key));
+                }
+                continue;
+            }
+            let copies = self.history.copies.contains_key(&key.name).then(|| self.history.edit_copies(key));
+            if let Some(copies) = copies.filter(|copies| copies.len() > 1) {
+                let chains: Vec<ChainIx> = copies.iter().map(|&copy| self.history.graph.op(copy).chain).collect();
+                self.history.reconciling.chains.extend(chains);
+                self.history.reconciling.copies.extend(&copies);
+                if is_new || copies.iter().filter(|&&copy| self.retirers(copy).is_empty()).count() != 1 {
+                    self.history.reconciling.surveyed.remove(&key);
+                    self.reopen(key);
+                }
+            }
+        }
+    }
+
+    fn reopen(&mut self, key: Key) {
+        let began = self.history.carriers(key).map(|copy| self.history.graph.change_of(copy).start).min();
+        let state = &mut self.history.reconciling;
+        state.undecided.insert(key);
+        if state.surveyed.insert(key) {
+            state.surveyed_to = state.surveyed_to.min(began.unwrap_or(Lv::MAX));
+        }
+    }
+
+    /// Finds out which copies have been built on, by writers who had not seen them withdrawn.
+    fn survey(&mut self) {
+        while self.history.reconciling.surveyed_to < self.history.graph.len {
+            let (history, lv) = (&self.history, self.history.reconciling.surveyed_to);
+            let (op, mut built_on, mut decided) = (history.graph.op(lv), Vec::new(), Vec::new());
+            let edits_text = history.chain(op.chain).edits_text;
+            for (copy, key) in history.named_by(op).into_iter().filter_map(|named| history.copy_at(named)) {
+                let (own, mut withdrawers) = (history.change_at(op), history.withdrawers(history.change_ops(copy)));
+                let is_known = copy == own || history.reconciling.built_on.contains(&copy);
+                if edits_text
+                    && !is_known
+                    && !withdrawers.any(|it| history.graph.reaches(&[own], history.change_at(it)))
+                {
+                    built_on.push((copy, key));
+                }
+            }
+            let withdrawn = |op: Op| match *history.effects(op) {
+                [Effect::Target(Link::Restates, target)] => history.targets[target as usize].edits.first().copied(),
+                _ => None,
+            };
+            if history.is_decision(op) {
+                let released = if let [Effect::Op(Link::Release, other)] = *history.effects(op) { other } else { op };
+                let first = withdrawn(released).map(|ops| history.root(Op { chain: ops.chain, seq: ops.start }));
+                decided.extend(first.and_then(|first| history.copy_at(first)).map(|(_, key)| key));
+            }
+            let binds = history.effects(op).iter().any(|it| it.binds() || matches!(it, Effect::Level { .. }));
+            let state = &mut self.history.reconciling;
+            (state.surveyed_to, state.ties_due) = (lv + 1, state.ties_due || binds);
+            state.built_on.extend(built_on.iter().map(|(copy, _)| copy));
+            // One that stands has nothing to gain.
+            built_on.retain(|&(copy, _)| !self.retirers(copy).is_empty());
+            built_on.into_iter().map(|(_, key)| key).chain(decided).for_each(|key| self.reopen(key));
+        }
+    }
+
+    /// The decisions that keep a copy withdrawn now.
+    pub(super) fn retirers(&self, copy: Lv) -> Vec<Op> {
+        self.acting_withdrawers(self.history.change_ops(copy))
+    }
+
+    fn acting_withdrawers(&self, ops: Ops) -> Vec<Op> {
+        self.history.withdrawers(ops).filter(|&op| self.present.standing(op) == Standing::InEffect).collect()
+    }
+
+    /// The least is to stand. The first release let all stand, and what it stored must go on reading the same. Of equals
+    /// the later is the retry, whose answer its client has.
+    fn rank(&self, copy: Lv, is_preferred: bool) -> (bool, bool, Reverse<u64>, ChangeId) {
+        let opening = &self.history.run_of(self.history.graph.op(copy).chain).opening;
+        (opening.format > 1, !is_preferred, Reverse(opening.signature.time_ms), self.history.id(copy))
+    }
+
+    /// The copy of a keyed edit that stands.
+    pub(super) fn standing_edit(&self, key: Key) -> Option<Lv> {
+        self.history.edit_copies(key).into_iter().min_by_key(|&copy| self.rank(copy, self.retirers(copy).is_empty()))
+    }
+
+    /// Withdraws the copies that are not to stand, with what was written again of them, and brings back the one that is.
+    fn choose_copy(&mut self, key: Key) -> Option<Written> {
+        let (history, copies) = (&self.history, self.history.edit_copies(key));
+        let mut ranked: Vec<_> =
+            copies.iter().map(|copy| (self.rank(*copy, history.reconciling.built_on.contains(copy)), *copy)).collect();
+        ranked.sort_unstable();
+        let (mut releases, mut withdrawals, mut basis) = (Vec::new(), Vec::new(), copies.clone());
+        for (place, &((is_withdrawable, ..), copy)) in ranked.iter().enumerate() {
+            let own = history.change_ops(copy);
+            let line =
+                |seq| history.reconciling.again.get(&Op { chain: own.chain, seq }).into_iter().flatten().copied();
+            for ops in [own].into_iter().chain((own.start..own.end).flat_map(line).map(Ops::from)) {
+                let acting = self.acting_withdrawers(ops);
+                let earlier = history.withdrawers(ops).flat_map(|op| history.releasing(op).chain([op]));
+                basis.extend(earlier.chain([Op { chain: ops.chain, seq: ops.start }]).map(|op| history.change_at(op)));
+                if place == 0 {
+                    releases.extend(acting);
+                } else if acting.is_empty() && is_withdrawable {
+                    withdrawals.push(history.own_target(ops));
+                }
+            }
+        }
+        let began = copies.iter().map(|&copy| history.graph.change_of(copy).start).min()?;
+        let winner = history.graph.op(ranked.first()?.1);
+        releases.sort_by(|a, b| history.by_age(a, b));
+        let state = &mut self.history.reconciling;
+        (state.mended_to, state.ties_due) = (state.mended_to.min(began), true);
+        let mut effects: Vec<Effect> = releases.into_iter().map(|op| Effect::Op(Link::Release, op)).collect();
+        effects.extend(withdrawals.into_iter().map(|it| Effect::Target(Link::Restates, self.history.intern(it))));
+        let operations: Vec<Operation> = effects.into_iter().map(|effect| Operation::with([effect])).collect();
+        self.write_apart(winner, &operations, basis)
+    }
+
+    /// Writes operations in a run of their own, which nothing can take back, in the name of the writer of `about`. Servers
+    /// that write the same on the same `basis` make one change.
+    pub(super) fn write_apart(&mut self, about: Op, operations: &[Operation], basis: Vec<Lv>) -> Option<Written> {
+        let parents = (!operations.is_empty()).then(|| self.history.latest(basis))?;
+        let Signature { author, kind, time_ms, .. } = self.history.run_of(about.chain).opening.signature.clone();
+        let (label, origin) = Default::default();
+        let signature = Signature { author, kind, label, origin, time_ms, nonce: 0, automatic: false };
+        let written = self.open_on(Role::Attributes, &signature, operations, None, parents);
+        written.ok().filter(|written| written.change.is_some())
+    }
+}

@@ -1,0 +1,209 @@
+//! A keyed edit that several replicas took must come to what it would have as one change.
+
+use fastrand::Rng;
+
+use super::replica::{created, fresh, typed};
+use crate::{ChangeId, Document, Edit, Key, OwnUndo, RunId, Selection, Splice, Unit};
+
+const TERMS: &str = "Pay within thirty days. Notices go by post.";
+
+impl Document {
+    /// Replaces the first match of `find`.
+    fn swap(&mut self, run: RunId, find: &str, insert: &str, key: Option<Key>) -> ChangeId {
+        let at = self.text().find(find).unwrap_or_else(|| panic!("no {find:?} in {:?}", self.text()));
+        let same = find.bytes().zip(insert.bytes()).take_while(|(a, b)| a == b).count();
+        let same = if insert.starts_with(find) || find.starts_with(insert) { same } else { 0 };
+        let steps = typed(&[Splice { at: at + same, delete: find.len() - same, insert: &insert[same..] }]);
+        self.edit(&Edit { run, base: None, steps: &steps, unit: Unit::Scalar, key }).unwrap().id
+    }
+
+    fn correct(&mut self, author: &str, find: &str, insert: &str) -> ChangeId {
+        let run = self.start(author);
+        self.swap(run, find, insert, None)
+    }
+
+    fn ctrl_z(&mut self, change: ChangeId, redo: bool) {
+        self.undo_own(&OwnUndo { run: change.run, base: None, first: change, last: change, redo, key: None }).unwrap();
+    }
+
+    fn reconciled(&mut self) -> usize {
+        let written = std::iter::from_fn(|| self.reconcile()).take(500).count();
+        assert!(written < 500, "it never ends");
+        written
+    }
+}
+
+fn key() -> Key {
+    Key::new("agent", "k", b"")
+}
+
+/// Replicas that each took the edit, in a run of their own.
+fn took<const N: usize>(find: &str, insert: &str) -> ([Document; N], [ChangeId; N]) {
+    let mut sides = [(); N].map(|()| created(TERMS));
+    let copies = sides.each_mut().map(|side| {
+        let run = side.start("agent");
+        side.swap(run, find, insert, Some(key()))
+    });
+    (sides, copies)
+}
+
+/// All hear of each other at once, each decides for itself, and so on until none has more to write.
+fn heal(sides: &mut [Document]) -> String {
+    for _ in 0..20 {
+        let before = sides.to_vec();
+        let mut is_done = true;
+        for (side, own) in sides.iter_mut().zip(&before) {
+            before.iter().for_each(|other| side.pull(other));
+            side.reconciled();
+            is_done &= side.version() == own.version();
+        }
+        if is_done {
+            for side in &*sides {
+                assert_eq!((side.text(), side.written_with(key())), (sides[0].text(), sides[0].written_with(key())));
+                side.assert_invariants();
+                side.verify().unwrap();
+                assert_eq!(side.places(), sides[0].places());
+                side.runs().for_each(|(run, _)| assert_eq!(side.redline(run), sides[0].redline(run)));
+            }
+            return sides[0].text();
+        }
+    }
+    panic!("the replicas go on writing");
+}
+
+/// Either copy can have the lesser name.
+fn many_times(story: impl Fn()) {
+    (0..12).for_each(|_| story());
+}
+
+#[test]
+fn what_was_done_to_one_copy_holds() {
+    let invoice = ("days", "days of a valid invoice");
+    for ((find, insert), (wrong, right), wanted) in [
+        (invoice, ("valid", "signed"), "Pay within thirty days of a signed invoice."),
+        (invoice, ("days of a valid invoice", "days"), "Pay within thirty days."),
+        (("thirty", "sixty"), ("sixty", "sixty-five"), "Pay within sixty-five days."),
+    ] {
+        many_times(|| {
+            let (mut sides, copies) = took::<2>(find, insert);
+            sides[1].correct("lee", wrong, right);
+            assert_eq!(heal(&mut sides), format!("{wanted} Notices go by post."));
+            assert_eq!(sides[0].written_with(key()), Ok(Some(copies[1])));
+        });
+    }
+}
+
+#[test]
+fn what_was_done_to_each_copy_holds_and_can_be_taken_back() {
+    many_times(|| {
+        let (mut sides, copies) = took::<2>("days", "days of a valid paper invoice");
+        let kim = sides[0].correct("kim", "valid", "signed");
+        let lee = sides[1].correct("lee", "invoice", "bill in euros");
+        let max = sides[1].correct("max", "euros", "pounds");
+        let reads = |sides: &mut [Document], words: &str| {
+            assert_eq!(heal(sides), format!("Pay within thirty days{words}. Notices go by post."));
+        };
+        reads(&mut sides, " of a signed paper bill in pounds");
+        let revert = sides[1].take_back(kim.run);
+        reads(&mut sides, " of a valid paper bill in pounds");
+        sides[0].bring_back(revert);
+        sides[0].ctrl_z(kim, false);
+        reads(&mut sides, " of a valid paper bill in pounds");
+        sides[0].ctrl_z(kim, true);
+        reads(&mut sides, " of a signed paper bill in pounds");
+        sides[0].take_back(max.run);
+        sides[0].take_back(lee.run);
+        assert!(heal(&mut sides).contains("signed paper invoice"));
+        for copy in copies {
+            let revert = sides[0].take_back(copy.run);
+            assert!(!sides[0].text().contains("paper"));
+            sides[0].bring_back(revert);
+            assert!(heal(&mut sides).contains("signed paper invoice"));
+        }
+    });
+}
+
+#[test]
+fn a_correction_that_turns_up_after_the_decision_holds() {
+    for first in [None, Some(("valid", "signed"))] {
+        many_times(|| {
+            let ([one, other], _) = took::<2>("days", "days of a valid invoice");
+            let mut sides = [one, other.clone(), other];
+            first.into_iter().for_each(|(find, insert)| _ = sides[0].correct("kim", find, insert));
+            sides[2].correct("lee", "invoice", "bill");
+            heal(&mut sides[..2]);
+            sides[..2].iter_mut().for_each(|side| *side = Document::load(&side.save()).unwrap());
+            let adjective = first.map_or("valid", |(_, insert)| insert);
+            assert_eq!(heal(&mut sides), format!("Pay within thirty days of a {adjective} bill. Notices go by post."));
+        });
+    }
+}
+
+#[test]
+fn taking_back_either_copy_takes_back_the_edit() {
+    for (side, way, is_healed) in (0..12).map(|case| (case % 2, case / 2 % 3, case >= 6)) {
+        many_times(|| {
+            let (mut sides, copies) = took::<2>("thirty", "sixty");
+            is_healed.then(|| heal(&mut sides));
+            let (here, copy) = (&mut sides[side], copies[side]);
+            let selection = [Selection::Runs(vec![copy.run]), Selection::Span { first: copy, last: copy }];
+            let revert = selection.get(way).map(|selection| {
+                assert_eq!(here.preview(selection).unwrap().hunks.len(), 1);
+                here.revert(selection, &fresh("reviewer"), None).unwrap().id.run
+            });
+            revert.is_none().then(|| here.ctrl_z(copy, false));
+            assert_eq!(heal(&mut sides), TERMS);
+            match revert {
+                Some(revert) => _ = sides[0].bring_back(revert),
+                None => sides[0].ctrl_z(copy, true),
+            }
+            assert_eq!(heal(&mut sides), TERMS.replace("thirty", "sixty"));
+        });
+    }
+}
+
+#[test]
+fn a_row_of_keyed_edits_that_each_side_took_keeps_its_order() {
+    for corrected in ["one", "two", "three"] {
+        many_times(|| {
+            let mut sides = [created(TERMS), created(TERMS)];
+            for side in &mut sides {
+                let run = side.start("agent");
+                for (find, insert) in [("post", "post one"), ("one", "one two"), ("two", "two three")] {
+                    side.swap(run, find, insert, Some(Key::new("agent", insert, b"")));
+                }
+            }
+            sides[1].correct("lee", corrected, "X");
+            assert_eq!(heal(&mut sides), TERMS.replace("post", &"post one two three".replace(corrected, "X")));
+        });
+    }
+}
+
+/// Each of three sides types, key by key, in a word of its own. They hear of each other in any order.
+#[test]
+fn any_typing_on_any_copies_comes_to_the_same_as_on_one() {
+    for seed in 0..150 {
+        let mut rng = Rng::with_seed(seed);
+        let mut words = ["alpha", "bravo", "charlie"].map(String::from);
+        let (mut sides, _) = took::<3>("days", "days <alpha> and [bravo] or {charlie}");
+        let runs = sides.each_mut().map(|side| side.start("lawyer"));
+        for _ in 0..rng.usize(..25) {
+            let (here, there) = (rng.usize(..3), rng.usize(..3));
+            if rng.usize(..4) == 0 {
+                let other = sides[there].clone();
+                sides[here].pull(&other);
+                sides[here].reconciled();
+                continue;
+            }
+            let (word, start) = (&mut words[here], sides[here].text().find(['<', '[', '{'][here]).unwrap() + 1);
+            let at = rng.usize(..=word.len());
+            let (delete, insert) =
+                if at < word.len() && rng.bool() { (1, String::new()) } else { (0, rng.lowercase().into()) };
+            word.replace_range(at..at + delete, &insert);
+            sides[here].splice(runs[here], start + at, delete, &insert);
+            sides[here].reconciled();
+        }
+        let [a, b, c] = words;
+        assert_eq!(heal(&mut sides), TERMS.replace("days", &format!("days <{a}> and [{b}] or {{{c}}}")), "seed {seed}");
+    }
+}
