@@ -21,6 +21,7 @@ use retract_sync::{DocId, Filter, Listing};
 pub use self::document::step;
 use self::document::{failed, pending};
 use self::plan::{Bound, Plan, Scope};
+use crate::cluster::peer_names;
 use crate::docs::{Found, find_all};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
@@ -55,7 +56,7 @@ pub(super) async fn start(
     let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
-    let found = sweeper.find().await?;
+    let mut found = sweeper.find().await?;
     let Sweeper { api, caller, plan, .. } = &sweeper;
     if found.docs.is_empty() {
         // Otherwise a name in the wrong case would give a complete sweep of nothing.
@@ -68,7 +69,7 @@ pub(super) async fn start(
     }
     let scope = match previewed {
         Some(scope) => scope,
-        None => sweeper.work_so_far(&found).await,
+        None => sweeper.work_so_far(&mut found).await,
     };
     let (Sweeper { api, caller, plan, .. }, wait) = (&mut sweeper, wait_ms(request.wait_ms));
     let (scope, record) = plan.settle(api, caller, scope, [stored_key, first_releases_key], wait).await?;
@@ -135,15 +136,30 @@ impl Sweeper {
     }
 
     /// Where work is dated ahead, its runs are looked up. If that fails, leaving some behind would be the worse mistake.
-    async fn work_so_far(&self, found: &Found) -> Scope {
+    /// The date then stays the bound, which later work can fall within, so those replicas count as out of reach.
+    async fn work_so_far(&self, found: &mut Found) -> Scope {
         let mut scope = Scope::so_far(found);
         let ahead = if found.unreachable.is_empty() { scope.ahead() } else { Vec::new() };
         let look = |(doc, bound)| async move { (doc, self.visit(doc, bound, SweepAction::Look).await) };
         let mut looks = futures_util::stream::iter(ahead).map(look).buffer_unordered(AT_ONCE);
         while let Some((doc, seen)) = looks.next().await {
-            seen.into_iter().filter(|seen| seen.error.is_none()).for_each(|seen| scope.narrow(doc, seen));
+            match seen {
+                Ok(seen) if seen.error.is_none() => scope.narrow(doc, seen),
+                Err(failure) if failure.code() == Code::Forbidden => {}
+                _ => found.unreachable.extend(self.suspects(doc)),
+            }
         }
+        found.unreachable.sort();
+        found.unreachable.dedup();
         scope
+    }
+
+    /// The replicas of a document that are out of reach, or all of them if this peer cannot tell which.
+    fn suspects(&self, doc: DocId) -> Vec<String> {
+        let holders = self.api.core.peek(|node| node.placement(doc));
+        let can_tell = holders.iter().any(|holder| !holder.in_touch);
+        let suspects = holders.iter().filter(|holder| !can_tell || !holder.in_touch).map(|holder| holder.peer);
+        peer_names(&self.api, &suspects.collect::<Vec<_>>())
     }
 
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {

@@ -248,3 +248,19 @@ fn a_list_carries_no_access_lists_between_peers() {
         assert!(sent() - before < 5_000, "{} bytes", sent() - before);
     });
 }
+
+#[test]
+fn a_sweep_that_cannot_look_up_work_dated_ahead_names_a_peer_as_unreachable() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        sim.world().peers[2].set_skew(HOUR_MS);
+        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "60"}]}));
+        agent.require::<EditReply>(2, &edit).await.unwrap();
+        pass(sim, 3).await;
+        // The question for the list still gets there, by way of the third.
+        sim.world().block(&[(0, 2), (2, 0)], 1);
+        pass(sim, 10).await;
+        let sweep = ada.require::<Sweep>(0, &Request::post("/v1/sweeps", json!({"author": "agent"}))).await.unwrap();
+        assert_eq!((sweep.complete, sweep.unreachable.len()), (false, 1));
+    });
+}

@@ -1,0 +1,32 @@
+# known-8: what others did to one copy of a keyed edit was lost
+
+Also load-3 and check-2.
+
+**How it showed.** A keyed edit without `run` or `base` becomes a change on each peer that takes it. A lawyer corrected or deleted one
+copy. After the heal the text read `of a valid invoice signed.`, or `sixtysixty-five`, or the deleted words were back. A revert or
+Ctrl-Z of the withdrawn copy did nothing.
+
+**Cause.** The copy with the greater name was withdrawn, whatever had been built on it.
+
+**Fix.** `retract-text/src/retries/` has three steps, which servers take after each new change.
+
+1. The copy that someone has built on stands, and of equals the later run's. The decision is a change in a run of its own, which nothing
+   can revert, and it is changed if a correction of the other copy turns up.
+2. If several copies were built on, each operation that names a withdrawn one is written again in its own run, with its characters, claims
+   and links mapped to the copy that stands.
+3. A revert or Ctrl-Z that holds a withdrawn copy also withdraws what stands for it, for as long as it holds.
+
+All of that is plain operations of format 2, and pairs that earlier releases resolved are left as they are.
+
+**Tests.** `tests::copies` in retract-text, whose last test types at random on three copies that hear of each other in any order (6,000
+seeds passed once; 150 run). `known_keyed_edit_twice.py`, `load_keyed_edit_doubled.py`, `check_retry_brings_deleted_words_back.py`.
+
+**Failed tries.** One change for both copies needs a run for each key and a required `base`. Two servers can write one operation again
+differently, and treating those as copies of a key in turn doubled letters in 6 of 150 seeds: now the newest form stands. A decision that
+used `Withdraw` was lifted by a redo of that copy, so it uses `Restates`.
+
+**Cost.** Nothing in a document without copies. A new copy costs a pass over the operations since the first, and each operation that is written again is a change.
+
+**Still short.** The report of a revert lists only its own runs' places. If the edit stands in the other copy's run, the text is right, but words
+that a lawyer's correction holds there are not listed, and a revert of a clause or of passages finds the edit only in that run. A `keep`
+made on a copy that is then withdrawn is not carried over. Where copies wrote different text, only their common start and end are matched.
