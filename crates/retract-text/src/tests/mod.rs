@@ -2,7 +2,6 @@
 
 mod cases;
 mod choosing;
-mod copies;
 mod crowd;
 mod formed;
 mod heal;
