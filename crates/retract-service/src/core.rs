@@ -180,16 +180,22 @@ impl Core {
     /// remember who has signed in.
     pub async fn admit(&self, token: &str) -> Result<Arc<Claims>, Failure> {
         let claims = self.gate().verify(token, self.now().unix_ms)?;
-        if !self.drive(Node::is_briefed) {
-            let unbriefed = || Failure::new(Code::CatchingUp, "this peer has yet to hear which tokens are revoked");
-            self.until(BRIEFED_WITHIN, Node::is_briefed).await.ok_or_else(unbriefed)?;
-        }
+        self.await_briefing().await?;
         self.recheck(&claims)?;
         self.drive(|node, _| node.note_bearer(&claims.id, &claims.author, claims.issued_ms));
         if let Some((scope, proof)) = self.profile().owner.as_ref().and_then(|_| proof_of(token, &claims)) {
             self.with(|node, _| node.keep_proof(scope, proof));
         }
         Ok(claims)
+    }
+
+    /// Waits until this peer has heard what the servers in its reach have revoked. It has to after each pause.
+    pub(crate) async fn await_briefing(&self) -> Result<(), Failure> {
+        if !self.drive(Node::is_briefed) {
+            let unbriefed = || Failure::new(Code::CatchingUp, "this peer has yet to hear which tokens are revoked");
+            self.until(BRIEFED_WITHIN, Node::is_briefed).await.ok_or_else(unbriefed)?;
+        }
+        Ok(())
     }
 
     /// Whether a caller who was let in earlier still may be served.

@@ -84,9 +84,12 @@ impl Handle {
             check_access(node, self.doc, &self.caller)?;
             work.take().expect("it runs once")(node, now)
         };
-        if let Some(result) = self.api.core.with(|node, now| node.is_open(self.doc).then(|| checked(node, now))) {
+        // The first also tells the node the time, so that a pause which has just ended counts for the second.
+        let is_ready = |node: &mut Node, now| node.is_briefed(now) && node.is_open(self.doc);
+        if let Some(result) = self.api.core.with(|node, now| is_ready(node, now).then(|| checked(node, now))) {
             return result;
         }
+        Box::pin(self.api.core.await_briefing()).await?;
         let opened = self.request(Need::Open { doc: self.doc, stale: self.stale }, wait_ms(None)).await;
         if opened.as_ref().is_err_and(|failure| failure.code() == Code::NotFound) {
             // Every server was asked, so an agent that keeps trying a wrong ID must not do so at full speed.

@@ -149,18 +149,23 @@ async fn a_peer_that_returns_behind_a_long_link_lets_no_revoked_token_in() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_peer_that_wakes_takes_no_typing_that_waited_in_a_revoked_tokens_socket() {
-    let cluster = Cluster::start(3).await;
+    tokio::join!(wake_to_a_revoked_tokens_typing(3), wake_to_a_revoked_tokens_typing(2));
+}
+
+async fn wake_to_a_revoked_tokens_typing(peers: usize) {
+    let (cluster, sleeper) = (Cluster::start(peers).await, peers - 1);
     let (doc, token) = (cluster.import("Terms", "Pay within 30 days.").await, cluster.token("Lee"));
-    let lees = bearer(&cluster, 2, &token).doc(doc.id());
+    let lees = bearer(&cluster, sleeper, &token).doc(doc.id());
     let run = eventually(SOON, async || lees.start_run("Typing").await).await;
     let (_, mut sender, mut receiver) = lees.live(Hello::default()).await.unwrap();
-    cluster.freeze(2);
+    cluster.freeze(sleeper);
     tokio::time::sleep(Duration::from_secs(4)).await;
-    succeed(&mut cluster.command(0, "admin", &["revoke", &token]));
+    let revoked = cluster.only(0, "admin").revoke(&api::Revoke { token, ..Default::default() }).await.unwrap();
+    assert_eq!(revoked.saved, peers > 2);
     let (base, splices) = (Some(run.base.clone()), vec![splice(0, 0, "Never ").into()]);
     let edit = LiveEdit { n: 1, run: Some(run.id.clone()), base, splices, merge: false };
     sender.send([&ClientMessage::Edit(edit)]).await.unwrap();
-    cluster.thaw(2);
+    cluster.thaw(sleeper);
     tokio::time::timeout(SOON, async { while receiver.next().await.is_ok() {} }).await.unwrap();
-    assert_eq!(cluster.agreed(doc.id(), 0..3, SOON).await.text, "Pay within 30 days.");
+    assert_eq!(cluster.agreed(doc.id(), 0..peers, SOON).await.text, "Pay within 30 days.");
 }
