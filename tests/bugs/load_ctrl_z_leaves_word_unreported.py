@@ -1,7 +1,5 @@
 """Ctrl-Z leaves a word of its author that nobody changed, and neither its reply nor the document's places say so."""
 
-# open: load-4
-
 import json
 
 from _engine import Doc

@@ -128,6 +128,10 @@ pub struct EditReply {
     /// text at `version` before you send offsets into it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub adjusted: bool,
+    /// For Ctrl-Z: the caller's words that stay, since they are the rest of a value or short replacement that someone
+    /// else has changed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub kept: Vec<String>,
     /// The reverts that hold some or all of this run now, so that its writer learns of them.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reverted_by: Vec<Signed>,

@@ -402,6 +402,9 @@ pub struct Settled {
     #[serde(default)]
     #[schema(required = true)]
     pub revert: String,
+    /// Not empty if a concurrent reviewer decided otherwise, and their decision stands.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outvoted: Vec<Outvoted>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

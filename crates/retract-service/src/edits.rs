@@ -170,6 +170,7 @@ async fn reply(handle: &Handle, outcome: Outcome, key: Option<Key>, wait: u64) -
             repeated,
             undone: false,
             adjusted,
+            kept: Vec::new(),
             reverted_by,
         },
     )
@@ -182,8 +183,13 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     let base = request.base.as_deref().map(|base| parse_version("base", base)).transpose()?;
     let key = handle.caller.key(request.key.as_deref(), &("undo own", first, last, request.redo, run, &base))?;
     let (doc, writer, wait) = (handle.doc, handle.caller.writer(), wait_ms(request.wait_ms));
+    let receipt = async |outcome| {
+        let Reply(status, receipt) = reply(&handle, outcome, key, wait).await?;
+        let kept = handle.read(|document| Ok(document.left_by_undo(&first, &last)?)).await?;
+        Ok(Reply(status, EditReply { kept, ..receipt }))
+    };
     if let Some(first) = handle.first_copy(key).await? {
-        return reply(&handle, Outcome::repeat(first), key, wait).await;
+        return receipt(Outcome::repeat(first)).await;
     }
     handle.await_version(&last.into(), wait).await?;
     if let Some(base) = &base {
@@ -196,6 +202,5 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
         let undo = OwnUndo { run, base: base.as_ref(), first, last, redo: request.redo, key };
         observe(node, now, doc, |node| apply_undo(node, now, doc, &writer, &undo))
     };
-    let outcome = handle.write((run, base.as_ref()), wait, make).await?;
-    reply(&handle, outcome, key, wait).await
+    receipt(handle.write((run, base.as_ref()), wait, make).await?).await
 }

@@ -76,7 +76,9 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     };
     let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
-    Reply::written(saved, Settled { version, saved, revert })
+    let lost = move |document: &mut Document| Ok(views::outvoted(document, document.report(change.run)?.outvoted));
+    let outvoted = handle.review(&[change.run], lost).await?;
+    Reply::written(saved, Settled { version, saved, revert, outvoted })
 }
 
 /// Where finding the place would hold up typing, the change is made on a copy. It is then as if made on another peer.

@@ -44,12 +44,12 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
     let change = match handle.first_copy(key).await? {
         Some(first) => Some(first),
-        None => write(&handle, &request, choices, key).await?,
+        None => write(&handle, &request, choices.clone(), key).await?,
     };
     let unreachable = unreachable();
     let Reply(status, reply) = match change {
         None => Reply::ok(nothing_selected(&handle).await?),
-        Some(change) => receipt(&handle, change, previewed, unit, wait).await,
+        Some(change) => receipt(&handle, change, (previewed, Some(choices)), unit, wait).await,
     }?;
     let revert = reply.revert.as_deref().filter(|_| by_author).map(parse_run).transpose()?;
     let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
@@ -235,7 +235,7 @@ fn no_revert(document: &Document) -> RevertReply {
 async fn receipt(
     handle: &Handle,
     change: ChangeId,
-    previewed: Option<Version>,
+    (previewed, choices): (Option<Version>, Option<Choices>),
     unit: Unit,
     wait: u64,
 ) -> Result<Reply<RevertReply>> {
@@ -246,7 +246,10 @@ async fn receipt(
             // Nothing was selected, and the change holds only the key.
             return Ok(RevertReply { saved, ..no_revert(document) });
         }
-        let Report { revert, kept, check, spots, outvoted, .. } = report_on(document, change.run, unit)?;
+        let Report { revert, kept, check, spots, mut outvoted, .. } = report_on(document, change.run, unit)?;
+        if let Some(choices) = choices.as_ref().filter(|_| revert.redundant && outvoted.is_empty()) {
+            outvoted = views::outvoted(document, document.overtaken(change.run, choices)?);
+        }
         let retract_api::Revert { revert, state, runs, undone_by, .. } = revert;
         let others = companions(document, change.run);
         let needs_effect = !surely_changed || previewed.is_some();
@@ -300,7 +303,7 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
     let (revert, wait) = (name.run()?, wait_ms(request.wait_ms));
     let key = handle.caller.key(request.key.as_deref(), &("undo", revert, &request.reason))?;
     let change = write_undo(&handle, revert, &request.reason, key, wait).await?;
-    receipt(&handle, change, None, views::unit(request.unit), wait).await
+    receipt(&handle, change, (None, None), views::unit(request.unit), wait).await
 }
 
 pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {

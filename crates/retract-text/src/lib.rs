@@ -44,6 +44,7 @@ mod own_edits;
 mod own_undo;
 mod pool;
 mod quota;
+mod receipts;
 mod receive;
 mod requests;
 mod resend;

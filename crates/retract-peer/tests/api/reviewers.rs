@@ -181,3 +181,48 @@ fn a_selection_of_an_author_that_cannot_be_meant_is_refused() {
         ada.post("/v1/sweeps", request).refused(400, "bad_request");
     }
 }
+
+#[test]
+fn a_choice_that_comes_too_late_is_told_which_one_stands() {
+    let cluster = Cluster::start(3);
+    let (agent, ada, ben) = (cluster.agent(0), cluster.person(0, "ada"), cluster.person(0, "ben"));
+    for (first, second) in [("original", "keep"), ("exact", "original"), ("keep", "exact"), ("original", "original")] {
+        let doc = cluster.document(CONTRACT);
+        let run = rewrite(&agent, &doc, "30 days", "2 months");
+        rewrite(&ben, &doc, "2 months", "3 months");
+        let previewed = ada.version(&doc);
+        ada.revert(&doc, json!({"run": run, "contested": first, "previewed": previewed})).ok();
+        let late = ben.revert(&doc, json!({"run": run, "contested": second, "previewed": previewed})).ok();
+        let lost = late["outvoted"].get(0).map(|it| json!([it["chosen"], it["stands"], it["by"]["author"]]));
+        assert_eq!(lost, (first != second).then(|| json!([second, first, "ada"])), "{late}");
+    }
+}
+
+#[test]
+fn a_persons_revert_overrules_what_an_agent_chose_to_keep() {
+    let cluster = Cluster::start(3);
+    let (agent, ada) = (cluster.agent(0), cluster.person(0, "ada"));
+    for by_author in [false, true] {
+        let doc = cluster.document(CONTRACT);
+        let run = rewrite(&agent, &doc, "the invoice", "receipt of a correct and complete bill");
+        rewrite(&ada, &doc, "correct", "valid");
+        agent.revert(&doc, json!({"run": run, "contested": "keep"})).ok();
+        let kept = cluster.settled_text(&doc);
+        let revert = ada.revert(&doc, if by_author { json!({"author": "drafter"}) } else { json!({"run": run}) }).ok();
+        assert!(kept.contains("receipt") && !cluster.settled_text(&doc).contains("receipt"));
+        if by_author {
+            undo(&ada, &doc, &revert).ok();
+            assert_eq!(cluster.settled_text(&doc), kept);
+        }
+    }
+}
+
+#[test]
+fn undoing_an_author_leaves_the_earlier_revert_of_a_run_that_is_still_open() {
+    let cluster = Cluster::start(3);
+    let (doc, agent, ada) = (cluster.document(CONTRACT), cluster.agent(0), cluster.person(0, "ada"));
+    let change = agent.replace(&doc, None, "30", "60").ok()["change"].take();
+    ada.revert(&doc, json!({"first": change, "last": change})).ok();
+    undo(&ada, &doc, &ada.revert(&doc, json!({"author": "drafter"})).ok()).ok();
+    assert_eq!(cluster.settled_text(&doc), CONTRACT);
+}

@@ -264,3 +264,23 @@ fn a_sweep_that_cannot_look_up_work_dated_ahead_names_a_peer_as_unreachable() {
         assert_eq!((sweep.complete, sweep.unreachable.len()), (false, 1));
     });
 }
+
+#[test]
+fn a_settlement_that_lost_a_race_says_so() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        let quote =
+            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+        let run = agent.require::<EditReply>(0, &quote("30 days", "2 months")).await.unwrap().run;
+        ada.require::<EditReply>(0, &quote("2", "3")).await.unwrap();
+        let revert = ada.require::<Value>(0, &Request::post_in(doc, "/reverts", json!({"run": run}))).await.unwrap();
+        pass(sim, 1).await;
+        let path = format!("/places/{}/settle", revert["spots"][0]["ids"][0].as_str().unwrap());
+        let settle = async |peer, action: &str| {
+            let request = Request::post_in(doc, &path, json!({"action": action, "whole_spot": true}));
+            ada.require::<Value>(peer, &request).await.unwrap()
+        };
+        let (restored, kept) = futures_util::future::join(settle(0, "restore"), settle(1, "keep")).await;
+        assert_eq!((&restored["outvoted"][0]["stands"], &kept["outvoted"]), (&json!("keep"), &Value::Null));
+    });
+}
