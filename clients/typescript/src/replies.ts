@@ -373,6 +373,11 @@ export interface EditReply {
    */
   changed: boolean;
   /**
+   * For Ctrl-Z: the caller's words that stay, since they are the rest of a value or short replacement that someone
+   * else has changed.
+   */
+  kept?: string[];
+  /**
    * The peer already held this write, so this request added nothing.
    */
   repeated: boolean;
@@ -915,6 +920,10 @@ export interface RunOpened {
   version: string;
 }
 export interface Settled {
+  /**
+   * Not empty if a concurrent reviewer decided otherwise, and their decision stands.
+   */
+  outvoted?: Outvoted[];
   /**
    * Names the settlement among the reverts, for its undo.
    */

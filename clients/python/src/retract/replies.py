@@ -248,6 +248,7 @@ class EditReply:
     changed: bool
     repeated: bool
     adjusted: bool
+    kept: list[str]
     reverted_by: list[Signed]
     undone: bool
 
@@ -612,6 +613,7 @@ class Settled:
     version: str
     saved: bool
     revert: str
+    outvoted: list[Outvoted]
 
 
 @dataclass(frozen=True)

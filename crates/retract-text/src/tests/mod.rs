@@ -2,6 +2,7 @@
 
 mod cases;
 mod choosing;
+mod copies;
 mod crowd;
 mod formed;
 mod heal;
