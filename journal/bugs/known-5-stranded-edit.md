@@ -17,3 +17,6 @@ read lack a laptop's edit only if the reply names that laptop and a server has l
 held. A laptop beside a single server saves no unpinned or new document, and no new pin. The simulator's operator now gives up a
 stopped, awaited laptop before it expects Safe. Still open, with no fix short of doubting every laptop at every restart: a disk
 put back to a copy from the same run of its peer is in the same state as after a power cut.
+
+The first version noted a lost disk at the next tick, and a sweep in that moment was still whole. The note now comes with the first roster
+and makes a new ring, and a search during which a loss became known is asked again: `losses::no_search_is_whole_in_the_moment_…`.

@@ -259,8 +259,10 @@ impl Node {
     /// Passes news on, and brings the ring and the stored roster up to date, each if it is due.
     pub(crate) fn follow_roster(&mut self) {
         let (now_ms, size) = (self.now.steady_ms, self.roster.len() as u64);
+        self.announce_loss();
         if self.gossip.ring_is_stale && now_ms >= self.gossip.next_ring_ms {
             self.retire_replaced_servers();
+            self.announce_loss();
             self.gossip.ring_is_stale = false;
             self.gossip.next_ring_ms = now_ms + size / 4;
             self.ring = Ring::new(self.roster.iter().map(|member| &**member));

@@ -177,7 +177,9 @@ impl Node {
         let is_other_disk = theirs.disk != own.disk;
         let Identity { is_new, last_life, .. } = &mut self.gossip.identity;
         let is_forgotten = |last: &mut Life| theirs.life != own.life && (theirs.life > *last || *is_new);
-        self.knowledge.losses.is_unannounced |= last_life.take_if(is_forgotten).is_some();
+        if last_life.take_if(is_forgotten).is_some() {
+            self.knowledge.losses.note_lost_disk();
+        }
         if !self.roster.is_news(&theirs) || (is_other_disk && self.gossip.identity.is_unsettled) {
             return;
         }
@@ -257,7 +259,9 @@ impl Node {
             .filter(|other| is_former(other, present))
             .map(|other| Member { state: MemberState::Left, down: true, ..other.clone() });
         let former: Vec<Member> = former.collect();
-        self.knowledge.losses.is_unannounced |= peer == self.me && !former.is_empty();
+        if peer == self.me && !former.is_empty() {
+            self.knowledge.losses.note_lost_disk();
+        }
         former.into_iter().for_each(|entry| self.adopt(entry));
     }
 }

@@ -19,7 +19,15 @@ const REPEAT_MS: u64 = 500;
 pub(crate) struct Losses {
     /// This peer has lost data, and the roster does not say so yet.
     pub is_unannounced: bool,
+    is_of_disk: bool,
     showing: Option<Showing>,
+}
+
+impl Losses {
+    /// The folder is new, or older than this peer's last start.
+    pub fn note_lost_disk(&mut self) {
+        (self.is_unannounced, self.is_of_disk) = (true, true);
+    }
 }
 
 /// The copies that no home has confirmed since the loss with this number.
@@ -38,14 +46,26 @@ impl Node {
         self.now.unix_ms.max(self.roster.latest_loss().saturating_add(1))
     }
 
+    /// A lost disk makes a new ring, so that nobody takes this peer's word without knowing of the loss. After damage
+    /// it still has its documents, and names their pins itself.
+    pub(crate) fn announce_loss(&mut self) {
+        if !self.gossip.joined || !std::mem::take(&mut self.knowledge.losses.is_unannounced) {
+            return;
+        }
+        let is_of_disk = std::mem::take(&mut self.knowledge.losses.is_of_disk);
+        let mut own = self.own_entry().clone().raised(is_of_disk.into());
+        own.marks.lost = self.next_loss();
+        if !own.is_laptop() {
+            self.adopt(own);
+        }
+        if is_of_disk {
+            self.gossip.hasten_ring();
+        }
+    }
+
     pub(crate) fn review_losses(&mut self) {
         if !self.gossip.joined || !self.has_read_its_disk() {
             return;
-        }
-        if std::mem::take(&mut self.knowledge.losses.is_unannounced) && !self.own_entry().is_laptop() {
-            let mut own = self.own_entry().clone();
-            own.marks.lost = self.next_loss();
-            self.adopt(own);
         }
         let (loss, now_ms) = (self.roster.latest_loss(), self.now.steady_ms);
         if loss <= self.own_entry().marks.shown {

@@ -78,6 +78,8 @@ struct Inquiry {
     taken: BTreeMap<(u64, PeerId), u32>,
     /// Those that may hold saved work which no server has.
     laptops: BTreeSet<PeerId>,
+    /// The latest loss when it began. Answers may not have allowed for a later one.
+    loss: u64,
     has_documents: bool,
     /// Up to two machines that have documents, and have met all that they were told to join.
     working: BTreeSet<String>,
@@ -162,6 +164,7 @@ impl Node {
             heard: BTreeMap::new(),
             taken: BTreeMap::new(),
             laptops: BTreeSet::new(),
+            loss: self.roster.latest_loss(),
             has_documents: false,
             working: BTreeSet::new(),
             statuses: BTreeMap::new(),
@@ -304,7 +307,9 @@ impl Node {
         };
         // The receipts that make it safe are newer than the counts of a peer that was still filling.
         let has_old_counts = inquiry.round == 1 && survey.statuses.iter().any(|it| it.is_filling) && survey.is_safe();
-        if has_old_counts || (resume.is_some() && inquiry.round < MOST_ROUNDS) {
+        let is_by_author = matches!(&inquiry.question, Question::List(wanted) if wanted.filter.author.is_some());
+        let is_outdated = is_by_author && survey.silent.is_empty() && inquiry.loss != self.roster.latest_loss();
+        if has_old_counts || is_outdated || (resume.is_some() && inquiry.round < MOST_ROUNDS) {
             return self.inquire(asker, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
         }
         self.finish(ticket, Ok(Outcome::Surveyed(Box::new(survey))));

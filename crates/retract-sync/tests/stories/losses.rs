@@ -164,3 +164,17 @@ fn machines_that_die_one_after_the_other_are_given_up_as_usual() {
         assert!(says_safe(&mut cluster, "ada"));
     }
 }
+
+#[test]
+fn no_search_is_whole_in_the_moment_after_a_new_disk_has_joined() {
+    for after_ms in (0..300).step_by(10) {
+        let (mut cluster, doc) = office();
+        strand(&mut cluster, doc);
+        cluster.power_off("ada");
+        cluster.heal();
+        cluster.peer("ada").config.join = vec!["ben".into()];
+        cluster.restart_with("ada", MemoryDisk::default());
+        cluster.pass(after_ms);
+        assert!(!is_search_whole(&mut cluster, "ben"), "after {after_ms} ms");
+    }
+}
