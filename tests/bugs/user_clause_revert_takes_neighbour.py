@@ -1,7 +1,5 @@
 """Taking back one clause of a run also takes back the clause next to it, with no mark."""
 
-# open: user-4
-
 from _user import Cases, Firm, quote
 
 firm, cases = Firm(), Cases()

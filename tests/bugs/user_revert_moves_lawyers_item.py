@@ -2,8 +2,6 @@
 back.
 """
 
-# open: user-10
-
 from _user import Cases, Firm, clause, quote
 
 firm, cases = Firm(), Cases()

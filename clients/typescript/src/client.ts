@@ -30,8 +30,13 @@ export class Client {
    * The documents whose title holds these words, the latest changed first. If a peer did not answer, it throws
    * `Incomplete` after the last of them.
    */
-  documents(title?: string): AsyncGenerator<DocSummary> {
-    return this.#transport.pages(["docs"], "docs", { q: title });
+  async *documents(title?: string): AsyncGenerator<DocSummary> {
+    // A document that is edited meanwhile can be on two pages.
+    const seen = new Set<string>();
+    for await (const doc of this.#transport.pages<DocSummary>(["docs"], "docs", { q: title })) {
+      if (!seen.has(doc.id)) yield doc;
+      seen.add(doc.id);
+    }
   }
 
   /**

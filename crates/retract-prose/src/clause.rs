@@ -5,7 +5,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::heading::{LONGEST_RUN_IN, split_caption, with_heading, words};
-use crate::outline::{Line, Marker, lines};
+use crate::outline::{Line, Marker, lines, with_first_items};
 use crate::span::Ruler;
 use crate::{Clause, Difference, Excerpt, Styles, compare_in, outline};
 
@@ -105,7 +105,11 @@ fn dropped_parts(text: &str, clauses: &[Clause], clause: &Clause, new: &str, kep
     let inside = |other: &&Clause| other.depth > clause.depth && span.contains(&other.span.bytes.start);
     let label = |line: &Line| line.marker.as_deref().map(|marker| marker.label.to_owned());
     let mut labels: FxHashMap<Option<String>, usize> = FxHashMap::default();
-    for line in lines(new).skip(1).filter(|line| line.marker.is_some() || line.heading.is_some()) {
+    for line in with_first_items(new, lines(new).collect())
+        .into_iter()
+        .skip(1)
+        .filter(|line| line.marker.is_some() || line.heading.is_some())
+    {
         *labels.entry(label(&line)).or_default() += 1;
     }
     let mut dropped: Vec<Range<usize>> = Vec::new();

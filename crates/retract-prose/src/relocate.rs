@@ -27,6 +27,8 @@ pub enum RelocateError {
         "a whole line goes between paragraphs, and is beside that one already; to put it inside, delete it and write it there"
     )]
     InsideParagraph,
+    #[error("that item begins on its clause's own line; first put it on a line of its own")]
+    SharedLine,
 }
 
 type Bytes = Range<usize>;
@@ -50,6 +52,15 @@ pub fn relocate(
     let gap = if is_lines { gap_of_lines(text, clauses, &passage) } else { gap_in_line(text, &passage) };
     let target = trimmed(text, &target.bytes);
     let asked = if side == Side::Before { target.start } else { target.end };
+    let shares_line = |at: usize| {
+        let clause = clauses.iter().find(|clause| clause.span.bytes.start == at);
+        clause.filter(|_| lines_of(text, &(at..at)).start < at)
+    };
+    if shares_line(passage.start).is_some_and(|clause| clause.span.bytes == passage)
+        || side == Side::Before && shares_line(asked).is_some()
+    {
+        return Err(RelocateError::SharedLine);
+    }
     let place = match is_lines {
         true => paragraph_edge(text, clauses, (&passage, gap), side, asked),
         false => past_marks(text, asked, side == Side::Before),
@@ -267,6 +278,9 @@ mod tests {
     #[test]
     fn a_place_that_makes_no_sense_is_refused() {
         let text = "1. Fees. Pay now.\n(a) one;\n(b) two.\n2. Tax.\n";
+        let shared = text.replace("Pay now.\n", "");
+        assert_eq!(steps(&shared, "#1(a)", After, "#1(b)"), Err(RelocateError::SharedLine));
+        assert_eq!(steps(&shared, "#1(b)", Before, "#1(a)"), Err(RelocateError::SharedLine));
         assert_eq!(steps(text, "#1", After, "#1(a)"), Err(RelocateError::IntoItself));
         assert_eq!(steps(text, "Pay now.", Before, "#2"), Err(RelocateError::BeforeHeading));
     }

@@ -213,3 +213,11 @@ fn a_body_alone_replaces_all_the_old_body_and_none_of_the_title() {
     let untitled = "1. The Seller ships the goods by road.\n2. Buyer pays. It may wait.\n";
     assert!(matches!(rewritten(untitled, "2", "Nobody pays for them."), Err(RewriteError::UnclearHeading(_))));
 }
+
+#[test]
+fn an_item_on_its_clauses_own_line_is_rewritten_like_any_other() {
+    let text = "1. Fees. (a) Buyer pays.\n(b) Seller ships.\n2. Law. Ohio.\n";
+    let new = text.replace("Buyer pays", "Nothing is owed");
+    assert_eq!(rewritten(text, "1(a)", "Nothing is owed."), Ok(new.clone()));
+    assert_eq!(rewritten(text, "1", "1. Fees. (a) Nothing is owed.\n(b) Seller ships."), Ok(new));
+}

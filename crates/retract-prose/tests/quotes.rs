@@ -102,3 +102,43 @@ fn a_long_quote_is_not_read_again_at_each_match() {
     let found = find_quote(&format!("{blanks}{letters}"), &format!("{blanks}a"), None);
     assert!(matches!(found, Err(QuoteError::Ambiguous { count: 500_000, .. })));
 }
+
+#[test]
+fn lines_that_are_added_after_a_quote_go_before_its_line_end() {
+    for gap in ["\n", "\r\n\r\n"] {
+        let text = format!("(a) rent;{gap}(b) rates.{gap}3. Law.{gap}");
+        let added = format!("{gap}(c) power.");
+        let steps = replace_quote(&text, "rates.", &format!("rates.{added}"), None).unwrap();
+        let typed = retract_prose::Splice { at: text.find("rates").unwrap() + 6, delete: 0, insert: added };
+        assert_eq!(steps, [retract_prose::Difference::Splice(typed)]);
+    }
+}
+
+#[test]
+fn no_mix_of_marks_loses_or_doubles_a_word() {
+    let pieces =
+        "a|é|契| | |\n|\n\n|\u{c}|**|*|_|`|```\n|[|](u)|\\|$|<b>|{|@|://|=\"|'|. |: |1. |(a) |\n(b) |1.1 |# |---\n|x: ";
+    let pieces: Vec<&str> = pieces.split('|').collect();
+    for seed in 0..20_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut some = |most| (0..rng.usize(..most)).map(|_| pieces[rng.usize(..pieces.len())]).collect::<String>();
+        let (inner, other) = (some(3), some(3));
+        let text = format!("{} Y{inner}Q{} Z {}", some(10), some(6), some(10));
+        let quote = format!("Y{}Q", if seed % 2 == 0 { inner } else { inner.replace(['*', '_', '`', '\\'], "") });
+        let (clauses, counts) = (outline(&text), |text: &str| ['Y', 'Q', 'W', 'Z'].map(|c| text.matches(c).count()));
+        if let Ok(steps) = replace_quote(&text, &quote, &format!("Y{other}W"), None) {
+            assert_eq!(counts(&apply(&text, &steps)), [1, 0, 1, 1], "seed {seed}");
+        }
+        let places = [&quote, "Z"].map(|quote| find_quote(&text, quote, None).ok());
+        let places: Vec<_> = places.into_iter().flatten().chain(clauses.iter().map(|it| it.span.clone())).collect();
+        let side = if seed % 4 < 2 { retract_prose::Side::Before } else { retract_prose::Side::After };
+        for (moved, target) in places.iter().flat_map(|moved| places.iter().map(move |target| (moved, target))) {
+            let steps = retract_prose::relocate(&text, &clauses, moved, (side, target)).unwrap_or_default();
+            assert_eq!(counts(&apply(&text, &steps)), [1, 1, 0, 1], "seed {seed}");
+        }
+        for clause in &clauses {
+            let steps = retract_prose::rewrite_clause(&text, &clauses, clause, &format!("{other}W{other}"));
+            assert!(steps.is_err() || counts(&apply(&text, &steps.unwrap()))[2] == 1, "seed {seed}");
+        }
+    }
+}

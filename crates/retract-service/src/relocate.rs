@@ -38,7 +38,7 @@ pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
     };
     let (passage, place) = (span(&edit.moved, true)?, span(target, side == Side::After)?);
     let moves = retract_prose::relocate(text, &outline, &passage, (side, &place)).map_err(|error| {
-        let is_unclear = matches!(error, RelocateError::PartsMarks | RelocateError::InsideParagraph);
+        let is_unclear = !matches!(error, RelocateError::IntoItself | RelocateError::BeforeHeading);
         Failure::new(if is_unclear { Code::Ambiguous } else { Code::BadRequest }, error.to_string())
     })?;
     let naming = |named: &Named| if named.find.is_some() { Naming::Quote } else { Naming::Bounds };

@@ -112,11 +112,12 @@ fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<St
 
 /// The pages of a list until it has `most` entries, with every peer that was missing from any.
 pub async fn all_docs(client: &Client, mut query: api::ListDocs, most: usize) -> Result<api::DocList> {
-    let mut all = api::DocList::default();
+    let (mut all, mut seen) = (api::DocList::default(), BTreeSet::new());
     loop {
         query.limit = Some((most - all.docs.len()).min(api::limits::PAGE as usize) as u32);
         let page = client.docs(&query).await?;
-        all.docs.extend(page.docs);
+        // A document that is edited meanwhile can be on two pages.
+        all.docs.extend(page.docs.into_iter().filter(|doc| seen.insert(doc.id.clone())));
         all.unreachable =
             BTreeSet::from_iter(all.unreachable.into_iter().chain(page.unreachable)).into_iter().collect();
         if page.next.is_none() || all.docs.len() >= most {

@@ -57,7 +57,12 @@ class Client:
 
         If a peer did not answer, it raises `Incomplete` after the last of them.
         """
-        return (decode(DocSummary, doc) for doc in self._transport.pages(["docs"], "docs", q=title))
+        # A document that is edited meanwhile can be on two pages.
+        seen: set[str] = set()
+        for doc in self._transport.pages(["docs"], "docs", q=title):
+            if doc["id"] not in seen:
+                seen.add(doc["id"])
+                yield decode(DocSummary, doc)
 
     def sweep(
         self,

@@ -16,6 +16,7 @@ pub(crate) use style::plain;
 use tokens::Tokens;
 pub(crate) use tokens::mix;
 
+use crate::outline::{Marker, lines};
 use crate::sentences::{is_closer, is_stop};
 use crate::span::Ruler;
 use crate::words::{VALUE_CONTEXT, is_line_end, joins};
@@ -61,7 +62,35 @@ pub fn compare(old: &str, new: &str, styles: Styles) -> Vec<Difference> {
 /// The text around the stretch shows the document's style and which lines are whole. A value that the stretch starts or
 /// ends in is compared whole, so a splice may reach outside it.
 pub fn compare_in(text: &str, span: &Span, new: &str, styles: Styles) -> Vec<Difference> {
-    Passage::new(text, span, new).differences(styles)
+    let mut steps = Passage::new(text, span, new).differences(styles);
+    if styles == Styles::Keep && span.bytes != (0..text.len()) {
+        keep_inside(text, span, &mut steps);
+    }
+    steps
+}
+
+/// Puts lines that are added at the end of a stretch before its line end, as if typed there. Deleted lines may lie
+/// beyond that, and would come back above them. That is right only for a new clause, which is no part of what it follows.
+fn keep_inside(text: &str, span: &Span, steps: &mut [Difference]) {
+    let Some((Difference::Splice(Splice { at, delete: 0, insert }), earlier)) = steps.split_last_mut() else { return };
+    let growth = |step: &Difference| match step {
+        Difference::Splice(splice) | Difference::Restyle(splice) => {
+            splice.insert.chars().count() as isize - splice.delete as isize
+        }
+        Difference::Move { .. } => 0,
+    };
+    let beyond = (*at as isize - earlier.iter().map(growth).sum::<isize>() - span.chars.end as isize).max(0) as usize;
+    let passed: String = text[span.bytes.end..].chars().take(beyond).collect();
+    let ends = &passed[passed.trim_end_matches(is_line_end).len()..];
+    let (first, next) = (lines(insert).next(), lines(&text[span.bytes.end + passed.len()..]).next());
+    let is_like_next =
+        |own: &Marker| next.as_ref().and_then(|next| next.marker.as_deref()).is_some_and(|it| own.is_sibling_of(it));
+    let is_clause = first.is_some_and(|line| {
+        line.heading.is_some() || line.marker.is_some_and(|own| own.has_word() || is_like_next(&own))
+    });
+    if let Some(lines) = insert.strip_suffix(ends).filter(|_| !is_clause) {
+        (*at, *insert) = (*at - ends.chars().count(), format!("{ends}{lines}"));
+    }
 }
 
 /// The splices, in whole values, that turn `old` into exactly `new`. A move is a deletion and an insertion.

@@ -12,6 +12,9 @@ const CENTRED: usize = 24;
 const LONGEST_CAPTION: usize = 12;
 /// In bytes. A line that was wrapped by hand is longer.
 pub(crate) const LONGEST_PLAIN_CAPTION: usize = 50;
+/// In lines.
+const LONGEST_FRONT_MATTER: usize = 200;
+const PAGE_BREAKS: [&str; 3] = ["\\newpage", "\\pagebreak", "<!-- pagebreak -->"];
 const SMALL_WORDS: [&str; 8] = ["with", "from", "upon", "into", "under", "that", "this", "these"];
 /// No heading ends in one of these.
 const JOINING_WORDS: [&str; 12] = ["a", "an", "the", "of", "to", "and", "or", "by", "for", "is", "that", "with"];
@@ -169,11 +172,31 @@ fn is_page_number(marker: &Marker, indent: usize) -> bool {
     indent >= CENTRED && marker.is_bracketed() && marker.rest.is_empty()
 }
 
-/// What a filing has where its pages ended: `<PAGE>`, and `3` or `- 3 -` between blank lines.
+/// What a text has where its pages ended: `<PAGE>`, `Page 3 of 9`, and `3` or `- 3 -` between blank lines.
 fn is_page_break(text: &str, stands_alone: bool) -> bool {
-    let number = text.trim_matches(['-', ' ']);
-    let is_number = (1..=3).contains(&number.len()) && number.bytes().all(|byte| byte.is_ascii_digit());
-    stands_alone && is_number || text.get(..6).is_some_and(|tag| tag.eq_ignore_ascii_case("<PAGE>")) && text.len() < 16
+    let is_number = |text: &str| (1..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit());
+    let begins = |word: &str| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+    let is_footer = begins("page ") && text["page ".len()..].splitn(2, " of ").all(is_number);
+    let is_tag = begins("<PAGE>") && text.len() < 16 || PAGE_BREAKS.contains(&text);
+    stands_alone && is_number(text.trim_matches(['-', ' '])) || is_footer || is_tag
+}
+
+/// How long the YAML or TOML is that a Markdown file begins with.
+fn front_matter(text: &str) -> usize {
+    let mut lines = split(text).map(|line| (line.len(), line.trim_start_matches('\u{feff}').trim_end()));
+    let (Some((first, fence @ ("---" | "+++"))), Some((second, field))) = (lines.next(), lines.next()) else {
+        return 0;
+    };
+    let name = field.split_once([':', '=']).map_or("", |(name, _)| name.trim_end());
+    if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "_-".contains(c)) {
+        return 0;
+    }
+    let mut len = first + second;
+    let closes = |(more, line): (usize, &str)| {
+        len += more;
+        line == fence || line == "..."
+    };
+    if lines.take(LONGEST_FRONT_MATTER).any(closes) { len } else { 0 }
 }
 
 fn split_heading(text: &str) -> (Option<usize>, &str) {
@@ -187,10 +210,10 @@ fn split_heading(text: &str) -> (Option<usize>, &str) {
     }
 }
 
-/// Each with its line end, which is LF, CR LF or a bare CR.
+/// Each with its line end, which is LF, CR LF, a bare CR or a form feed.
 fn split(mut text: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
-        let end = memchr::memchr2(b'\n', b'\r', text.as_bytes());
+        let end = memchr::memchr3(b'\n', b'\r', b'\x0c', text.as_bytes());
         let end = end.map_or(text.len(), |at| at + if text[at..].starts_with("\r\n") { 2 } else { 1 });
         let line;
         (line, text) = text.split_at(end);
@@ -232,14 +255,19 @@ impl Scanner {
 }
 
 pub(crate) fn lines(whole: &str) -> impl Iterator<Item = Line<'_>> {
-    let (mut scanner, mut next, mut after_break) = (Scanner::default(), 0, true);
-    let mut lines = split(whole).peekable();
+    let (mut scanner, mut next, mut after_break) = (Scanner::default(), front_matter(whole), true);
+    let mut lines = split(&whole[next..]).peekable();
     std::iter::from_fn(move || {
         let mut after_page = false;
         loop {
             let raw = lines.next()?;
             next += raw.len();
-            let raw = raw.trim_start_matches(['\u{feff}', '\u{c}']);
+            // A form feed that begins a line makes no blank one.
+            if raw == "\u{c}" {
+                after_page = true;
+                continue;
+            }
+            let raw = raw.trim_start_matches('\u{feff}');
             let mut bytes = next - raw.len()..next - raw.len() + raw.trim_end().len();
             let (indent, text) = unindent(raw.trim_end());
             let fenced = !text.is_empty() && scanner.is_fenced(text, indent);

@@ -4,11 +4,13 @@
 //! that are open before it ([`nesting`]) decide. The editor has the same rules in `web/src/editor/outline/`, and
 //! `tests/outlines.txt` holds both to one answer.
 
+mod inline;
 mod line;
 mod marker;
 mod nesting;
 mod sequence;
 
+pub(crate) use inline::with_first_items;
 pub(crate) use line::{LONGEST_PLAIN_CAPTION, Line, is_caption, lines};
 use marker::Counting;
 pub(crate) use marker::{ATTACHMENTS, Marker, is_digit, level_words};
@@ -60,6 +62,7 @@ pub fn outline(text: &str) -> Vec<Clause> {
     if lines.len() > MOST_OUTLINED_LINES {
         return Vec::new();
     }
+    let lines = with_first_items(text, lines);
     let readings = sequence::readings(&lines);
     let last_heading = lines.iter().rposition(|line| line.heading.is_some() && line.marker.is_none()).unwrap_or(0);
     let mut builder = Builder { ruler: Ruler::new(text), clauses: Vec::new(), open: Vec::new(), end: 0, prose_end: 0 };

@@ -5,6 +5,7 @@ import { isBracketed, isCaption, type Marker, markerOf } from "./marker";
 export const WRAP_WIDTH = 120;
 const DEEPEST_RULE = 3;
 const CENTRED = 24;
+const LONGEST_FRONT_MATTER = 200;
 const CLOSINGS = new RegExp(
   "^(in witness|as witness|witness the|signed (by|for|as|on|and|at)|signed,|signature page|executed (as|by|on|and)|" +
     "agreed (and|to|by)|accepted (and|by)|acknowledged and|for and on behalf|/s/|end of terms|remainder of page|" +
@@ -96,16 +97,31 @@ function unframed(line: string): string {
 const indentOf = (line: string): number => /^[\uFEFF\f]*(\s*)/.exec(line)![1]!.replaceAll("\t", "    ").length;
 
 const isPageBreak = (text: string, standsAlone: boolean): boolean =>
-  (standsAlone && /^[- ]*\d{1,3}[- ]*$/.test(text)) || /^<PAGE>.{0,9}$/i.test(text);
+  (standsAlone && /^[- ]*\d{1,3}[- ]*$/.test(text)) ||
+  /^(<PAGE>.{0,9}|page \d{1,3}( of \d{1,3})?|\\newpage|\\pagebreak|<!-- pagebreak -->)$/i.test(text);
+
+/** How many of a text's lines and line ends are the YAML or TOML that it begins with. */
+function frontMatter(raws: string[]): number {
+  const fence = /^\uFEFF?(---|\+\+\+)\s*$/.exec(raws[0]!)?.[1];
+  if (!fence || !/^[\w-]+\s*[:=]/.test(raws[2] ?? "")) return 0;
+  const end = raws.slice(4, 4 + 2 * LONGEST_FRONT_MATTER).findIndex((raw) => [fence, "..."].includes(raw.trimEnd()));
+  return end < 0 ? 0 : end + 6;
+}
 
 export function linesOf(whole: string): Line[] {
   const lines: Line[] = [];
   const fences = new Fences();
-  const raws = whole.split(/(\r\n?|\n)/);
+  const raws = whole.split(/(\r\n?|[\n\f])/);
+  const first = frontMatter(raws);
   let [next, afterBreak, afterPage, underline] = [0, true, false, false];
   for (let index = 0; index < raws.length; index += 2) {
     const [at, raw] = [next, raws[index]!];
     next += raw.length + (raws[index + 1]?.length ?? 0);
+    if (index < first) continue;
+    if (!raw && raws[index + 1] === "\f") {
+      afterPage = true;
+      continue;
+    }
     let text = underline ? "" : unframed(raw);
     underline = false;
     const indent = text ? indentOf(raw) : 0;
