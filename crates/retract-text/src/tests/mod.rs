@@ -7,6 +7,7 @@ mod crowd;
 mod formed;
 mod heal;
 mod lag;
+mod letters;
 mod moves;
 mod oracle;
 mod originals;
