@@ -2,8 +2,6 @@
 never change it.
 """
 
-# open: load-1
-
 from _engine import Doc, need
 from _peers import verdict
 

@@ -32,11 +32,15 @@ impl Node {
             let document = replica.document(cx.now)?;
             let written = make(document)?;
             let is_frayed = written.change.is_some() && document.loose_ends() > MOST_LOOSE_ENDS;
-            Ok::<_, Error>((replica.publish(cx, written), is_frayed))
+            let has_outgrown = written.change.is_some() && document.has_outgrown();
+            Ok::<_, Error>((replica.publish(cx, written), is_frayed, has_outgrown))
         });
-        let (id, is_frayed) = written.ok_or(Error::NotOpen)??;
-        if is_frayed {
-            self.join_loose_ends(doc, id.run);
+        let (id, is_frayed, has_outgrown) = written.ok_or(Error::NotOpen)??;
+        if has_outgrown {
+            self.follow_up(doc, id.run, Document::release_outgrown);
+        } else if is_frayed {
+            // Edits that all name one base would otherwise make the version longer with each.
+            self.follow_up(doc, id.run, |document, signature| document.set_attributes(&[], signature, None));
         }
         Ok(id)
     }
@@ -54,13 +58,17 @@ impl Node {
         written.ok_or(Error::NotOpen)?
     }
 
-    /// Writes an empty change that builds on all the others, in the name of the run's author. Edits that all name one
-    /// base would otherwise make the version longer with each.
+    /// Writes a change that builds on all the others, in the name of the run's author.
     #[cold]
-    fn join_loose_ends(&mut self, doc: DocId, run: RunId) -> Option<ChangeId> {
+    fn follow_up(
+        &mut self,
+        doc: DocId,
+        run: RunId,
+        make: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error>,
+    ) -> Option<ChangeId> {
         let Signature { author, kind, .. } = self.document(doc).ok()?.signature(run)?.clone();
         let signature = self.sign(self.now, &Writer { author, kind }, "");
-        let written = self.document(doc).ok()?.set_attributes(&[], &signature, None).ok()?;
+        let written = make(self.document(doc).ok()?, &signature).ok()?;
         self.with(doc, |replica, cx| replica.publish(cx, written))
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct Draft<'a> {
     pub rests_on: Option<Op>,
     /// The step in hand has left another text than it spelt out.
     pub is_adjusted: bool,
+    /// The claims that the splice in hand would have released, if the page did not rely on them.
+    pub relied_on: Vec<Op>,
 }
 
 impl<'a> Draft<'a> {
@@ -57,6 +59,7 @@ impl<'a> Draft<'a> {
             parts_budget: PARTS_BUDGET,
             rests_on: None,
             is_adjusted: false,
+            relied_on: Vec::new(),
         }
     }
 

@@ -175,6 +175,8 @@ pub(crate) enum Link {
     Unless,
     /// A veto of an edit, which counts whatever the standing of this operation is.
     Vetoes,
+    /// A claim that has lost its reason, but that the page relies on. A change of its own releases it.
+    Outgrown,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -188,7 +190,7 @@ pub(crate) enum Payload {
 impl Link {
     #[inline]
     pub fn from_tag(tag: u32) -> Option<(Self, Payload)> {
-        const ALL: [(Link, Payload); 20] = [
+        const ALL: [(Link, Payload); 21] = [
             (Link::Release, Payload::Op),
             (Link::Needs, Payload::Op),
             (Link::Judges, Payload::Op),
@@ -209,13 +211,14 @@ impl Link {
             (Link::NextLine, Payload::Number),
             (Link::Unless, Payload::Op),
             (Link::Vetoes, Payload::Op),
+            (Link::Outgrown, Payload::Op),
         ];
         ALL.get(tag.checked_sub(Self::Release as u32)? as usize).copied()
     }
 
     /// Whether it can change what shows.
     pub fn shows(self) -> bool {
-        !matches!(self, Self::Judges | Self::SpanEnd | Self::Aside | Self::Adjusted | Self::NextLine)
+        !matches!(self, Self::Judges | Self::SpanEnd | Self::Aside | Self::Adjusted | Self::NextLine | Self::Outgrown)
     }
 }
 

@@ -202,6 +202,8 @@ impl Draft<'_> {
             let target = Target { run: self.run(), edits: [Ops::from(op)].into(), own: true };
             if self.can_do_without(&target) {
                 self.write(&Operation::with([Aside::Upkeep.effect(), Effect::Op(Link::Release, op)]));
+            } else {
+                self.relied_on.push(op);
             }
         }
         self.last() != before

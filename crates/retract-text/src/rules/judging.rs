@@ -21,7 +21,8 @@ const SHORT_TEXT: u32 = 48;
 /// Brings this run's claims up to date around `range`, which `edit` has written. A `cut` has its ends and its length.
 pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<((Slot, Slot), usize)>) {
     let (deleted, cut_len) = (cut.map(|(ends, _)| ends), cut.map_or(0, |(_, len)| len));
-    let len = range.len() as u32;
+    let (len, written) = (range.len() as u32, range.clone());
+    draft.relied_on.clear();
     let at = |offset, behind| Focus { offset, behind, deleted, cut_len };
     let edges: SmallVec<[Focus; 2]> = match len <= SHORT_TEXT {
         true => [at(range.end, len)].into_iter().collect(),
@@ -52,6 +53,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         draft.claim(steady::needless_keeps(draft.sight(), &window));
     }
     held.into_iter().for_each(|slot| set_apart(draft, draft.sight().offset_of(slot)));
+    steady::note_outgrown(draft, written, deleted);
 }
 
 /// Returns the window as it is afterwards, and whether the edit has changed a value there.

@@ -3,12 +3,17 @@
 //! A cover is for good. When a later key parts the words again, it writes a new soft space. Releasing covers would cost each
 //! key of a long row of backspaces all the soft spaces that the row has passed.
 
-use super::claim::Claim;
+use std::ops::Range;
+
+use super::claim::{Claim, OpList, in_agreed_order};
+use super::place::burst;
 use super::sight::Sight;
 use super::window::{Cell, Window};
-use crate::checkout::{SoftGap, would_touch};
+use crate::change::Role;
+use crate::checkout::{SoftGap, Standing, would_touch};
 use crate::draft::Draft;
-use crate::local::{Aside, Slot, Slots};
+use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
+use crate::{Document, Error, Signature, Written};
 
 /// Keeps the soft spaces that show in each gap, or if none does, covers all that could.
 pub(crate) fn pin_gaps(draft: &mut Draft, gaps: &[SoftGap]) {
@@ -35,4 +40,61 @@ pub(super) fn needless_keeps(sight: Sight, window: &Window) -> Vec<Claim> {
         claim
     };
     shown().zip(shown().skip(1)).zip(shown().skip(2)).filter(is_needless).map(end).collect()
+}
+
+/// Notes the claims that hold the word after a key only because a revert came while letters were being typed against it.
+/// The key has parted those letters from it, or erased the last. It must not take the word away itself.
+pub(super) fn note_outgrown(draft: &mut Draft, written: Range<u32>, deleted: Option<(Slot, Slot)>) {
+    let relied_on = std::mem::take(&mut draft.relied_on);
+    let (sight, history) = (draft.sight(), draft.view().history);
+    let next = sight.shown_from(written.end, true).next();
+    let Some((.., next)) = next.filter(|(.., next)| next.writer == Standing::Reverted) else { return };
+    let frees_word = match deleted {
+        Some((first, last)) => {
+            written.is_empty() && first == last && sight.is_own(first.chain) && history.char(first).is_alphabetic()
+        }
+        None => sight.shown_from(written.end, false).next().is_some_and(|(c, ..)| c.is_whitespace()),
+    };
+    // A reverted replacement is not judged again, so its claim must be one that only this typing has brought about.
+    let came_with_a_key = |claim: Op| {
+        let Ops { chain, start, end } = history.whole_edits(claim.into());
+        let key = history.written(Op { chain, seq: start }.into());
+        let ends_another = |effect: &Effect| matches!(*effect, Effect::Op(Link::Release, op) if sight.is_claim(op, Aside::Replacement));
+        sight.is_claim(claim, Aside::Replacement)
+            && key.len() == 1
+            && history.effects(Op { chain, seq: start }).iter().all(|effect| !matches!(effect, Effect::Delete(_)))
+            && (written.end - burst(sight, written.end)..=written.end).contains(&sight.offset_of(key.first()))
+            && !(start..end).flat_map(|seq| history.effects(Op { chain, seq })).any(ends_another)
+    };
+    let mut claims: OpList = sight.own_claims(next.marks).collect();
+    let is_outgrown = |&claim: &Op| relied_on.contains(&claim) || came_with_a_key(claim);
+    let starts_word = || sight.rest_of_value(written.end, false).next().is_none();
+    if frees_word && !claims.is_empty() && claims.iter().all(is_outgrown) && starts_word() {
+        claims.extend(relied_on);
+        in_agreed_order(sight, &mut claims);
+        let notes = claims.into_iter().map(|op| Effect::Op(Link::Outgrown, op));
+        draft.write(&Operation::with([Aside::Upkeep.effect()].into_iter().chain(notes)));
+    }
+}
+
+impl Document {
+    /// Whether the newest change here is an edit that asks for [`Self::release_outgrown`].
+    #[inline]
+    pub fn has_outgrown(&self) -> bool {
+        self.outgrown().next().is_some()
+    }
+
+    fn outgrown(&self) -> impl Iterator<Item = Op> {
+        let graph = &self.history.graph;
+        let asides = graph.len.checked_sub(1).into_iter().flat_map(|last| graph.change_of(last).skip(1));
+        let claim = |effect: &Effect| if let Effect::Op(Link::Outgrown, claim) = *effect { Some(claim) } else { None };
+        asides.flat_map(|lv| self.history.effects(graph.op(lv))).filter_map(claim)
+    }
+
+    /// Lets go of a word that a revert left only because someone was typing against it, once their key has set it apart.
+    /// An edit changes the text by its splice alone, so this is a change of its own.
+    pub fn release_outgrown(&mut self, signature: &Signature) -> Result<Written, Error> {
+        let operation = Operation::with(self.outgrown().map(|claim| Effect::Op(Link::Release, claim)));
+        self.open(Role::Attributes, signature, &[operation], None)
+    }
 }

@@ -104,7 +104,7 @@ impl World {
         }
     }
 
-    fn edit(&mut self, who: usize) {
+    fn edit(&mut self, who: usize, moves: bool) {
         let text: Vec<char> = self.writers[who].document.text().chars().collect();
         let (lines, words) = (units(&text, &['\n']), units(&text, &[' ', '.', '\n']));
         let words = words.into_iter().map(|word| word.start..word.end - 1).filter(|word| !word.is_empty());
@@ -112,7 +112,7 @@ impl World {
             return;
         };
         let (new, spelt) = (self.word(), String::from_iter(&text[line.clone()]));
-        match self.rng.u8(..11) {
+        match self.rng.u8(..if moves { 11 } else { 7 }) {
             0 => self.delete(who, &text, word, &new),
             1 => word.rev().for_each(|at| self.delete(who, &text, at..at + 1, "")),
             2 => self.delete(who, &text, line, ""),
@@ -178,7 +178,8 @@ impl World {
                 (who, _) if self.writers[who].pending.is_some() => self.finish_move(who),
                 (who, 4) if reverts => self.review(who),
                 (who, 5) => self.begin_run(who),
-                (who, _) => self.edit(who),
+                // Two cuts that differ in their words are both pasted.
+                (who, _) => self.edit(who, reverts || who == 0),
             }
         }
         (0..3).for_each(|who| self.finish_move(who));

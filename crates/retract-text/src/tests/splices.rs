@@ -114,3 +114,36 @@ fn backspaces_are_planned_alike_whichever_branch_of_a_run_came_first() {
     here.pull(&there);
     assert_eq!(here.text(), "1. Send a valid tax invoice.");
 }
+
+#[test]
+fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() {
+    for (edit, before, erased, after, wanted) in [
+        ("[pays|owes 12%] interest", "at mos", 0, "t ", "Lee at most pays interest."),
+        ("[pays|owes] interest", "still", 0, " ", "Lee still pays interest."),
+        ("[pays|owes] interest", "st", 2, "", "Lee pays interest."),
+        ("[pays|owes] interest", "st", 1, "", "Lee sowes interest."),
+        ("[pays|owes] interest", "non", 0, "-", "Lee non-owes interest."),
+    ] {
+        let mut document = created("Lee pays interest.");
+        let ([agent, ann], mut at) = (["agent", "ann"].map(|author| document.start(author)), "Lee ".len());
+        rewrite(&mut document, agent, edit);
+        type_keys(&mut document, ann, at, before);
+        let revert = document.take_back(agent);
+        at += before.len() - erased;
+        for at in (at..at + erased).rev() {
+            assert!(!document.has_outgrown());
+            exactly(&mut document, ann, Splice { at, delete: 1, insert: "" });
+        }
+        type_keys(&mut document, ann, at, after);
+        if document.has_outgrown() {
+            document.release_outgrown(&fresh("ann")).unwrap();
+        }
+        assert_eq!(document.text(), wanted);
+        let mut other = Document::new();
+        other.pull(&Document::load(&document.save()).unwrap());
+        other.bring_back(revert);
+        other.take_back(agent);
+        other.assert_invariants();
+        assert_eq!(other.text(), wanted);
+    }
+}

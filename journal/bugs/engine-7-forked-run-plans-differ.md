@@ -1,0 +1,10 @@
+# engine-7: resent keys showed twice in a forked run
+
+Partly open. Two shortcuts for keys compared chains, which replicas cut differently once a run forks. So two peers planned one key differently, and the keys
+after it had other parents. Both now compare operations and rows.
+
+Test: `backspaces_are_planned_alike_whichever_branch_of_a_run_came_first` in `tests/splices.rs`. No cost.
+
+In the random tester with every edit planned again and every writer forking, 75 of 2,259 histories had a differing plan, and now 4 of 1,757 do. Two of the three that
+were read differ in a claim on a replacement, and the third was not traced. `Sight::walk` ends a piece where a chain ends, and `site.rs` and `bearing.rs` count pieces and judge each by its first slot.
+That is the likely cause, and it is not proven.
