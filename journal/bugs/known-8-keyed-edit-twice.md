@@ -18,15 +18,16 @@ Ctrl-Z of the withdrawn copy did nothing.
 
 All of that is plain operations of format 2, and pairs that earlier releases resolved are left as they are.
 
-**Tests.** `tests::copies` in retract-text, whose last test types at random on three copies that hear of each other in any order (6,000
-seeds passed once; 150 run). `known_keyed_edit_twice.py`, `load_keyed_edit_doubled.py`, `check_retry_brings_deleted_words_back.py`.
+**Tests.** `tests::copies` in retract-text, whose last test types at random on three copies that hear of each other in any order (150
+seeds). `known_keyed_edit_twice.py`, `load_keyed_edit_doubled.py`, `check_retry_brings_deleted_words_back.py`.
 
 **Failed tries.** One change for both copies needs a run for each key and a required `base`. Two servers can write one operation again
 differently, and treating those as copies of a key in turn doubled letters in 6 of 150 seeds: now the newest form stands. A decision that
-used `Withdraw` was lifted by a redo of that copy, so it uses `Restates`.
+used `Withdraw` was lifted by a redo of that copy, so it uses `Restates`. An aside that is written again is a change of its own, and counting it to the edit before it in
+its chain gave a passage different names on equal replicas. It now names its edit by `Needs`.
 
 **Cost.** Nothing in a document without copies. A new copy costs a pass over the operations since the first, and each operation that is written again is a change.
 
 **Still short.** The report of a revert lists only its own runs' places. If the edit stands in the other copy's run, the text is right, but words
 that a lawyer's correction holds there are not listed, and a revert of a clause or of passages finds the edit only in that run. A `keep`
-made on a copy that is then withdrawn is not carried over. Where copies wrote different text, only their common start and end are matched.
+made on a copy that is then withdrawn is not carried over. Where two servers wrote one operation again differently, the redline's `written` can show its letter twice. Where copies wrote different text, only their common start and end are matched.

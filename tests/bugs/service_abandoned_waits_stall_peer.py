@@ -3,7 +3,6 @@ number squared.
 """
 
 # needs: release
-# open, shows sometimes: service-19
 
 import time
 

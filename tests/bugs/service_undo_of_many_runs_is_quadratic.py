@@ -3,7 +3,6 @@ undo kills the peer.
 """
 
 # needs: release, memory
-# open, shows sometimes: service-17
 
 import time
 

@@ -20,6 +20,12 @@ impl History {
         self.restated((key.content == AGAIN).then(|| self.effects(self.graph.op(change)).last())??)
     }
 
+    /// The edit that an aside was written with.
+    fn edit_of(&self, aside: Op) -> Option<Op> {
+        let seq = self.is_aside(aside).then(|| self.whole_edits(aside.into()).start)?;
+        Some(Op { seq, ..aside }).filter(|&edit| edit != aside)
+    }
+
     fn restated(&self, effect: &Effect) -> Option<Op> {
         let &Effect::Target(Link::Restates, target) = effect else { return None };
         self.targets[target as usize].edits.first().map(|ops| Op { chain: ops.chain, seq: ops.start })
@@ -143,10 +149,7 @@ impl Document {
         let (history, chain) = (&self.history, self.history.chain(op.chain));
         let mut named = (chain.edits_text && chain.format > 1).then(|| history.named_by(op))?;
         // An aside goes with its edit.
-        let before = history.prev(op).filter(|before| history.reconciling.again.contains_key(before));
-        named.extend(
-            before.filter(|&before| history.is_aside(op) && history.change_at(before) == history.change_at(op)),
-        );
+        named.extend(history.reconciling.chains.contains(&op.chain).then(|| history.edit_of(op)).flatten());
         named.retain(|other| self.fate(*other) != Fate::Stands);
         let own = (!named.is_empty()).then(|| history.change_at(op))?;
         let saw = |step: &Vec<Lv>| step.iter().any(|&change| history.graph.reaches(&[own], change));
@@ -166,7 +169,9 @@ impl Document {
         let (root, is_of_itself) = (history.root(op), |it: &&Effect| {
             history.restated(it).is_some_and(|it| history.root(it) == history.root(op))
         });
-        let said: Vec<Effect> = old.effects.iter().filter(|it| !is_of_itself(it)).copied().collect();
+        let mut said: Vec<Effect> = old.effects.iter().filter(|it| !is_of_itself(it)).copied().collect();
+        // As a change of its own, an aside no longer goes with its edit by following it.
+        said.extend(history.edit_of(op).map(|edit| Effect::Op(Link::Needs, edit)));
         let mut effects = self.carried_over(&said, named);
         for earlier in (op != root).then_some(op).into_iter().chain([root]) {
             effects.push(Effect::Target(Link::Restates, self.history.intern(self.history.own_target(earlier.into()))));

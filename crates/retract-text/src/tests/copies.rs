@@ -1,13 +1,24 @@
 //! A keyed edit that several replicas took must come to what it would have as one change.
 
+use std::cell::Cell;
+
 use fastrand::Rng;
 
-use super::replica::{created, fresh, typed};
+use super::replica::{created, fresh, signed, typed};
 use crate::{ChangeId, Document, Edit, Key, OwnUndo, RunId, Selection, Splice, Unit};
 
 const TERMS: &str = "Pay within thirty days. Notices go by post.";
 
+thread_local! {
+    /// Names decide which copy stands, so they must not depend on other tests.
+    static NONCE: Cell<u64> = const { Cell::new(1) };
+}
+
 impl Document {
+    fn begin(&mut self, author: &str) -> RunId {
+        self.open_run(&signed(author, NONCE.replace(NONCE.get() + 1)), None).unwrap().id.run
+    }
+
     /// Replaces the first match of `find`.
     fn swap(&mut self, run: RunId, find: &str, insert: &str, key: Option<Key>) -> ChangeId {
         let at = self.text().find(find).unwrap_or_else(|| panic!("no {find:?} in {:?}", self.text()));
@@ -18,7 +29,7 @@ impl Document {
     }
 
     fn correct(&mut self, author: &str, find: &str, insert: &str) -> ChangeId {
-        let run = self.start(author);
+        let run = self.begin(author);
         self.swap(run, find, insert, None)
     }
 
@@ -41,7 +52,7 @@ fn key() -> Key {
 fn took<const N: usize>(find: &str, insert: &str) -> ([Document; N], [ChangeId; N]) {
     let mut sides = [(); N].map(|()| created(TERMS));
     let copies = sides.each_mut().map(|side| {
-        let run = side.start("agent");
+        let run = side.begin("agent");
         side.swap(run, find, insert, Some(key()))
     });
     (sides, copies)
@@ -168,7 +179,7 @@ fn a_row_of_keyed_edits_that_each_side_took_keeps_its_order() {
         many_times(|| {
             let mut sides = [created(TERMS), created(TERMS)];
             for side in &mut sides {
-                let run = side.start("agent");
+                let run = side.begin("agent");
                 for (find, insert) in [("post", "post one"), ("one", "one two"), ("two", "two three")] {
                     side.swap(run, find, insert, Some(Key::new("agent", insert, b"")));
                 }
@@ -186,7 +197,7 @@ fn any_typing_on_any_copies_comes_to_the_same_as_on_one() {
         let mut rng = Rng::with_seed(seed);
         let mut words = ["alpha", "bravo", "charlie"].map(String::from);
         let (mut sides, _) = took::<3>("days", "days <alpha> and [bravo] or {charlie}");
-        let runs = sides.each_mut().map(|side| side.start("lawyer"));
+        let runs = sides.each_mut().map(|side| side.begin("lawyer"));
         for _ in 0..rng.usize(..25) {
             let (here, there) = (rng.usize(..3), rng.usize(..3));
             if rng.usize(..4) == 0 {
