@@ -38,7 +38,8 @@ def scripted(script: list[str]) -> Iterator[tuple[str, list[bytes]]]:
             bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
             if reply := TABLE["replies"][script[min(len(bodies), len(script)) - 1]]:
                 if not reply["status"]:
-                    return ended.wait()
+                    ended.wait()
+                    return
                 self.send_response(reply["status"])
                 self.end_headers()
                 self.wfile.write(reply["body"].encode())
@@ -107,7 +108,7 @@ class ListsWithoutAPeer(BaseHTTPRequestHandler):
 
 
 def test_a_list_that_may_be_short_says_so_after_its_last_entry() -> None:
-    listed = []
+    listed: list[str] = []
     with serving(ListsWithoutAPeer) as url, pytest.raises(Incomplete) as short:
         listed.extend(doc.id for doc in Client(url, "token").documents())
     assert (listed, short.value.unreachable) == (["False", "True"], ["p2"])
