@@ -17,3 +17,7 @@ as much as the last few.
 
 **Cost.** A merge still holds two more copies of its document, and a long backlog still travels as a whole snapshot. Exports and
 merges of a large document now take turns. A summary of an earlier release has no weight, so its first load is judged by its text.
+
+With the shares alone, `scale_heal_kills_peer.py` passed, but peaked at 1,693 MiB on a debug build. So a document that takes over half the
+budget is now caught up by changes and never merged: `memory::a_document_whose_copies_would_not_fit_the_budget_heals_without_any`.
+The script has not been run since, and the time of that heal has not been measured.

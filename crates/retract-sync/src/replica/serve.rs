@@ -13,6 +13,8 @@ use crate::wire::{DocMessage, Quality, Slice, Stamp};
 
 /// About how many operations are saved, sent and loaded as a snapshot in the time that one takes as a change.
 const MERGE_SPEEDUP: u64 = 32;
+/// A merge that takes no more memory than this fits any budget.
+const SMALL_MERGE_BYTES: usize = 4 << 20;
 /// A first slice that one change has made as large as this many is only offered. The asker may have asked every home,
 /// and takes it from one.
 const OFFER_SLICES: usize = 4;
@@ -85,6 +87,9 @@ impl Replica {
         };
         let bulky = if known.is_empty() {
             cx.tuning.transfer_operations
+        } else if 2 * document.memory_bytes() > cx.tuning.memory_budget_bytes.max(SMALL_MERGE_BYTES) {
+            // A merge would hold two more copies. Changes take longer, and need none.
+            u64::MAX
         } else {
             cx.tuning.merge_operations.max(document.operations() / MERGE_SPEEDUP)
         };

@@ -112,8 +112,18 @@ fn refilling_a_disk_keeps_every_peer_near_its_budget() {
 
 #[test]
 fn a_heal_makes_one_copy_of_a_large_document_at_a_time() {
+    assert!(heal_a_large_document(6 << 20) > 0);
+}
+
+#[test]
+fn a_document_whose_copies_would_not_fit_the_budget_heals_without_any() {
+    assert_eq!(heal_a_large_document(3 << 20), 0);
+}
+
+/// Of about 2 MiB in memory. Gives the number of snapshots that the peer which was cut off has merged.
+fn heal_a_large_document(memory_budget_bytes: usize) -> u64 {
     let names = ["ada", "ben", "cyd", "dot", "eve", "fay", "gus"];
-    let tuning = Tuning { memory_budget_bytes: 4 << 20, merge_operations: 10, ..Tuning::default() };
+    let tuning = Tuning { memory_budget_bytes, merge_operations: 10, ..Tuning::default() };
     let mut cluster = Cluster::tuned(&names, tuning);
     let doc = cluster.node("ada").new_doc_id();
     let content = NewDocument { title: "Long".into(), text: "x".repeat(1 << 20), replicas: 7, access: Vec::new() };
@@ -134,7 +144,7 @@ fn a_heal_makes_one_copy_of_a_large_document_at_a_time() {
         cluster.pass(1);
         assert!(cluster.peer("gus").jobs.len() <= 1, "each job holds a copy");
     }
-    assert!(cluster.node("gus").counters().transfers > 0);
     let text = cluster.own_text("gus", doc);
     assert!(text.len() == (1 << 20) + 60 && names.iter().all(|name| cluster.own_text(name, doc) == text));
+    cluster.node("gus").counters().transfers
 }
