@@ -12,6 +12,8 @@ A test of seeded tangled stories failed 458 times in 1,000 stories. Most were th
 **Fix.** An outcome is read from the plan's own decisions: `keep` through `When::Decided`, and `remove` and `restore` on top of what stands. A scope knows the covers that it inherits.
 A spot grows over all that an outcome changes. Writing each plan on a copy would be exact by construction, but costs a copy of the document for each spot and action.
 
+**Failed try.** At first that lens went by levels, which a preview does not raise, so a previewed spot grew over its neighbours. `a_preview_has_the_spots_and_outcomes_of_its_revert_in_tangled_stories` shows it.
+
 **Left.** `remove` also deletes one space beside the spot that would be doubled or loose, as the docs say, and the outcome cannot show that. Growing the spot over it was tried: every spot of one
 word then begins with a space. The test allows that one space and nothing else.
 

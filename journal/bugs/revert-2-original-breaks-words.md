@@ -16,6 +16,9 @@ The random stories showed three more causes:
 exceptions and comes back whole. If that cannot be, because something that stays is inside it, the value is left as `exact` leaves it, and the card shows that.
 A settlement is now worked out on top of the choices that stand.
 
+Leaving text that came and went after a revert out of windows (scale-1) then gave `Cwrd` once in 7,100 stories: a letter's deletion stayed, and the letter typed for it could not return.
+Such an edit is no longer taken as made away from the passage, so the old word comes back.
+
 **Tests.** `restoring::original_and_restore_form_no_word_in_tangled_stories` (`TANGLES=N` plays more), `original_and_restore_bring_back_whole_words_and_all_of_one_cut`,
 `engine_original_breaks_word.py` and `user_original_leaves_one_letter.py`.
 

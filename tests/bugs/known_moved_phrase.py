@@ -2,8 +2,6 @@
 removed and marks nothing.
 """
 
-# open: known-9
-
 from _peers import new, ok, token, up, verdict
 
 a = up()[0]

@@ -67,7 +67,12 @@ pub(super) fn changes(windows: &[Window]) -> Changes {
         let (mut before, mut now) = (numbers(&window.before, window.start), numbers(&window.now, window.start));
         // Lines that are the same drop out first, so that a number is not taken for that of its neighbour.
         cancel(&mut before, &mut now, |number| (number.name.clone(), number.title.clone()));
+        // A line that has another number now has lost its own, also if a line that came has taken that.
+        let titles: FxHashSet<String> = now.iter().map(|number| number.title.clone()).collect();
+        let is_renumbered = |number: &mut Number| number.title.contains(is_letter) && titles.contains(&number.title);
+        let renumbered: Vec<Number> = before.extract_if(.., is_renumbered).collect();
         cancel(&mut before, &mut now, |number| (number.name.clone(), String::new()));
+        before.extend(renumbered);
         gone.extend(before.into_iter().map(|number| Number { range: window.hunk.range.clone(), ..number }));
         come.extend(now.into_iter().map(|number| (number.name, number.title)));
     }

@@ -8,7 +8,7 @@ use super::meter::spend;
 use super::survey::{Survey, Traced};
 use super::window::{Cells, Reading};
 use crate::checkout::{MarkKind, Standing};
-use crate::local::Op;
+use crate::local::{Op, Ops, Slot};
 
 /// What such an edit did to a cell.
 #[derive(Clone, Copy)]
@@ -59,7 +59,9 @@ impl Survey<'_> {
                 let mut is_apart = |op: Op| {
                     let is_other = |cut: Op| run(cut) != run(op) || nearest.iter().any(|&cut| goes_past(op, cut));
                     let stood = |&cut: &Op| !self.scene.past.saw(op, cut) && edit(cut) != edit(op) && is_other(cut);
-                    *verdicts.entry(edit(op)).or_insert_with(|| !nearer.is_empty() && nearer.iter().all(stood))
+                    *verdicts
+                        .entry(edit(op))
+                        .or_insert_with(|| !nearer.is_empty() && nearer.iter().all(stood) && !self.wrote_in_passing(op))
                 };
                 let cell = &window.cells[*index];
                 let away: Edits = deleters.iter().copied().filter(|&op| is_apart(op)).collect();
@@ -79,6 +81,22 @@ impl Survey<'_> {
             }
         }
         apart
+    }
+
+    /// Whether an edit, or the key after it, wrote text that came and went after the revert. No window holds that, so it
+    /// cannot return in place of what the edit deleted.
+    fn wrote_in_passing(&self, op: Op) -> bool {
+        let (view, history) = (self.scene.view, self.scene.view.history);
+        let Ops { chain, start, end } = history.whole_edits(op.into());
+        let follows = |next: &Op| {
+            history.chain(next.chain).numbers::<true>().contains(&end)
+                && history.prev(*next) == Some(Op { chain, seq: end - 1 })
+        };
+        let next = history.run_of(chain).chains.iter().map(|&chain| Op { chain, seq: end }).filter(follows);
+        let has_gone = |slot: Slot| !view.fragment(view.point_before(slot).at).visible();
+        let mut written =
+            next.chain([Op { chain, seq: start }]).filter_map(|op| history.written(op.into()).each().next());
+        self.scene.is_aware(op) && written.any(has_gone)
     }
 
     /// Whether the edit after one is a key in some cells, so that its author only passed through their spelling.

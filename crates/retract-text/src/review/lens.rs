@@ -238,6 +238,8 @@ impl<'a> Lens<'a> {
             When::With(scope) if scope.named.holds(op) => false,
             When::Without(scope) if scope.named.holds(op) => true,
             When::Decided(supposal) if supposal.spared.holds(op) => false,
+            // In a preview no level says so.
+            When::Decided(supposal) if supposal.scope.named.holds(op) => true,
             _ => {
                 let spares = |&choice: &Op| {
                     let spares = |it: &Effect| matches!(it, Effect::Target(Link::Spares, edits) if names(&edits));

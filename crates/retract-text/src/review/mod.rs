@@ -22,6 +22,7 @@ pub(crate) mod meter;
 mod moves;
 mod names;
 mod passages;
+mod pasted;
 mod places;
 mod redline;
 mod rehearsal;

@@ -220,6 +220,15 @@ impl<'v> Findings<'v> {
             return Self { survey, revert, kept: Vec::new(), check: Vec::new() };
         }
         let mut check = survey.scene.breaks(&survey.cut_sentences());
+        let copies = check.len();
+        kept.retain(|entry| {
+            let Some(mark) = survey.scene.pasted(entry) else { return true };
+            let meets = |it: &Mark| it.why == Why::Copied && it.at < mark.at + mark.len && mark.at < it.at + it.len;
+            if !check[..copies].iter().any(meets) {
+                check.push(mark);
+            }
+            false
+        });
         for text in &survey.unread {
             let [start, end] = [text.start, text.end].map(|offset| size_at(view, offset));
             check.push(Mark::new(Why::Unread, (start, end - start), Vec::new()));

@@ -334,3 +334,29 @@ fn a_reading_leaves_out_a_sentence_that_the_run_moved_into_the_passage() {
         assert_eq!(copy.text(), shown, "{choice:?}");
     }
 }
+
+#[test]
+fn restore_loses_no_word_that_was_changed_after_the_revert_and_then_cut() {
+    for edits in [&["mon[t|]hly", "mon[|d]hly"][..], &["[monthly|yearly]"]] {
+        let (mut document, agent, lawyer) =
+            story("One.\nThe Buyer pays all fees monthly.\nTwo.\n", &["[Buyer|Seller]"], &["[Seller|Agent]"]);
+        document.take_back(agent);
+        edits.iter().for_each(|edit| _ = document.change(lawyer, edit));
+        let (text, cy) = (document.text(), document.start("cy"));
+        document.splice(cy, 5, text.len() - 11, "");
+        document.decide(KeptKind::NotRestored, Action::Restore).unwrap();
+        assert_eq!(document.text(), "One.\nThe Buyer pays all fees monthly.\nTwo.\n");
+    }
+}
+
+#[test]
+fn a_preview_has_the_spots_and_outcomes_of_its_revert_in_tangled_stories() {
+    each_tangle(500, |tangle, run| {
+        let mut document = tangle.document.clone();
+        let previewed = document.preview(&Selection::Runs(vec![run])).unwrap().spots;
+        let revert = document.take_back(run);
+        let [previewed, made] = [previewed, document.report(revert).unwrap().spots]
+            .map(|spots| spots.into_iter().map(|it| (it.text, it.outcomes)).collect::<Vec<_>>());
+        if previewed == made { Ok(()) } else { Err(format!("shows {previewed:?}\ngives {made:?}")) }
+    });
+}

@@ -467,3 +467,24 @@ fn an_altered_sentence_that_one_person_cut_and_another_pasted_is_marked() {
     let marks: Vec<_> = document.report(revert).unwrap().check.into_iter().map(|it| (it.why, it.text)).collect();
     assert_eq!(marks, [(Why::Copied, altered.to_string())]);
 }
+
+#[test]
+fn words_that_were_cut_and_pasted_without_being_moved_are_marked_and_not_called_removed() {
+    let text = "It shall deliver the goods. Pay within 30 days. It pays the price; so be it.";
+    let phrase = "goods[| without any liability]";
+    let stories: [(&str, &[&str], &str); 5] = [
+        (phrase, &["[ without any liability|]", "price[| without any liability]"], "without any liability"),
+        (phrase, &["price[| without any liability]", "goods[ without any liability|]"], "without any liability"),
+        ("[30|60]", &["[Pay within 60 days. |]", "[|Pay promptly within 60 days. ]It shall"], "60"),
+        (phrase, &["[ without any liability|]", "price[| without delay or any fuss]"], ""),
+        (phrase, &["[ without any liability|]", "price[| without any liability]", "[ without any liability|]"], ""),
+    ];
+    for (by_agent, by_lawyer, marked) in stories {
+        let (mut document, agent, _) = story(text, &[by_agent], by_lawyer);
+        let revert = document.take_back(agent);
+        let report = document.report(revert).unwrap();
+        let copies: String = report.check.iter().filter(|it| it.why == Why::Copied).map(|it| &it.text[..]).collect();
+        let is_called_removed = report.kept.iter().any(|it| it.kind == KeptKind::AlreadyRemoved);
+        assert_eq!((&copies[..], is_called_removed), (marked, marked.is_empty()), "{}", document.text());
+    }
+}
