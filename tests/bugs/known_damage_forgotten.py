@@ -3,7 +3,6 @@ else after a restart.
 """
 
 # needs: time
-# open: known-1
 
 import glob
 import signal

@@ -3,7 +3,6 @@ healthy replicas could.
 """
 
 # needs: cc
-# open: known-15
 
 import os
 import subprocess

@@ -1,7 +1,6 @@
 """The drain of a machine whose disk has filled never ends, although the others hold all its documents."""
 
 # needs: time
-# open: replica-7
 
 import os
 import subprocess

@@ -3,7 +3,6 @@ peers, a revert by author and a sweep then fail.
 """
 
 # needs: release
-# open, shows sometimes: replica-6
 
 import base64
 import os

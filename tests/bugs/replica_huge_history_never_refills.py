@@ -3,7 +3,6 @@ GiB of memory and two minutes.
 """
 
 # needs: release, memory
-# open, shows sometimes: replica-12
 
 import http.client
 import json

@@ -3,7 +3,6 @@ other copy is damaged is then lost, and status says Safe.
 """
 
 # needs: time
-# open: replica-1
 
 import os
 import time

@@ -2,8 +2,6 @@
 serves the removed user.
 """
 
-# open: replica-1
-
 import time
 
 from _peers import call, new, ok, token

@@ -15,6 +15,7 @@ export type Reply =
   | Effect
   | ErrorReply
   | Health
+  | LossAccepted
   | Matches
   | Me
   | Outline
@@ -216,7 +217,7 @@ export interface Clause {
  */
 export interface ClusterStatus {
   /**
-   * Some of the documents that are unsaved, short of copies or unreadable, of those that the caller may read.
+   * Some of the documents that are unsaved, short of copies, unreadable or lacking changes, of those that the caller may read.
    */
   at_risk: DocAtRisk[];
   documents: number;
@@ -245,6 +246,10 @@ export interface ClusterStatus {
 export interface DocAtRisk {
   copies: number;
   id: string;
+  /**
+   * Some of its changes are damaged, and no replica has them. That lasts until they turn up or an admin accepts it.
+   */
+  lost_changes: boolean;
   title: string;
   unsaved: boolean;
   wanted: number;
@@ -311,6 +316,10 @@ export interface Doc {
    */
   authors: string[] | null;
   id: string;
+  /**
+   * Changes that this replica once stored are damaged, and no other had them. The text is without them.
+   */
+  lost_changes: boolean;
   replicas: Replica[];
   text: string;
   title: string;
@@ -465,6 +474,16 @@ export interface Health {
    */
   ready: boolean;
   reason?: NotReady | null;
+}
+export interface LossAccepted {
+  /**
+   * Those that had the alarm.
+   */
+  peers: string[];
+  /**
+   * Servers that did not answer. Any alarm of theirs stands.
+   */
+  unreachable: string[];
 }
 export interface Matches {
   matches: Excerpt[];

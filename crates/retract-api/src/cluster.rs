@@ -65,7 +65,7 @@ pub struct ClusterStatus {
     /// How many documents have fewer whole copies in reach than they should.
     pub short_of_copies: u64,
     pub peers: Vec<PeerStatus>,
-    /// Some of the documents that are unsaved, short of copies or unreadable, of those that the caller may read.
+    /// Some of the documents that are unsaved, short of copies, unreadable or lacking changes, of those that the caller may read.
     pub at_risk: Vec<DocAtRisk>,
     /// While a server has one, the cluster is not safe.
     #[serde(default)]
@@ -156,6 +156,25 @@ pub struct DocAtRisk {
     pub copies: u32,
     pub wanted: u32,
     pub unsaved: bool,
+    /// Some of its changes are damaged, and no replica has them. That lasts until they turn up or an admin accepts it.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub lost_changes: bool,
+}
+
+/// Ends the alarm over a document's lost changes. The document stays as it reads now.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AcceptLoss {
+    pub doc: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LossAccepted {
+    /// Those that had the alarm.
+    pub peers: Vec<String>,
+    /// Servers that did not answer. Any alarm of theirs stands.
+    pub unreachable: Vec<String>,
 }
 
 /// Moves every document off a machine. It can be switched off once its peers hold none.

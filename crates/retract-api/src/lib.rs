@@ -49,6 +49,7 @@
 //! | `PUT /v1/pins/{doc}`, `DELETE /v1/pins/{doc}` | | [`Pins`] |
 //! | `GET /v1/cluster` | | [`ClusterStatus`] |
 //! | `POST /v1/cluster/drain` (admin) | [`Drain`] | [`Draining`] |
+//! | `POST /v1/cluster/losses/accept` (admin) | [`AcceptLoss`] | [`LossAccepted`] |
 //! | `POST /v1/tokens/revoke` (admin) | [`Revoke`] | [`Revoked`] |
 
 mod access;

@@ -89,6 +89,11 @@ impl Client {
         self.0.call(Request::post(&["cluster", "drain"], request)).await
     }
 
+    /// Ends the alarm over a document's lost changes.
+    pub async fn accept_loss(&self, doc: &str) -> Result<api::LossAccepted> {
+        self.0.call(Request::post(&["cluster", "losses", "accept"], &api::AcceptLoss { doc: doc.into() })).await
+    }
+
     pub async fn revoke(&self, request: &api::Revoke) -> Result<api::Revoked> {
         self.0.call(Request::post(&["tokens", "revoke"], request)).await
     }

@@ -117,11 +117,12 @@ fn peer_status(member: &Member, status: Option<&Status>, doubt: Option<Doubt>) -
     }
 }
 
-/// Unsaved documents come first. Only a copy here tells a document's title and who may read it, so an admin is shown
+/// Those with lost or unsaved changes come first. Only a copy here tells a document's title and who may read it, so an admin is shown
 /// the others by ID.
 fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) -> Vec<DocAtRisk> {
     let unsaved = answered.values().flat_map(|status| &status.unsaved_examples);
     let stuck: BTreeSet<DocId> = unsaved.filter(|it| it.1 >= Status::UNSAVED_TOO_LONG_MS).map(|it| it.0).collect();
+    let lost: BTreeSet<DocId> = answered.values().flat_map(|status| &status.lost).copied().collect();
     let counted = answered.values().flat_map(|status| &status.short_examples);
     let unreadable = answered.values().flat_map(|status| &status.unreadable_examples);
     let short: BTreeSet<DocId> = counted.clone().map(|(doc, _)| doc).chain(unreadable).copied().collect();
@@ -136,9 +137,16 @@ fn at_risk(node: &Node, caller: &Caller, answered: &HashMap<PeerId, &Status>) ->
             copies: proven.unwrap_or(in_reach as u32),
             wanted: summary.map_or(MIN_REPLICAS as u32, |summary| summary.replicas.into()),
             unsaved: stuck.contains(&doc),
+            lost_changes: lost.contains(&doc),
         })
     };
-    stuck.iter().chain(short.difference(&stuck)).filter_map(describe).take(MAX_AT_RISK).collect()
+    let worst = &lost | &stuck;
+    lost.iter()
+        .chain(stuck.difference(&lost))
+        .chain(short.difference(&worst))
+        .filter_map(describe)
+        .take(MAX_AT_RISK)
+        .collect()
 }
 
 pub(super) async fn pins(api: Api, caller: Caller) -> Result<Reply<Pins>> {

@@ -1,13 +1,13 @@
-//! Whether a peer is ready, its twins, and drains.
+//! Whether a peer is ready, its twins, drains, and accepting a loss.
 
 use std::collections::BTreeSet;
 
-use retract_api::{Code, Drain, Draining, Health, NotReady, Twin};
+use retract_api::{AcceptLoss, Code, Drain, Draining, Health, LossAccepted, NotReady, Twin};
 use retract_sync::{Hindrance, Node, PeerId, Query, Status};
 
 use crate::Api;
-use crate::cluster::survey;
-use crate::extract::{Body, Caller, Reply};
+use crate::cluster::{peer_names, survey};
+use crate::extract::{Body, Caller, Reply, parse_doc};
 use crate::failure::{Failure, Result};
 
 pub(super) async fn health(api: Api) -> Result<Reply<Health>> {
@@ -49,4 +49,26 @@ pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) 
     }
     let given_up = members.iter().any(|member| member.is_given_up() && !member.is_laptop());
     Reply::ok(Draining { peers: members.into_iter().map(|member| member.profile.name).collect(), given_up })
+}
+
+/// A laptop's own alarm is for its owner to end, on that laptop.
+pub(super) async fn accept_loss(
+    api: Api,
+    caller: Caller,
+    Body(request): Body<AcceptLoss>,
+) -> Result<Reply<LossAccepted>> {
+    let (doc, profile) = (parse_doc(&request.doc)?, api.core.profile());
+    caller.require_unlimited()?;
+    caller.require_writer()?;
+    if profile.owner.as_ref() != Some(&caller.0.author) {
+        caller.require_admin()?;
+    }
+    let (mut had_it, silent) = if profile.owner.is_some() {
+        (Vec::from_iter(api.core.with(|node, _| node.accept_loss(doc).then(|| node.id()))), Vec::new())
+    } else {
+        survey(&api, &caller, Query::AcceptLoss(doc)).await.map(|survey| (survey.holders, survey.silent))?
+    };
+    had_it.sort_unstable();
+    had_it.dedup();
+    Reply::ok(LossAccepted { peers: peer_names(&api, &had_it), unreachable: peer_names(&api, &silent) })
 }

@@ -116,6 +116,8 @@ fn operating(table: &mut Table) {
         .about("Whether everything is safe").reply::<ClusterStatus>();
     table.call("POST /v1/cluster/drain", "drain", operating::drain)
         .about("Move every document off a machine, or call that off").body::<Drain>().reply::<Draining>();
+    table.call("POST /v1/cluster/losses/accept", "acceptLoss", operating::accept_loss)
+        .about("End the alarm over a document's lost changes").body::<AcceptLoss>().reply::<LossAccepted>();
     table.call("POST /v1/tokens/revoke", "revoke", tokens::revoke)
         .about("Revoke a token, or all of an author's").body::<Revoke>().saves::<Revoked>(200);
     table.call("GET /v1/pins", "listPins", cluster::pins)

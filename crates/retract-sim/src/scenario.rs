@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use retract_api::{Doc, DocList, RunClosed, RunList};
+use retract_api::{Doc, DocList, LossAccepted, RunClosed, RunList};
 use retract_check::Event;
 use retract_service::access::Kind;
 use retract_store::{Options, Store};
@@ -177,8 +177,16 @@ impl Scenario {
 
     async fn await_repair(&self, sim: &Sim, docs: &[DocId], after: &str) {
         let deadline = sim.now() + self.setup.tuning.grace_ms * MS + REPAIR;
-        if !sim.wait_for(deadline, 500 * MS, |world| find_unrepaired(world, docs).is_none()).await {
-            let why = find_unrepaired(&sim.world(), docs).unwrap_or_default();
+        let is_due = |world: &mut World| find_unrepaired(world, docs).is_none() || find_loss(world).is_some();
+        while sim.wait_for(deadline, 500 * MS, is_due).await && sim.now() < deadline {
+            let Some((peer, doc)) = find_loss(&sim.world()) else { break };
+            sim.world().count("losses that the operator accepted", 1);
+            let accept = Request::post("/v1/cluster/losses/accept", json!({"doc": doc.to_string()}));
+            Client::new(sim, "operator", Kind::Admin).require::<LossAccepted>(peer, &accept).await;
+            sim.sleep(SECOND..SECOND + 1).await;
+        }
+        let unrepaired = find_unrepaired(&sim.world(), docs);
+        if let Some(why) = unrepaired {
             sim.world().fail(format!("long after {after}, {why}"));
         }
     }
@@ -272,6 +280,12 @@ async fn close_automatic_runs(sim: &Sim, docs: &[DocId]) {
                 .await;
         }
     }
+}
+
+/// Damage can take a change that was on that disk alone. Such a change was never saved, which the final checks see to.
+fn find_loss(world: &World) -> Option<(usize, DocId)> {
+    let lost_on = |&peer: &usize| Some((peer, world.peers[peer].peek(|node| node.status().lost.first().copied())??));
+    world.audit.tampered.iter().find_map(lost_on)
 }
 
 /// Anything that an operator would still have to worry about.

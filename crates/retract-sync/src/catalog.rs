@@ -140,7 +140,11 @@ impl Replica {
     }
 
     pub fn stored_summary(&self, cx: &Context) -> Vec<u8> {
-        if self.state.is_whole() { self.note_of(cx, &self.summary) } else { PARTIAL_SUMMARY.into() }
+        match cx.knowledge.damage.get(&cx.doc) {
+            Some(damage) => damage.put_before(&self.note_of(cx, &self.summary)),
+            None if self.state.is_whole() => self.note_of(cx, &self.summary),
+            None => PARTIAL_SUMMARY.into(),
+        }
     }
 
     pub fn note_of(&self, cx: &Context, summary: &Summary) -> Vec<u8> {
@@ -224,7 +228,7 @@ impl Node {
     }
 
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
-        let doc = DocId(listed.doc);
+        let (doc, listed) = (DocId(listed.doc), self.recover_damage(listed));
         let encoded = listed.summary.as_deref().and_then(|bytes| bytes.strip_prefix(&[NOTE_FORMAT]));
         let (note, rest) = encoded.and_then(|bytes| postcard::take_from_bytes::<Note>(bytes).ok()).unzip();
         let Postscript { weight, has_unsaved_pin } =

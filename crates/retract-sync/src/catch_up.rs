@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use retract_store::Request;
-use retract_text::Version;
 
 use crate::catalog::CopyRole;
 use crate::contacts::Reach;
@@ -96,37 +95,6 @@ impl Replica {
         self.state.fall_to(condition, cx.clock.stamp());
         cx.links.open.values_mut().for_each(|link| link.comparison.start_over());
     }
-
-    /// A damaged copy has been mended from others that were not whole either. If it still lacks what it had, that is
-    /// gone from two machines, and may have been saved.
-    fn check_for_loss(&self, cx: &mut Context, expected: Option<Version>) {
-        let was_shared = self.in_memory().answers.values().any(|answer| answer.quality == Some(Quality::Partial));
-        if was_shared && expected.is_some_and(|version| !self.holds(&version)) {
-            cx.knowledge.lost.insert(cx.doc);
-        }
-    }
-
-    /// Ends a copy's time as a partial one. A damaged one is rewritten.
-    pub fn note_whole(&mut self, cx: &mut Context) {
-        let is_due = !self.state.is_whole() && self.is_created();
-        let Some(loaded) = self.loaded.as_mut().filter(|_| is_due) else { return };
-        self.state.complete();
-        cx.knowledge.has_news = true;
-        cx.knowledge.expected.remove(&cx.doc);
-        // Until now, the access list may have been the one from before the damage.
-        let moved = self.summary.read_attributes(&loaded.document);
-        cx.agenda.mending.remove(cx.doc);
-        if let Some(salvage) = loaded.salvage.take() {
-            self.receive(cx, salvage);
-            self.want_snapshot(cx);
-        }
-        if moved {
-            self.place(cx);
-            self.tell_watchers_to_check(cx);
-        }
-        cx.agenda.changes.unsummed.insert(cx.doc);
-        self.store_summary(cx);
-    }
 }
 
 impl Node {
@@ -182,6 +150,9 @@ impl Node {
         if self.poll_peers(doc, &self.volunteers(doc), after).waiting || waiting {
             return CatchUp::Waiting;
         }
+        if let Some(held_back) = self.hold_back_for_mending(doc, &unreachable) {
+            return held_back;
+        }
         let (replica, loaded) = (&self.docs[&doc], self.docs[&doc].in_memory());
         if !replica.is_created() {
             // A copy that is damaged, or that its holder cannot read, still shows that the document exists.
@@ -202,10 +173,8 @@ impl Node {
             }
         }
         self.with(doc, |replica, cx| {
-            let expected = cx.knowledge.expected.remove(&doc);
             replica.note_whole(cx);
             replica.state.catch_up();
-            replica.check_for_loss(cx, expected);
         });
         CatchUp::CaughtUp
     }
@@ -301,7 +270,10 @@ impl Node {
             && self.now.steady_ms - at_ms >= (self.tuning.scrub_ms / count).min(server_gap_ms.unwrap_or(u64::MAX))
         {
             self.agenda.mending.scrubbed = Some((doc, self.now.steady_ms));
-            self.actions.push_back(Action::Disk(Request::Check { doc: doc.0 }));
+            // A snapshot would end the chance that the disk gives such a copy's bytes back.
+            if !self.knowledge.damage.contains_key(&doc) {
+                self.actions.push_back(Action::Disk(Request::Check { doc: doc.0 }));
+            }
         }
     }
 

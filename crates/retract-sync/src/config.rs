@@ -46,6 +46,8 @@ pub struct Tuning {
     pub slice_bytes: usize,
     /// A history this long goes to a new replica as a snapshot. A shorter one is not worth the extra round trips.
     pub transfer_operations: u64,
+    /// A larger snapshot is not taken, since it is held in memory whole. That history comes as changes.
+    pub transfer_bytes: usize,
     /// A replica that lacks this much gets a snapshot too, and merges it. That is quicker, but its watchers then get
     /// the backlog as one change.
     pub merge_operations: u64,
@@ -78,6 +80,7 @@ impl Default for Tuning {
             snapshot_gap_ms: 10_000,
             slice_bytes: 64 << 10,
             transfer_operations: 5_000,
+            transfer_bytes: 256 << 20,
             merge_operations: 50_000,
             background_pulls: 16,
             orphan_bytes: 16 << 20,

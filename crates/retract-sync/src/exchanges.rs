@@ -33,7 +33,10 @@ impl Node {
         match self.reach(peer) {
             Reach::InTouch => {
                 self.pull(doc, peer, after);
-                Consulted::Waiting
+                // A peer that cannot use its disk may never get to load the document.
+                let is_stuck = !self.is_healthy(peer)
+                    && self.with(doc, |replica, cx| replica.has_waited_in_vain(cx, peer)) == Some(true);
+                if is_stuck { Consulted::Unreachable } else { Consulted::Waiting }
             }
             Reach::Dialling => Consulted::Waiting,
             Reach::Unreachable => Consulted::Unreachable,

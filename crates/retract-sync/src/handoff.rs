@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::catalog::CopyRole;
+use crate::knowledge::Condition;
 use crate::placement::{Epoch, Peers};
-use crate::replica::{Context, HOLD_MS, Replica};
+use crate::replica::{Context, DiskState, HOLD_MS, Replica};
 use crate::wire::Stamp;
 use crate::{DocId, Node, PeerId};
 
@@ -59,7 +60,7 @@ impl Node {
             let Some(doc) = self.agenda.handoffs.queue.pop_front() else { return };
             match self.docs.get(&doc).filter(|entry| entry.role == CopyRole::Guest) {
                 None => _ = self.agenda.handoffs.known.remove(&doc),
-                Some(entry) if entry.is_sound() => {
+                Some(entry) if entry.can_be_handed_on(&self.disk) => {
                     self.agenda.handoffs.offers.insert(doc, self.now.steady_ms);
                     self.with(doc, Replica::make_offer);
                 }
@@ -83,6 +84,12 @@ impl Node {
 }
 
 impl Replica {
+    /// On a broken disk, a copy that is arriving never gets whole. Its summary says all that it has.
+    fn can_be_handed_on(&self, disk: &DiskState) -> bool {
+        let is_arriving = self.state.condition() == Condition::Arriving && self.is_created() && !self.summary_is_old;
+        self.is_sound() || (disk.is_broken && is_arriving)
+    }
+
     fn make_offer(&mut self, cx: &mut Context) {
         *self.offer() = Some(Offer { stamp: cx.clock.stamp(), confirmed: Peers::new() });
         self.ask_to_confirm(cx, None);
@@ -107,7 +114,11 @@ impl Replica {
             let used = loaded.used_ms.is_some_and(|used_ms| cx.now.steady_ms - used_ms < HOLD_MS);
             used || loaded.watchers > 0 || !loaded.waiters.is_empty()
         });
-        let busy = self.is_saving() || self.is_loading();
-        self.role == CopyRole::Guest && self.is_sound() && enough && !in_use && !busy && !self.end_all_runs(cx)
+        // A broken disk will log neither a change nor a run's end. The homes have the changes, and end the runs.
+        let is_saving = if cx.disk.is_broken { self.save_waits() > 0 } else { self.is_saving() };
+        // The alarm of a loss would go with the copy.
+        let is_needed = in_use || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
+        let may_go = self.role == CopyRole::Guest && self.can_be_handed_on(cx.disk) && enough && !is_needed;
+        may_go && (cx.disk.is_broken || !self.end_all_runs(cx))
     }
 }

@@ -193,6 +193,8 @@ pub enum Query {
     Bearer(String),
     /// Who has this revocation on disk.
     Revocation(String),
+    /// Has each server end its alarm over changes of this document that are lost. The holders are those that had one.
+    AcceptLoss(DocId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -295,8 +297,9 @@ pub struct Status {
     pub short_examples: Vec<(DocId, u8)>,
     /// Copies that this peer keeps only until their homes have them.
     pub handing_off: u64,
-    /// Damaged copies, and documents that have lost changes since the start because every copy was damaged.
+    /// Damaged copies, and some of those among them which lack changes that no holder has.
     pub damaged: u64,
+    pub lost: Vec<DocId>,
     /// Copies that a later release has written to, and some of them.
     pub unreadable: u64,
     pub unreadable_examples: Vec<DocId>,

@@ -62,6 +62,11 @@ pub(crate) struct Built {
     pub document: Document,
     pub summary: Summary,
     pub damaged: bool,
+    /// As in [`Stored`].
+    pub missing: u64,
+    pub unreadable: bool,
+    /// Some of it has the right checksum, and is no snapshot or change that this release takes.
+    pub has_refused_some: bool,
     /// A later release wrote some of it, so `document` is only a part, and what looks like damage may be none.
     pub needs_upgrade: bool,
     /// Stored changes whose parents were lost to damage.
@@ -76,7 +81,7 @@ impl Built {
     fn note(&mut self, error: &Error) {
         match error {
             Error::NeedsUpgrade => self.needs_upgrade = true,
-            _ => self.damaged = true,
+            _ => (self.damaged, self.has_refused_some) = (true, true),
         }
     }
 }
@@ -116,7 +121,8 @@ fn check(snapshot: &[u8]) -> Option<Box<Built>> {
 }
 
 fn build(stored: Stored) -> Built {
-    let mut built = Built { damaged: stored.damaged, ..Built::default() };
+    let Stored { damaged, missing, unreadable, .. } = stored;
+    let mut built = Built { damaged, missing, unreadable, ..Built::default() };
     if let Some(bytes) = &stored.snapshot {
         built.snapshot_bytes = bytes.len();
         match Document::load(bytes) {

@@ -32,6 +32,7 @@ mod catch_up;
 mod companions;
 mod config;
 mod contacts;
+mod disk_health;
 mod drain;
 mod editing;
 mod exchanges;

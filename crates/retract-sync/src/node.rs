@@ -103,6 +103,7 @@ impl Node {
         };
         node.clock = Clock::starting_at(node.random() >> 9);
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
+        retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.roster.is_founded |= founds;
         node.start_membership(me, key_mark, join, &recovered.blobs);
         node.examine_some();
@@ -264,7 +265,8 @@ impl Node {
         if now_ms < self.next_tick_ms() {
             return;
         }
-        self.ticked_ms = now_ms;
+        let since_last_tick_ms = now_ms - std::mem::replace(&mut self.ticked_ms, now_ms);
+        self.watch_disk(since_last_tick_ms);
         if now_ms - self.chores_ms >= CHORES_MS {
             self.chores_ms = now_ms;
             self.review_members();
@@ -295,15 +297,19 @@ impl Node {
         self.enter(now);
         let is_sync = matches!(completion, Completion::Durable { .. });
         match completion {
-            Completion::Durable { through } => self.disk.synced = through,
+            Completion::Durable { through } => self.on_disk_synced(through),
             Completion::Loaded { doc, stored } => self.on_loaded(DocId(doc), stored),
             Completion::SnapshotWanted { doc } => _ = self.with(DocId(doc), Replica::want_snapshot),
             Completion::BlobStored { name } if name == roster::BLOB => self.on_roster_stored(),
             Completion::BlobStored { name } if name == provenance::BLOB => self.on_evidence_stored(),
             Completion::BlobStored { .. } => {}
             Completion::SnapshotStored { doc, through } => self.on_snapshot_stored(DocId(doc), through),
-            Completion::Blocked { reason } | Completion::Failed { reason } => self.on_disk_unusable(reason),
-            Completion::Unblocked => self.on_disk_usable(),
+            Completion::Failed { reason } => {
+                self.disk.is_broken = true;
+                self.on_disk_report(Some(reason));
+            }
+            Completion::Blocked { reason } => self.on_disk_report(Some(reason)),
+            Completion::Unblocked => self.on_disk_report(None),
         }
         // Values are stored apart from the log. A change is no use without its author's proof, nor a folder without its ID.
         let limit = if self.gossip.is_storing_its_id() { Some(0) } else { self.keeping.proved_through() };
@@ -312,21 +318,6 @@ impl Node {
             self.on_durable(through);
             self.give_receipts();
         }
-    }
-
-    fn on_disk_unusable(&mut self, reason: String) {
-        self.disk.failure = Some(reason);
-        self.agenda.saving.stop_confirming();
-        self.beat_soon();
-        self.advance_all_requests();
-        self.with_each(|index| &index.loaded, |replica, cx| replica.tell_watchers_to_check(cx));
-    }
-
-    /// Pushes were dropped meanwhile, so every neighbour's documents are compared afresh.
-    fn on_disk_usable(&mut self) {
-        self.disk.failure = None;
-        self.deny_being_down();
-        self.doubt_all_links();
     }
 
     /// Frames may be lost, repeated or reordered. A bad one closes the link.

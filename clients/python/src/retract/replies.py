@@ -149,6 +149,7 @@ class DocAtRisk:
     copies: int
     wanted: int
     unsaved: bool
+    lost_changes: bool
 
 
 @dataclass(frozen=True)
@@ -195,6 +196,7 @@ class Doc:
     version: str
     replicas: list[Replica]
     authors: list[str] | None
+    lost_changes: bool
 
 
 @dataclass(frozen=True)
@@ -294,6 +296,12 @@ class Health:
     ready: bool
     peers: int
     reason: NotReady | None
+
+
+@dataclass(frozen=True)
+class LossAccepted:
+    peers: list[str]
+    unreachable: list[str]
 
 
 @dataclass(frozen=True)

@@ -17,7 +17,7 @@ pub fn calls(cluster: &Cluster, doc: &str) -> Vec<(String, String, Value)> {
         "createDoc": {"title": "T"}, "renameDoc": {"title": "T"}, "shareDoc": {"authors": null},
         "edit": {"edits": [{"find": "England", "replace": "Wales"}]}, "undoOwn": {"first": change, "last": change},
         "revert": {"run": run}, "sweep": {"author": "drafter"}, "sweepDoc": {"action": "revert"},
-        "drain": {"machine": "m0"}, "revoke": {"author": "drafter"},
+        "drain": {"machine": "m0"}, "acceptLoss": {"doc": id}, "revoke": {"author": "drafter"},
     });
     let names = [("doc", id), ("run", &run), ("revert", &revert), ("sweep", &sweep), ("clause", "1"), ("place", "p")];
     let mut calls = Vec::new();

@@ -33,7 +33,7 @@ use crate::catalog::CopyRole;
 use crate::contacts::Reach;
 use crate::links::Link;
 use crate::placement::Epoch;
-use crate::replica::Answer;
+use crate::replica::{Answer, Damage};
 use crate::wire::Stamp;
 use crate::{DocId, Holder, MemberState, Node, PeerId, Time};
 
@@ -77,9 +77,7 @@ pub(crate) struct Knowledge {
     returned: Option<returning::Return>,
     /// Documents that the disk may hold more of than their summaries say.
     pub unread: Vec<DocId>,
-    /// What each damaged copy is known to have had, and the documents in which no copy had all of that any more.
-    pub expected: BTreeMap<DocId, Version>,
-    pub lost: BTreeSet<DocId>,
+    pub damage: BTreeMap<DocId, Damage>,
     /// Copies that may have caught up unasked, and whether anything was heard since they were gathered.
     pub unchecked: VecDeque<DocId>,
     pub has_news: bool,

@@ -1,9 +1,11 @@
 //! The one path by which a change enters a document: applied, logged, shown to watchers, and pushed if it is new.
 
+use std::collections::BTreeSet;
+
 use retract_text::{Change, ChangeId, Head, Patches, Received, Written};
 
 use super::orphans::Orphan;
-use super::{Context, Replica};
+use super::{Context, Loaded, Replica};
 use crate::companions::undo_late_copy;
 use crate::wire::{self, DocMessage, Stamp, Urgency};
 use crate::{Action, Changed, PeerId};
@@ -93,9 +95,28 @@ impl Replica {
         }
     }
 
+    /// Unlike an orphan, a stored change may be the only copy, so it waits for any time and takes no budget.
+    fn take_salvage(&mut self, cx: &mut Context, intake: &mut Intake) {
+        while let Some(mut changes) = self.loaded_mut().and_then(Loaded::take_due_salvage) {
+            let (before, mut lacking) = (changes.len(), BTreeSet::new());
+            changes.retain(|change| {
+                self.take(cx, change, None, intake).map_err(|NotTaken(parent)| lacking.extend(parent)).is_err()
+            });
+            self.take_freed(cx, intake);
+            let is_stuck = changes.len() == before;
+            let loaded = self.loaded_mut().expect("only a document in memory has salvage");
+            loaded.keep_salvage(changes, cx.is_writable().then_some(lacking));
+            if is_stuck {
+                return;
+            }
+        }
+    }
+
     fn finish_intake(&mut self, cx: &mut Context, mut intake: Intake) {
         self.take_freed(cx, &mut intake);
+        self.take_salvage(cx, &mut intake);
         if intake.grew {
+            self.review_damage(cx);
             self.reconcile(cx);
             self.answer_confirms(cx);
             self.wake_waiters(cx);
@@ -200,6 +221,7 @@ impl Replica {
         }
         let changed = (loaded.watchers > 0).then(|| Changed { doc, id, patches, version: loaded.document.version() });
         if moved {
+            self.keep_restriction(cx);
             self.place(cx);
             self.tell_watchers_to_check(cx);
         }

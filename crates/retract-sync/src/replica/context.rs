@@ -46,8 +46,13 @@ pub(crate) struct DiskState {
     pub durable: u64,
     /// How far the log is synced. `durable` stays behind it while the rest awaits a value that is being stored.
     pub synced: u64,
-    /// Why the disk cannot be used: for good after a failed write, and otherwise until it is unblocked.
+    /// Why the disk cannot be used: what the store has `reported`, or that it has been silent for too long.
     pub failure: Option<String>,
+    pub reported: Option<String>,
+    /// A write has failed, so nothing more will be stored.
+    pub is_broken: bool,
+    /// How long appends have waited since the last commit.
+    pub silent_ms: u64,
 }
 
 impl DiskState {

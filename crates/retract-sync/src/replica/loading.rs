@@ -95,7 +95,7 @@ impl Replica {
     }
 
     /// Ends a load, and gives the messages that waited for it.
-    pub fn on_built(&mut self, cx: &mut Context, built: Built) -> Inbox {
+    pub fn on_built(&mut self, cx: &mut Context, mut built: Built) -> Inbox {
         let Some(Loading { inbox, share, wants_snapshot, .. }) = self.ongoing().loading.take() else {
             return Inbox::new();
         };
@@ -105,13 +105,8 @@ impl Replica {
             return Inbox::new();
         }
         let summary_was_old = std::mem::take(&mut self.summary_is_old);
-        let lost_some = self.is_created() && !built.document.holds(&self.summary.version);
-        let damaged = built.damaged || lost_some;
-        if damaged {
-            let stranded = built.salvage.iter().map(|change| change.id().head());
-            let expected = self.summary.version.heads().iter().copied().chain(stranded);
-            cx.knowledge.expected.entry(cx.doc).or_insert_with(|| expected.collect());
-        }
+        let salvage = self.assess_damage(cx, &mut built, summary_was_old);
+        let damaged = salvage.is_some();
         if summary_was_old {
             // The log does not say which of these were written here, or who has confirmed them.
             let unnoted = built.tail.iter().rev().take_while(|head| !self.summary.version.heads().contains(head));
@@ -122,21 +117,22 @@ impl Replica {
         if self.summary != built.summary {
             self.summary = built.summary;
         }
-        if damaged || !self.is_created() {
-            self.fall_to(cx, if damaged { Condition::Damaged } else { Condition::Arriving });
-            // The change that restricted the document may be among those lost, and so may the summary.
-            if !access.is_empty() {
-                self.summary.access = access;
-            }
+        if !damaged && !self.is_created() {
+            self.fall_to(cx, Condition::Arriving);
             cx.agenda.mending.insert(cx.doc);
         }
+        // The change that restricted the document may be among those lost, and so may the summary.
+        if (!self.is_created() || self.state.condition() == Condition::Damaged) && !access.is_empty() {
+            self.summary.access = access;
+        }
+        self.keep_restriction(cx);
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,
-            salvage: damaged.then_some(built.salvage),
+            salvage,
             summary_is_stored: !summary_was_old,
             snapshots: Snapshots::after_load(cx.now.steady_ms, built.snapshot_bytes, built.tail_bytes),
             ..Loaded::default()
@@ -147,6 +143,10 @@ impl Replica {
             cx.agenda.changes.unannounced.insert(cx.doc);
         }
         self.look_for_open_runs(cx);
+        if damaged {
+            self.store_summary(cx);
+            self.review_damage(cx);
+        }
         if wants_snapshot {
             self.want_snapshot(cx);
         }
@@ -184,6 +184,10 @@ impl Replica {
             cheap: loaded.document.operations() < SHORT_HISTORY && !loaded.activity.has_automatic_run(),
         });
         let (long_tail, unstored) = (loaded.has_long_tail(now_ms, cx.tuning), quiet && !loaded.summary_is_stored);
+        if loaded.salvage.is_some() {
+            // The disk may have been too busy to take it when its parents came.
+            self.receive(cx, []);
+        }
         self.end_due_runs(cx);
         if long_tail {
             self.want_snapshot(cx);
@@ -200,10 +204,11 @@ impl Replica {
             return false;
         }
         let loaded = self.in_memory();
-        if self.appended > cx.disk.durable || loaded.snapshots.is_busy() {
+        let is_empty = !self.is_created() && loaded.salvage.is_none();
+        if (self.appended > cx.disk.durable && !(is_empty && cx.disk.is_broken)) || loaded.snapshots.is_busy() {
             return false;
         }
-        if !self.is_created() && loaded.salvage.is_none() {
+        if is_empty {
             // Nothing of it was ever confirmed to anyone.
             return true;
         }

@@ -7,6 +7,7 @@ mod apply;
 mod context;
 mod invariants;
 mod loading;
+mod mending;
 mod merge;
 mod orphans;
 mod pull;
@@ -20,11 +21,12 @@ use std::collections::BTreeSet;
 
 use std::collections::BTreeMap;
 
-use retract_text::{Change, ChangeId, Document, Version};
+use retract_text::{ChangeId, Document, Version};
 
 pub(crate) use self::apply::Pushed;
 pub(crate) use self::context::{Clock, Context, DiskState};
 pub(crate) use self::loading::{Eviction, HOLD_MS, Inbox};
+pub(crate) use self::mending::Damage;
 pub(crate) use self::merge::{MergePlan, Merged, merge};
 pub(crate) use self::pull::{Answer, Progress};
 pub(crate) use self::saving::Wait;
@@ -72,8 +74,8 @@ pub(crate) struct Loaded {
     /// The last use by a client, here or on another replica, and the last use of any kind.
     pub used_ms: Option<u64>,
     touched_ms: u64,
-    /// Set if the disk's copy is damaged, to the stored changes whose parents it lost.
-    pub salvage: Option<Vec<Change>>,
+    /// Set while the copy has a [`Damage`].
+    pub salvage: Option<mending::Salvage>,
     pub summary_is_stored: bool,
     /// The last revert or undo made here that changed the length of some passage.
     pub resizing_revert: Option<ChangeId>,

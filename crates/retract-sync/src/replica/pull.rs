@@ -89,6 +89,11 @@ impl Replica {
         self.pulls().any(|(peer, _)| !cx.has_stalled(peer, 0, cx.tuning.link_timeout_ms))
     }
 
+    /// The pull from this peer has not got on for as long as a silent peer is waited for.
+    pub fn has_waited_in_vain(&self, cx: &Context, peer: PeerId) -> bool {
+        self.pull_from(peer).is_some_and(|pull| cx.has_stalled(peer, pull.progress_ms, cx.tuning.patience_ms))
+    }
+
     /// A pull from a peer that has just died must not keep another from starting.
     pub fn is_advancing(&self, now_ms: u64) -> bool {
         self.is_receiving() || self.pulls().any(|(_, pull)| now_ms - pull.progress_ms < STALL_MS)

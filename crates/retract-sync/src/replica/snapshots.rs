@@ -59,6 +59,7 @@ impl Replica {
     /// The document's turn has come. Says whether it has to keep its place, since another snapshot is in the way.
     pub fn start_snapshot(&mut self, cx: &mut Context) -> bool {
         self.refresh_summary(cx);
+        cx.knowledge.damage.entry(cx.doc).and_modify(|damage| damage.may_be_intact &= !damage.is_loss);
         let (stamp, summary, is_created) = (cx.clock.stamp(), self.stored_summary(cx), self.is_created());
         let Some(loaded) = &mut self.loaded else { return false };
         if loaded.snapshots.job.is_some() {
@@ -66,14 +67,16 @@ impl Replica {
         }
         let Some(_lease) = cx.lease(loaded.document.memory_bytes()) else { return true };
         loaded.snapshots.wanted = false;
-        // A snapshot would throw away stored changes that may be the only copies.
+        // Until its mending ends, a copy keeps the bytes that it has.
         // And one of an empty copy would be taken for that of a transfer.
-        if loaded.salvage.is_some() || !is_created || cx.disk.failure.is_some() {
+        let is_loss = cx.knowledge.damage.get(&cx.doc).map(|damage| damage.is_loss);
+        if is_loss == Some(false) || !is_created || cx.disk.failure.is_some() {
             return false;
         }
         cx.agenda.residency.snapshots_running += 1;
         let plan = SnapshotPlan { doc: cx.doc, stamp, through: self.appended, summary, _lease };
         let from_disk = !std::mem::take(&mut loaded.snapshots.disk_differs)
+            && is_loss.is_none()
             && !loaded.is_worth_copying(cx.tuning)
             && !cx.agenda.residency.compacting.contains_key(&cx.doc);
         let snapshots = &mut loaded.snapshots;
@@ -83,6 +86,7 @@ impl Replica {
             cx.ask_disk(Request::Load { doc: cx.doc.0 });
         } else {
             cx.start_job(Work::Snapshot { plan, document: Box::new(loaded.document.clone()) });
+            self.log_salvage_again(cx);
         }
         false
     }

@@ -12,7 +12,6 @@ use crate::jobs::{Built, Work};
 use crate::wire::{DocMessage, Stamp};
 use crate::{DocId, PeerId, Summary};
 
-const MAX_SNAPSHOT_BYTES: usize = 256 << 20;
 /// About how many times its size a snapshot of a long history takes once it is loaded.
 const UNPACKED: usize = 32;
 pub(super) const REPEAT_MS: u64 = 500;
@@ -89,7 +88,11 @@ impl Replica {
             self.ongoing().incoming = None;
             return;
         }
-        if offset != bytes.len() as u64 || bytes.len() + part.len() > MAX_SNAPSHOT_BYTES {
+        if total > cx.tuning.transfer_bytes as u64 {
+            cx.tell(from, DocMessage::AskPart { stamp, offset: total });
+            return self.fail_transfer();
+        }
+        if offset != bytes.len() as u64 || offset + part.len() as u64 > total {
             return;
         }
         bytes.extend_from_slice(part);
@@ -194,7 +197,24 @@ impl Replica {
         }
     }
 
+    /// The snapshot will never be stored, and nothing was confirmed on the strength of it.
+    fn abandon_storing(&mut self, cx: &mut Context) {
+        match self.ongoing().incoming.as_ref().map(|incoming| &incoming.stage) {
+            Some(Stage::Storing(_)) => {
+                // Those whose messages waited for it repeat them.
+                self.ongoing().loading.take().into_iter().for_each(|loading| cx.agenda.queued.close(loading.share));
+                self.begin_empty(cx);
+            }
+            Some(Stage::StoringMerged(..)) => self.end_merge(cx),
+            _ => return,
+        }
+        self.fail_transfer();
+    }
+
     pub(super) fn review_transfer(&mut self, cx: &mut Context) {
+        if cx.disk.is_broken {
+            self.abandon_storing(cx);
+        }
         let Some(Incoming { from, stamp, stage }) = &mut self.ongoing().incoming else { return };
         if let Stage::Fetched(bytes) = stage {
             let bytes = std::mem::take(bytes);

@@ -95,6 +95,9 @@ impl Question {
 
 impl Node {
     pub(crate) fn on_survey(&mut self, from: PeerId, id: u64, mut question: Question) {
+        if matches!(question, Question::Client(Query::AcceptLoss(_))) && !self.links.is_server(from) {
+            return;
+        }
         let relays = &self.surveys.answering.relays;
         if relays.contains_key(&id) || self.inquiry_of(id).is_some() || relays.len() >= MAX_RELAYS {
             return;
@@ -161,6 +164,7 @@ impl Node {
             Question::List(_) if self.disk.failure.is_some() => Some(Doubt::DiskFailed),
             _ => delay,
         };
+        let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
         let handed_on = &self.surveys.answering.handed_on;
         Report {
             from: self.me,
@@ -189,7 +193,7 @@ impl Node {
             holds: match question {
                 Question::WhoHolds(doc) => self.summary(*doc).is_some() || self.needs_upgrade(*doc),
                 Question::Client(Query::Revocation(credential)) => self.has_stored_revocation(credential),
-                Question::Client(_) | Question::List(_) => false,
+                Question::Client(_) | Question::List(_) => had_loss,
             },
             is_empty: handed_on.is_empty() && self.summaries().next().is_none(),
             is_founder: self.contacts.is_founder,
@@ -232,6 +236,7 @@ impl Node {
         if let Some(status) = report.status.as_mut().filter(|_| !self.links.is_server(relay.back)) {
             status.short_examples.clear();
             status.unreadable_examples.clear();
+            status.lost.clear();
         }
         self.links.send(relay.back, &Message::Report { id, number, report: Box::new(report) });
     }

@@ -3,6 +3,7 @@
 mod catching_up;
 mod claims;
 mod cluster;
+mod damage;
 mod identity;
 mod laptops;
 mod later_release;
@@ -19,4 +20,5 @@ mod returning;
 mod reverting;
 mod saving;
 mod sharing;
+mod sick_disks;
 mod slow_links;

@@ -150,7 +150,11 @@ struct Source {
 impl Source {
     async fn read(self, context: &Context) -> Result<api::Doc> {
         let (doc, _) = context.find(&self.doc).await?;
-        Ok(doc.read_with(&api::ReadDoc { at: self.at, ..Default::default() }).await?)
+        let read = doc.read_with(&api::ReadDoc { at: self.at, ..Default::default() }).await?;
+        if read.lost_changes {
+            super::render::warn("some of this document's edits were lost to a damaged disk; see `retract status`");
+        }
+        Ok(read)
     }
 }
 

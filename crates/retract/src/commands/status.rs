@@ -177,9 +177,18 @@ fn at_risk(docs: &[api::DocAtRisk]) {
     if !docs.is_empty() {
         say!();
         let row = |doc: &api::DocAtRisk| {
-            let edits = if doc.unsaved { paint(BAD, "unsaved") } else { "saved".into() };
+            let edits = match doc {
+                api::DocAtRisk { lost_changes: true, .. } => paint(BAD, "some lost"),
+                api::DocAtRisk { unsaved: true, .. } => paint(BAD, "unsaved"),
+                _ => "saved".into(),
+            };
             [short(&doc.id), format!("{} of {}", doc.copies, doc.wanted), edits, brief(&doc.title, 60)]
         };
         terminal::table(["AT RISK", "COPIES", "EDITS", "TITLE"], docs.iter().map(row));
+    }
+    if docs.iter().any(|doc| doc.lost_changes) {
+        say!(
+            "\nLost edits are damaged, and no replica has them. Restore a backup that does, or: retract accept-loss ID"
+        );
     }
 }

@@ -26,6 +26,7 @@ impl Backup {
         let path = self.file.display();
         ensure!(!self.file.exists(), "{path} already exists");
         let folder = Folder::read_only(&self.dir)?;
+        super::peer::allow_many_open_files();
         let revoked = Node::stored_revocations(&retract_store::read_blobs(&folder)?);
         let fill = |file: &File| Ok(retract_store::backup_with_revocations(&folder, &revoked, BufWriter::new(file))?);
         let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)

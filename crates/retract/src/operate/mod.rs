@@ -6,6 +6,7 @@ mod founding;
 mod keys;
 mod local;
 mod logging;
+mod loss;
 mod peer;
 mod settings;
 mod signals;
@@ -40,6 +41,8 @@ pub enum Command {
     Peer(Box<peer::Args>),
     /// Move every document off a machine, and wait until it can be switched off
     Drain(admin::Drain),
+    /// End the alarm over changes of a document that are damaged in every copy
+    AcceptLoss(loss::AcceptLoss),
     /// Stop a token or a laptop from working, on every peer
     Revoke(admin::Revoke),
     /// Keep a copy of a document on the laptop at --url
@@ -64,6 +67,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Laptop(laptop) => laptop.run(),
         Command::Peer(args) => args.run(),
         Command::Drain(drain) => crate::block_on(drain.run()),
+        Command::AcceptLoss(loss) => crate::block_on(loss.run()),
         Command::Revoke(revoke) => return crate::block_on(revoke.run()),
         Command::Pin(pin) => crate::block_on(pin.run(true)),
         Command::Unpin(pin) => crate::block_on(pin.run(false)),

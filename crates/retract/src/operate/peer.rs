@@ -30,7 +30,7 @@ impl Args {
             None => self.settings,
         };
         let _log = Log::start(settings.log_level()?)?;
-        allow_many_connections();
+        allow_many_open_files();
         let (key_file, config) = (settings.key_file(), settings.into_config()?);
         let owner = config.credential.laptop_token().map(str::to_owned);
         let mut signals = Signals::catch()?;
@@ -51,8 +51,8 @@ impl Args {
     }
 }
 
-/// The usual soft limit of 1,024 open files is fewer than a busy peer's clients.
-fn allow_many_connections() {
+/// The usual soft limit of 1,024 open files is fewer than a busy peer's clients, or its documents.
+pub(super) fn allow_many_open_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
 }

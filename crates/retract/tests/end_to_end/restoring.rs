@@ -1,5 +1,7 @@
 //! What a restore does to a folder that has something of its own, and to clients that are ahead of it.
 
+use std::process::Command;
+
 use retract_client::api;
 
 use crate::cluster::{Cluster, SOON, eventually, replace, retract, splice, succeed};
@@ -51,4 +53,24 @@ async fn a_run_that_is_ahead_of_a_restored_cluster_is_told_so() {
     for error in [edited.unwrap_err(), read.unwrap_err()] {
         assert!(error.code() == Some(api::Code::MissingChanges) && error.to_string().contains("restored"), "{error}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_stays_revoked_in_a_cluster_that_is_rebuilt_from_more_backups_than_can_be_open() {
+    let mut cluster = Cluster::start(3).await;
+    let (doc, file) = (cluster.import("Terms", "Pay.").await, cluster.dir.path().join("backup"));
+    cluster.agreed(doc.id(), 0..3, SOON).await;
+    let eve = cluster.only(1, "eve");
+    eve.me().await.unwrap();
+    succeed(&mut cluster.command(0, "admin", &["revoke", "--author", "eve"]));
+    succeed(retract().args(["backup", "--dir"]).arg(&cluster.peers[0].dir).arg(&file));
+
+    cluster.kill(0..3);
+    cluster.peers.iter().for_each(|peer| std::fs::remove_dir_all(&peer.dir).unwrap());
+    let mut limited = Command::new("sh");
+    limited.args(["-c", "ulimit -n 64; exec \"$@\"", "sh"]).arg(retract().get_program());
+    succeed(limited.args(["restore", "--dir"]).arg(&cluster.peers[0].dir).args([&file; 100]));
+    cluster.start_all().await;
+    cluster.agreed(doc.id(), 0..3, SOON).await;
+    assert_eq!(eve.me().await.unwrap_err().code(), Some(api::Code::Unauthorized));
 }

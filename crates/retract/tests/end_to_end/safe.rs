@@ -98,6 +98,17 @@ async fn a_change_that_is_damaged_on_every_disk_is_an_alarm() {
         let printed = fail(&mut cluster.command(peer, "admin", &["status"]), 3);
         assert!(printed.contains("damaged"), "{printed}");
     }
+
+    cluster.kill(0..3);
+    cluster.start_all().await;
+    assert!(cluster.agreed(doc.id(), 0..3, SOON).await.lost_changes);
+    assert!(fail(&mut cluster.command(0, "admin", &["status"]), 3).contains("accept-loss"));
+    let refusal = cluster.client(0, "Rosa").accept_loss(doc.id()).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(retract_client::api::Code::Forbidden));
+    let accepted = crate::cluster::succeed(&mut cluster.command(1, "admin", &["accept-loss", &doc.id()[..8]]));
+    assert!(accepted.contains("3 peers"), "{accepted}");
+    cluster.status_where(0, |status| status.safe).await;
+    assert!(!cluster.agreed(doc.id(), 0..3, SOON).await.lost_changes);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,51 @@
+//! Whether this peer can use its disk: by what the store says, and by how long it has said nothing.
+
+use crate::Node;
+
+/// A commit that takes this long makes a server send its clients elsewhere, before a write's usual wait is over.
+const HUNG_MS: u64 = 4_000;
+/// A longer gap between two ticks means that the process stood still, and the disk's thread with it.
+const LONGEST_TICK_MS: u64 = 400;
+
+impl Node {
+    /// `None` says that an obstacle has gone.
+    pub(crate) fn on_disk_report(&mut self, trouble: Option<String>) {
+        self.disk.reported = trouble;
+        self.follow_disk();
+    }
+
+    pub(crate) fn on_disk_synced(&mut self, through: u64) {
+        (self.disk.synced, self.disk.silent_ms) = (through, 0);
+        if self.disk.failure.is_some() {
+            self.follow_disk();
+        }
+    }
+
+    pub(crate) fn watch_disk(&mut self, since_last_tick_ms: u64) {
+        if self.disk.synced < self.disk.appended {
+            self.disk.silent_ms += since_last_tick_ms.min(LONGEST_TICK_MS);
+            self.follow_disk();
+        }
+    }
+
+    fn follow_disk(&mut self) {
+        // Where no other machine could save instead, waiting for the disk is the best that clients can do.
+        let is_hung =
+            self.disk.silent_ms >= HUNG_MS && !self.own_entry().is_laptop() && self.has_company() && !self.is_cut_off();
+        let failure = self.disk.reported.clone().or_else(|| is_hung.then(|| "its disk does not answer".to_owned()));
+        if self.disk.failure == failure {
+            return;
+        }
+        self.disk.failure = failure;
+        self.beat_soon();
+        if self.disk.failure.is_some() {
+            self.agenda.saving.stop_confirming();
+            self.advance_all_requests();
+            self.with_each(|index| &index.loaded, |replica, cx| replica.tell_watchers_to_check(cx));
+        } else {
+            self.deny_being_down();
+            // Pushes were dropped meanwhile, so every neighbour's documents are compared afresh.
+            self.doubt_all_links();
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! A copy whose stored bytes were damaged, from then until it has all that it had, or an admin accepts that it never will.
+//!
+//! | The copy | Is served | Its bytes |
+//! | --- | --- | --- |
+//! | Lacks something, and a possible holder has yet to say that it does too | No | Stay as they are |
+//! | Lacks something that no holder has: a *loss* | Yes, with an alarm | Stay until the log needs the room, and are set aside |
+//! | Has it all again, by whatever way and however late | Yes | Are replaced by a snapshot |
+
+use std::collections::BTreeSet;
+
+use retract_store::{Appends, Listed, Request};
+use retract_text::{Change, Document, Head, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Context, Loaded, Replica};
+use crate::catch_up::CatchUp;
+use crate::jobs::Built;
+use crate::knowledge::Condition;
+use crate::{DocId, Node, PeerId};
+
+/// Starts a stored summary that has a [`Damage`] before it.
+const DAMAGE_FORMAT: u8 = 0xd1;
+/// Holders that are damaged too may be filling each other's gaps, so they are asked again after this long.
+const SECOND_ASKING_MS: u64 = 1_000;
+
+/// What a damaged copy is known to have had. It is logged before anything is fetched, so it outlasts a restart.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Damage {
+    expected: Version,
+    /// At least this many. Nothing else is known of appends that came after the last summary.
+    operations: u64,
+    /// Who could open it. The change that shut someone out may be among those that it cannot apply.
+    access: Vec<String>,
+    /// Otherwise having as much again does not make it whole.
+    was_whole: bool,
+    pub is_loss: bool,
+    /// Only the count shows the loss. New edits raise that too, so nothing that arrives can be known to end it.
+    is_nameless: bool,
+    /// The disk refused to read the bytes, and they are still in place.
+    pub may_be_intact: bool,
+    #[serde(skip)]
+    is_accepted: bool,
+    #[serde(skip)]
+    standstill: Option<Standstill>,
+}
+
+/// Every holder has answered, and the copy has had no more than this since.
+#[derive(Clone, Copy)]
+struct Standstill {
+    operations: u64,
+    since_ms: u64,
+    has_asked_again: bool,
+}
+
+/// Stored changes that cannot be applied, for want of their parents.
+#[derive(Default)]
+pub(crate) struct Salvage {
+    changes: Vec<Change>,
+    /// Those parents, once they are known.
+    wanted: Option<Vec<Head>>,
+}
+
+impl Damage {
+    fn is_made_good_by(&self, document: &Document) -> bool {
+        let has_as_much = !self.is_nameless && document.operations() >= self.operations;
+        document.is_created() && document.holds(&self.expected) && has_as_much
+    }
+
+    pub fn put_before(&self, summary: &[u8]) -> Vec<u8> {
+        [&postcard::to_extend(self, vec![DAMAGE_FORMAT]).expect("a vector takes any length"), summary].concat()
+    }
+}
+
+impl Loaded {
+    /// The salvage, if some of it may apply now.
+    pub(super) fn take_due_salvage(&mut self) -> Option<Vec<Change>> {
+        let Salvage { changes, wanted } = self.salvage.as_mut().filter(|salvage| !salvage.changes.is_empty())?;
+        let has_come = |parent: &Head| self.document.holds(&Version::from_iter([*parent]));
+        wanted.as_ref().is_none_or(|wanted| wanted.iter().any(has_come)).then(|| std::mem::take(changes))
+    }
+
+    /// `lacking` has a parent of each, unless they were not all tried.
+    pub(super) fn keep_salvage(&mut self, changes: Vec<Change>, lacking: Option<BTreeSet<Head>>) {
+        let own: BTreeSet<Head> = changes.iter().map(|change| change.id().head()).collect();
+        self.salvage = Some(Salvage { changes, wanted: lacking.map(|all| all.difference(&own).copied().collect()) });
+    }
+}
+
+impl Replica {
+    /// Compares what a load has found with what the copy had. Gives its salvage, unless it is as sound as it ever was.
+    pub(super) fn assess_damage(
+        &mut self,
+        cx: &mut Context,
+        built: &mut Built,
+        summary_was_old: bool,
+    ) -> Option<Salvage> {
+        let lost_some = self.is_created() && !built.document.holds(&self.summary.version);
+        if !built.damaged && !lost_some && !cx.knowledge.damage.contains_key(&cx.doc) {
+            return None;
+        }
+        let was_whole = self.state.is_whole() || (self.state.condition() == Condition::Damaged && self.is_created());
+        let access = self.summary.access.clone();
+        let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, ..Damage::default() });
+        let missing = if summary_was_old { built.missing } else { 0 };
+        let had = retract_store::operations_with(&built.document, &built.salvage) + missing;
+        damage.operations = damage.operations.max(had);
+        if lost_some {
+            damage.expected = damage.expected.heads().iter().chain(self.summary.version.heads()).copied().collect();
+        }
+        damage.is_nameless &= built.damaged || !damage.may_be_intact;
+        damage.may_be_intact = built.unreadable;
+        damage.is_loss &= !lost_some && missing == 0;
+        if damage.is_loss && built.document.is_created() {
+            self.state.complete();
+            cx.agenda.mending.remove(cx.doc);
+        } else {
+            self.fall_to(cx, Condition::Damaged);
+            cx.agenda.mending.insert(cx.doc);
+        }
+        // Whatever comes in their place cannot be shown to be the same.
+        if missing > 0 || built.has_refused_some {
+            cx.ask_disk(Request::SetAside { doc: cx.doc.0 });
+        }
+        Some(Salvage { changes: std::mem::take(&mut built.salvage), wanted: None })
+    }
+
+    fn is_made_good(&self, damage: &Damage) -> bool {
+        self.loaded().is_some_and(|loaded| {
+            loaded.salvage.as_ref().is_none_or(|it| it.changes.is_empty()) && damage.is_made_good_by(&loaded.document)
+        })
+    }
+
+    /// It lacks some of what it had, and another holder may yet have that.
+    fn is_being_mended(&self, cx: &Context) -> bool {
+        cx.knowledge.damage.get(&cx.doc).is_some_and(|damage| !damage.is_loss && !self.is_made_good(damage))
+    }
+
+    /// Ends a copy's time as a partial one, unless it is known to lack something.
+    pub fn note_whole(&mut self, cx: &mut Context) {
+        if self.state.is_whole() || !self.is_created() || self.loaded.is_none() || self.is_being_mended(cx) {
+            return;
+        }
+        if cx.knowledge.damage.get(&cx.doc).is_some_and(|damage| self.is_made_good(damage)) {
+            return self.end_damage(cx);
+        }
+        self.serve_as_it_is(cx);
+    }
+
+    fn serve_as_it_is(&mut self, cx: &mut Context) {
+        self.state.complete();
+        cx.knowledge.has_news = true;
+        cx.agenda.mending.remove(cx.doc);
+        // Until now, the access list may have been the one from before the damage.
+        if self.loaded.as_ref().is_some_and(|loaded| self.summary.read_attributes(&loaded.document)) {
+            self.keep_restriction(cx);
+            self.place(cx);
+            self.tell_watchers_to_check(cx);
+        }
+        cx.agenda.changes.unsummed.insert(cx.doc);
+        self.store_summary(cx);
+    }
+
+    /// A damaged copy lets nobody in whom it had shut out.
+    pub(super) fn keep_restriction(&mut self, cx: &Context) {
+        let Some(before) = cx.knowledge.damage.get(&cx.doc).map(|it| &it.access).filter(|it| !it.is_empty()) else {
+            return;
+        };
+        let both: Vec<String> = before.iter().filter(|name| self.summary.may_read(name)).cloned().collect();
+        self.summary.access = if both.is_empty() { vec![String::new()] } else { both };
+    }
+
+    /// For a copy in memory that has grown, or may have something to try again.
+    pub(super) fn review_damage(&mut self, cx: &mut Context) {
+        let is_over = |damage: &Damage| {
+            (damage.is_loss && damage.is_accepted)
+                || ((damage.was_whole || damage.is_loss) && self.is_made_good(damage))
+        };
+        if self.loaded.is_some() && cx.knowledge.damage.get(&cx.doc).is_some_and(is_over) {
+            self.end_damage(cx);
+        }
+    }
+
+    fn end_damage(&mut self, cx: &mut Context) {
+        let was_accepted = cx.knowledge.damage.remove(&cx.doc).is_some_and(|damage| damage.is_accepted);
+        if was_accepted {
+            cx.ask_disk(Request::SetAside { doc: cx.doc.0 });
+        }
+        self.loaded_mut().into_iter().for_each(|loaded| loaded.salvage = None);
+        if self.is_created() {
+            self.serve_as_it_is(cx);
+            self.want_snapshot(cx);
+        } else {
+            // As an empty copy, it is dropped when it leaves memory.
+            self.fall_to(cx, Condition::Arriving);
+            if self.save_waits() == 0 {
+                self.ongoing().pending = None;
+            }
+        }
+    }
+
+    /// Every holder that may still answer has. Says whether the copy has to wait all the same.
+    fn waits_for_holders(&mut self, cx: &mut Context) -> bool {
+        let (Some(loaded), Some(damage)) = (&mut self.loaded, cx.knowledge.damage.get_mut(&cx.doc)) else {
+            return false;
+        };
+        let (operations, now_ms) = (loaded.document.operations(), cx.now.steady_ms);
+        let fresh = Standstill { operations, since_ms: now_ms, has_asked_again: false };
+        damage.standstill.take_if(|standstill| standstill.operations != operations);
+        let standstill = damage.standstill.get_or_insert(fresh);
+        if now_ms - standstill.since_ms < SECOND_ASKING_MS {
+            return true;
+        }
+        if !std::mem::replace(&mut standstill.has_asked_again, true) {
+            loaded.answers.clear();
+            return true;
+        }
+        (damage.is_loss, damage.standstill) = (true, None);
+        damage.is_nameless |= loaded.document.is_created()
+            && loaded.document.holds(&damage.expected)
+            && loaded.salvage.as_ref().is_none_or(|salvage| salvage.changes.is_empty());
+        cx.ask_disk(Request::SetAside { doc: cx.doc.0 });
+        self.note_whole(cx);
+        self.store_summary(cx);
+        false
+    }
+
+    /// Comes just after a snapshot of a copy with a loss is begun. That ends the tail, so the salvage is logged anew.
+    pub(super) fn log_salvage_again(&mut self, cx: &mut Context) {
+        let Some(salvage) = self.loaded().and_then(|it| it.salvage.as_ref()).filter(|it| !it.changes.is_empty()) else {
+            return;
+        };
+        cx.disk.appended += 1;
+        cx.ask_disk(Request::Append(Appends::of(
+            cx.doc.0,
+            salvage.changes.iter().map(Change::bytes),
+            cx.disk.appended,
+        )));
+        self.appended = cx.disk.appended;
+    }
+}
+
+impl Node {
+    /// Takes what is stored about damage out of a document's summary.
+    pub(crate) fn recover_damage(&mut self, mut listed: Listed) -> Listed {
+        let stored = listed.summary.as_deref().and_then(|bytes| bytes.strip_prefix(&[DAMAGE_FORMAT]));
+        if let Some((damage, summary)) = stored.and_then(|bytes| postcard::take_from_bytes(bytes).ok()) {
+            self.knowledge.damage.insert(DocId(listed.doc), damage);
+            (listed.summary, listed.damaged) = (Some(summary.to_vec()), true);
+        }
+        listed
+    }
+
+    /// How catching up ends for now, if the copy still lacks some of what it had. The holders in reach have answered.
+    pub(crate) fn hold_back_for_mending(&mut self, doc: DocId, unreachable: &[PeerId]) -> Option<CatchUp> {
+        if !self.with(doc, |replica, cx| replica.is_being_mended(cx))? {
+            return None;
+        }
+        if unreachable.iter().any(|peer| !self.is_down(*peer)) {
+            return Some(CatchUp::CutOff);
+        }
+        self.with(doc, Replica::waits_for_holders)?.then_some(CatchUp::Waiting)
+    }
+
+    /// The copy here lacks changes that it once stored, and no other holder had them.
+    pub fn has_lost_changes(&self, doc: DocId) -> bool {
+        self.knowledge.damage.get(&doc).is_some_and(|damage| damage.is_loss)
+    }
+
+    /// Ends the alarm of such a copy, and says whether there was one.
+    pub fn accept_loss(&mut self, doc: DocId) -> bool {
+        let Some(damage) = self.knowledge.damage.get_mut(&doc).filter(|damage| damage.is_loss) else { return false };
+        damage.is_accepted = true;
+        self.with(doc, |replica, cx| {
+            replica.ensure_loaded(cx);
+            replica.review_damage(cx);
+        });
+        true
+    }
+}

@@ -1,0 +1,191 @@
+//! Stored bytes that rot, on one disk or on several.
+
+use retract_store::{Disk, DiskFile};
+use retract_sync::*;
+
+use crate::cluster::{Cluster, Name};
+
+const TRIO: [Name; 3] = ["ada", "ben", "cyd"];
+
+fn spoil(cluster: &mut Cluster, name: Name, word: &str) {
+    let disk = cluster.peer(name).disk.clone();
+    for file in disk.list().unwrap() {
+        disk.tamper(&file, |bytes| {
+            bytes.windows(word.len()).position(|window| window == word.as_bytes()).inspect(|at| bytes[*at] ^= 1);
+        });
+    }
+}
+
+fn has_set_aside(cluster: &mut Cluster, name: Name, word: &str) -> bool {
+    let disk = cluster.peer(name).disk.clone();
+    let aside = disk.list().unwrap().into_iter().filter(|file| file.starts_with("damaged-"));
+    aside
+        .map(|file| disk.open(&file).unwrap().read_all().unwrap())
+        .any(|it| String::from_utf8_lossy(&it).contains(word))
+}
+
+fn is_safe(cluster: &mut Cluster) -> bool {
+    cluster.survey("ada", Query::Status).is_safe()
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    TRIO.into_iter().for_each(|name| cluster.power_off(name));
+    TRIO.into_iter().for_each(|name| cluster.start(name));
+    cluster.pass(5_000);
+}
+
+/// Saves each word, and then something else, so that none is in the log's last commit.
+fn save(cluster: &mut Cluster, doc: DocId, words: &[&str]) {
+    words.iter().for_each(|word| cluster.append_saved("ada", doc, word));
+    let other = cluster.node("ada").new_doc_id();
+    cluster.written("ada", crate::cluster::creation(other, "Other", None), 1_000).unwrap();
+    cluster.pass(50);
+}
+
+#[test]
+fn a_replica_that_is_behind_does_not_end_the_mending() {
+    for pause_ms in [0, 3_000] {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ada", "Pay");
+        cluster.power_off("cyd");
+        cluster.pass(3_000);
+        save(&mut cluster, doc, &[" first", " second", " third"]);
+        cluster.pass(pause_ms);
+        for (name, word) in [("ada", "first"), ("ben", "second")] {
+            cluster.power_off(name);
+            spoil(&mut cluster, name, word);
+        }
+        ["ada", "cyd"].into_iter().for_each(|name| cluster.start(name));
+        cluster.pass(15_000);
+        assert_eq!(cluster.read("ada", doc), Err(Error::CatchingUp));
+        cluster.start("ben");
+        cluster.pass(5_000);
+        assert_eq!(TRIO.map(|name| cluster.read(name, doc).unwrap()), ["Pay first second third"; 3]);
+        assert!(is_safe(&mut cluster));
+    }
+}
+
+#[test]
+fn a_change_that_is_lost_everywhere_is_an_alarm_until_it_is_accepted() {
+    for (words, pause_ms) in [(&[" first"][..], 0), (&[" first", " second"], 0), (&[" first"], 3_000)] {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ada", "Pay");
+        save(&mut cluster, doc, words);
+        cluster.pass(pause_ms);
+        TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "first"));
+        restart_all(&mut cluster);
+        cluster.append_saved("ben", doc, " anew");
+        for _ in 0..2 {
+            assert!(!is_safe(&mut cluster) && TRIO.iter().all(|name| cluster.node(name).has_lost_changes(doc)));
+            assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay anew");
+            restart_all(&mut cluster);
+        }
+        assert!(TRIO.iter().all(|name| cluster.node(name).has_lost_changes(doc)), "{words:?} after {pause_ms} ms");
+        assert_eq!(cluster.survey("ben", Query::AcceptLoss(doc)).holders.len(), 3);
+        cluster.pass(2_000);
+        assert!(is_safe(&mut cluster));
+        restart_all(&mut cluster);
+        assert!(is_safe(&mut cluster) && has_set_aside(&mut cluster, "ada", &words[words.len() - 1][2..]));
+        assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay anew");
+    }
+}
+
+#[test]
+fn a_loss_ends_by_itself_when_a_machine_that_was_down_brings_the_change() {
+    let tuning = Tuning { grace_ms: 5_000, idle_ms: 1_000, snapshot_after_bytes: 600, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
+    let doc = cluster.create("ada", "Pay");
+    cluster.append_saved("ada", doc, " first");
+    cluster.pass(10);
+    cluster.power_off("cyd");
+    save(&mut cluster, doc, &[" second"]);
+    for name in ["ada", "ben"] {
+        cluster.power_off(name);
+        spoil(&mut cluster, name, "first");
+    }
+    ["ada", "ben"].into_iter().for_each(|name| cluster.start(name));
+    cluster.pass(15_000);
+    assert!(cluster.node("ada").has_lost_changes(doc));
+    // The copies get snapshots meanwhile, which must not end the changes that wait for the lost one.
+    let snapshots = cluster.node("ada").counters().snapshots;
+    cluster.append_saved("ada", doc, &".".repeat(1_000));
+    cluster.pass(10_000);
+    assert!(cluster.node("ada").counters().snapshots > snapshots);
+    restart_all(&mut cluster);
+    cluster.pass(5_000);
+    assert_eq!(TRIO.map(|name| cluster.read(name, doc).unwrap().replace('.', "")), ["Pay first second"; 3]);
+    assert!(is_safe(&mut cluster));
+}
+
+#[test]
+fn a_copy_with_a_loss_keeps_out_whom_it_had_shut_out() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay");
+    cluster.append_saved("ada", doc, " first");
+    crate::laptops::restrict(&mut cluster, doc, "lawyer");
+    cluster.pass(3_000);
+    TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "first"));
+    for _ in 0..2 {
+        restart_all(&mut cluster);
+        assert_eq!(cluster.read("ben", doc).unwrap(), "Pay");
+        assert_eq!(cluster.node("ben").summary(doc).unwrap().access, ["lawyer"]);
+    }
+}
+
+#[test]
+fn the_loss_of_a_whole_document_can_be_accepted() {
+    let mut cluster = Cluster::of(&TRIO);
+    cluster.isolate("ada");
+    let doc = cluster.node("ada").new_doc_id();
+    cluster.written("ada", crate::cluster::creation(doc, "Only here", None), 5_000).unwrap();
+    cluster.pass(3_000);
+    spoil(&mut cluster, "ada", "Only here");
+    cluster.power_off("ada");
+    cluster.heal();
+    restart_all(&mut cluster);
+    assert_eq!(cluster.node("ada").status().lost, [doc]);
+    assert_eq!(cluster.survey("ben", Query::AcceptLoss(doc)).holders, [cluster.id("ada")]);
+    cluster.pass(10_000);
+    assert!(is_safe(&mut cluster) && has_set_aside(&mut cluster, "ada", "nly here"));
+}
+
+#[test]
+fn offline_edits_that_could_not_be_read_until_a_restart_come_back() {
+    ["first", "second"].into_iter().for_each(offline_edits_come_back_after);
+}
+
+fn offline_edits_come_back_after(unreadable: &str) {
+    let (mut cluster, doc) = crate::laptops::office();
+    cluster.isolate("laptop");
+    for word in [" first", " second"] {
+        cluster.append("laptop", doc, "lou", None, word);
+        cluster.pass(10);
+    }
+    cluster.power_off("laptop");
+    cluster.start("laptop");
+    let (disk, log) = (cluster.peer("laptop").disk.clone(), "log-0000000001");
+    let bytes = disk.open(log).unwrap().read_all().unwrap();
+    let at = bytes.windows(unreadable.len()).position(|window| window == unreadable.as_bytes()).unwrap();
+    disk.fail_reads(log, at..at + 1, u64::MAX);
+    cluster.heal();
+    cluster.pass(20_000);
+    assert!(cluster.node("laptop").has_lost_changes(doc));
+    cluster.power_off("laptop");
+    cluster.start("laptop");
+    cluster.pass(5_000);
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Pay. first second");
+    assert_eq!(cluster.node("laptop").status().damaged, 0);
+}
+
+#[test]
+fn a_laptop_cannot_accept_a_servers_loss() {
+    let (mut cluster, doc) = crate::laptops::office();
+    cluster.power_off("laptop");
+    save(&mut cluster, doc, &[" first"]);
+    TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "first"));
+    restart_all(&mut cluster);
+    cluster.start("laptop");
+    cluster.pass(3_000);
+    cluster.survey("laptop", Query::AcceptLoss(doc));
+    assert!(TRIO.iter().all(|name| cluster.node(name).has_lost_changes(doc)));
+}

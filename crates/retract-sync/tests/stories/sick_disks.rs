@@ -1,0 +1,92 @@
+//! Disks that are full or hang, and a snapshot too large to take.
+
+use retract_store::MemoryDisk;
+use retract_sync::*;
+
+use crate::cluster::{Cluster, Name};
+
+const TRIO: [Name; 3] = ["ada", "ben", "cyd"];
+
+/// Its one document goes to a new disk as a snapshot.
+fn with_long_history(tuning: Tuning) -> (Cluster, DocId) {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { transfer_operations: 1, ..tuning });
+    let doc = cluster.create("ada", "Pay");
+    cluster.append_saved("ada", doc, " now");
+    (cluster, doc)
+}
+
+#[test]
+fn a_disk_that_fails_while_it_stores_a_snapshot_keeps_nobody_waiting() {
+    let mut failures = 0;
+    for operations in 0..24 {
+        let (mut cluster, doc) = with_long_history(Tuning::default());
+        cluster.restart_with("cyd", MemoryDisk::default());
+        cluster.peer("cyd").disk.fail_after(Some(operations));
+        cluster.pass(3_000);
+        failures += u32::from(cluster.node("cyd").hindrance() == Some(Hindrance::DiskFailed));
+        cluster.power_off("ada");
+        cluster.start("ada");
+        cluster.pass(1_000);
+        let since = cluster.node("ada").moment();
+        assert_eq!(cluster.ask("ada", Need::CaughtUp { doc }, 3_000).map(drop), Ok(()), "after {operations}");
+        assert!(!cluster.node("ada").unheard(doc, since).contains(&cluster.id("ben")));
+    }
+    assert!(failures > 5);
+}
+
+#[test]
+fn a_machine_whose_disk_has_failed_can_be_drained() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd", "dan"]);
+    let docs: Vec<DocId> = (0..8).map(|_| cluster.create("ada", "Pay")).collect();
+    cluster.pass(3_000);
+    let doc = *docs.iter().find(|doc| cluster.holders(**doc).contains(&"dan")).unwrap();
+    cluster.read("dan", doc).unwrap();
+    cluster.append_saved("dan", doc, " now");
+    cluster.peer("dan").disk.fail_after(Some(0));
+    cluster.append("dan", doc, "lawyer", None, " please");
+    cluster.pass(1_000);
+    cluster.drain("ada", "dan").unwrap();
+    cluster.pass(10_000);
+    assert_eq!((cluster.node("dan").status().documents, cluster.node("ada").members().count()), (0, 3));
+    assert_eq!(cluster.read("ben", doc).unwrap(), "Pay now please");
+}
+
+#[test]
+fn a_server_whose_disk_hangs_sends_its_clients_elsewhere_until_it_answers() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay");
+    cluster.peer("ada").disk_stalled = true;
+    cluster.append("ada", doc, "lawyer", None, " now");
+    cluster.pass(3_000);
+    assert_eq!(cluster.node("ada").hindrance(), None);
+    cluster.pass(1_900);
+    assert_eq!(cluster.node("ada").hindrance(), Some(Hindrance::DiskFailed));
+    assert!(!cluster.node("ada").route(doc).local);
+    cluster.append_saved("ben", doc, " please");
+    cluster.peer("ada").disk_stalled = false;
+    cluster.pass(3_000);
+    assert_eq!(cluster.node("ada").hindrance(), None);
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Pay now please");
+    assert!(cluster.survey("ben", Query::Status).is_safe());
+}
+
+#[test]
+fn a_home_whose_files_hang_is_waited_for_no_longer_than_a_silent_one() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { idle_ms: 1_000, ..Tuning::default() });
+    let [doc, other] = [(); 2].map(|()| cluster.create("ada", "Pay"));
+    cluster.pass(5_000);
+    cluster.read("cyd", other).unwrap();
+    cluster.peer("cyd").disk_stalled = true;
+    cluster.append("cyd", other, "lawyer", None, " now");
+    cluster.restart_with("ada", MemoryDisk::default());
+    cluster.pass(8_000);
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Pay");
+}
+
+#[test]
+fn a_history_whose_snapshot_is_too_large_reaches_a_new_disk_as_changes() {
+    let (mut cluster, doc) = with_long_history(Tuning { transfer_bytes: 20, ..Tuning::default() });
+    cluster.restart_with("cyd", MemoryDisk::default());
+    cluster.pass(4_000);
+    assert_eq!((cluster.own_text("cyd", doc).as_str(), cluster.node("cyd").counters().transfers), ("Pay now", 0));
+}
