@@ -1,7 +1,7 @@
 # editor-8: keys right after an undo landed on its wrong side
 
 Unsent typing won every tie when it was rebased, also against the user's own earlier undo. It now goes after an undo or redo. A paste
-was not rebased at all, and the peer put it before the restored text, so it now is.
+was not rebased at all, and the peer put it before the text that a redo restored, so it now is.
 
 Tests: `editor-8` in web/tests/undoing.test.ts. No cost. Typing still goes at its old base during an input method's composition, or if
 text has moved in the same round trip.

@@ -204,14 +204,15 @@ export class Tab {
     );
   }
 
-  /** Holds the page's next call to a route that ends so until `work` is done. */
+  /** Holds the page's next call to a route that ends so, other than a preview, until `work` is done. */
   async overtake(route: string, work: () => Promise<unknown>): Promise<void> {
     await this.page.exposeFunction("overtake", work);
     await this.page.evaluate((route) => {
       const page = window as unknown as { overtake: () => Promise<void> };
       const send = fetch.bind(window);
       window.fetch = async (url, request) => {
-        if ((url as string).endsWith(route)) await page.overtake().then(() => (window.fetch = send));
+        const isPreview = (request?.body as string | undefined)?.includes('"dry_run":true');
+        if ((url as string).endsWith(route) && !isPreview) await page.overtake().then(() => (window.fetch = send));
         return send(url, request);
       };
     }, route);

@@ -109,6 +109,7 @@ export class Cluster {
   /** Starts every machine from its backup, with the same key and addresses. */
   async restore(): Promise<void> {
     for (const { dir } of this.peers) execFileSync(binary(), ["restore", "--dir", dir, `${dir}.backup`], QUIET);
+    execFileSync(binary(), ["found", "--dir", this.peers[0]!.dir], QUIET);
     for (const [index, peer] of this.peers.entries()) await this.run(peer, this.peers.slice(0, index));
   }
 

@@ -113,6 +113,8 @@ test("undoing a sweep restores a document that was toggled, and says why another
   await world.agreeOn("Pay within 60 days", toggled.doc, []);
   await ana.page.waitForTimeout(1000);
   await ana.shows("Failed");
+  await ana.page.reload();
+  await ana.shows("Restored in 1 of 2 documents");
 });
 
 test("the preview of a run that is still being written never shows its words as staying", async () => {

@@ -60,7 +60,7 @@ test("editor-30: an import ends at Sign out", async () => {
   await ana.signIn(world.cluster.token("Ana"));
   await ana.upload(["Three.md", "3"]);
   await ana.saved();
-  expect((await titles()).filter((title) => title !== "One")).toEqual(["Three"]);
+  expect(await titles()).toEqual(["Three"]);
 });
 
 async function restricting(doc: string): Promise<Tab> {

@@ -285,3 +285,19 @@ test("editor-10: two offline tabs that reload together each keep their own typin
     expect(await tab.text()).toBe(`One.${words}`);
   }
 });
+
+test("editor-7: what only a laptop holds is not called saved after its peer is killed and started again", async () => {
+  const { doc, ana } = await offlineLaptop();
+  await ana.place("days");
+  await ana.type(" net");
+  await world.agreeOn("Pay within 60 days net", doc, [ana], [LAPTOP]);
+  await ana.shows("Only on one machine", ".save-state");
+  const token = /rt\d\.[^"\\]+/.exec(await ana.storage())![0];
+  await ana.page.context().close();
+  await world.cluster.kill(LAPTOP);
+  await world.cluster.restart(LAPTOP);
+  const fresh = await world.open("Ana", LAPTOP, { token });
+  await fresh.page.goto(`${world.cluster.peers[LAPTOP]!.url}/#doc=${doc}`);
+  await fresh.place("days net");
+  await fresh.shows("Only on one machine", ".save-state");
+});

@@ -145,3 +145,16 @@ test("editor-20: a card in a long passage does not say that the original was not
   await ana.shows("really", ".kept-card");
   expect(await ana.page.locator(".kept-card").first().innerText()).not.toMatch(/Original\s+nothing/);
 });
+
+test("editor-20: an undo is undone by whoever undid it, whatever follows", async () => {
+  const { doc, run, write } = await rewritten("Pay within 30 days.", [["30", "60"]]);
+  const again = await write(`/${await write(`/${await write("", { run })}/undo`)}/undo`);
+  await write(`/${again}/undo`);
+  await world.cluster.author("Cleo").client.write(`/docs/${doc}/reverts`, { run });
+  const ana = await world.open("Ana", 0, { doc });
+  await choose(ana, /History/);
+  const entries = ana.page.locator(".panel-body li.card");
+  await expect.poll(() => entries.count()).toBe(5);
+  const firstUndo = await entries.nth(3).innerText();
+  expect(firstUndo).toContain("Undone by Ben");
+});

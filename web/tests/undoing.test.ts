@@ -59,19 +59,20 @@ test.for(["input.type", "input.paste"])("editor-8: %s right after an undo goes a
   await ana.place("30 days", "select");
   await ana.press("Backspace");
   await world.agreeOn("Pay within .", doc, tabs);
+  await ana.saved();
   await ana.pressAndType([UNDO], " of the", how);
   await ana.type(" invoice date", 30);
   await world.agreeOn("Pay within 30 days of the invoice date.", doc, tabs);
 });
 
-test("editor-8: keys right after a redo go after what it brings back", async () => {
+test.for(["input.type", "input.paste"])("editor-8: %s right after a redo goes after what it restores", async (how) => {
   const { doc, ana, tabs } = await opened("Pay.");
   await ana.place("Pay");
   await ana.paste(" within 30 days");
   await world.agreeOn("Pay within 30 days.", doc, tabs);
   await ana.press("Control+z");
   await world.agreeOn("Pay.", doc, tabs);
-  await ana.pressAndType([REDO], " net");
+  await ana.pressAndType([REDO], " net", how);
   await world.agreeOn("Pay within 30 days net.", doc, tabs);
 });
 

@@ -29,6 +29,8 @@ export interface Options {
   patienceMs?: number;
   /** Settles for a write that is on one machine, as on a laptop that is offline. */
   acceptUnsaved?: boolean;
+  /** Once this is aborted, calls under way end and no more begin. A write that had left may still take effect. */
+  signal?: AbortSignal;
   /** Hears of each change to the peers or their order, for a caller that remembers them. */
   onPeers?: (urls: readonly string[]) => void;
 }
@@ -168,6 +170,7 @@ export class Transport {
     // Only once, so that a call which is merely slow still gets its answer.
     let dueMs = this.#options.patienceMs === 0 ? undefined : waitMs + OVERDUE_MS;
     for (let tried = 1; ; tried++) {
+      this.#options.signal?.throwIfAborted();
       const [url, peers] = [this.#urls[0]!, this.#urls.length];
       // Only the first round is hurried, so that a cluster that is merely slow still gets to answer.
       const began = performance.now();
@@ -215,6 +218,7 @@ export class Transport {
     const { pulse, limit, dueMs } = limits;
     const abort = new AbortController();
     const giveUp = () => abort.abort(new Error("it has gone silent"));
+    this.#options.signal?.addEventListener("abort", giveUp);
     // A reply may fill a slow line and leave no room for a probe, so one that is still arriving counts as an answer.
     let parts = 0;
     const waits = new Set<ReturnType<typeof setTimeout>>();
@@ -249,6 +253,7 @@ export class Transport {
       const cause = ((error as Error).cause ?? error) as Error & { code?: string };
       return new Lost(cause.message || String(cause.code), cause.code !== "ECONNREFUSED", overdue);
     } finally {
+      this.#options.signal?.removeEventListener("abort", giveUp);
       clearInterval(probing);
       waits.forEach(clearTimeout);
       clearTimeout(timer);

@@ -50,6 +50,7 @@ export class Client {
   /** The keys of writes that may or may not have taken effect, by what they asked for. */
   private readonly inDoubt = new Map<string, string>();
   private readonly closing = new AbortController();
+  private readonly options = { acceptUnsaved: true, signal: this.closing.signal };
 
   constructor(
     readonly token: string,
@@ -57,7 +58,7 @@ export class Client {
     readonly hooks: Hooks = {},
   ) {
     const onPeers = () => hooks.peersChanged?.(this.peers);
-    this.transport = new Transport(peers, token, { patienceMs: PATIENCE_MS, acceptUnsaved: true, onPeers }, line);
+    this.transport = new Transport(peers, token, { ...this.options, patienceMs: PATIENCE_MS, onPeers }, line);
   }
 
   /** Its user has signed out. */
@@ -65,7 +66,7 @@ export class Client {
     return this.closing.signal.aborted;
   }
 
-  /** No call begins after this. */
+  /** Ends the calls that are under way, and no more begin. */
   close(): void {
     this.closing.abort(new Error("you are signed out"));
   }
@@ -119,12 +120,11 @@ export class Client {
   /** A short call comes first, so that nobody waits long to hear that there is no connection. */
   private async patientTransport(): Promise<Transport> {
     await this.get("/me");
-    return new Transport(this.peers, this.token, { patienceMs: LARGE_PATIENCE_MS, acceptUnsaved: true }, line);
+    return new Transport(this.peers, this.token, { ...this.options, patienceMs: LARGE_PATIENCE_MS }, line);
   }
 
   /** As on the live socket, a peer's own copy of a document is the last resort. */
   private async call<Reply>(route: string, send: (parts: string[], extra: Query) => Promise<Reply>): Promise<Reply> {
-    this.closing.signal.throwIfAborted();
     const parts = route.split("/").slice(1).map(decodeURIComponent);
     const doc = parts[0] === "docs" ? parts[1] : undefined;
     const stale = doc !== undefined && this.stale.get(doc) === this.peers[0];

@@ -78,6 +78,17 @@ function foundIn(text: Text, changes: ChangeSet, { before, after }: Lost): numbe
   return found.size === 1 ? [...found][0] : undefined;
 }
 
+/** A selection of whole paragraphs takes in what a colleague adds at its end. A cut would otherwise tear their sentence. */
+function grown({ doc, selection }: EditorState, changes: ChangeSet): EditorSelection | undefined {
+  const { from, to, anchor, empty } = selection.main;
+  const isEnd = /^\r?$/.test(doc.sliceString(to, doc.lineAt(to).to)) && to > doc.lineAt(to).from;
+  if (empty || !isEnd || !/^\uFEFF?$/.test(doc.sliceString(doc.lineAt(from).from, from))) return undefined;
+  const [start, end] = [changes.mapPos(from, 1), changes.mapPos(to, -1)];
+  const added = /^[^\r\n]*/.exec(changes.apply(doc).sliceString(end, changes.mapPos(to, 1)))![0].length;
+  if (!added || start >= end) return undefined;
+  return anchor === from ? EditorSelection.single(start, end + added) : EditorSelection.single(end + added, start);
+}
+
 /** What a change from the peer does to the selection, beyond CodeMirror's own mapping. */
 export function carrySelection(
   state: EditorState,
@@ -87,7 +98,7 @@ export function carrySelection(
   const lost = state.field(carriedCaret).lost ?? (follow ? undefined : lostIn(state, changes));
   const found = lost && foundIn(changes.apply(state.doc), changes, lost);
   if (found !== undefined) return { selection: EditorSelection.single(found), effects: carried.of({}) };
-  return { selection: follow && followed(state, follow), effects: carried.of({ lost }) };
+  return { selection: follow ? followed(state, follow) : grown(state, changes), effects: carried.of({ lost }) };
 }
 
 /**

@@ -24,7 +24,7 @@ const DOUBTS: Record<PeerDoubt, string> = {
 };
 
 function trouble(peer: PeerStatus): number {
-  return !peer.up || peer.disk_failure || peer.damaged || peer.unreadable
+  return !peer.up || peer.disk_failure || peer.damaged || peer.unreadable || peer.refused
     ? 2
     : peer.unsaved || peer.short_of_copies || peer.behind || peer.doubt || peer.draining
       ? 1
@@ -37,11 +37,15 @@ function verdict({ safe, unsaved, short_of_copies, peers, twins, uncounted }: Cl
   const failed = peers.filter((peer) => peer.disk_failure || peer.damaged).length;
   const unsure = peers.filter((peer) => peer.doubt && !peer.laptop).length;
   const outdated = peers.filter((peer) => peer.unreadable).length;
+  const awaited = peers.filter((peer) => peer.awaited).length;
+  const refused = peers.filter((peer) => peer.refused).length;
   const reasons = [
     failed && `${count(failed, "peer has", "peers have")} disk trouble`,
     outdated && `${count(outdated, "peer needs", "peers need")} an upgrade`,
     twins.length && `${count(twins.length, "machine runs", "machines run")} under another's identity`,
     down && `${count(down, "peer is", "peers are")} down`,
+    awaited && `${count(awaited, "laptop is", "laptops are")} awaited`,
+    refused && `${count(refused, "laptop has", "laptops have")} edits that the servers refuse`,
     unsure && `${count(unsure, "peer")} cannot tell yet`,
     short_of_copies && `${count(short_of_copies, "document is", "documents are")} short of copies`,
     unsaved && `${count(unsaved, "change is", "changes are")} on one machine only`,
@@ -73,6 +77,17 @@ function Peers({ peers }: { peers: PeerStatus[] }) {
               {peer.unreadable > 0 && (
                 <p class="minus">
                   Cannot read {count(peer.unreadable, "document")} that a later release wrote. Upgrade it.
+                </p>
+              )}
+              {peer.awaited && (
+                <p class="minus">
+                  It has not been online since a server lost data, and may hold the only copy of a saved edit.
+                </p>
+              )}
+              {peer.refused > 0 && (
+                <p class="minus">
+                  The servers refuse its edits in {count(peer.refused, "document")}, since it cannot prove their author.
+                  Use that author's token on it once.
                 </p>
               )}
               {peer.disk_failure && <p class="minus">Cannot write: {peer.disk_failure}</p>}

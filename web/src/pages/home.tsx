@@ -162,7 +162,7 @@ export function HomePage({ account }: { account: Account }) {
       <h2 class="label" aria-live="polite">
         {words && docs ? `${count(docs.length, "match", "matches")}${next ? " so far" : ""}` : "Recent"}
       </h2>
-      {docs?.length === 0 && !unreachable.length && (
+      {docs?.length === 0 && !next && !unreachable.length && (
         <p class="empty">
           {words
             ? "No title holds those words."

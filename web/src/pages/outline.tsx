@@ -1,6 +1,7 @@
 // The left of the review screen: the document's clauses, with the chosen run's changes counted in each.
 
 import { useComputed, useSignal } from "@preact/signals";
+import { useEffect, useRef } from "preact/hooks";
 import { sectionIndex } from "../editor/outline";
 import { reveal } from "../editor/view";
 import { count } from "../ui/format";
@@ -83,8 +84,18 @@ export function Outline({ space, onGo }: { space: Workspace; onGo: () => void })
   const scrolled = useSignal(0);
   const start = Math.max(0, Math.min(scrolled.value - ROWS_ABOVE, rows.length - DRAWN_ROWS));
   const current = rows.findLast((row) => row.index <= space.reading.value);
+  const nav = useRef<HTMLElement>(null);
+  // It follows the page.
+  useEffect(() => {
+    const pane = nav.current!;
+    const list = pane.querySelector("ul")!.getBoundingClientRect().top - pane.getBoundingClientRect().top;
+    const top = list + pane.scrollTop + (current ? rows.indexOf(current) : 0) * ROW_PX;
+    if (top < pane.scrollTop || top + ROW_PX > pane.scrollTop + pane.clientHeight)
+      pane.scrollTop = top - pane.clientHeight / 2;
+  }, [current?.index]);
   return (
     <nav
+      ref={nav}
       class="outline"
       aria-label="Outline"
       onScroll={(event) => (scrolled.value = Math.floor(event.currentTarget.scrollTop / ROW_PX))}

@@ -35,6 +35,8 @@ export interface SettlementReceipt extends Settled {
   card: Card;
   action: Settlement;
   undone: boolean;
+  /** Another reviewer's settlement, made at the same time, stands in its place. */
+  lost?: boolean;
 }
 
 /** Why the last request changed nothing, and how to insist if that is possible. */
@@ -68,11 +70,14 @@ export class Actions {
     const { client, route } = this.doc;
     const report = (revert: string) => client.get<Report>(route + path`/reverts/${revert}`);
     const settled = this.settled.value;
-    const undone = settled && (await report(settled.revert)).state === "restored";
-    if (settled && settled === this.settled.value) this.settled.value = { ...settled, undone: undone! };
+    const now = settled && (await report(settled.revert));
+    if (now && settled === this.settled.value)
+      this.settled.value = { ...settled, undone: now.state === "restored", lost: now.outvoted.length > 0 };
     for (const receipt of this.watched) {
       const { reply } = receipt;
-      const { state, kept, check, spots, outvoted, undone_by } = await report(reply.revert!);
+      const { state, kept, check, spots, undone_by, ...now } = await report(reply.revert!);
+      // A choice that came too late is stored nowhere, so only the first reply knows of it.
+      const outvoted = reply.changed || now.outvoted.length ? now.outvoted : reply.outvoted;
       receipt.reply = { ...reply, state, kept, check, spots, outvoted, undone_by: undone_by ?? undefined };
       if (this.receipt.value?.reply.revert === reply.revert || outvoted.length > reply.outvoted.length)
         this.receipt.value = { ...receipt };
@@ -117,7 +122,7 @@ export class Actions {
         whole_spot: true,
         previewed,
       });
-      this.settled.value = { ...reply, card, action, undone: false };
+      this.settled.value = { ...reply, card, action, undone: false, lost: Boolean(reply.outvoted?.length) };
       done();
       this.reporting.poke(true);
     });
@@ -138,7 +143,10 @@ export class Actions {
     work()
       .catch((error: unknown) => {
         const waiting = error instanceof ApiError && error.code === "missing_changes";
-        const message = waiting ? `Nothing was changed. ${messageOf(error)}` : messageOf(error);
+        // The button below says what the peer's hint to programs does.
+        const message = waiting
+          ? `Nothing was changed. ${messageOf(error).replace(/; include_unseen .*/, ".")}`
+          : messageOf(error);
         this.refusal.value = { message, insist: waiting ? insist : undefined };
       })
       .finally(() => (this.busy.value = false));

@@ -6,6 +6,7 @@ import { withoutMarkers } from "../editor/outline";
 import { count, shorten, when } from "../ui/format";
 import { Avatar } from "../ui/parts";
 import type { Review } from "./review";
+import type { Runs } from "./runs";
 import { type Card, quoted, reasonsOf } from "./spots";
 
 export function labelOf(run: Run): string {
@@ -18,7 +19,9 @@ export function clausesOf(names: string[]): string {
   return numbered ? `${names.length > 1 ? "Clauses" : "Clause"} ${names.join(", ")}` : shorten(names.join(", "), 50);
 }
 
-export function RunSummary({ run, clauses = [] }: { run: Run; clauses?: string[] }) {
+export function RunSummary({ run, runs }: { run: Run; runs: Runs }) {
+  const clauses = runs.clauses.value.get(run.run)?.names ?? [];
+  const working = runs.working.value.has(run.run);
   const state = run.reverted ? "Taken back" : run.reverted_by.length ? "Partly taken back" : "";
   return (
     <>
@@ -29,7 +32,8 @@ export function RunSummary({ run, clauses = [] }: { run: Run; clauses?: string[]
           {state ? (
             <span class="badge bad">{state}</span>
           ) : (
-            run.open && !run.automatic && <span class="badge good">Working</span>
+            run.open &&
+            !run.automatic && <span class={working ? "badge good" : "badge"}>{working ? "Working" : "Still open"}</span>
           )}
         </span>{" "}
         <span class="what">{labelOf(run)}</span>{" "}

@@ -79,6 +79,8 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
   const standing = !revert.redundant && !revert.undone_by && reverting === (revert.state === "reverted");
   const deed = revert.undoes ? "undo" : revert.settlement ? "settlement" : "revert";
   const moment = `just after ${revert.author}'s ${deed} (${when(revert.time_ms)})`;
+  // `undone_by` names whoever last set the state, which may be a later reviewer than the one who undid this.
+  const undoer = revert.undone_by && (all.findLast(({ undoes }) => undoes === revert.revert) ?? revert.undone_by);
   const { actions } = space.review;
   const undo = () =>
     revert.settlement ? actions.undoSettlement(revert.revert) : actions.undo(revert.revert, subject, !reverting);
@@ -92,7 +94,7 @@ function Entry({ space, revert, all }: { space: Workspace; revert: Revert; all: 
           </span>
           {revert.reason && <span class="what">“{revert.reason}”</span>}
           <span class="muted">
-            {when(revert.time_ms)} {revert.undone_by && <span class="badge">Undone by {revert.undone_by.author}</span>}
+            {when(revert.time_ms)} {undoer && <span class="badge">Undone by {undoer.author}</span>}
           </span>
         </span>
       </div>

@@ -22,7 +22,7 @@ function RunCards({ space, feed, name }: { space: Workspace; feed: Feed<Run>; na
         {feed.entries.value.map((run) => (
           <li key={run.run}>
             <button class="card run" data-run={run.run} onClick={() => space.review.select(run.run)}>
-              <RunSummary run={run} clauses={space.runs.clauses.value.get(run.run)?.names} />
+              <RunSummary run={run} runs={space.runs} />
             </button>
           </li>
         ))}

@@ -223,14 +223,22 @@ export class Review {
   ): void {
     const insist = body.passages ? undefined : () => this.send({ ...body, include_unseen: true }, subject, study);
     this.actions.act(async () => {
-      const reply = await this.doc.client.write<RevertReply>(`${this.doc.route}/reverts`, body);
+      const { client, route } = this.doc;
+      const reply = await client.write<RevertReply>(`${route}/reverts`, body);
       if (!body.passages) this.select(undefined);
       const outrun = study.run.open && !body.passages && study.keptIds === idsOf(reply.kept);
       const keeping = Object.values(body.choices).includes("keep");
       // The preview's count holds only if nothing has changed since.
       const counted = body.passages ?? !(study.run.open || reply.moved);
       const taken = counted ? subject : `the run by ${study.run.author}`;
-      this.actions.show({ reply, subject: taken, reverting: true, passages: study.passages, outrun, keeping });
+      this.actions.show({
+        reply,
+        subject: taken,
+        reverting: true,
+        passages: study.passages,
+        outrun,
+        keeping,
+      });
     }, insist);
   }
 }

@@ -11,6 +11,8 @@ import { Refresher } from "../ui/refresher";
 const PAGE = 30;
 /** Reading the passages of a larger run only to name its clauses is not worth the transfer. */
 const MOST_CHARACTERS = 100_000;
+/** An open run that has written nothing for this long may have lost its writer. */
+const WORKING_MS = 60_000;
 
 /** The run that holds the text which the document was created with. Any run can have its label, but it took no time. */
 export function isImport({ label, started_ms, closed_ms }: Run): boolean {
@@ -62,6 +64,10 @@ export class Runs {
   readonly reverts: Feed<Revert>;
   /** The clauses that each run touches, for its card. */
   readonly clauses = signal(new Map<string, { edits: number; names: string[] }>());
+  /** The runs that have lately begun or written. */
+  readonly working = signal(new Set<string>());
+  private readonly active = new Map<string, number>();
+  private readonly watch = setInterval(() => this.noteWorking(), WORKING_MS / 10);
   private readonly kinds = new Map<string, AuthorKind>();
   private readonly naming = new Refresher(
     2000,
@@ -76,7 +82,8 @@ export class Runs {
     this.agents = new Feed<Run>(doc, "runs", { kind: "agent", keep: (run) => run.edits > 0 });
     this.people = new Feed<Run>(doc, "runs", { keep: (run) => run.edits > 0 && run.kind !== "agent" });
     this.reverts = new Feed(doc, "reverts");
-    for (const feed of [this.agents, this.people]) feed.entries.subscribe((runs) => runs && this.naming.poke());
+    for (const feed of [this.agents, this.people])
+      feed.entries.subscribe((runs) => runs && (this.naming.poke(), this.noteWorking()));
     doc.onMessage.add((message) => this.hear(message));
     this.reload();
   }
@@ -96,6 +103,15 @@ export class Runs {
   stop(): void {
     for (const { refresher } of this.feeds) refresher.stop();
     this.naming.stop();
+    clearInterval(this.watch);
+  }
+
+  private noteWorking(): void {
+    const isLately = (time = 0) => Date.now() - time < WORKING_MS;
+    for (const [run, time] of this.active) if (!isLately(time)) this.active.delete(run);
+    const now = this.all.filter(({ run, open, started_ms }) => open && (isLately(started_ms) || this.active.has(run)));
+    if (now.map(({ run }) => run).join() !== [...this.working.peek()].join())
+      this.working.value = new Set(now.map(({ run }) => run));
   }
 
   find(id: string): Run | undefined {
@@ -108,6 +124,7 @@ export class Runs {
 
   private hear({ welcome, change, run, revert }: PeerMessage): void {
     if (welcome ?? revert) this.reload();
+    if (change?.patches.length) this.active.set(change.run, Date.now());
     const kind = change && this.kindOf(change.run);
     if (change && kind !== "agent") this.people.refresher.poke();
     if (change && (!kind || kind === "agent")) this.agents.refresher.poke();

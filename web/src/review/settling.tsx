@@ -25,6 +25,8 @@ const IN_LONG_PASSAGE: Partial<Record<Settlement, string>> = {
   restore: "For this whole long passage. Deletes all corrections in it.",
 };
 
+const LOST = "Your settlement did not stand. Someone else settled this place otherwise at the same time.";
+
 export const SETTLED: Record<Settlement, string> = {
   leave: "left a place as it reads",
   remove: "removed the words that were kept at a place",
@@ -105,14 +107,14 @@ export function PlaceList({ space: { review, doc } }: { space: Workspace }) {
 /** At the foot of the panel, so that the list does not move under the pointer. */
 export function SettlementCard({ review, settled }: { review: Review; settled: SettlementReceipt }) {
   const { actions, places } = review;
-  const { card, action, undone, revert, saved } = settled;
+  const { card, action, undone, lost, revert, saved } = settled;
   const marked = places.cards.value.some(({ ids }) => ids.some((id) => card.ids.includes(id)));
   const deed = card.present ? SETTLED[action].replace("a place", () => cited([card.present])) : SETTLED[action];
   return (
     <section class="settled" aria-label="Settlement" tabIndex={-1}>
       <div class="row">
         <span class="grow" role="status">
-          {undone ? `Undone.${marked ? " The place is marked again." : ""}` : `You ${deed}.`}
+          {lost ? LOST : undone ? `Undone.${marked ? " The place is marked again." : ""}` : `You ${deed}.`}
           {!saved && " That is on one machine only so far."}
         </span>
         {!undone && (

@@ -134,7 +134,7 @@ function Confirm({ review, study }: { review: Review; study: Study }) {
   return (
     <form class="confirm" onSubmit={submit}>
       {run.open && !run.automatic && (
-        <p>{run.author} is still working. Taking the run back stops it, and tells it why.</p>
+        <p>{run.author} has not ended this run. Taking the run back stops it, and tells it why.</p>
       )}
       {removes.length > 0 && (
         <p class="deletes" tabIndex={0}>
@@ -240,7 +240,7 @@ export function StudyPanel({ space }: { space: Workspace }) {
         </button>
         {run && (
           <div class="run">
-            <RunSummary run={run} clauses={runs.clauses.value.get(id)?.names} />
+            <RunSummary run={run} runs={runs} />
           </div>
         )}
         <Switch label="View" options={MODES} value={review.mode.value} onChange={(mode) => review.show(mode)} />

@@ -157,7 +157,10 @@ export class Mirror {
     // Usually one edit crossed a few by others, and the peer's result is one of the two ways to break their ties.
     if (firstOwn === this.behind.length - 1) {
       const others = this.compose(this.behind.slice(0, -1));
-      for (const othersFirst of [false, true]) {
+      // Both ways can give the same text, as when two people type a space. The answer's offsets say whose is whose.
+      const answer = JSON.stringify(this.behind.at(-1)!.changes);
+      const wentSecond = JSON.stringify(this.ahead.map(others)) === answer;
+      for (const othersFirst of [wentSecond, !wentSecond]) {
         const guess = others.map(this.ahead, othersFirst);
         if (guess.apply(this.sent).eq(this.latest)) return guess;
       }

@@ -374,3 +374,11 @@ test("a drag that follows an adjusted paste leaves behind the words that the pas
   expect(script.edit).toMatchObject({ base: "c1", splices: [{ move: { at: 0, len: 13, to: 32 } }] });
   expect(script.screen.toString()).toBe("End.\nPay late now.\nGive notice.\n");
 });
+
+test.for([1, 2])("a word goes on after one's own space, when that and a colleague's land at %i", async (landed) => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, " ");
+  await script.type(2, "a");
+  script.other("v1", { at: 1, insert: " " }).answer("c1", "v2", { at: landed, insert: " " });
+  expect(script.edit.splices).toMatchObject([{ at: landed + 1, insert: "a" }]);
+});

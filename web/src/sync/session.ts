@@ -445,7 +445,7 @@ export class Session implements LinkEvents {
   private get chaining(): boolean {
     const { outbox, mirror } = this;
     if (this.holding) return true;
-    // At its old base, a paste that follows Ctrl-Z would land before what that restored.
+    // At its old base, a paste that follows a redo would land before what that restored.
     const keepsBase = outbox.mustKeepBase && !(this.undoing && outbox.takesNothing);
     if (outbox.drafts.length && (this.recovering || keepsBase || mirror!.hasMoves)) return true;
     // Keys that are typed on into text that a colleague has just cut arrive with their paste.

@@ -79,18 +79,25 @@ export function Switch<Value extends string>(props: {
 export function Menu(props: { label: string; face: ComponentChildren; children: ComponentChildren }) {
   const id = useId();
   const popover = useRef<HTMLDivElement>(null);
+  const face = useRef<HTMLButtonElement>(null);
   const place = ({ currentTarget }: Event) => {
     const { bottom, top, right } = (currentTarget as HTMLElement).getBoundingClientRect();
     const vertical = bottom > innerHeight - 220 ? `bottom:${innerHeight - top + 4}px` : `top:${bottom + 4}px`;
     popover.current!.style.cssText = `${vertical};right:${innerWidth - right}px`;
   };
-  const close = ({ target }: Event) => (target as Element).closest("button, a") && popover.current?.hidePopover();
+  const close = ({ target }: Event) => {
+    if (!(target as Element).closest("button, a")) return;
+    popover.current?.hidePopover();
+    // A dialog gives the focus back to where it was, which must not be in the closed menu.
+    if (document.activeElement === document.body || popover.current?.contains(document.activeElement))
+      face.current?.focus();
+  };
   return (
     <>
-      <button type="button" class="quiet square" aria-label={props.label} popovertarget={id} onClick={place}>
+      <button type="button" class="quiet square" aria-label={props.label} ref={face} popovertarget={id} onClick={place}>
         {props.face}
       </button>
-      <div class="menu" id={id} popover="auto" ref={popover} onClick={close}>
+      <div class="menu" id={id} popover="auto" ref={popover} onClickCapture={close}>
         {props.children}
       </div>
     </>
