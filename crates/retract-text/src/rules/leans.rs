@@ -1,7 +1,8 @@
 //! Which side of a move's markers new text belongs on, whether its writer sees them or they are written meanwhile.
 //!
 //! Siblings sort by their *lean*. Lowest first: replacements and text that joins the left; soft spaces that trail it;
-//! closing markers; whole lines; openings of lines; whole sentences; openings of sentences; text that starts a sentence.
+//! closing markers; whole lines; openings of lines; whole sentences; the closings of paragraphs that move without
+//! their line ends; new lines that are typed at the end of one; openings of sentences; text that starts a sentence.
 
 use retract_prose::{Grain, grain_at, is_line_end};
 
@@ -13,6 +14,8 @@ use crate::local::{Link, Origins, Slot};
 pub(super) const CLOSES: u16 = 2;
 const LINE: u16 = 3;
 const SENTENCE: u16 = 8_000;
+pub(super) const CLOSES_PARAGRAPH: u16 = SENTENCE + 1;
+const NEXT_LINE: u16 = SENTENCE + 2;
 pub(super) const STARTS: u16 = 16_000;
 
 /// So many characters before a place are enough to tell what ends there.
@@ -25,6 +28,8 @@ pub(super) enum Kind {
     Joins,
     /// It goes between two sentences or lines, and is part of neither.
     Whole(Grain),
+    /// It begins a new line after a sentence.
+    NextLine,
     Starts,
 }
 
@@ -38,6 +43,7 @@ impl Kind {
             tail.len() > 1 && ends_sentence(&tail)
         };
         match grain_at(before, &['A']) {
+            Grain::Word if text.starts_with(is_line_end) && ends_sentence(before) => Self::NextLine,
             Grain::Word if text.starts_with(char::is_whitespace) && ends_sentence(before) => {
                 Self::Whole(Grain::Sentence)
             }
@@ -53,6 +59,7 @@ impl Kind {
             Self::Joins => 0,
             Self::Whole(Grain::Line) => LINE,
             Self::Whole(_) => SENTENCE,
+            Self::NextLine => NEXT_LINE,
             Self::Starts => STARTS,
         }
     }
@@ -60,7 +67,7 @@ impl Kind {
 
 /// The lean of an opening marker. A longer range opens first.
 pub(super) fn opens(grain: Grain, len: u32) -> u16 {
-    let (after, before) = if grain == Grain::Line { (LINE, SENTENCE) } else { (SENTENCE, STARTS) };
+    let (after, before) = if grain == Grain::Line { (LINE, SENTENCE) } else { (NEXT_LINE, STARTS) };
     before - len.clamp(1, u32::from(before - after - 1)) as u16
 }
 
@@ -95,6 +102,7 @@ pub(super) fn among_markers(sight: Sight, choice: Choice) -> Origins {
         let passed = match kind {
             Kind::Joins => 0,
             Kind::Whole(grain) => outside(view, &markers, grain),
+            Kind::NextLine => outside(view, &markers, Grain::Sentence),
             Kind::Starts => markers.len(),
         };
         let order = |slot: Option<Slot>| slot.map(|slot| view.order(view.point_before(slot)));

@@ -82,6 +82,10 @@ impl Plan {
         let text = view.slice(range.start as usize..range.end as usize);
         let starts_line = char_before(view, range.start).is_none_or(is_line_end);
         let grain = if starts_line && text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
+        // A sentence that is added to a paragraph meanwhile goes with it.
+        let ends_line = view.slice(range.end as usize..range.end as usize + 1).chars().all(is_line_end);
+        let closes =
+            if starts_line && ends_line && grain != Grain::Line { leans::CLOSES_PARAGRAPH } else { leans::CLOSES };
         let parts = parts::parts(draft.sight(), range.clone(), ends, grain);
         draft.parts_budget = draft.parts_budget.saturating_sub(parts.len().saturating_sub(1));
         if parts.len() > most_parts {
@@ -90,7 +94,8 @@ impl Plan {
         let destination = chosen.unwrap_or_else(|| destination(draft, to, &text));
         let (arrives, left) = if to < range.start { (to, range.end) } else { (to - len, range.start) };
         draft.holding_spaces(|draft| {
-            let (operation, slots) = write_markers(draft, destination, &parts, leans::opens(grain, len), is_edit);
+            let (operation, slots) =
+                write_markers(draft, destination, &parts, [leans::opens(grain, len), closes], is_edit);
             let old_place = slot_before(draft.view(), slots[1]);
             draft.write(&operation);
             let before = slot_before(draft.view(), slots[1]);
@@ -107,14 +112,15 @@ pub(super) fn write_markers(
     draft: &mut Draft,
     destination: Origins,
     parts: &[Part],
-    opening_lean: u16,
+    [opening_lean, last_lean]: [u16; 2],
     mut is_edit: bool,
 ) -> (Operation<'static>, Vec<Slot>) {
     // Each goes into a gap of its own, so none disturbs the origins of another.
     let mut markers = vec![(Link::Destination, destination)];
-    for &(opening, closing) in parts {
+    for (count, &(opening, closing)) in (1..).zip(parts) {
+        let closing_lean = if count == parts.len() { last_lean } else { leans::CLOSES };
         markers.push((Link::Opens, leaning_after(draft.view(), opening, opening_lean)));
-        markers.push((Link::Closes, leaning_after(draft.view(), closing, leans::CLOSES)));
+        markers.push((Link::Closes, leaning_after(draft.view(), closing, closing_lean)));
     }
     let (mut operation, mut slots) = (Operation::with([Aside::Upkeep.effect()]), Vec::new());
     for (link, origins) in markers {

@@ -4,13 +4,15 @@
 
 use std::ops::Range;
 
+use retract_prose::is_line_end;
+
 use super::attempt::{Wanted, differ_in_spaces_at_most};
 use super::cuts::can_move;
 use super::gaps::{origins_of, root_of, slot_before};
 use super::halves::Half;
 use super::moves::Plan;
 use super::rivals::Rivals;
-use super::sight::NOBODY;
+use super::sight::{NOBODY, Sight};
 use super::{leans, parts};
 use crate::checkout::{Form, Marker, OpSet, View};
 use crate::draft::Draft;
@@ -46,6 +48,7 @@ impl Hole {
         let typed = typed
             .filter(|(root, origins)| origins.right == Some(first) && origins.lean == leans::STARTS && raced(*root));
         let ends = [typed.map_or(first, |(root, _)| root), parts::with_replacement(view, last, |_| true)];
+        let ends = [ends[0], rest_of_paragraph(view, ends, cut).unwrap_or(ends[1])];
         let (mut hole, mut shown) = (Self { ends, carried: Vec::new(), staying: Vec::new() }, Vec::new());
         view.each_visible(offsets(view, ends), |slots| shown.push(slots));
         let own = OpSet::of_slots(slots.iter().copied());
@@ -78,6 +81,24 @@ impl Hole {
         let before = |next: Range<u32>| std::mem::replace(&mut start, next.end)..next.start;
         staying.chain(std::iter::once(whole.end..whole.end)).map(before).filter(|range| !range.is_empty()).collect()
     }
+}
+
+/// The end of what someone was adding to a paragraph while all of it but its line end was cut.
+fn rest_of_paragraph(view: View, ends: Ends, cut: Op) -> Option<Slot> {
+    let (history, hole) = (view.history, offsets(view, ends));
+    let sight = Sight { view, run: history.chain(cut.chain).run };
+    let starts_line = sight.shown_from(hole.start, false).next().is_none_or(|(c, ..)| is_line_end(c));
+    (starts_line && !is_line_end(history.char(ends[1]))).then_some(())?;
+    let rest = sight.shown_from(hole.end, true).take_while(|&(c, ..)| !is_line_end(c));
+    let mut rest = rest.filter(|(.., stretch)| stretch.form == Form::Text).map(|(_, slot, _)| slot).peekable();
+    rest.peek().filter(|&&first| history.are_concurrent(history.writer(first), cut))?;
+    let mut last = None;
+    for slot in rest {
+        let is_new = || sight.written_at(slot) > sight.clock(cut) || history.are_concurrent(history.writer(slot), cut);
+        let goes_on = last.is_some_and(|last| history.is_row(last, slot));
+        last = Some(Some(slot).filter(|_| goes_on || is_new())?);
+    }
+    last
 }
 
 /// Only with `may_adjust` can the paste give another text than the cut's. If it fails, the text is as it was.

@@ -9,7 +9,7 @@ use retract_prose::{Grain, VALUE_CONTEXT, grain_at, is_letter, is_line_end, join
 
 use super::gaps::{origins_after, slot_before};
 use super::halves::is_movable;
-use super::leans::{Choice, Kind, among_markers, opens};
+use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
@@ -67,7 +67,8 @@ impl Hop {
         if text.trim().contains(char::is_whitespace) || text.ends_with(is_line_end) {
             let part = (slot_before(draft.view(), slots[0]), slots.last().copied());
             let grain = if text.ends_with(is_line_end) { Grain::Line } else { Grain::Sentence };
-            let (operation, _) = write_markers(draft, origins, &[part], opens(grain, slots.len() as u32), false);
+            let (operation, _) =
+                write_markers(draft, origins, &[part], [opens(grain, slots.len() as u32), CLOSES], false);
             draft.write(&operation);
         } else {
             let mut operation = Operation { origins, text: text.into(), ..Operation::with([Aside::Upkeep.effect()]) };

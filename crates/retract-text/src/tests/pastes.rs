@@ -5,7 +5,7 @@ use fastrand::Rng;
 use super::oracle::Oracle;
 use super::replica::{created, fresh};
 use super::splices::{exactly, rewrite, type_keys};
-use crate::{AuthorKind, Document, RunId, Signature, Splice};
+use crate::{AuthorKind, Document, Edit, RunId, Signature, Splice, Step, Unit};
 
 const FEES: &str = "Fees. Pay in 30 days.\n";
 const DATA: &str = "Data. Keep backups.\n";
@@ -194,5 +194,38 @@ fn the_markers_of_blocks_that_are_cut_and_pasted_stay_in_bounds() {
             assert!(document.markers() - before <= if pairs_a_request == 1 { 201 } else { 1_200 });
         }
         assert_eq!(document.text(), lines.concat());
+    }
+}
+
+#[test]
+fn a_sentence_that_is_added_to_a_moving_paragraph_goes_along_and_a_new_line_does_not() {
+    let (paragraph, at) = (DATA.trim_end(), FEES.len());
+    for (added, moved, left) in [(" Test them.", " Test them.", ""), ("\nTerm. One year.", "", "\nTerm. One year.")] {
+        for (how, by_keys) in ["drag", "paste unaware", "paste"].into_iter().flat_map(|how| [(how, false), (how, true)])
+        {
+            let mut here = created(&[FEES, DATA, LAW].concat());
+            let [ann, bob] = ["ann", "bob"].map(|author| here.start(author));
+            let mut there = here.clone();
+            if by_keys {
+                type_keys(&mut there, bob, at + paragraph.len(), added);
+            } else {
+                there.splice(bob, at + paragraph.len(), 0, added);
+            }
+            if how == "drag" {
+                let steps = [Step::Move { at, len: paragraph.len(), to: here.text().len() }];
+                here.edit(&Edit { run: ann, base: None, steps: &steps, unit: Unit::Scalar, key: None }).unwrap();
+            } else {
+                here.splice(ann, at, paragraph.len(), "");
+                if how == "paste" {
+                    here.pull(&there);
+                }
+                here.splice(ann, here.text().len(), 0, paragraph);
+            }
+            assert_eq!(
+                merged(here, &there).text(),
+                [FEES, left, "\n", LAW, paragraph, moved].concat(),
+                "{how} {by_keys}"
+            );
+        }
     }
 }
