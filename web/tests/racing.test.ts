@@ -55,7 +55,7 @@ test("editor-1: a sentence that was added offline at a paragraph's end goes alon
   await ana.saved();
   await ben.network.setDown(false);
   const text = await settled();
-  stillFails(() => expect(text).toBe(`\n${REST}${PAY} Interest runs.`));
+  expect(text).toBe(`\n${REST}${PAY} Interest runs.`);
 });
 
 test("editor-1: a paragraph stays selected to its end while a colleague types there", async () => {
