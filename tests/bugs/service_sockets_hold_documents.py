@@ -3,7 +3,6 @@ documents kills a peer.
 """
 
 # needs: release, memory
-# open, shows sometimes: service-18
 
 import http.client
 import json

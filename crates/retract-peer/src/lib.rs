@@ -21,3 +21,15 @@ pub use peer::Peer;
 pub use retract_service::openapi;
 pub use retract_sync::{Node, Profile, Tuning};
 use shell::Shell;
+
+/// Makes every panic end the process, but for one in a request's work on a document. The runtime would otherwise drop
+/// a task that panics, and go on without it.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !retract_sync::is_containing() {
+            std::process::abort();
+        }
+    }));
+}

@@ -156,6 +156,7 @@ impl Core {
                 },
                 Action::Changed(changed) => rooms.changed(node, now, changed),
                 Action::Moved { doc } => rooms.moved(node, doc),
+                Action::Reloaded { doc } => rooms.dismiss(doc),
                 Action::Presence { doc, bytes, .. } => rooms.presence(doc, &bytes),
                 Action::Revoked => {
                     self.gate().follow(node.revocations());

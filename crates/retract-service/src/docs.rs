@@ -101,7 +101,7 @@ pub async fn read(handle: Handle, Params(query): Params<ReadDoc>) -> Result<Resp
     });
     let doc = doc.await?;
     // Writing a text as JSON is much quicker than other passes over it.
-    Ok(handle.compute(doc.text.len() / 16, || Reply::ok(doc).into_response()).await)
+    handle.compute(doc.text.len() / 16, || Reply::ok(doc).into_response()).await
 }
 
 pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDocs>) -> Result<Reply<DocList>> {

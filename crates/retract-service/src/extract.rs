@@ -125,7 +125,7 @@ impl<T: DeserializeOwned + Send + 'static> FromRequestParts for Body<T> {
             return parse_body(&bytes).map(Self);
         }
         let turn = api.pace.turn(&Caller::from_request_parts(parts, api).await?).await;
-        turn.off_loop(move || parse_body(&bytes).map(Self)).await
+        turn.off_loop(move || parse_body(&bytes).map(Self)).await?
     }
 }
 

@@ -79,6 +79,7 @@ impl From<retract_sync::Error> for Failure {
             Sync::MissingChanges(_) => Code::MissingChanges,
             Sync::NotYourRun(_) => Code::Forbidden,
             Sync::NotOpen | Sync::DiskFailed(_) | Sync::Busy(_) => Code::Unavailable,
+            Sync::Panicked => Code::Internal,
             Sync::Refused(_) => Code::Conflict,
         };
         Self::new(code, error.to_string())

@@ -140,8 +140,16 @@ impl Handle {
     }
 
     /// Runs work that passes over about `bytes` of text, off the event loop unless that is little.
-    pub async fn compute<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if bytes < SMALL_TEXT { work() } else { self.api.pace.turn(&self.caller).await.off_loop(work).await }
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        if bytes < SMALL_TEXT {
+            Ok(retract_sync::contain(work)?)
+        } else {
+            self.api.pace.turn(&self.caller).await.off_loop(work).await
+        }
     }
 
     /// The present text. `document` must be this handle's.
@@ -189,7 +197,7 @@ impl Handle {
             // Another request may have gone the same way meanwhile.
             let prepare = |document: &mut Document| document.is_far_to_edit(base).then(|| document.errand(base));
             let Some(errand) = self.read(|document| Ok(prepare(document).transpose()?)).await? else { return Ok(()) };
-            let spare = turn.off_loop(move || errand.run()).await;
+            let spare = turn.off_loop(move || errand.run()).await?;
             self.read(|document| {
                 document.keep(spare);
                 Ok(())
@@ -206,7 +214,7 @@ impl Handle {
     ) -> Result<T> {
         let turn = self.api.pace.turn(&self.caller).await;
         let mut copy = self.read(|document| Ok(document.clone())).await?;
-        turn.off_loop(move || work(&mut copy)).await
+        turn.off_loop(move || work(&mut copy)).await?
     }
 
     /// Runs a look at passages, reports or places on the event loop. `None` if it is known to be heavy, or turns out so.

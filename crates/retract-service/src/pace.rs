@@ -114,10 +114,10 @@ pub struct Turn {
 
 impl Turn {
     /// The other thread holds the turn, since it goes on even if the client hangs up.
-    pub async fn off_loop<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
+    pub async fn off_loop<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
         let (Self { permit, core }, (done, result)) = (self, oneshot::channel());
-        core.host().off_loop(Box::new(move || drop((done.send(work()), permit)))).await;
-        result.await.expect("the work has run")
+        core.host().off_loop(Box::new(move || drop((done.send(retract_sync::contain(work)), permit)))).await;
+        Ok(result.await.expect("the work has run")?)
     }
 }
 

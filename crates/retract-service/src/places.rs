@@ -14,7 +14,9 @@ use super::{rights, views};
 pub async fn list(handle: Handle) -> Result<Reply<Places>> {
     let unit = handle.unit;
     if let Some((all, version, text)) = glance(&handle).await? {
-        return handle.compute(text.len(), move || Reply::ok(describe(Outlined::new(version, text), all, unit))).await;
+        return handle
+            .compute(text.len(), move || Reply::ok(describe(Outlined::new(version, text), all, unit)))
+            .await?;
     }
     let on_copy = move |copy: &mut Document| {
         Reply::ok(describe(Outlined::new(copy.version().to_string(), copy.text()), copy.places(), unit))

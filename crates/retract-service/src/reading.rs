@@ -32,7 +32,7 @@ impl Outlined {
     ) -> Result<T> {
         let (more, version, text) =
             handle.read(|doc| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)?))).await?;
-        handle.compute(text.len(), move || work(Self::new(version, text), more)).await
+        handle.compute(text.len(), move || work(Self::new(version, text), more)).await?
     }
 
     /// The same where `more` reads a run's passages, which for a large run is done on a copy.
@@ -44,7 +44,7 @@ impl Outlined {
     ) -> Result<T> {
         let look = |doc: &mut Document| Ok((more(doc)?, doc.version().to_string(), handle.text(doc)?));
         if let Some((more, version, text)) = handle.glance(|document| document.is_heavy(run), look).await? {
-            return handle.compute(text.len(), move || work(Self::new(version, text), more)).await;
+            return handle.compute(text.len(), move || work(Self::new(version, text), more)).await?;
         }
         handle
             .study(move |copy| {
@@ -174,5 +174,5 @@ pub async fn authorship(handle: Handle) -> Result<Response> {
         Ok(Authorship { version: document.version().to_string(), stretches, writers })
     };
     let authorship = handle.read(describe).await?;
-    Ok(handle.compute(authorship.stretches.len() * 4, || Reply::ok(authorship).into_response()).await)
+    handle.compute(authorship.stretches.len() * 4, || Reply::ok(authorship).into_response()).await
 }

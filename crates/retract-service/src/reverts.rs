@@ -203,7 +203,7 @@ async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: U
             ..reply
         }
     });
-    Ok(complete.await)
+    complete.await
 }
 
 async fn nothing_selected(handle: &Handle) -> Result<RevertReply> {
@@ -360,5 +360,5 @@ pub async fn effect(handle: Handle, name: Name) -> Result<Reply<Effect>> {
         let text = Text::new(afterwards);
         views::hunks(hunks, unit, Side::Newer, &|range| text.slice(range))
     });
-    Reply::ok(Effect { hunks: hunks.await })
+    Reply::ok(Effect { hunks: hunks.await? })
 }

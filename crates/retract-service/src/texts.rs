@@ -30,14 +30,18 @@ impl Texts {
         if document.operations() < MIN_OPERATIONS {
             return document.text();
         }
-        let mut all = self.0.lock().expect("no holder of the lock panics");
+        let lock = || self.0.lock().expect("no holder of the lock panics");
+        let mut all = lock();
         let kept = all.iter().position(|kept| kept.doc == doc).and_then(|index| all.remove(index));
+        // The work on a document may panic without ending the peer.
+        drop(all);
         let caught_up = kept.and_then(|kept| {
             let hunks = recent_hunks(document, &kept.version)?;
             Some(if hunks.is_empty() { kept.text } else { rework(&kept.text, &hunks, Towards::Newer) })
         });
         let text = caught_up.unwrap_or_else(|| document.text());
-        all.push_back(Kept { doc, version: document.version(), text: text.clone() });
+        let (kept, mut all) = (Kept { doc, version: document.version(), text: text.clone() }, lock());
+        all.push_back(kept);
         while all.iter().map(|kept| kept.text.len()).sum::<usize>() > BUDGET_BYTES {
             all.pop_front();
         }

@@ -90,7 +90,7 @@ impl Wording<'_> {
         let mut resolver = Resolver::new(text, self.unit);
         while resolver.done < self.edits.len() {
             let edits = self.edits.clone();
-            let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await;
+            let turn = self.handle.compute(work, move || resolver.go_on(&edits, TURN_BYTES)).await?;
             resolver = turn.map_err(|failure| failure.with(|error| error.version = Some(version.to_string())))?;
         }
         Ok((version, resolver.resolved))
@@ -127,7 +127,7 @@ impl Wording<'_> {
                 None => Ok(resolved.filter(|_| stale.is_none()).ok_or_else(|| since.into_present())),
             }
         };
-        match self.handle.compute(work, judge).await? {
+        match self.handle.compute(work, judge).await?? {
             Ok(resolved) => Ok((base, resolved)),
             Err(present) => self.place_in_present(present, version).await,
         }

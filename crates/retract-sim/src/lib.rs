@@ -54,7 +54,13 @@ pub struct Passed {
 
 /// Plays one seed. With `tracing` it prints what happens. A panic in the product is a failure like any other.
 pub fn run(seed: u64, tracing: bool) -> Result<Passed, String> {
-    catch_unwind(|| play(seed, tracing)).unwrap_or_else(|panic| {
+    let before = retract_sync::contained_panics();
+    let play = || {
+        let played = play(seed, tracing);
+        assert_eq!(retract_sync::contained_panics(), before, "a request panicked");
+        played
+    };
+    catch_unwind(play).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(format!("panic: {}", text.unwrap_or_default()))
     })

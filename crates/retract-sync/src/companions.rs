@@ -137,9 +137,10 @@ impl Node {
             return self.write_revert(now, doc, last);
         }
         let (mut draft, signature) = (document.clone(), for_companions(signature));
-        let undos = lifts.iter().map(|&lift| draft.undo(lift, &signature, None));
-        let mut drafted = undos.collect::<Result<Vec<Written>, _>>()?;
-        let last = last(&mut draft)?;
+        let (mut drafted, last) = crate::contain(|| {
+            let undos = lifts.iter().map(|&lift| draft.undo(lift, &signature, None));
+            Ok::<_, Error>((undos.collect::<Result<Vec<Written>, _>>()?, last(&mut draft)?))
+        })??;
         let id = last.id;
         drafted.push(last);
         self.write_drafted(doc, drafted.into_iter().filter_map(|written| written.change))?;

@@ -41,7 +41,8 @@ impl Node {
         if self.disk.failure.is_some() {
             self.agenda.saving.stop_confirming();
             self.advance_all_requests();
-            self.with_each(|index| &index.loaded, |replica, cx| replica.tell_watchers_to_check(cx));
+            let watched = self.docs.iter().filter(|(_, replica)| replica.is_watched());
+            watched.for_each(|(&doc, _)| self.actions.push_back(crate::Action::Moved { doc }));
         } else {
             self.deny_being_down();
             // Pushes were dropped meanwhile, so every neighbour's documents are compared afresh.

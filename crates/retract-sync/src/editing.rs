@@ -13,10 +13,11 @@ impl Node {
     /// `look` must not add changes. It gets the document mutably because a look at the past moves its checkout.
     pub fn read<T>(&mut self, now: Time, doc: DocId, look: impl FnOnce(&mut Document) -> T) -> Result<T, Error> {
         self.enter(now);
-        let document = self.document(doc)?;
-        let (before, seen) = (document.operations(), look(document));
-        assert_eq!(document.operations(), before, "a read added a change, which nothing would log");
-        Ok(seen)
+        self.work_on(doc, |document| {
+            let (before, seen) = (document.operations(), look(document));
+            assert_eq!(document.operations(), before, "a read added a change, which nothing would log");
+            seen
+        })
     }
 
     /// Logs and pushes the one change that `make` adds. For undos, attributes and Ctrl-Z.
@@ -28,14 +29,13 @@ impl Node {
     ) -> Result<ChangeId, Error> {
         self.enter(now);
         self.check_writable()?;
-        let written = self.with(doc, |replica, cx| {
-            let document = replica.document(cx.now)?;
+        let (written, is_frayed, has_outgrown) = self.work_on(doc, |document| {
             let written = make(document)?;
             let is_frayed = written.change.is_some() && document.loose_ends() > MOST_LOOSE_ENDS;
             let has_outgrown = written.change.is_some() && document.has_outgrown();
-            Ok::<_, Error>((replica.publish(cx, written), is_frayed, has_outgrown))
-        });
-        let (id, is_frayed, has_outgrown) = written.ok_or(Error::NotOpen)??;
+            Ok::<_, Error>((written, is_frayed, has_outgrown))
+        })??;
+        let id = self.with(doc, |replica, cx| replica.publish(cx, written)).ok_or(Error::NotOpen)?;
         if has_outgrown {
             self.follow_up(doc, id.run, Document::release_outgrown);
         } else if is_frayed {
@@ -68,23 +68,23 @@ impl Node {
     ) -> Option<ChangeId> {
         let Signature { author, kind, .. } = self.document(doc).ok()?.signature(run)?.clone();
         let signature = self.sign(self.now, &Writer { author, kind }, "");
-        let written = make(self.document(doc).ok()?, &signature).ok()?;
+        let written = self.work_on(doc, |document| make(document, &signature)).ok()?.ok()?;
         self.with(doc, |replica, cx| replica.publish(cx, written))
     }
 
-    /// Keeps an open document in memory, and reports its changes, until as many calls of `unwatch`.
+    /// Reports an open document's changes until as many calls of `unwatch`. It stays in memory while there is room.
     pub fn watch(&mut self, doc: DocId) -> Result<(), Error> {
         self.document(doc)?;
-        self.loaded_mut(doc).ok_or(Error::NotOpen)?.watchers += 1;
+        self.docs.get_mut(&doc).ok_or(Error::NotOpen)?.watchers += 1;
         self.links.tell_each(self.docs[&doc].homes(), doc, DocMessage::Warm);
         Ok(())
     }
 
     pub fn unwatch(&mut self, doc: DocId) {
         let now = self.now;
-        if let Some(loaded) = self.loaded_mut(doc) {
-            loaded.watchers = loaded.watchers.saturating_sub(1);
-            loaded.use_now(now);
+        if let Some(replica) = self.docs.get_mut(&doc) {
+            replica.watchers = replica.watchers.saturating_sub(1);
+            replica.loaded_mut().into_iter().for_each(|loaded| loaded.use_now(now));
         }
     }
 

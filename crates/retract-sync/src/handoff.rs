@@ -112,12 +112,13 @@ impl Replica {
         let enough = self.homes().len() >= 2 || self.homes().iter().any(|home| machine(*home) == machine(cx.me));
         let in_use = self.loaded().is_some_and(|loaded| {
             let used = loaded.used_ms.is_some_and(|used_ms| cx.now.steady_ms - used_ms < HOLD_MS);
-            used || loaded.watchers > 0 || !loaded.waiters.is_empty()
+            used || !loaded.waiters.is_empty()
         });
         // A broken disk will log neither a change nor a run's end. The homes have the changes, and end the runs.
         let is_saving = if cx.disk.is_broken { self.save_waits() > 0 } else { self.is_saving() };
         // The alarm of a loss would go with the copy.
-        let is_needed = in_use || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
+        let is_needed =
+            in_use || self.is_watched() || is_saving || self.is_loading() || cx.knowledge.damage.contains_key(&cx.doc);
         let may_go = self.role == CopyRole::Guest && self.can_be_handed_on(cx.disk) && enough && !is_needed;
         may_go && (cx.disk.is_broken || !self.end_all_runs(cx))
     }

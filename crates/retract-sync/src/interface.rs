@@ -25,6 +25,8 @@ pub enum Action {
     Changed(Changed),
     /// A watched document's access list changed, or this peer stopped being its replica. Check each watcher again.
     Moved { doc: DocId },
+    /// A watched document may not go on from what its watchers have seen. Send them away, to start afresh.
+    Reloaded { doc: DocId },
     /// Another replica of a watched document called `broadcast`.
     Presence { doc: DocId, from: PeerId, bytes: Vec<u8> },
     /// The set of revoked credentials grew.
@@ -162,6 +164,8 @@ pub enum Error {
     /// The request makes no sense here, such as pinning on a server.
     #[error("{0}")]
     Refused(&'static str),
+    #[error("this peer has a fault in its handling of this request; its log says where")]
+    Panicked,
     #[error(transparent)]
     Text(#[from] retract_text::Error),
 }

@@ -139,11 +139,11 @@ impl Node {
         self.agenda.residency.snapshots_due = true;
         self.examine_some();
         evictable.sort_unstable();
-        for (Eviction { used_ms, cheap }, doc) in evictable {
+        for (Eviction { is_watched, used_ms, cheap }, doc) in evictable {
             let memory_bytes = self.agenda.residency.memory_bytes;
             let hurry = cheap && memory_bytes > self.tuning.resting_bytes;
             let idle_ms = if hurry { self.tuning.idle_ms / 15 } else { self.tuning.idle_ms };
-            let idle = used_ms.is_none_or(|used_ms| self.now.steady_ms - used_ms >= idle_ms);
+            let idle = !is_watched && used_ms.is_none_or(|used_ms| self.now.steady_ms - used_ms >= idle_ms);
             if (idle || memory_bytes > self.tuning.memory_budget_bytes) && self.with(doc, Replica::evict) == Some(true)
             {
                 self.drop_copy(doc);

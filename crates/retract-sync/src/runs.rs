@@ -79,7 +79,7 @@ impl Node {
         if let Some(run) = self.automatic_run(now, doc, writer) {
             return Ok(run);
         }
-        check(self.document(doc)?)?;
+        self.work_on(doc, check)??;
         let signature = self.sign_automatic(now, writer);
         self.begin_automatic_run(now, doc, &signature)
     }

@@ -37,6 +37,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    retract_peer::abort_on_panic();
     let done = |()| ExitCode::SUCCESS;
     let result = match Cli::parse().command {
         Command::Demo(demo) => demo::run(demo).map(done),

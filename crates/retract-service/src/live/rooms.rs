@@ -5,8 +5,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use retract_api::limits;
 use retract_api::live::{Attributes, Elsewhere, PeerMessage};
+use retract_api::{Code, limits};
 use retract_sync::{Changed, DocId, Need, Node, Outcome, Ticket, Time};
 use retract_text::{Document, RunId, Version};
 use rustc_hash::FxHashMap;
@@ -18,6 +18,7 @@ use super::post::{Post, Urgency};
 use super::socket::Writing;
 use crate::Clock;
 use crate::access::Gate;
+use crate::failure::Failure;
 use crate::handle::check_access;
 use crate::pace::Account;
 use crate::views;
@@ -147,6 +148,15 @@ impl Rooms {
         if !node.route(doc).local {
             let elsewhere = PeerMessage::Elsewhere(Elsewhere { replicas: views::holders(node, node.placement(doc)) });
             clients.iter().for_each(|client| client.outbox.close(&elsewhere));
+        }
+    }
+
+    /// The clients' mirrors may no longer follow this peer's copy.
+    pub(crate) fn dismiss(&self, doc: DocId) {
+        for client in self.state().rooms.get(&doc).into_iter().flat_map(|room| &room.clients) {
+            client
+                .outbox
+                .fail(Failure::new(Code::Unavailable, "this peer is reading the document again; connect again"));
         }
     }
 

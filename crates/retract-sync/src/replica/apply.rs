@@ -219,7 +219,7 @@ impl Replica {
             let edits_text = !matches!(loaded.document.check_open(id.run), Err(retract_text::Error::UnknownRun(_)));
             moved = (partial || !edits_text) && self.summary.read_attributes(&loaded.document);
         }
-        let changed = (loaded.watchers > 0).then(|| Changed { doc, id, patches, version: loaded.document.version() });
+        let changed = (self.watchers > 0).then(|| Changed { doc, id, patches, version: loaded.document.version() });
         if moved {
             self.keep_restriction(cx);
             self.place(cx);

@@ -7,6 +7,7 @@ use super::{Context, Loaded, Replica};
 use crate::PeerId;
 use crate::agenda::Share;
 use crate::anti_entropy::Part;
+use crate::catalog::CopyRole;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
 
@@ -16,6 +17,8 @@ pub(crate) const HOLD_MS: u64 = 2_000;
 const PASSING_MS: u64 = 400;
 /// A history of fewer operations loads about as fast as its text.
 const SHORT_HISTORY: u64 = 10_000;
+/// A watched document of this size stays in memory whatever the budget. Each socket counts as much against its author.
+const WATCHED_BYTES: usize = 32 << 10;
 
 /// Messages about a document, still encoded.
 pub(crate) type Inbox = Vec<(PeerId, Vec<u8>)>;
@@ -32,6 +35,8 @@ pub(super) struct Loading {
 /// A document that could leave memory now. The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Eviction {
+    /// It leaves only for lack of room, and comes back with its next change.
+    pub is_watched: bool,
     /// `None` if no client is likely to come back to it.
     pub used_ms: Option<u64>,
     /// It comes back quickly, and no run ends early for it.
@@ -107,6 +112,9 @@ impl Replica {
         let summary_was_old = std::mem::take(&mut self.summary_is_old);
         let salvage = self.assess_damage(cx, &mut built, summary_was_old);
         let damaged = salvage.is_some();
+        if damaged {
+            self.dismiss_watchers(cx);
+        }
         if summary_was_old {
             // The log does not say which of these were written here, or who has confirmed them.
             let unnoted = built.tail.iter().rev().take_while(|head| !self.summary.version.heads().contains(head));
@@ -157,6 +165,7 @@ impl Replica {
     fn set_aside(&mut self, cx: &mut Context) {
         // An old summary is never stored, and a copy that is not sound is never dropped or taken as proof.
         self.summary_is_old = true;
+        self.dismiss_watchers(cx);
         self.fall_to(cx, Condition::Unreadable);
         cx.agenda.mending.remove(cx.doc);
         cx.agenda.resuming.remove(cx.doc);
@@ -169,6 +178,7 @@ impl Replica {
     pub fn review_memory(&mut self, cx: &mut Context, pressed: bool) -> Option<Eviction> {
         // A copy that is being mended would forget its replicas' answers.
         let (now_ms, is_settled) = (cx.now.steady_ms, self.is_sound());
+        let (is_watched, is_guest) = (self.is_watched(), self.role == CopyRole::Guest);
         let loaded = self.loaded_mut()?;
         cx.agenda.residency.memory_bytes += loaded.document.memory_bytes();
         loaded.orphans.expire(&mut cx.agenda.queued, now_ms);
@@ -177,8 +187,10 @@ impl Replica {
         }
         let quiet = now_ms - loaded.touched_ms >= HOLD_MS;
         let passing = pressed && now_ms - loaded.touched_ms >= PASSING_MS && loaded.is_passing() && is_settled;
-        let unused = (quiet || passing) && loaded.watchers == 0 && loaded.waiters.is_empty();
+        let stays = is_watched && (is_guest || !is_settled || loaded.document.memory_bytes() <= WATCHED_BYTES);
+        let unused = (quiet || passing) && !stays && loaded.waiters.is_empty();
         let eviction = unused.then(|| Eviction {
+            is_watched,
             // No client can use a copy that lacks its first change.
             used_ms: loaded.used_ms.filter(|_| loaded.document.is_created() && !passing),
             cheap: loaded.document.operations() < SHORT_HISTORY && !loaded.activity.has_automatic_run(),
@@ -218,6 +230,24 @@ impl Replica {
         cx.counters.evictions += 1;
         self.unload(cx);
         false
+    }
+
+    /// Throws away a document that cannot be trusted, without another look at it, and goes on as after a restart.
+    pub fn reload(&mut self, cx: &mut Context) {
+        let wants_snapshot = self.in_memory().snapshots.is_busy();
+        self.summary_is_old = true;
+        cx.agenda.changes.unsummed.remove(&cx.doc);
+        cx.knowledge.unread.push(cx.doc);
+        self.abandon_saves(cx);
+        self.dismiss_watchers(cx);
+        self.ongoing().incoming = None;
+        self.ongoing().exports.clear();
+        self.unload(cx);
+        self.count_in_digests(cx);
+        self.ensure_loaded(cx);
+        if wants_snapshot {
+            self.want_snapshot(cx);
+        }
     }
 
     pub(super) fn unload(&mut self, cx: &mut Context) {

@@ -114,7 +114,7 @@ impl Replica {
         let Merged { mut document, copied_at, before, summary, gained } = merged;
         let (doc, loaded) = (cx.doc, self.loaded.as_mut()?);
         take_changes(&mut document, &loaded.document, copied_at.heads()).ok()?;
-        let patches = if loaded.watchers > 0 { Some(document.patches_from(&loaded.document).ok()?) } else { None };
+        let patches = if self.watchers > 0 { Some(document.patches_from(&loaded.document).ok()?) } else { None };
         document.keep(before);
         loaded.document = document;
 

@@ -53,6 +53,7 @@ pub(crate) struct Replica {
     /// The ticket of the last append, and the logical time of the last change to the copy or its placement.
     pub appended: u64,
     pub altered: Stamp,
+    pub watchers: u32,
     /// Set and cleared only by loading and unloading.
     pub loaded: Option<Box<Loaded>>,
     ongoing: Option<Box<Ongoing>>,
@@ -70,7 +71,6 @@ pub(crate) struct Loaded {
     pub checked_return_ms: Option<u64>,
     /// Requests to look at again when the document changes.
     pub waiters: BTreeSet<Ticket>,
-    pub watchers: usize,
     /// The last use by a client, here or on another replica, and the last use of any kind.
     pub used_ms: Option<u64>,
     touched_ms: u64,
@@ -128,6 +128,7 @@ impl Replica {
             part: Part::Nothing,
             appended: 0,
             altered: 0,
+            watchers: 0,
             loaded: None,
             ongoing: None,
         }
@@ -162,12 +163,19 @@ impl Replica {
     }
 
     pub fn is_watched(&self) -> bool {
-        self.loaded().is_some_and(|loaded| loaded.watchers > 0)
+        self.watchers > 0
     }
 
     pub fn tell_watchers_to_check(&self, cx: &mut Context) {
         if self.is_watched() {
             cx.actions.push_back(Action::Moved { doc: cx.doc });
+        }
+    }
+
+    /// For a copy that may have gone back on what its watchers were shown, or may show them a change twice.
+    fn dismiss_watchers(&self, cx: &mut Context) {
+        if self.is_watched() {
+            cx.actions.push_back(Action::Reloaded { doc: cx.doc });
         }
     }
 

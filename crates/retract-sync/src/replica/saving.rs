@@ -95,10 +95,14 @@ impl Pending {
             change.waits.is_empty() && !change.confirmed && now_ms - change.since_ms >= CONFIRM_AFTER_MS
         };
         while let Some(change) = self.recent.pop_front_if(abandoned) {
-            if change.written {
-                let older = self.older.get_or_insert(Backlog::since(change.since_ms));
-                (older.count, older.newest) = (older.count + change.heads.len() as u64, change.stamp);
-            }
+            self.fold(&change);
+        }
+    }
+
+    fn fold(&mut self, change: &Unsaved) {
+        if change.written {
+            let older = self.older.get_or_insert(Backlog::since(change.since_ms));
+            (older.count, older.newest) = (older.count + change.heads.len() as u64, change.stamp);
         }
     }
 }
@@ -149,6 +153,19 @@ impl Replica {
         }
     }
 
+    /// Ends every wait without an answer. The changes still count as unsaved.
+    pub(super) fn abandon_saves(&mut self, cx: &mut Context) {
+        let Some(pending) = self.pending_mut() else { return };
+        while let Some(change) = pending.recent.pop_front() {
+            pending.fold(&change);
+            for wait in change.waits {
+                cx.agenda.saving.waits.remove(&wait);
+                cx.finish(wait.1, Err(Error::Busy("it is reading the document again")));
+            }
+        }
+        self.forget_if_saved();
+    }
+
     pub(super) fn track(&mut self, cx: &mut Context, head: Head, written: bool) -> Stamp {
         let (stamp, appended, since_ms) = (cx.clock.stamp(), self.appended, cx.now.steady_ms);
         let (heads, waits) = (smallvec![head], SmallVec::new());
@@ -178,6 +195,10 @@ impl Replica {
 
     /// Asks the homes, or one of them, to confirm all that this peer holds.
     pub fn ask_to_confirm(&mut self, cx: &mut Context, only: Option<PeerId>) {
+        // The answer would be taken to cover changes that the summary does not name.
+        if self.summary_is_old && self.is_loading() {
+            return;
+        }
         self.refresh_summary(cx);
         let homes: SmallVec<[PeerId; 8]> =
             self.homes().iter().copied().filter(|home| only.is_none_or(|only| only == *home)).collect();

@@ -101,7 +101,7 @@ impl Replica {
     /// Whether it is in memory, or on its way there, for no client and with an end in sight.
     fn is_on_errand(&self, cx: &Context) -> bool {
         let Some(loaded) = self.loaded() else { return self.is_loading() };
-        let is_used = loaded.used_ms.is_some() || loaded.watchers > 0 || !loaded.waiters.is_empty();
+        let is_used = loaded.used_ms.is_some() || self.is_watched() || !loaded.waiters.is_empty();
         !is_used && cx.disk.failure.is_none() && (self.is_sound() || self.is_fetching())
     }
 }

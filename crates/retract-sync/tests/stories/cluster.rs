@@ -31,6 +31,8 @@ pub struct Peer {
     running: Option<(Node, Store<MemoryDisk>)>,
     done: BTreeMap<Ticket, Result<Outcome, Error>>,
     pub changed: Vec<Changed>,
+    /// The documents whose watchers were sent away.
+    pub dismissed: Vec<DocId>,
 }
 
 #[derive(Default)]
@@ -117,6 +119,7 @@ impl Cluster {
                 running: None,
                 done,
                 changed,
+                dismissed: Vec::new(),
             },
         );
         self.start(name);
@@ -284,6 +287,7 @@ impl Cluster {
             Action::Work(job) => self.node(name).handle_job(now, job.run()),
             Action::Done { ticket, result } => assert!(self.peer(name).done.insert(ticket, result).is_none()),
             Action::Changed(changed) => self.peer(name).changed.push(changed),
+            Action::Reloaded { doc } => self.peer(name).dismissed.push(doc),
             Action::Moved { .. } | Action::Presence { .. } | Action::Revoked => {}
         }
     }

@@ -32,6 +32,30 @@ fn idle_documents_cost_no_traffic_and_no_loads_at_a_start() {
 }
 
 #[test]
+fn over_budget_a_large_watched_document_leaves_memory_and_its_watchers_miss_no_change() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { memory_budget_bytes: 300_000, ..Tuning::default() });
+    let text = "Pay. ".repeat(20_000);
+    let mut watch = |_| {
+        let doc = cluster.create("ada", &text);
+        cluster.node("ada").watch(doc).unwrap();
+        doc
+    };
+    let docs: Vec<DocId> = (0..5).map(&mut watch).collect();
+    cluster.pass(200_000);
+    assert_eq!(cluster.node("ada").status().loaded, 1);
+    cluster.isolate("ada");
+    cluster.append_saved("ben", docs[0], " Cut off.");
+    cluster.pass(5_000);
+    cluster.heal();
+    cluster.pass(5_000);
+    cluster.append_saved("ben", docs[1], " Pushed.");
+    cluster.pass(100);
+    let changed = cluster.peer("ada").changed.iter().filter(|changed| !changed.patches.is_empty());
+    assert_eq!(changed.map(|changed| changed.doc).collect::<Vec<_>>(), docs[..2]);
+    assert!(cluster.peer("ada").dismissed.is_empty());
+}
+
+#[test]
 fn over_budget_only_watched_documents_stay_and_edits_bring_others_back() {
     let mut cluster = Cluster::tuned(&TRIO, Tuning { memory_budget_bytes: 0, ..Tuning::default() });
     let (watched, idle) = (cluster.create("ada", "Watched."), cluster.create("ada", "Idle."));
