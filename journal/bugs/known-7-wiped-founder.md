@@ -15,3 +15,6 @@ set-up is unchanged.
 
 **Cost.** A first server with only a copy of the key needs `retract found`. So do three servers that name each other only in a
 circle. Two flags in each heartbeat.
+
+**Second try.** A backup that was restored into the folder of `retract up`, with a copy of the key, was never founded, so it gave no 404 and no whole list.
+The Python and TypeScript tests of a restored cluster failed. `retract up` now always founds, since its folder holds the whole cluster.

@@ -19,7 +19,7 @@ fn leave(ticket: &Path) -> Result<()> {
     fs::write(ticket, note).with_context(|| format!("cannot write {}", ticket.display()))
 }
 
-/// For a key that has just been made.
+/// For a key that has just been made, or whose peers all start together.
 pub fn allow_with_key(key_file: &Path) -> Result<()> {
     leave(&beside(key_file))
 }

@@ -172,8 +172,9 @@ impl LocalCluster {
         let key_file = dir.join("key");
         if !key_file.exists() {
             ClusterKey::create(&key_file)?;
-            super::founding::allow_with_key(&key_file)?;
         }
+        // The folder holds the whole cluster, so there is no other to wait for, whether it is new or restored.
+        super::founding::allow_with_key(&key_file)?;
         Ok(Self { dir, file: ClusterFile { key_file, peers: Vec::new() }, children: BTreeMap::new(), _lock: lock })
     }
 
