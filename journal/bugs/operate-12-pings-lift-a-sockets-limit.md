@@ -13,3 +13,5 @@ error, and after a large message, which it would otherwise keep for good. See al
 **Cost.** Each frame's header is parsed twice.
 
 **Tests.** `neither_pings_nor_a_bare_header_get_a_first_message_past_its_limit`, the tests in `gauge.rs`, `operate_pings_lift_limit_before_hello.py`.
+
+**Second try.** A hello byte by byte between pings, pongs between fragments, 60,000 pings, lengths of 2^63, long control frames and frames out of order, directly and through a tunnel. Memory stayed under 30 MiB.

@@ -12,3 +12,5 @@ so that limit is lifted: only peers reach that port.
 
 **Tests.** `a_long_head_gets_the_same_answer_from_a_replica_and_from_a_peer_that_passes_it_on`, `service_long_url_kills_peer.py`,
 `service_long_head_breaks_forwarding.py`.
+
+**Second try.** Fifteen odd heads, at a replica and at a peer that passes them on: absolute URLs of 65 KB, 95 long headers, a long name, bytes past ASCII, hop-by-hop headers, a bad or missing host. Both gave the same status each time.

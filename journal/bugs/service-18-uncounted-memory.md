@@ -9,3 +9,7 @@
 
 Charging a socket's author for its document was considered and dropped: a hundred lawyers in one long contract would have used up the peer's share between them.
 The cost of the last fix is a load before the next keystroke, on a peer that is over its budget.
+
+**Second try.** 8,000 unfinished heads of 120 KB took 1,100 MiB with no token. A connection keeps its grown buffer after the request too. Now only 512 idle connections
+may have sent over 16 KiB for one request, and an open request on such a connection counts 128 KiB more against its author. Tests: `only_so_many_idle_connections_keep_large_buffers`,
+`service_long_heads_kill_peer.py`. It costs an uncontended lock for each read from a client.

@@ -36,6 +36,7 @@ pub(super) async fn guard_mcp<F: Future<Output = Response>>(
 ) -> Result<Response> {
     let account = api.pace.account(&Caller(api.core.admit(bearer(&parts.headers)?).await?));
     let mut held = account.hold()?;
+    held.grow(Buffers::of(&parts))?;
     account.admit().await?;
     let bytes = body.size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
     let read = async {
@@ -54,6 +55,7 @@ pub(super) async fn guard(api: &Api, mut parts: Parts, body: &mut Payload, route
     check_query(&parts)?;
     let account = api.pace.account(&caller);
     let mut held = account.hold()?;
+    held.grow(Buffers::of(&parts))?;
     account.admit().await?;
     let bytes = body.size_hint().upper().map_or(usize::MAX, |bytes| bytes as usize);
     let answer = async {
@@ -100,6 +102,16 @@ async fn hold_until_sent(response: Response, mut held: Held) -> Result<Response>
     let (head, body) = response.into_parts();
     let bytes = body.collect().await.expect("a handler's reply is whole in memory").to_bytes();
     Ok(Response::from_parts(head, payload(Bytes::from_owner(Counted { bytes, _held: held }))))
+}
+
+/// The host's note on a request that its connection holds so many bytes beyond the usual.
+#[derive(Clone, Copy)]
+pub struct Buffers(pub usize);
+
+impl Buffers {
+    fn of(parts: &Parts) -> usize {
+        parts.extensions.get::<Self>().map_or(0, |buffers| buffers.0)
+    }
 }
 
 fn bearer(headers: &HeaderMap) -> Result<&str> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use retract_api::limits;
+use retract_service::Buffers;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -67,6 +68,7 @@ impl HttpServer {
                     socket.set_nodelay(true).ok();
                     #[cfg(target_os = "linux")]
                     rustix::net::sockopt::set_tcp_user_timeout(&socket, STALL_MS).ok();
+                    let socket = seat.attend(socket);
                     let served = async {
                         match tls {
                             None => converse(socket, router, &seat).await,
@@ -93,7 +95,12 @@ impl HttpServer {
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router, seat: &Seat) {
-    let service = hyper::service::service_fn(|request| seat.busy(router.clone().oneshot(request)));
+    let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
+        if seat.is_heavy() {
+            request.extensions_mut().insert(Buffers(limits::HEAD_BYTES));
+        }
+        seat.busy(router.clone().oneshot(request))
+    });
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
