@@ -11,4 +11,5 @@ same clause, so a list inside a sentence stays one. Such an item can be read and
 **Tests.** Three new cases of `tests/outlines.txt`, for both readers, and `an_item_on_its_clauses_own_line_is_rewritten_like_any_other`. The case "A list that begins on its clause's
 own line" expected the fault, and now expects the items. The outlines of 22 real texts did not change.
 
-**Still so.** A running footer in other words, between an item and its sub-items, puts those one level too high.
+**Second try.** A footer in other words did put sub-items a level too high. `outline/footers.rs` and its twin in the editor now know a footer by its place: a few words alone,
+where a sentence or a list goes on around them. The case is "Running footers in any words".

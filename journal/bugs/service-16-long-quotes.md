@@ -12,3 +12,6 @@ for similar passages stops at a million hits. Edges are read once. A request res
 `service_long_quote_kills_peer.py`, `service_one_quote_blocks_all_agents.py`.
 
 **Cost.** A new limit. U+FDFA and U+FDFB match only themselves.
+
+**Second try.** Three quotes at once in 10 million Hangul characters with a link took 1,120 MiB, since each character needed 16 bytes for the way back from the folded
+text. `pieces.rs` keeps that in about four, and the same takes 550 MiB: `service_hangul_quotes_take_memory.py`. A look-up now reads up to 16 pieces after its binary search.

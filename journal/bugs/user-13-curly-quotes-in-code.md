@@ -7,3 +7,5 @@
 **Tests.** `only_prose_takes_the_documents_quotation_marks`, `user_new_text_gets_curly_quotes.py`.
 
 **Cost.** New text with a quotation mark reads the lines before it once. Indented code counts as prose, since contracts indent that.
+
+**Second try.** Feet and inches, an elision, a code span and an address in one replacement. The code and the address stayed straight. The prose took curly marks, `5' 10"` too.

@@ -15,4 +15,11 @@ words, and titles inside tags were deleted.
 
 **Tests.** `a_body_alone_replaces_all_the_old_body_and_none_of_the_title`, `user_clause_rewrite_keeps_old_words.py`.
 
-**Cost.** A new title together with a new body needs the clause's number. A short sentence without an auxiliary, among titled clauses, still passes for a title.
+**Cost.** A new title together with a new body needs the clause's number.
+
+**Second try.** Contracts in German, French, Russian, Chinese, Japanese and Korean broke it. A title in lower case of over four words, one before a
+colon, and one before `。` or `：` were deleted. `Der Verkäufer haftet.` and `Risk passes on delivery.` stayed as titles, and a Korean clause kept its whole old
+body. `is_unclear` now refuses these, and a Korean title in brackets is read: `a_body_alone_is_refused_where_a_title_cannot_be_told_from_a_sentence`.
+So a true title of three or four words in lower case is refused too, where no clause beside it has one like it.
+
+**Open.** A sentence of two words, or of up to four among titles in lower case, still passes for a title: `user_short_sentence_kept_as_title.py`. Refusing those would refuse `Governing law.` too.

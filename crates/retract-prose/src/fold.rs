@@ -5,6 +5,7 @@ use std::ops::Range;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 
+use crate::pieces::{Piece, Pieces};
 use crate::words::{is_letter, is_line_end, is_unspaced};
 
 /// A longer row of asterisks or underscores is a rule, or a blank to fill in.
@@ -13,8 +14,7 @@ const LONGEST_EMPHASIS: usize = 3;
 pub(crate) struct Folded {
     pub text: String,
     /// Each stretch of `text` that is not as long as the original that it stands for, or not character for character.
-    /// Any character may need one, so they are kept small.
-    pieces: Vec<(Range<u32>, Range<u32>)>,
+    pieces: Pieces,
 }
 
 /// What a character is compared as. Letters and digits are always themselves.
@@ -102,7 +102,7 @@ impl Folded {
 
     /// Also drops the `hidden` parts, which are in order and begin with a mark.
     pub fn with(original: &str, caseless: bool, hidden: &[Range<usize>]) -> Self {
-        let mut folded = Self { text: String::with_capacity(original.len()), pieces: Vec::new() };
+        let mut folded = Self { text: String::with_capacity(original.len()), pieces: Pieces::default() };
         let (mut at, mut hidden) = (0, hidden.iter().peekable());
         while let Some(c) = original[at..].chars().next() {
             let start = folded.text.len();
@@ -110,10 +110,11 @@ impl Folded {
             let len = part.map_or_else(|| folded.push(original, at, c, caseless), ExactSizeIterator::len);
             let added = &folded.text[start..];
             if added.len() != len || len > 1 && (len > c.len_utf8() || added.chars().nth(1).is_some()) {
-                folded.pieces.push((start as u32..folded.text.len() as u32, at as u32..(at + len) as u32));
+                folded.pieces.push(Piece { own: start..folded.text.len(), original: at..at + len });
             }
             at += len;
         }
+        folded.text.shrink_to_fit();
         folded
     }
 
@@ -141,23 +142,16 @@ impl Folded {
 
     /// Where what begins at `folded` begins in the original, after any marks.
     pub fn start(&self, folded: usize) -> usize {
-        let passed = self.pieces.partition_point(|(own, _)| own.end as usize <= folded);
-        match self.pieces.get(passed) {
-            Some((own, original)) if (own.start as usize) < folded => original.start as usize,
-            _ => self.after(passed, folded),
+        match self.pieces.around(|piece| piece.own.end <= folded) {
+            (_, Some(next)) if next.own.start < folded => next.original.start,
+            (last, _) => last.original.end + folded - last.own.end,
         }
     }
 
     /// Where what ends at `folded` ends in the original, before any marks.
     pub fn end(&self, folded: usize) -> usize {
-        let begun = self.pieces.partition_point(|(own, _)| (own.start as usize) < folded);
-        self.after(begun, folded)
-    }
-
-    fn after(&self, pieces: usize, folded: usize) -> usize {
-        self.pieces[..pieces]
-            .last()
-            .map_or(folded, |(own, original)| original.end as usize + folded.saturating_sub(own.end as usize))
+        let (last, _) = self.pieces.around(|piece| piece.own.start < folded);
+        last.original.end + folded.saturating_sub(last.own.end)
     }
 
     pub fn original_range(&self, folded: Range<usize>) -> Range<usize> {
@@ -165,9 +159,7 @@ impl Folded {
     }
 
     pub fn folded_offset(&self, original: usize) -> usize {
-        let begun = self.pieces.partition_point(|(_, theirs)| (theirs.start as usize) < original);
-        self.pieces[..begun]
-            .last()
-            .map_or(original, |(own, theirs)| own.end as usize + original.saturating_sub(theirs.end as usize))
+        let (last, _) = self.pieces.around(|piece| piece.original.start < original);
+        last.own.end + original.saturating_sub(last.original.end)
     }
 }

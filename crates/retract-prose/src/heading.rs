@@ -11,6 +11,10 @@ use crate::{Clause, sentences};
 pub(crate) const LONGEST_RUN_IN: usize = 4;
 /// So may one of up to this many that is in bold or underlined.
 const LONGEST_SET_OFF: usize = 12;
+/// A first sentence of up to this many words, or characters where words have no spaces, cannot be told from a caption.
+const LONGEST_DOUBTFUL: usize = 8;
+/// Few sentences of a contract have fewer words.
+const SHORTEST_SENTENCE: usize = 3;
 /// No caption in lower case has one of these words, and most short sentences of a contract do.
 const VERBS: [&str; 19] = [
     "shall", "will", "must", "may", "can", "cannot", "should", "is", "are", "was", "were", "has", "have", "does", "do",
@@ -43,6 +47,11 @@ fn is_set_off(line: &Line, caption: &str) -> bool {
 /// The caption that a line's text begins with, as in "Fees. Buyer pays", and what follows it.
 pub(crate) fn split_caption<'a>(line: &Line<'a>) -> (&'a str, &'a str) {
     let rest = after_number(line);
+    // Korean drafting puts the title in brackets.
+    let bracketed = rest.split_once(") ").filter(|(title, _)| title.starts_with('(') && is_caseless(title));
+    if let Some((title, body)) = bracketed {
+        return (&rest[..=title.len()], body.trim_start());
+    }
     if line.is_caption() || !line.continued && is_title_alone(rest) {
         return rest.split_at(rest.len());
     }
@@ -88,18 +97,57 @@ fn has_verb(words: &str) -> bool {
     words.split_whitespace().any(|word| VERBS.contains(&word))
 }
 
-/// Whether some of the clauses beside this one have a title, or it has no such neighbours. A short first sentence is a
-/// title only where clauses have titles.
-fn has_titled_siblings(text: &str, clauses: &[Clause], clause: &Clause) -> bool {
+/// In a script without capitals, where no look tells a title from a sentence.
+fn is_caseless(words: &str) -> bool {
+    words.contains(char::is_alphabetic) && !words.contains(|c: char| c.is_lowercase() || c.is_uppercase())
+}
+
+/// A caption that is neither in title case nor set off, and so looks like a short sentence.
+fn is_plain(caption: &str, line: &Line) -> bool {
+    !is_caption(&untagged(caption)) && !is_set_off(line, caption)
+}
+
+/// The first words of a line that has no caption for certain, if they may be one.
+fn doubtful_caption<'a>(line: &Line<'a>) -> Option<&'a str> {
+    let rest = after_number(line);
+    let stop = rest.find(['。', '：']).into_iter().chain(first_stop(rest)).min()?;
+    let (start, mut after) = (&rest[..stop], rest[stop..].chars());
+    let is_short = match is_caseless(start) {
+        true => start.chars().count() <= LONGEST_DOUBTFUL,
+        false => start.split_whitespace().count() <= LONGEST_DOUBTFUL,
+    };
+    let has_more = after.next().is_some() && after.any(char::is_alphanumeric);
+    (is_short && has_more && !has_verb(start) && !start.contains(char::is_numeric)).then_some(start)
+}
+
+/// Whether a clause's first words may be misjudged: a title taken for a sentence, or a sentence for a title. Such words
+/// are a title only if the clauses beside it have titles of that look, and a sentence only if those have none.
+fn is_unclear(own: &Line, new: &str, siblings: &[Line]) -> bool {
+    let (caption, body) = split_caption(own);
+    let is_titled = |line: &Line| !split_caption(line).0.is_empty();
+    let most = |are: &dyn Fn(&Line) -> bool| 2 * siblings.iter().filter(|line| are(line)).count() >= siblings.len();
+    if caption.is_empty() {
+        let is_dropped = doubtful_caption(own).is_some_and(|start| !words(new).starts_with(&words(start)));
+        is_dropped && !siblings.is_empty() && most(&|line| is_titled(line) || doubtful_caption(line).is_some())
+    } else if is_caseless(caption) {
+        let is_stopped =
+            caption.ends_with('.') || own.text[offset_in(own.text, caption) + caption.len()..].starts_with('.');
+        own.heading.is_none() && is_stopped && caption.contains(' ') && !is_set_off(own, caption)
+    } else {
+        let is_alike = |line: &Line| is_titled(line) && is_plain(split_caption(line).0, line);
+        let may_be_sentence = caption.split_whitespace().count() >= SHORTEST_SENTENCE && !siblings.iter().any(is_alike);
+        !body.is_empty() && is_plain(caption, own) && (may_be_sentence || !most(&is_titled))
+    }
+}
+
+/// The first lines of the clauses beside this one.
+fn siblings<'a>(text: &'a str, clauses: &[Clause], clause: &Clause) -> Vec<Line<'a>> {
     let (earlier, later) =
         clauses.split_at(clauses.partition_point(|it| it.span.bytes.start < clause.span.bytes.start));
     let within = |other: &&Clause| other.depth >= clause.depth;
     let siblings = earlier.iter().rev().take_while(within).chain(later.iter().skip(1).take_while(within));
-    let is_titled = |other: &Clause| {
-        lines(&text[other.span.bytes.clone()]).next().is_some_and(|line| !split_caption(&line).0.is_empty())
-    };
-    let titled: Vec<bool> = siblings.filter(|other| other.depth == clause.depth).map(is_titled).collect();
-    2 * titled.iter().filter(|&&is_titled| is_titled).count() >= titled.len()
+    let first_line = |other: &Clause| lines(&text[other.span.bytes.clone()]).next();
+    siblings.filter(|other| other.depth == clause.depth).filter_map(first_line).collect()
 }
 
 /// The start of a clause up to its `body`, without the marks that open that. `None` if an emphasis spans both.
@@ -216,16 +264,16 @@ pub(crate) fn with_heading(text: &str, clauses: &[Clause], clause: &Clause, new:
     }
     if !body.is_empty() && !caption.is_empty() {
         // Either text may begin with a title or with a short sentence. They are of one kind only if they look alike.
-        let is_plain = |caption: &str, line: &Line| !is_caption(&untagged(caption)) && !is_set_off(line, caption);
         let (old_is_plain, new_is_plain) = (is_plain(caption, &own), is_plain(new_caption, &first));
         let may_be_titled = first.marker.is_none() && !new_caption.is_empty() && !new_body.is_empty();
         if may_be_titled && (old_is_plain || !new_is_plain) {
             let only_start_differs = words(with_opening(new, new_body)) == words(with_opening(old, body));
             let replaces = only_start_differs && !is_emphasised;
             return replaces.then(|| format!("{}{}", &old[..offset_in(old, caption)], new.trim_start()));
-        } else if old_is_plain && !has_titled_siblings(text, clauses, clause) {
-            return None;
         }
+    }
+    if is_unclear(&own, new, &siblings(text, clauses, clause)) {
+        return None;
     }
     if first.marker.is_none() && !body.is_empty() {
         return Some(format!("{}{}", head_before(old, body)?, new.trim_start()));

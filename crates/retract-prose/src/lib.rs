@@ -24,6 +24,7 @@ mod markup;
 mod matching;
 mod numbers;
 mod outline;
+mod pieces;
 mod quote;
 mod relocate;
 mod replacing;

@@ -45,17 +45,37 @@ pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
         if ends_paragraph(&text[std::mem::replace(&mut last, at)..at]) {
             open.clear();
         }
-        if let Some(depth) = open.iter().rposition(|opening| text[opening.clone()] == text[mark.clone()]) {
-            let kind = if text[at..].starts_with('`') { Kind::Code } else { Kind::Emphasis(mark.len()) };
-            pairs.extend(open.drain(depth..).next().map(|opening| Pair { opening, closing: mark, kind }));
-        } else if text[mark.end..]
-            .starts_with(|next: char| !next.is_whitespace() && (is_letter(next) || !text[..at].ends_with(is_letter)))
-        {
-            open.push(mark);
+        for mark in parted(text, mark, &mut open) {
+            if let Some(depth) = open.iter().rposition(|opening| text[opening.clone()] == text[mark.clone()]) {
+                let kind = if text[at..].starts_with('`') { Kind::Code } else { Kind::Emphasis(mark.len()) };
+                pairs.extend(open.drain(depth..).next().map(|opening| Pair { opening, closing: mark, kind }));
+            } else if text[mark.end..].starts_with(|next: char| {
+                !next.is_whitespace() && (is_letter(next) || !text[..at].ends_with(is_letter))
+            }) {
+                open.push(mark);
+            }
         }
     }
     pairs.sort_by_key(|pair| pair.opening.start);
     pairs
+}
+
+/// Three marks in a row can be two of different pairs, as in `***a** b*` and `*a **b***`. Parts such a row, whether it is
+/// the closing `mark` or the last that is `open`.
+fn parted(text: &str, mark: Range<usize>, open: &mut Vec<Range<usize>>) -> Vec<Range<usize>> {
+    let may_close = !text[..mark.start].ends_with(char::is_whitespace) && !text[mark.clone()].starts_with('`');
+    let alike = |last: &Range<usize>| may_close && text.as_bytes()[last.start] == text.as_bytes()[mark.start];
+    match open.last().cloned().filter(alike) {
+        Some(last) if last.len() < mark.len() && mark.len() == 3 => {
+            return vec![mark.start..mark.start + last.len(), mark.start + last.len()..mark.end];
+        }
+        Some(last) if mark.len() < last.len() && last.len() == 3 => {
+            open.pop();
+            open.extend([last.start..last.end - mark.len(), last.end - mark.len()..last.end]);
+        }
+        _ => {}
+    }
+    vec![mark]
 }
 
 fn ends_paragraph(between: &str) -> bool {

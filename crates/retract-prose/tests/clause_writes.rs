@@ -215,6 +215,34 @@ fn a_body_alone_replaces_all_the_old_body_and_none_of_the_title() {
 }
 
 #[test]
+fn a_body_alone_is_refused_where_a_title_cannot_be_told_from_a_sentence() {
+    for (others, old, new) in [
+        ("1. Fees. Pay now.", "2. Risk passes on delivery. Title passes later.", "Both pass on payment."),
+        ("1. Fees. Pay now.", "2. Limitation of liability and indemnity. There is none.", "The Seller is liable."),
+        (
+            "1. Zahlung. Der Käufer zahlt.",
+            "2. Der Verkäufer haftet. Er liefert frei Haus.",
+            "Niemand haftet für Zufall.",
+        ),
+        ("1. Prix. Le client paie.", "2. Durée du contrat : il dure un an.", "Il dure deux ans."),
+        ("1. 付款：买方应付款。", "2. 交货：卖方应交货。", "卖方应在十日内交货。"),
+        ("1. 매도인은 인도한다.", "2. 매수인은 지급한다.", "매수인은 30일 이내에 지급한다."),
+    ] {
+        let text = format!("{others}\n\n{old}\n");
+        let unsure = rewritten(&text, "2", new);
+        assert!(matches!(unsure, Err(RewriteError::UnclearHeading(_))), "{old}: {unsure:?}");
+        let whole = old.replacen(' ', " A ", 1);
+        assert_eq!(rewritten(&text, "2", &whole), Ok(text.replace(old, &whole)));
+    }
+    for (head, name, old, new) in [
+        ("1. Late fees. None.\n2. Governing law. ", "2", "Ohio's applies.", "Utah's applies."),
+        ("제1조(목적) 매매를 정한다.\n제2조(지급) ", "제2조", "매수인은 지급한다.", "매수인은 30일 이내에 지급한다."),
+    ] {
+        assert_eq!(rewritten(&format!("{head}{old}\n"), name, new), Ok(format!("{head}{new}\n")));
+    }
+}
+
+#[test]
 fn an_item_on_its_clauses_own_line_is_rewritten_like_any_other() {
     let text = "1. Fees. (a) Buyer pays.\n(b) Seller ships.\n2. Law. Ohio.\n";
     let new = text.replace("Buyer pays", "Nothing is owed");

@@ -129,6 +129,9 @@ fn marks_and_escapes_stay_whole() {
         ("The **Customer** pays", "Customer", "**Client**", "The **Client** pays"),
         ("The **Customer** pays", "The Customer pays", "**The Customer pays**", "**The Customer pays**"),
         ("The **Customer** pays", "Customer", "[Client](c)", "The **[Client](c)** pays"),
+        ("The ***Buyer** shall pay* now", "Buyer shall", "", "The  *pay* now"),
+        ("The *Buyer shall **pay*** now", "shall pay now", "shall now", "The *Buyer shall* now"),
+        ("The ***big *red* fee*** now", "red", "low", "The ***big *low* fee*** now"),
         ("**A** and **B** pay", "A and B", "Both", "**Both** pay"),
         ("See [the DPA](old.md) too", "the DPA", "[the DPA](new.md)", "See [the DPA](new.md) too"),
         ("See [the DPA](old.md) too", "See the DPA too", "See too", "See too"),
@@ -139,6 +142,7 @@ fn marks_and_escapes_stay_whole() {
     for (text, quote, replacement) in [
         ("See [the old DPA](a) too", "DPA", "[DPA](b)"),
         ("**The Customer pays.**", "Customer", "**Client**"),
+        ("***Buyer** shall pay*", "shall pay", "shall.\n\nPay"),
         ("**Pay now.**", "Pay now.", "Pay now.\n\nShip later."),
     ] {
         assert!(matches!(replace_quote(text, quote, replacement, None), Err(QuoteError::Marked { .. })), "{text}");

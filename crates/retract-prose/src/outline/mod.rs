@@ -4,6 +4,7 @@
 //! that are open before it ([`nesting`]) decide. The editor has the same rules in `web/src/editor/outline/`, and
 //! `tests/outlines.txt` holds both to one answer.
 
+mod footers;
 mod inline;
 mod line;
 mod marker;
@@ -62,7 +63,7 @@ pub fn outline(text: &str) -> Vec<Clause> {
     if lines.len() > MOST_OUTLINED_LINES {
         return Vec::new();
     }
-    let lines = with_first_items(text, lines);
+    let lines = with_first_items(text, footers::without_footers(lines));
     let readings = sequence::readings(&lines);
     let last_heading = lines.iter().rposition(|line| line.heading.is_some() && line.marker.is_none()).unwrap_or(0);
     let mut builder = Builder { ruler: Ruler::new(text), clauses: Vec::new(), open: Vec::new(), end: 0, prose_end: 0 };

@@ -1,6 +1,7 @@
 // The headings and numbered clauses of a text. The twin of retract-prose's outline/mod.rs, which gives the reasons for
 // the rules. The cases in that crate's tests/outlines.txt hold both to one answer.
 
+import { withoutFooters } from "./footers";
 import { withFirstItems } from "./inline";
 import { type Line, linesOf } from "./line";
 import { hasWord, isBracketed, isCaption, isDivision, type Marker } from "./marker";
@@ -81,7 +82,7 @@ class Builder {
 }
 
 export function clausesOf(text: string): Clause[] {
-  const lines = withFirstItems(text, linesOf(text));
+  const lines = withFirstItems(text, withoutFooters(linesOf(text)));
   const readings = readingsOf(lines);
   const lastHeading = lines.findLastIndex((line) => line.heading && !line.marker);
   const builder = new Builder();
