@@ -9,3 +9,5 @@ request as a whole is not, which would charge them twice.
 **Tests.** `test_a_body_of_too_many_values_is_refused_before_it_is_parsed`, `service_mcp_body_kills_peer.py`.
 
 **Cost.** One more check of the token for each call, and a new limit.
+
+**Second try.** Deep nesting, a 30 MB ID, a 30 MB string of escapes, five million objects, and other spellings of the path. The peer peaked at 118 MiB.

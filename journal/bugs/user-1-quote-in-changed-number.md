@@ -12,3 +12,5 @@ its second chance in the present text, as before.
 
 **Cost.** If anything changed since the base: a pass to build the present text, and two more outlines where a clause is named, off the loop.
 A move whose clause has changed at an edge is now refused while a replica is out of touch, like a stale quote. The clients send it again.
+
+**Second try.** Ten other ways to lengthen a value (decimals, a scale word, digit groups, a prefix, a sign, a time, Chinese numerals, digits after a bold mark) and a new sub-item. All were refused.

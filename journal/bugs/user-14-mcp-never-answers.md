@@ -7,3 +7,5 @@
 **Tests.** `a_line_that_cannot_be_read_is_answered_with_its_id`, `user_mcp_never_answers.py`.
 
 **Cost.** Each line is parsed twice.
+
+**Second try.** A batch, a bare number, an empty object, a null or fractional ID, a byte-order mark and 300 levels of nesting. Each got an answer.

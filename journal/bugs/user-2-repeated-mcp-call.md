@@ -17,3 +17,5 @@ so they cancel out. Reverts, undos and settlements get a key from their argument
 
 **Cost.** A new optional field of `EditReply`. A repeat whose run has gone on costs a copy of the document and three comparisons, off the loop.
 A call that the run has undone only in part, or replaced with other words, counts as a repeat. Its note says to pass a new key.
+
+**Second try.** Two calls that their run had undone in part were repeated. Each got its first receipt with the note, and changed nothing.

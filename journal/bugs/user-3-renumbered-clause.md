@@ -11,3 +11,5 @@ base, since it could otherwise never use that name again. MCP's `edit` and `move
 **Tests.** `a_name_that_has_passed_to_another_clause_is_refused_with_both`, one test in each of the Python, TypeScript and MCP suites, `user_client_edits_renumbered_clause.py`.
 
 **Cost.** Two outlines for a request that names a clause at an old base. Such requests can now get 409 `conflict`.
+
+**Second try.** Swaps, a move with renumbering, deletions and insertions, among titled clauses and among untitled ones that share most words. Each was refused. A moved, a retitled and a renumbered clause whose name nobody else had taken got the edit.

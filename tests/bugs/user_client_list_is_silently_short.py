@@ -13,7 +13,10 @@ cases = Cases()
 client = retract.Client(peers[5]["url"], ada)
 made = {client.create("Lease %d" % n, "x").id for n in range(120)}
 cases.check("control", len(made), {doc.id for doc in client.documents("Lease")} == made)
-for peer in peers[2:]:
+peers[5].stop()
+listed = {doc.id for doc in retract.Client(peers[0]["url"], ada).documents("Lease")}
+cases.check("one peer is down, which hides nothing", len(listed), listed == made)
+for peer in peers[2:5]:
     peer.stop()
 with warnings.catch_warnings(record=True) as told:
     warnings.simplefilter("always")

@@ -356,6 +356,10 @@ export interface DocList {
    * Peers that did not answer. A document that only they hold is not listed.
    */
   unreachable: string[];
+  /**
+   * The page lacks no saved document: all peers answered, or the others hold all that was saved with the `unreachable`.
+   */
+  whole: boolean;
 }
 export interface DocSummary {
   id: string;

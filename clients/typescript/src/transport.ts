@@ -141,7 +141,7 @@ export class Transport {
     const unreachable = new Set<string>();
     do {
       const page = await this.get<Page>(path, { ...query, cursor });
-      page.unreachable?.forEach((peer) => unreachable.add(peer));
+      if (!page["whole"]) page.unreachable?.forEach((peer) => unreachable.add(peer));
       yield* page[field] as T[];
       cursor = page.next ?? undefined;
     } while (cursor);

@@ -87,6 +87,10 @@ pub struct DocList {
     pub next: Option<String>,
     /// Peers that did not answer. A document that only they hold is not listed.
     pub unreachable: Vec<String>,
+    /// The page lacks no saved document: all peers answered, or the others hold all that was saved with the `unreachable`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub whole: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -45,6 +45,12 @@ impl Client {
         self
     }
 
+    /// Asks before each attempt whether the peers' URLs are still theirs. If not, the token is not sent.
+    pub fn only_while(mut self, is_trusted: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        self.0.is_trusted = Arc::new(is_trusted);
+        self
+    }
+
     /// The same peers and connections, as another author.
     pub fn with_token(&self, token: &str) -> Self {
         let mut transport = self.0.clone();

@@ -154,6 +154,7 @@ pub(crate) struct Transport {
     pub fixed: bool,
     /// Takes the place of the network.
     pub handler: Option<Handler>,
+    pub is_trusted: Arc<dyn Fn() -> bool + Send + Sync>,
     urls: Arc<Urls>,
     /// The client's own order, which documents' handles start from. It hears of peers that they find, or find dead.
     seeds: Arc<Urls>,
@@ -177,6 +178,7 @@ impl Transport {
             patience: PATIENCE,
             fixed: false,
             handler: None,
+            is_trusted: Arc::new(|| true),
             seeds: urls.clone(),
             last_answer: Arc::default(),
             urls,
@@ -190,6 +192,13 @@ impl Transport {
 
     pub fn http(&self) -> reqwest::Client {
         lock(&self.http).clone()
+    }
+
+    /// Comes before the token goes to a URL.
+    pub fn check_trust(&self, url: &str) -> Result<()> {
+        let gone =
+            || Error::Unreachable { url: url.into(), cause: "the cluster is no longer there".into(), sent: false };
+        (self.is_trusted)().then_some(()).ok_or_else(gone)
     }
 
     pub fn urls(&self) -> MutexGuard<'_, Vec<String>> {
@@ -352,6 +361,7 @@ impl Transport {
     }
 
     async fn attempt<T: DeserializeOwned>(&self, url: String, read: Progress, request: &Request) -> Result<Answer<T>> {
+        self.check_trust(&url)?;
         let mut bearer = HeaderValue::try_from(format!("Bearer {}", self.token))
             .map_err(|_| Error::Invalid("the token holds characters that no token has".into()))?;
         bearer.set_sensitive(true);

@@ -117,7 +117,8 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         limit: limit as u32 + 1,
         ..Filter::default()
     };
-    let Found { docs: mut found, resume, unreachable, slowest_clock_ms, .. } = find(&api, &caller, filter).await?;
+    let Found { docs: mut found, resume, unreachable, may_hide, slowest_clock_ms, .. } =
+        find(&api, &caller, filter).await?;
     let more = found.len() > limit;
     found.truncate(limit);
     let last = found.last().filter(|_| more).map(|(doc, listing)| (listing.rank_ms, *doc));
@@ -129,7 +130,7 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         title: listing.title,
         updated_ms: listing.changed_ms,
     };
-    Reply::ok(DocList { docs: found.into_iter().map(view).collect(), next, unreachable })
+    Reply::ok(DocList { docs: found.into_iter().map(view).collect(), next, unreachable, whole: !may_hide })
 }
 
 /// The cluster's documents that pass a filter and that the caller may read.
@@ -140,6 +141,7 @@ pub struct Found {
     /// The peers that did not answer, or cannot vouch for their answer.
     pub unreachable: Vec<String>,
     /// As in [`Survey`].
+    may_hide: bool,
     pub clock_ms: u64,
     pub slowest_clock_ms: u64,
 }
@@ -147,7 +149,7 @@ pub struct Found {
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    let Survey { documents: mut docs, resume, mut silent, clock_ms, slowest_clock_ms, .. } =
+    let Survey { documents: mut docs, resume, mut silent, mut may_hide, clock_ms, slowest_clock_ms, .. } =
         survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
@@ -156,9 +158,10 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
             docs.retain(|(doc, listing)| !listing.restricted || caller.is_admin() || may_read(*doc));
             silent =
                 node.members().filter(|it| it.can_be_home() || silent.contains(&it.id())).map(Member::id).collect();
+            may_hide = true;
         });
     }
-    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), clock_ms, slowest_clock_ms })
+    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), may_hide, clock_ms, slowest_clock_ms })
 }
 
 /// Every document that passes the filter, fetched a page at a time. The clocks are read with the first.
@@ -172,6 +175,7 @@ pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Resu
         next = next_of(&found);
         all.docs.extend(found.docs);
         all.unreachable.extend(found.unreachable);
+        all.may_hide |= found.may_hide;
     }
     all.unreachable.sort();
     all.unreachable.dedup();

@@ -255,6 +255,8 @@ pub struct Survey {
     /// [is awaited](Status::awaited). Without any, nothing that was saved is left out.
     pub silent: Vec<PeerId>,
     pub doubts: BTreeMap<PeerId, Doubt>,
+    /// The `silent` may hold the only copy of something that was saved.
+    pub may_hide: bool,
 }
 
 /// Why a server's answer about documents may leave some out.

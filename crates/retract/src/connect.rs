@@ -41,7 +41,7 @@ impl Connection {
             return Ok(Client::new(&self.url, token)?);
         }
         let dir = self.dir.clone().unwrap_or_else(operate::default_dir);
-        let local = ClusterFile::read(&dir).ok().filter(|_| is_running(&dir));
+        let local = running_in(&dir);
         let local_urls: Vec<_> = local.iter().flat_map(|local| &local.peers).map(|peer| peer.url.clone()).collect();
         // A token made from the local key must not reach a server that is not part of that cluster.
         if let Some(url) = self.url.iter().find(|url| !local_urls.iter().any(|own| own == url.trim_end_matches('/'))) {
@@ -58,13 +58,18 @@ impl Connection {
             Some(token) => token.clone(),
             None => operate::mint(&local.key_file, &self.identity.clone().unwrap_or_else(usual), kind)?,
         };
-        Ok(Client::new(if self.url.is_empty() { &local_urls } else { &self.url }, &token)?)
+        let client = Client::new(if self.url.is_empty() { &local_urls } else { &self.url }, &token)?;
+        // A command such as `mcp` can outlive the cluster, which may come back on other ports.
+        let is_same =
+            move |now: ClusterFile| local_urls.iter().all(|url| now.peers.iter().any(|peer| peer.url == *url));
+        Ok(client.only_while(move || running_in(&dir).is_some_and(&is_same)))
     }
 }
 
 /// A cluster that was killed leaves its file behind, and any program may have its ports by now.
-fn is_running(dir: &Path) -> bool {
-    File::open(dir.join("lock")).is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+fn running_in(dir: &Path) -> Option<ClusterFile> {
+    let is_held = matches!(File::open(dir.join("lock")).ok()?.try_lock_shared(), Err(TryLockError::WouldBlock));
+    ClusterFile::read(dir).ok().filter(|_| is_held)
 }
 
 pub fn short(id: &str) -> String {
@@ -112,12 +117,13 @@ fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<St
 
 /// The pages of a list until it has `most` entries, with every peer that was missing from any.
 pub async fn all_docs(client: &Client, mut query: api::ListDocs, most: usize) -> Result<api::DocList> {
-    let (mut all, mut seen) = (api::DocList::default(), BTreeSet::new());
+    let (mut all, mut seen) = (api::DocList { whole: true, ..Default::default() }, BTreeSet::new());
     loop {
         query.limit = Some((most - all.docs.len()).min(api::limits::PAGE as usize) as u32);
         let page = client.docs(&query).await?;
         // A document that is edited meanwhile can be on two pages.
         all.docs.extend(page.docs.into_iter().filter(|doc| seen.insert(doc.id.clone())));
+        all.whole &= page.whole;
         all.unreachable =
             BTreeSet::from_iter(all.unreachable.into_iter().chain(page.unreachable)).into_iter().collect();
         if page.next.is_none() || all.docs.len() >= most {
@@ -158,8 +164,7 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
             listed(&entries(by_title.docs))
         )));
     }
-    // What is saved is on two machines, so one silent peer hides no namesake.
-    if docs.iter().any(titled) && by_title.unreachable.len() > 1 && !read.stale {
+    if docs.iter().any(titled) && !by_title.whole && by_title.unreachable.len() > 1 && !read.stale {
         let (silent, found) = (by_title.unreachable.join(", "), listed(&entries(docs)));
         let message =
             format!("{silent} did not answer, and may hold another {name:?}; name one of these by its ID:{found}");

@@ -222,6 +222,7 @@ class DocList:
     docs: list[DocSummary]
     next: str | None
     unreachable: list[str]
+    whole: bool
 
 
 @dataclass(frozen=True)

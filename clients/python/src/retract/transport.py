@@ -74,7 +74,8 @@ class Transport:
         unreachable: set[str] = set()
         while True:
             page = self.get(path, cursor=cursor, **query)
-            unreachable.update(page.get("unreachable", []))
+            if not page.get("whole"):
+                unreachable.update(page.get("unreachable", []))
             yield from page[field]
             if not (cursor := page["next"]):
                 break

@@ -52,6 +52,7 @@ impl Doc {
     }
 
     async fn greet(&self, url: String, read: Progress, hello: &ClientMessage) -> Result<(Welcome, Sender, Receiver)> {
+        self.transport.check_trust(&url)?;
         let (mut sender, mut receiver) = self.upgrade(&url, read).await?;
         let asked = Instant::now();
         sender.send([hello]).await?;

@@ -173,10 +173,10 @@ impl World {
     }
 
     fn judge_list(&mut self, by: usize, list: &DocList, sent_us: u64) {
-        if list.unreachable.is_empty() {
+        if list.whole || list.unreachable.is_empty() {
             let is_missing = |doc: &DocId| list.docs.iter().all(|listed| listed.id != doc.to_string());
             let missing = self.documents_before(sent_us).find(is_missing);
-            let flaw = missing.map(|doc| format!("leaves {doc} out of a list, with nobody unreachable"));
+            let flaw = missing.map(|doc| format!("leaves {doc} out of a list that it calls whole"));
             self.rule("claims judged: list", by, flaw);
         }
     }

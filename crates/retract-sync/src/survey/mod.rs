@@ -16,7 +16,7 @@ use self::report::{Answering, Recipient, SURVEY_MS};
 use crate::contacts::DIALLED_MS;
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, RosterTrust, Stamp};
-use crate::{DocId, Doubt, Error, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
+use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
 
 /// In case a message was lost, or a peer on the way died.
 const REPEAT_MS: u64 = 1_000;
@@ -294,7 +294,10 @@ impl Node {
         leads_ms.sort_unstable();
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
+        let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_loss();
+        let is_covered = is_sure && inquiry.found.silent.is_empty() && self.have_copies_elsewhere(&inquiry.unheard);
         let survey = Survey {
+            may_hide: !inquiry.unheard.is_empty() && !is_covered,
             statuses: inquiry.statuses.into_values().collect(),
             documents,
             resume,
@@ -313,6 +316,18 @@ impl Node {
             return self.inquire(asker, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
         }
         self.finish(ticket, Ok(Outcome::Surveyed(Box::new(survey))));
+    }
+
+    /// Whether the other servers have all that was saved with these. What is saved is on two machines, but the second
+    /// can be a laptop, which no survey asks, or can have lost it.
+    fn have_copies_elsewhere(&self, silent: &BTreeSet<PeerId>) -> bool {
+        let machine = silent.first().and_then(|peer| self.member(*peer)).map(|member| &member.profile.machine);
+        let is_there = |member: &Member| Some(&member.profile.machine) == machine;
+        let is_covered = |member: &Member| is_there(member) && !self.may_hold_only_copies(member);
+        silent.iter().all(|peer| self.member(*peer).is_some_and(is_covered))
+            && !self.knowledge.losses.is_unannounced
+            && !self.members().all(is_there)
+            && !self.members().any(Member::is_laptop)
     }
 
     pub(crate) fn review_surveys(&mut self) {

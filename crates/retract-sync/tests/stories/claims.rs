@@ -624,3 +624,21 @@ fn a_create_is_only_as_current_as_the_answers_that_nobody_had_the_document() {
     }
     assert_eq!(out_of_touch(&mut cluster, "ada", doc), ["ben", "cyd"]);
 }
+
+#[test]
+fn one_silent_machine_hides_nothing_unless_it_may_have_the_only_copy() {
+    let hides = |cluster: &mut Cluster, silent: Name| {
+        cluster.power_off(silent);
+        cluster.pass(3_000);
+        list(cluster, "ada", Filter::default()).may_hide
+    };
+    let (mut cluster, docs) = filled(&FIVE, 20);
+    assert!(!hides(&mut cluster, "eve"));
+    let listed = list(&mut cluster, "ada", Filter::default());
+    assert_eq!((listed.documents.len(), listed.silent), (docs.len(), vec![cluster.id("eve")]));
+    assert!(hides(&mut cluster, "dot"));
+    cluster.restart_with("dot", MemoryDisk::default());
+    cluster.pass(10_000);
+    assert!(list(&mut cluster, "ada", Filter::default()).may_hide);
+    assert!(hides(&mut office().0, "cyd"));
+}

@@ -120,7 +120,7 @@ impl Action for List {
         let q = (!self.words.is_empty()).then(|| self.words.join(" "));
         let query = api::ListDocs { q, ..Default::default() };
         let list = all_docs(&context.client, query, self.limit as usize).await?;
-        if !list.unreachable.is_empty() {
+        if !list.whole && !list.unreachable.is_empty() {
             render::warn(&format!("no answer from {}, so the list may be short", list.unreachable.join(", ")));
         }
         context.print(&list, |list| {

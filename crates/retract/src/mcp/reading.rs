@@ -21,8 +21,7 @@ impl Tools {
         let query = api::ListDocs { q: call.title, cursor: call.cursor, limit: Some(50), prefix: None };
         let listed = self.client.docs(&query).await.map(|list| {
             let docs: Vec<_> = list.docs.iter().map(|doc| json!({ "doc": doc.id, "title": doc.title })).collect();
-            let warning =
-                (!list.unreachable.is_empty()).then_some("Some peers did not answer, so the list may be short.");
+            let warning = (!list.whole).then_some("Some peers did not answer, so the list may be short.");
             json!({ "documents": docs, "cursor": list.next, "warning": warning })
         });
         reply(listed.map_err(Into::into), None)
