@@ -7,3 +7,6 @@ old one's place on the screen. Previews send the old ID meanwhile, which the pee
 A wrong try took a passage for renamed only if the redline lacked its ID too, but the redline and the preview can be of different versions.
 
 Test: `editor-18` in web/tests/receipts.test.ts. No cost.
+
+**Second try.** A streaming run joined two contested passages, under four pairs of choices. Equal choices held, and different ones lapsed
+with a note. Each time the result was the text that the card showed.

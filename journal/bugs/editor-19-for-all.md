@@ -4,3 +4,5 @@ The list drew 100 cards and the button chose for all 150. It now chooses for the
 own button for more.
 
 Test: `editor-19` in web/tests/receipts.test.ts. No cost.
+
+**Second try.** With 119 contested passages on a slow line, and a colleague who added a word after the choice, only words that were on a card went.

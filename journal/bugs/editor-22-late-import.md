@@ -4,3 +4,5 @@ The import and New document navigated when their answer came, wherever the user 
 dialog is still there, and no other dialog or field is in use. Otherwise a notice says that it is done.
 
 Tests: the two `editor-22` in web/tests/leaving.test.ts. No cost.
+
+**Second try.** An import ended after its user had opened a document, gone back and begun to rename. The page stayed, and no key went astray.

@@ -7,3 +7,5 @@ Every dialog now stays until its answer. Chromium closes one at a second Esc wha
 notice that stays. A write whose answer was lost says that its outcome is not known. Share compares the reply's `authors` with what it asked.
 
 Tests: the two `editor-23` in web/tests/leaving.test.ts. No cost.
+
+**Second try.** The browser's Back button closed the dialog during Save, and a colleague's share came first. The refusal showed as a notice.

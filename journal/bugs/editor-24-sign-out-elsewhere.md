@@ -10,3 +10,7 @@ Test: `editor-24` in web/tests/leaving.test.ts, across ports and across hosts.
 Browsers give unrelated sites nothing in common: frames get partitioned storage, and the page cannot know at which of a thousand
 addresses it is signed in. A record in the cluster would have to name the token, and so would sign out the user's other browsers and
 drop the versions that they keep. Cost: any page under the same domain can set the cookie and so sign the user out, as can another cluster's editor there.
+
+**Second try.** A sign-out missed every host at which someone had signed out before: that host's own older cookie came first, and only
+the first was read. Any cookie that is new now counts. Test: "a host at which someone has signed out before". The cookie also destroyed
+kept versions: see editor-27. The open part has the test "a tab at an unrelated address", marked as expected to fail.

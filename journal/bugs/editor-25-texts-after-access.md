@@ -1,5 +1,7 @@
 # editor-25: texts and titles outlasted access
 
+Open. It is fixed but for a token that is revoked after another user has signed in.
+
 A link replaced the stored account without looking at it, so nothing ever dropped that author's texts. The home page loaded its list only on focus.
 
 The browser now notes until when each author has access, and drops the texts of those who are past it. An account that a link replaces
@@ -9,3 +11,5 @@ Dropping the replaced author's texts always would lose a version kept after a re
 would leave more behind than the texts. So a token that is revoked only after it was replaced leaves its texts until it expires, or anyone signs out.
 
 Tests: the four `editor-25` in web/tests/leaving.test.ts. Cost: one list every 15 s for each visible home page.
+
+**Second try.** The late revocation is as described, and is still open. Its test, "revoked after the next user's link", is marked as expected to fail.

@@ -8,3 +8,12 @@ Test: `editor-27` in web/tests/restoring.test.ts, in an open tab and in a new on
 
 A wrong try, for editor-25: dropping all texts when a link finds no stored account. A crash of the browser can lose the account
 (localStorage) and keep the texts (IndexedDB), and an older test of that caught it.
+
+**Second try.** The sign-out cookie of editor-24 opened a new way to the same loss. A sign-out on any other site of the host or domain,
+such as another cluster's editor, dropped the kept version, in an open tab and in a closed one. An account that ends on the cookie alone
+now leaves the versions, which go at a sign-out at their own address or when the token expires. The cookie cannot be authenticated, since
+two addresses need share no token. Test: "another site's sign-out cookie" in web/tests/restoring.test.ts. Cost: a true sign-out elsewhere
+leaves such a version in storage. A text that is stored during an outage, and not yet known to be lost, still goes.
+
+A working link of another author, opened in the same tab, dropped the version too, as when an admin looks at the cluster after the
+restore. It now stays as well. Test: "someone else's link in the same tab".

@@ -5,3 +5,5 @@ was not rebased at all, and the peer put it before the text that a redo restored
 
 Tests: `editor-8` in web/tests/undoing.test.ts. No cost. Typing still goes at its old base during an input method's composition, or if
 text has moved in the same round trip.
+
+**Second try.** A word composed with an input method straight after Ctrl-Z, at 400 ms each way, lands after the restored text. It is now a test.

@@ -9,3 +9,6 @@ is remembered for that banner is now the one after the last real change.
 
 Tests: `known-15` in web/tests/doubt.test.ts, on a server that is really cut off. Cost: on a peer that is alone, the first key of a run
 can wait another second for hanging replicas. A tab on a lone peer asks each other replica for its health once a second.
+
+**Second try.** Two tabs typed for 20 s at 400 ms each way, while all three peers were paused for 1.7 s at a time. Each tab moved once,
+and every key showed once, in its place.

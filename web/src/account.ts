@@ -3,10 +3,10 @@
 import { signal } from "@preact/signals";
 import { Client, messageOf } from "./api/client";
 import type { ClusterStatus, Me } from "./api/types";
-import { endEra, type Era, isPresent, presentEra } from "./era";
+import { endedByHearsay, endEra, type Era, isPresent, presentEra } from "./era";
 import { forgetExpired, forgetIfRefused, noteReader } from "./readers";
 import { local, perTab, type Store } from "./storage";
-import { Courier } from "./sync/courier";
+import { Courier, type Ending } from "./sync/courier";
 import { Shelf } from "./sync/shelf";
 import { clearNotices, warn } from "./ui/notices";
 
@@ -45,7 +45,7 @@ function stored(): Stored | undefined {
 }
 
 function enter({ token, me, peers }: Stored): void {
-  leave("", account.peek()?.me.author === me.author);
+  leave(account.peek()?.me.author === me.author ? "renewing" : "displaced");
   const era = presentEra();
   const store = (storage: Store, known: string[]) =>
     storage.write(KEY, JSON.stringify({ token, me, peers: known, ...era } satisfies Stored));
@@ -55,7 +55,7 @@ function enter({ token, me, peers }: Stored): void {
     },
     refused(reason) {
       for (const storage of stores) if (read(storage)?.token === token) storage.remove(KEY);
-      if (account.value?.client === client) leave(reason);
+      if (account.value?.client === client) leave("left", reason);
     },
   });
   for (const storage of stores) store(storage, peers);
@@ -82,10 +82,10 @@ export function learnPeers(client: Client, { peers }: ClusterStatus): void {
 }
 
 /** Unsaved typing stays in storage, and is sent when its author signs in again. */
-function leave(reason = "", renewing = false): void {
+function leave(ending: Ending, reason = ""): void {
   clearInterval(watch);
-  void account.value?.courier.stop(renewing);
-  if (!renewing) {
+  void account.value?.courier.stop(ending);
+  if (ending !== "renewing") {
     account.value?.client.close();
     clearNotices();
   }
@@ -93,10 +93,16 @@ function leave(reason = "", renewing = false): void {
   account.value = undefined;
 }
 
+/** For when nobody is signed in. */
+function dropLeftTexts(): void {
+  void (endedByHearsay() ? Shelf.dropSpareCopies() : Shelf.dropCopies());
+  forgetExpired();
+}
+
 export function resume(): void {
   const last = stored();
   if (last) enter(last);
-  else void Shelf.dropCopies();
+  else dropLeftTexts();
 }
 
 async function identify(token: string): Promise<Me> {
@@ -110,7 +116,7 @@ export async function signIn(token: string): Promise<void> {
   const accounts = stores.flatMap((storage) => read(storage) ?? []);
   if (accounts[0]?.token === token) return account.value ? undefined : resume();
   // It was signed out at another address, while no tab was open at this one.
-  if (hadAccount && !accounts.length) void Shelf.dropCopies();
+  if (hadAccount && !accounts.length) dropLeftTexts();
   try {
     const me = await identify(token);
     for (const other of accounts) if (other.me.author !== me.author) void forgetIfRefused(other.token, other.me);
@@ -125,14 +131,14 @@ export async function signIn(token: string): Promise<void> {
 
 /** Someone has signed out in another tab. An account that is stored now was signed in since. */
 function signedOut(): void {
-  leave();
-  if (!stored()) void Shelf.dropCopies();
+  leave(endedByHearsay() ? "displaced" : "left");
+  if (!stored()) dropLeftTexts();
 }
 
 /** Signs out every tab of this browser. */
 export function signOut(): void {
   for (const storage of stores) storage.remove(KEY);
-  leave();
+  leave("left");
   void Shelf.dropCopies();
   // Last, since storage that was full has room by now.
   endEra();
@@ -142,5 +148,5 @@ addEventListener("storage", ({ key, oldValue, newValue }) => {
   const token = account.value?.client.token;
   if (!token) return;
   if (key === KEY && !newValue && oldValue?.includes(token)) perTab.remove(KEY);
-  if (!read(perTab)) leave();
+  if (!read(perTab)) leave(endedByHearsay() ? "displaced" : "left");
 });

@@ -18,7 +18,7 @@ async function forget(author: string): Promise<void> {
 }
 
 /** Drops the texts of all but `me` whose tokens have expired. */
-export function forgetExpired(me: string): void {
+export function forgetExpired(me?: string): void {
   for (const key of local.keys(KEY)) {
     const author = key.slice(KEY.length);
     if (author !== me && Date.now() >= (local.read<number>(key) ?? 0)) void forget(author);

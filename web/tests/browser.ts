@@ -12,6 +12,11 @@ import { Line } from "./line";
 
 const WINDOW = { viewport: { width: 1440, height: 900 }, locale: "en-GB" };
 
+/** For a bug that is still open. Only this last check may fail, so that a broken set-up does not pass for the bug. */
+export function stillFails(check: () => void): void {
+  expect(check, "this bug is gone, so take its mark off").toThrow();
+}
+
 /** Stands between a tab and the peers, to slow its sockets or cut it off. */
 export class Network {
   delayMs = 0;

@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -104,6 +104,18 @@ export class Cluster {
   async loseDisks(): Promise<void> {
     await this.end("SIGKILL");
     for (const { dir } of this.peers) rmSync(dir, { recursive: true });
+  }
+
+  /** Kills every machine, spoils a word wherever it is stored, and starts them again. */
+  async damage(word: string): Promise<void> {
+    await this.end("SIGKILL");
+    for (const { dir } of this.peers)
+      for (const file of readdirSync(dir, { withFileTypes: true }).filter((entry) => entry.isFile())) {
+        const bytes = readFileSync(join(dir, file.name));
+        const at = bytes.indexOf(word);
+        if (at >= 0) writeFileSync(join(dir, file.name), bytes.fill("x", at, at + word.length));
+      }
+    for (const peer of this.peers) await this.run(peer);
   }
 
   /** Starts every machine from its backup, with the same key and addresses. */

@@ -36,6 +36,32 @@ describe("three servers", () => {
     await ana.shows(/May be out of date|Only on one machine/, ".save-state");
   });
 
+  test("a text that has lost edits to damage says so, in the editor, in exports and on the cluster page", async () => {
+    const { cluster } = world;
+    const doc = await cluster.author("Ines").create("Hire", "Pay in 30 days.");
+    await cluster.author("Ben").rewrite(doc, "Terms", [["30", "ninety"]]);
+    const { client } = cluster.author("Olga", "admin");
+    await expect.poll(() => client.get("/cluster")).toMatchObject({ safe: true });
+    await cluster.damage("ninety");
+    await expect.poll(() => client.get(`/docs/${doc}`).catch(String)).toMatchObject({ lost_changes: true });
+    const ana = await world.open("Ana", 0);
+    await ana.button("Actions for Hire").click();
+    expect(await ana.download("Export")).toBe("Pay in 30 days.");
+    await ana.shows("is not whole", ".notices");
+    await ana.button("Dismiss").click();
+    await ana.page.getByRole("link", { name: /Hire/ }).click();
+    await ana.shows("This text is not whole", ".banner");
+    await ana.shows("Some edits are lost", ".save-state");
+    await ana.button("More").click();
+    await ana.download("Export");
+    await ana.shows("is not whole", ".notices");
+    const olga = await world.open("Olga", 1, { page: "cluster" });
+    await olga.shows(/Hire[^]*Some are lost/);
+    await client.post("/cluster/losses/accept", { doc });
+    await ana.saved();
+    expect(await ana.page.locator(".banner").count()).toBe(0);
+  });
+
   test("editor-30: the cluster page stops saying that all is safe before its call gives up", async () => {
     const olga = await world.open("Olga", 0, { page: "cluster" });
     await olga.shows("Everything is safe");

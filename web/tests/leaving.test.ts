@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { Doc, DocList } from "../src/api/types";
-import { type Tab, World } from "./browser";
+import { stillFails, type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 const TEXT = "The secret price.";
@@ -177,3 +177,55 @@ test.for(["signs out", "is refused", "goes home"])(
     await expect.poll(() => ana.page.locator(".notices").innerText()).toBe("");
   },
 );
+
+/** Ana's tab at a peer under another name, in the same browser. */
+async function signedInAt(start: Tab, peer: number, host: string): Promise<Tab> {
+  const url = world.cluster.peers[peer]!.url.replace("127.0.0.1", host);
+  const tab = await start.sibling(`${url}/#token=${world.cluster.token("Ana")}`);
+  await tab.shows("No documents yet");
+  return tab;
+}
+
+test("editor-24: Sign out reaches a host at which someone has signed out before", async () => {
+  const start = await world.open("Ana", 0);
+  for (const [here, there] of [
+    ["one", "two"],
+    ["two", "one"],
+    ["one", "two"],
+  ]) {
+    const first = await signedInAt(start, 0, `${here}.firm.localhost`);
+    const second = await signedInAt(start, 0, `${there}.firm.localhost`);
+    await first.signOut();
+    await second.shows("Sign in to Retract");
+  }
+});
+
+test("editor-24: Sign out reaches a tab at an unrelated address", async () => {
+  const first = await world.open("Ana", 0);
+  const second = await signedInAt(first, 1, "localhost");
+  await first.signOut();
+  await first.shows("Sign in to Retract");
+  await second.page.reload();
+  await second.shows(/Sign in to Retract|No documents yet/);
+  const shown = await second.page.locator("body").innerText();
+  stillFails(() => expect(shown).toContain("Sign in to Retract"));
+});
+
+test("editor-25: the text of a user goes when her token is revoked after the next user's link", async () => {
+  const [doc, token] = [await create(), world.cluster.token("Ana")];
+  const ana = await world.open("Ana", 0, { doc, token }, true);
+  await ana.network.setDown(true);
+  await expect.poll(() => ana.storage()).toContain(TEXT);
+  await ana.page.goto("about:blank");
+  await ana.network.setDown(false);
+  await share(doc, ["Ana"]);
+  const ben = await ana.sibling(`${world.cluster.peers[0]!.url}/#token=${world.cluster.token("Ben")}`);
+  await ben.shows("No documents yet");
+  await revoke(token);
+  await ben.page.reload();
+  await ben.shows("No documents yet");
+  // Several rounds of the page's watch over accounts.
+  await ben.page.waitForTimeout(3000);
+  const stored = await ben.storage();
+  stillFails(() => expect(stored).not.toMatch(/secret/i));
+});

@@ -19,12 +19,13 @@ async function opened(delayMs = 0) {
   return { doc, ana, ben };
 }
 
-/** Returns how it begins. */
-function selectFirstLine(tab: Tab): Promise<string> {
+/** Returns a point in it. Its first words would not do: a colleague's stray keys there may go elsewhere at any moment. */
+function selectFirstLine(tab: Tab): Promise<{ x: number; y: number }> {
   return tab.content.evaluate(({ cmTile: { view } }: Content) => {
     view.focus();
     view.dispatch({ selection: { anchor: 0, head: view.state.doc.line(2).from } });
-    return view.state.sliceDoc(0, 8);
+    const { left, top, bottom } = view.coordsAtPos(2)!;
+    return { x: Math.round(left), y: Math.round((top + bottom) / 2) };
   });
 }
 
@@ -39,7 +40,7 @@ async function pasteAtEnd(tab: Tab): Promise<void> {
 }
 
 async function dragFirstLine(tab: Tab): Promise<void> {
-  const from = await tab.point(await selectFirstLine(tab));
+  const from = await selectFirstLine(tab);
   await tab.page.mouse.move(from.x, from.y);
   await tab.page.mouse.down();
   // A press that moves at once selects, and does not drag.

@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { RevertReply } from "../src/api/types";
-import { type Tab, World } from "./browser";
+import { stillFails, type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 const PAY = "The Hirer will pay each invoice within 30 days.";
@@ -36,11 +36,6 @@ async function cut(tab: Tab, quote: string): Promise<void> {
 async function pasteAfter(tab: Tab, quote: string): Promise<void> {
   await tab.place(quote);
   await tab.press("Control+v");
-}
-
-/** For a bug that is still open. Only this last check may fail, so that a broken set-up does not pass for the bug. */
-function stillFails(check: () => void): void {
-  expect(check, "this bug is gone, so take its mark off").toThrow();
 }
 
 const choose = (tab: Tab, name: RegExp) => tab.page.getByRole("radio", { name }).check();

@@ -104,3 +104,38 @@ test("editor-27: a link that does not work leaves the kept version, and its user
     expect(await tab.download("Download my version")).toBe(typed);
   }
 });
+
+test.for(["open", "closed"])(
+  "editor-27: another site's sign-out cookie leaves the version of a tab that is %s",
+  async (tab) => {
+    const { ana, typed } = await typeAndLose();
+    await world.cluster.restore();
+    await ana.shows(BEHIND, "main");
+    const link = ana.page.url();
+    const other = await ana.sibling(`${world.cluster.peers[1]!.url}/#token=${world.cluster.token("Ben")}`);
+    if (tab === "closed") await ana.page.goto("about:blank");
+    await other.signOut();
+    if (tab === "closed") await ana.page.goto(link);
+    await ana.shows("Sign in to Retract");
+    await ana.page.context().clearCookies();
+    await ana.page.reload();
+    await ana.signIn(world.cluster.token("Ana"));
+    await ana.shows(BEHIND, "main");
+    expect(await ana.download("Download my version")).toBe(typed);
+    await ana.signOut();
+    await expect.poll(() => ana.storage()).not.toContain("writing");
+  },
+);
+
+test("editor-27: someone else's link in the same tab leaves the kept version for its author", async () => {
+  const { ana, typed } = await typeAndLose();
+  await world.cluster.restore();
+  await ana.shows(BEHIND, "main");
+  const link = ana.page.url();
+  await ana.page.goto(`${link}&token=${world.cluster.token("Olga", "admin")}`);
+  await ana.saved();
+  expect(await ana.page.content()).not.toContain("in writing");
+  await ana.page.goto(`${link}&token=${world.cluster.token("Ana")}`);
+  await ana.shows(BEHIND, "main");
+  expect(await ana.download("Download my version")).toBe(typed);
+});

@@ -87,3 +87,23 @@ test.for(["replace all", "Enter"])("editor-10: Ctrl-Z straight after %s in the f
   await ana.press("Control+z");
   await world.agreeOn("The Hirer pays.", doc, tabs);
 });
+
+test("editor-8: a word composed right after an undo goes after what it restores", async () => {
+  const { doc, ana, tabs } = await opened("Pay within 30 days.");
+  await ana.place("30 days", "select");
+  await ana.press("Backspace");
+  await world.agreeOn("Pay within .", doc, tabs);
+  await ana.saved();
+  const ime = await ana.page.context().newCDPSession(ana.page);
+  const compose = (text: string) =>
+    ime.send("Input.imeSetComposition", { text, selectionStart: text.length, selectionEnd: text.length });
+  ana.network.delayMs = 400;
+  await ana.press("Control+z");
+  await compose("い");
+  await expect.poll(async () => (await world.cluster.texts(doc, [0]))[0]).toContain("30 days");
+  await ana.page.waitForTimeout(1500);
+  await compose("いない");
+  await ime.send("Input.insertText", { text: "以内" });
+  await ana.type("!");
+  await world.agreeOn("Pay within 30 days以内!.", doc, tabs);
+});

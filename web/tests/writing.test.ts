@@ -1,7 +1,7 @@
 // What a lawyer expects of any word processor.
 
 import { expect, test } from "vitest";
-import { type Content, type Tab, World } from "./browser";
+import { type Content, stillFails, type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 
@@ -70,10 +70,13 @@ test("a cut and a paste each go out as one splice of their own, also offline in 
 });
 
 /** Copies a web page with the keyboard, and pastes it over the whole document. */
-async function pasteFrom(html: string, tab: Tab): Promise<string> {
+/** Copies a whole page, or with `from` only that element and what follows it. */
+async function pasteFrom(html: string, tab: Tab, from?: string): Promise<string> {
   const source = await tab.page.context().newPage();
   await source.setContent(html);
-  for (const keys of ["Control+a", "Control+c"]) await source.keyboard.press(keys);
+  await source.keyboard.press("Control+a");
+  if (from) await source.locator(from).evaluate((first) => getSelection()!.getRangeAt(0).setStart(first, 0));
+  await source.keyboard.press("Control+c");
   await source.close();
   const before = await tab.text();
   await tab.content.evaluate(({ cmTile }: Content) => cmTile.view.focus());
@@ -115,6 +118,13 @@ test("editor-9: a paste that begins inside a numbered list says that its numbers
   expect(await ana.page.locator(".notices").innerText()).toBe("");
   await pasteFrom("<ol><li>Pay<li>Keep</ol>", ana);
   await ana.shows("Check the numbers", ".notices");
+});
+
+test("editor-9: the last items of a numbered list keep their numbers in a paste", async () => {
+  const { ana } = await opened("");
+  const pasted = await pasteFrom("<ol><li>Hire<li>Use<li id=third>Pay<li>Keep</ol>", ana, "#third");
+  expect(pasted).toMatch(/^\d\. Pay\n\d\. Keep$/);
+  stillFails(() => expect(pasted).toBe("3. Pay\n4. Keep"));
 });
 
 test("editor-10: a line that is cut with no selection is pasted as a line, in a Windows file", async () => {

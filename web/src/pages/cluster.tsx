@@ -165,7 +165,8 @@ function Title({ doc: { id, title }, client }: { doc: DocAtRisk; client: Client 
 function AtRisk({ status, client }: { status: ClusterStatus; client: Client }) {
   const docs = status.at_risk;
   // A copy that has yet to move to its home is a copy, but the document is still counted as short.
-  const isMisplaced = ({ copies, wanted, unsaved }: DocAtRisk) => copies >= wanted && !unsaved;
+  const isMisplaced = ({ copies, wanted, unsaved, lost_changes }: DocAtRisk) =>
+    copies >= wanted && !unsaved && !lost_changes;
   const more = status.short_of_copies - docs.filter((doc) => doc.copies < doc.wanted || isMisplaced(doc)).length;
   return (
     <>
@@ -180,7 +181,10 @@ function AtRisk({ status, client }: { status: ClusterStatus; client: Client }) {
               {doc.copies} of {doc.wanted}
               {isMisplaced(doc) && ", but not all at their homes"}
             </td>
-            <td>{doc.unsaved ? <span class="badge amber">On one machine only</span> : "Saved"}</td>
+            <td>
+              {doc.lost_changes && <span class="badge bad">Some are lost</span>}
+              {doc.unsaved ? <span class="badge amber">On one machine only</span> : !doc.lost_changes && "Saved"}
+            </td>
           </tr>
         ))}
       </Table>

@@ -22,9 +22,13 @@ export function download(title: string, text: string): void {
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }
 
+export const LOST_CHANGES =
+  "It lacks edits that are damaged in every copy, and all that built on them. Tell an administrator, since a backup may have them.";
+
 /** `unheard` are the machines whose saved edits the text may lack. */
-export function exportText(title: string, text: string, unheard: string[]): void {
+export function exportText(title: string, text: string, unheard: string[], lostChanges: boolean): void {
   download(title, text);
+  if (lostChanges) warn(`The export of “${title}” is not whole. ${LOST_CHANGES}`);
   if (unheard.length) warn(`The export of “${title}” may be out of date. ${mayLack(unheard)}`);
 }
 

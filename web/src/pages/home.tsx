@@ -54,8 +54,8 @@ function Row({ account, doc, show }: { account: Account; doc: DocSummary; show: 
   const { client, me } = account;
   const common = { client, id: doc.id, title: doc.title, onClose: () => show() };
   const save = async () => {
-    const { title, text, replicas } = await client.get<Doc>(path`/docs/${doc.id}`);
-    exportText(title, text, unheard(replicas));
+    const { title, text, replicas, lost_changes } = await client.get<Doc>(path`/docs/${doc.id}`);
+    exportText(title, text, unheard(replicas), lost_changes);
   };
   return (
     <li>

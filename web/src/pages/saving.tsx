@@ -14,7 +14,7 @@ import { Shelf } from "../sync/shelf";
 import { wordsIn } from "../sync/words";
 import { count, list } from "../ui/format";
 import { Dialog, Icon } from "../ui/parts";
-import { download, mayLack } from "./files";
+import { download, LOST_CHANGES, mayLack } from "./files";
 import { PutBack } from "./putBack";
 
 function wordsFor(state: SaveState, waiting: number): string {
@@ -29,10 +29,13 @@ function wordsFor(state: SaveState, waiting: number): string {
     stuck: `Not saved${edits}`,
     ahead: "Some text is only in this browser",
     outdated: "May be out of date",
+    damaged: "Some edits are lost",
   }[state];
 }
 
 const CALM: SaveState[] = ["saved", "saving"];
+
+const DAMAGED = `This text is not whole. ${LOST_CHANGES}`;
 
 function outdated(unheard: string[]): string {
   return `This text may be out of date. ${mayLack(unheard)}`;
@@ -46,6 +49,7 @@ function detailOf({ state, safety, storageFailed, currency }: LiveDocument): str
     return `The latest changes are only on ${where}. They are copied as soon as another replica can take them.`;
   }
   if (state.value === "outdated") return outdated(currency.unheard.value);
+  if (state.value === "damaged") return DAMAGED;
   if (state.value === "ahead") return "The cluster lacks changes that it once had. This browser keeps your version.";
   if (storageFailed.value) return "Your edits are only in this tab. Keep it open.";
   const kept = "This browser keeps your edits, also through a reload, until they are saved.";
@@ -148,6 +152,7 @@ export function Obstacles({ doc, view }: { doc: LiveDocument; view?: EditorView 
   return (
     <>
       {obstacle && <Refusal doc={doc} obstacle={obstacle} />}
+      {doc.currency.lostChanges.value && <Banner text={DAMAGED} />}
       {doc.ahead.versions.value.map(([name, own]) => (
         <Behind key={name} {...{ doc, view, name, own }} />
       ))}

@@ -121,7 +121,13 @@ export function Toolbar(props: {
           </button>
         )}
         {editable && <button onClick={() => (dialog.value = "rename")}>Rename</button>}
-        <button onClick={() => exportText(title, view.state.doc.toString(), doc.currency.unheard.value)}>Export</button>
+        <button
+          onClick={() =>
+            exportText(title, view.state.doc.toString(), doc.currency.unheard.value, doc.currency.lostChanges.value)
+          }
+        >
+          Export
+        </button>
         <button onClick={() => (dialog.value = "keys")}>Keyboard shortcuts</button>
       </Menu>
       <IconButton

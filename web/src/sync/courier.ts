@@ -17,6 +17,9 @@ const SETTLED_MS = 2000;
 /** Peers that refused typing will mostly do so again. */
 const REFUSED_MS = 30_000;
 
+/** The author is only changing tokens, has been displaced by someone's link or another site's word, or has left. */
+export type Ending = "renewing" | "displaced" | "left";
+
 export class Courier {
   readonly heads = signal<Head[]>([]);
   private readonly documents = new Set<LiveDocument>();
@@ -25,7 +28,7 @@ export class Courier {
   /** Shelves are taken by one task at a time, so that a page gets the one that was being sent in the background. */
   private turn: Promise<unknown> = Promise.resolve();
   private sending = false;
-  private stopped?: { renewing: boolean };
+  private stopped?: Ending;
 
   constructor(
     readonly client: Client,
@@ -54,13 +57,14 @@ export class Courier {
 
   /**
    * Closes every document, and forgets their texts unless the author is only changing tokens. Unsaved keys stay for
-   * the next sign-in.
+   * the next sign-in, and so do a displaced author's versions that the cluster has lost.
    */
-  async stop(renewing: boolean): Promise<void> {
-    this.stopped = { renewing };
+  async stop(ending: Ending): Promise<void> {
+    this.stopped = ending;
     clearInterval(this.watch);
-    await Promise.all([...this.documents].map((doc) => (renewing || doc.conceal(), doc.close())));
-    if (!renewing) await Shelf.dropCopies(this.author);
+    await Promise.all([...this.documents].map((doc) => (ending === "renewing" || doc.conceal(), doc.close())));
+    if (ending === "left") await Shelf.dropCopies(this.author);
+    if (ending === "displaced") await Shelf.dropSpareCopies();
   }
 
   closed(doc: LiveDocument): void {
@@ -71,7 +75,7 @@ export class Courier {
   private start(id: string, shelf: Shelf): LiveDocument {
     const doc = new LiveDocument(this, id, shelf);
     this.documents.add(doc);
-    if (this.stopped) void this.stop(this.stopped.renewing);
+    if (this.stopped) void this.stop(this.stopped);
     return doc;
   }
 

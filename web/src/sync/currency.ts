@@ -1,4 +1,4 @@
-// Whether the peer's copy of a document may lack edits that were saved elsewhere.
+// Whether the peer's copy of a document may lack edits: those that were saved elsewhere, or that damage has taken.
 
 import { signal } from "@preact/signals";
 import { type Client, path } from "../api/client";
@@ -15,6 +15,8 @@ export function unheard(replicas: Replica[]): string[] {
 
 export class Currency {
   readonly unheard = signal<string[]>([]);
+  /** Edits are damaged in every copy, and the text lacks them. */
+  readonly lostChanges = signal(false);
   private readonly asking = new Refresher(ASK_AGAIN_MS, () => this.ask());
   /** Counts connections, so that an answer from an earlier one is not taken for this one's. */
   private connection = 0;
@@ -26,16 +28,26 @@ export class Currency {
     private readonly changed: () => void,
   ) {}
 
+  /** What to say in place of "saved". */
+  get doubt(): "damaged" | "outdated" | undefined {
+    if (this.lostChanges.peek()) return "damaged";
+    return this.unheard.peek().length ? "outdated" : undefined;
+  }
+
   welcomed(replicas: Replica[]): void {
     this.connection++;
+    // A welcome does not say whether edits are lost.
+    this.asking.poke(true);
     this.told(replicas);
   }
 
   private async ask(): Promise<void> {
     const { connection } = this;
     if (!this.isOnline()) return;
-    const { replicas } = await this.client.get<Doc>(path`/docs/${this.doc}`, { brief: true });
-    if (connection === this.connection) this.told(replicas);
+    const { replicas, lost_changes } = await this.client.get<Doc>(path`/docs/${this.doc}`, { brief: true });
+    if (connection !== this.connection) return;
+    this.lostChanges.value = lost_changes;
+    this.told(replicas);
   }
 
   private told(replicas: Replica[]): void {

@@ -148,7 +148,7 @@ export class LiveDocument {
     if (!online) safety.lost();
     else if (safety.isInDoubt) session.askSoon();
     const own = safety.state(session, others, ahead);
-    const state = own === "saved" && this.currency.unheard.peek().length ? "outdated" : own;
+    const state = own === "saved" ? (this.currency.doubt ?? own) : own;
     if (state === "saving")
       this.overdue ??= setTimeout(() => ((this.overdue = undefined), this.refresh()), SAVING_MS / 3);
     batch(() => {

@@ -15,7 +15,16 @@ export const SAVING_MS = 1500;
 const ASK_AGAIN_MS = 1000;
 
 export type SaveState =
-  "connecting" | "saved" | "saving" | "one-machine" | "unanswered" | "offline" | "stuck" | "ahead" | "outdated";
+  | "connecting"
+  | "saved"
+  | "saving"
+  | "one-machine"
+  | "unanswered"
+  | "offline"
+  | "stuck"
+  | "ahead"
+  | "outdated"
+  | "damaged";
 
 export function isLate(keys?: Keys): keys is Keys {
   return keys !== undefined && Date.now() - keys.time >= SAVING_MS;

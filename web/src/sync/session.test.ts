@@ -15,6 +15,7 @@ class Script {
   screen = Text.empty;
   readonly sent: ClientMessage[] = [];
   readonly session: Session;
+  readonly wire;
   follow?: Follow;
   readonly kept: [text: string, version: string][] = [];
   /** What the peer gives for a past version. */
@@ -24,7 +25,7 @@ class Script {
 
   constructor(readonly outbox = Object.assign(new Outbox(), { run: "r" }) as Outbox) {
     const nothing = () => undefined;
-    const wire = {
+    this.wire = {
       send: (message: ClientMessage) => this.sent.push(message),
       drop: () => this.session.lost(),
       leaveIf: () => Promise.resolve(),
@@ -33,7 +34,7 @@ class Script {
       close: nothing,
       exhausted: false,
     };
-    this.session = new Session("token", outbox, undefined, () => wire, {
+    this.session = new Session("token", outbox, undefined, () => this.wire, {
       ready: (text) => (this.screen = text),
       changed: (changes, _own, follow) => {
         this.screen = changes.apply(this.screen);
@@ -381,4 +382,28 @@ test.for([1, 2])("a word goes on after one's own space, when that and a colleagu
   await script.type(2, "a");
   script.other("v1", { at: 1, insert: " " }).answer("c1", "v2", { at: landed, insert: " " });
   expect(script.edit.splices).toMatchObject([{ at: landed + 1, insert: "a" }]);
+});
+
+test("a move to another peer in mid-word leaves the word one step for Ctrl-Z", async () => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, "a");
+  script.answer("c1", "v1", { at: 1, insert: "a" }).hear({ saved: { n: script.edit.n } });
+  script.session.lost();
+  await script.welcome("[a]", "v1", "second").type(2, "b");
+  script.answer("c2", "v2", { at: 2, insert: "b" }).session.undo(false);
+  await Promise.resolve();
+  expect(script.sent.at(-1)).toMatchObject({ undo: { first: "c1", last: "c2" } });
+});
+
+test("typing that goes on once no peer is in reach is one step that Ctrl-Z takes back offline", async () => {
+  const script = new Script().welcome("[]", "v0");
+  await script.type(1, "a");
+  script.answer("c1", "v1", { at: 1, insert: "a" }).session.lost();
+  script.wire.exhausted = true;
+  for (const [at, key] of [..."bc"].entries()) {
+    script.session.lost();
+    await script.type(at + 2, key);
+  }
+  expect(script.session.undo(false)).toBe("done");
+  expect(script.screen.toString()).toBe("[a]");
 });

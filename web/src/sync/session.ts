@@ -240,7 +240,8 @@ export class Session implements LinkEvents {
   }
 
   lost(): void {
-    if (this.online) this.history.seal();
+    // Offline, Ctrl-Z can take back only a step of which nothing was sent. A mere move to another peer parts no word.
+    if (this.wire.exhausted) this.history.sealIfSent();
     this.online = false;
     this.opening = undefined;
     this.unanswered = [];

@@ -158,6 +158,11 @@ export class Shelf {
     await dropTexts(prefixOf(...whose), ["copies", "versions"]);
   }
 
+  /** Forgets all texts but the versions that a cluster has lost. */
+  static async dropSpareCopies(): Promise<void> {
+    await dropTexts("", ["copies"]);
+  }
+
   /** The outbox has changed. */
   touch(): void {
     if (this.stored || !this.outbox.isEmpty || this.source())
@@ -186,7 +191,7 @@ export class Shelf {
   }
 
   private async makeRoom(): Promise<void> {
-    await dropTexts("", ["copies"]);
+    await Shelf.dropSpareCopies();
     await this.write(this.outbox);
   }
 

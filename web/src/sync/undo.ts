@@ -45,8 +45,8 @@ export class UndoStack {
     return this.open?.step.at;
   }
 
-  seal(): void {
-    this.open = undefined;
+  sealIfSent(): void {
+    if (this.open?.step.sent) this.open = undefined;
   }
 
   /** The peer changed the screen. */
@@ -66,7 +66,7 @@ export class UndoStack {
 
   /** `sent` is the text that the drafts apply to. */
   undo(sent: Text, online: boolean): Outcome {
-    this.seal();
+    this.open = undefined;
     const step = this.done.at(-1);
     if (!step) return "nothing";
     const last = this.outbox.drafts.at(-1);

@@ -1,6 +1,6 @@
 //! The headers that keep browsers safe.
 //!
-//! No credential is ever ambient: there are no cookies, and a page must hold a token to send one. So any origin may
+//! No credential is ever ambient: no peer reads a cookie, and a page must hold a token to send one. So any origin may
 //! call the API, which the editor needs in order to move to another peer, and a foreign page gains nothing by it.
 
 use axum::extract::Request;
