@@ -147,6 +147,8 @@ export function signOut(): void {
 addEventListener("storage", ({ key, oldValue, newValue }) => {
   const token = account.value?.client.token;
   if (!token) return;
-  if (key === KEY && !newValue && oldValue?.includes(token)) perTab.remove(KEY);
-  if (!read(perTab)) leave(endedByHearsay() ? "displaced" : "left");
+  const wasRemoved = key === KEY && !newValue && oldValue?.includes(token);
+  if (wasRemoved) perTab.remove(KEY);
+  // A tab that could not store its account has not been signed out for that.
+  if (wasRemoved || (perTab.text(KEY) && !read(perTab))) leave(endedByHearsay() ? "displaced" : "left");
 });

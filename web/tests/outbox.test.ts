@@ -112,6 +112,7 @@ test("with all storage blocked the editor works, and says when typing is only in
   });
   const tab = await ana.sibling(`${world.cluster.peers[0]!.url}/#doc=${doc}&token=${world.cluster.token("Ana")}`);
   await tab.place("One.");
+  await ana.page.evaluate(() => localStorage.setItem("written", "by another tab"));
   await ana.network.setDown(true);
   await tab.type(" Two.");
   await tab.shows("cannot store your unsaved edits", ".banner");
