@@ -10,3 +10,5 @@ held, and its undo leaves the earlier reverts alone.
 **Test.** `engine_undo_lifts_other_revert.py`.
 
 **Cost.** The note is a `Judges` effect in the revert, which changes no text. No new format.
+
+**Second try.** A span, a part or the passages of an open or a closed run were taken back, then its author, with four undos in a row. Each gave the right text.

@@ -1,6 +1,6 @@
 # known-8: what others did to one copy of a keyed edit was lost
 
-Also load-3 and check-2.
+Open. The text is right in the common cases, and what is left is listed at the end. Also load-3 and check-2.
 
 **How it showed.** A keyed edit without `run` or `base` becomes a change on each peer that takes it. A lawyer corrected or deleted one
 copy. After the heal the text read `of a valid invoice signed.`, or `sixtysixty-five`, or the deleted words were back. A revert or
@@ -28,6 +28,22 @@ its chain gave a passage different names on equal replicas. It now names its edi
 
 **Cost.** Nothing in a document without copies. A new copy costs a pass over the operations since the first, and each operation that is written again is a change.
 
-**Still short.** The report of a revert lists only its own runs' places. If the edit stands in the other copy's run, the text is right, but words
-that a lawyer's correction holds there are not listed, and a revert of a clause or of passages finds the edit only in that run. A `keep`
-made on a copy that is then withdrawn is not carried over. Where two servers wrote one operation again differently, the redline's `written` can show its letter twice. Where copies wrote different text, only their common start and end are matched.
+**Second try.** Random stories were played on two copies and on one change, and the texts compared: edits of several steps, moves, cuts and pastes, typing, Ctrl-Z,
+reverts and choices. Three faults showed, and are fixed.
+
+| Fault | Cause and fix | Test in `tests::copies` |
+| --- | --- | --- |
+| After a cut and a paste beside a withdrawn copy, `reconcile` wrote changes without end | A marker was written again after its old form, where it hung on its own soft space, and each was then written again for the other. It now goes before its old form. | `a_cut_and_paste_beside_each_copy_comes_to_an_end` |
+| A revert with `keep` of the withdrawn copy removed the kept words | Its tie held spared edits too | `a_choice_to_keep_one_copy_keeps_the_edit` |
+| What `original` had deleted came back, and what it had restored showed twice | Only edits were written again. A choice now gets a change that needs it, and says the same of what stands. | `what_the_choice_original_deleted_on_one_copy_stays_away`, `what_the_choice_original_restored_on_one_copy_shows_once` |
+
+Carrying `Spares` over in that way failed: outside a run of edits, the format forbids `Needs` beside it. In 2 or 3 of 500 stories with both sides moving or
+copying the same sentences, a later revert left them in another order or spacing than on one change. That was not reduced.
+
+**Still open.** Each has a test in `tests::copies::open` that is expected to fail.
+
+- A `keep` is lost in the revert of a correction that is then written again.
+- Where copies wrote different text, only their common start and end are matched, so a correction between them lands beside the edit.
+- If the edit stands in the other copy's run, a revert's report omits the words that corrections hold there.
+- A revert of a clause or of passages finds the edit only in that run.
+- Where two servers wrote one operation again differently, the redline's `written` can show its letter twice.

@@ -13,3 +13,5 @@ Open. It is fixed over HTTP, and not on the live socket.
 **Still open.** The live socket's answer has no `kept`, so the editor does not show it. That was not tried.
 
 **Cost.** A pass over what the undone changes wrote.
+
+**Second try.** The fault shows on the live socket: `load_live_ctrl_z_leaves_word_unreported.py`, which is expected to fail.

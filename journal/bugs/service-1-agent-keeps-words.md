@@ -12,3 +12,6 @@ before. A person's revert of such a run releases those choices too. A person's `
 **Rejected.** Lifting the agent's revert and making a new one brings the whole run back where a previewed sweep does not list it.
 
 **Cost.** A signature does not say whether an agent is a reviewer, so a reviewing agent's `keep` is overruled as well.
+
+**Second try.** The agent kept its words by run, span, passages, clause and author, in an open run, and through a second agent. A revert of the author, a sweep and a
+revert of the run removed them each time, and the undo of the first restored the text before. Nothing broke.

@@ -13,3 +13,6 @@ Also service-11, service-19 and service-21.
 The invariant that no request waits twice went with the list.
 
 **Cost.** A revert takes one more turn of the event loop.
+
+**Second try.** A waiting revert of a run, of a clause, and a dry run were each refused after a revocation, a removal and the token's expiry. The changed stories expect
+the same texts and errors as before, and a set cannot hold a waiter twice.

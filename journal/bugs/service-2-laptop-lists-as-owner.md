@@ -10,3 +10,6 @@ what it can tell that the caller may read, and names every server as `unreachabl
 **Test.** `service_laptop_lists_owners_documents.py`.
 
 **Cost.** A guest's list lacks a document that is still only on the laptop.
+
+**Second try.** Lists, searches, pins and dry sweeps on a laptop, by its owner, a guest, an agent and an admin, with the servers up and down. Nobody saw a title
+that was closed to them, and offline lists and sweeps named the servers as unreachable.

@@ -9,3 +9,5 @@
 **Test.** `service_refused_revert_writes.py`.
 
 **Cost.** A copy of the document, only for a request that takes several changes.
+
+**Second try.** A revert of an author who had lifts, with a wrong or malformed passage, `previewed`, `since`, key or reason, got 400 and left the version as it was.

@@ -11,3 +11,6 @@ that lost a race. A restriction denies only the names that it leaves out. Remova
 **Tests.** `whoever_owes_their_access_to_someone_being_removed_lets_nobody_in`, `service_removed_users_guest_gets_in.py`.
 
 **Cost.** A pass over the earlier changes of access for each one that raced a removal.
+
+**Second try.** 60 random chains of up to six shares and openings by a removed user and her guests, on a server that had not heard. After the heal, exactly the two
+rightful users could read each document, on all three servers.

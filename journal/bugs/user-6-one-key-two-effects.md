@@ -20,3 +20,5 @@ several operations, such as a settlement, was not found at all.
 `service_raced_settlement_cannot_be_undone.py`, `service_raced_key_gives_two_receipts.py`.
 
 **Cost.** In a document that has copies, each new revert costs a pass over its undos. A stored title or list that a late copy had overridden now reads as the later write left it.
+
+**Second try.** The stranded copy of a keyed undo turned up after its twin, after an undo of that, and after a new revert. Each time it was listed once and changed nothing.

@@ -98,6 +98,15 @@ impl Document {
         kept
     }
 
+    /// Whether one of the last `changes` that this replica took closes a run.
+    pub fn was_closed_within(&self, run: RunId, changes: usize) -> bool {
+        let (history, graph) = (&self.history, &self.history.graph);
+        let ends = std::iter::successors(graph.len.checked_sub(1), |&end| graph.change_of(end).start.checked_sub(1));
+        ends.take(changes)
+            .map(|end| graph.op(end))
+            .any(|op| history.run_of(op.chain).id == run && matches!(history.effects(op), [Effect::Close { .. }]))
+    }
+
     /// `Error::Missing` if a passage's name stands for edits that have not arrived.
     pub fn check_passages<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<(), Error> {
         self.history.passage_edits(ids).map(|_| ())

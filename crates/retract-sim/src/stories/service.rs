@@ -265,6 +265,30 @@ fn a_sweep_that_cannot_look_up_work_dated_ahead_names_a_peer_as_unreachable() {
     });
 }
 
+/// A known fault. The test states what is right, and loses its mark with the fault.
+#[test]
+#[should_panic = "load-9"]
+fn a_sweep_that_cannot_look_up_work_dated_ahead_leaves_a_later_run_alone() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        let quote =
+            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+        sim.world().peers[2].set_skew(HOUR_MS);
+        agent.require::<EditReply>(2, &quote("30", "60")).await.unwrap();
+        pass(sim, 3).await;
+        sim.world().block(&[(0, 2), (2, 0)], 1);
+        pass(sim, 10).await;
+        let sweep = ada.require::<Sweep>(0, &Request::post("/v1/sweeps", json!({"author": "agent"}))).await.unwrap();
+        sim.world().block(&[(0, 2), (2, 0)], -1);
+        pass(sim, 10).await;
+        let later = agent.require::<EditReply>(1, &quote("days", "weeks")).await.unwrap().run;
+        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
+        let resumed = ada.require::<Sweep>(0, &resume).await.unwrap();
+        assert!(resumed.complete && !resumed.docs[0].runs.is_empty());
+        assert!(!resumed.docs[0].runs.contains(&later), "load-9");
+    });
+}
+
 #[test]
 fn a_settlement_that_lost_a_race_says_so() {
     play(async |sim, ada| {

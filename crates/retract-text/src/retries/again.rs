@@ -137,7 +137,8 @@ impl Document {
         while self.history.reconciling.mended_to < self.history.graph.len {
             let op = self.history.graph.op(self.history.reconciling.mended_to);
             self.history.reconciling.mended_to += 1;
-            if let Some(written) = self.astray(op).and_then(|named| self.restate(op, &named)) {
+            let write = if self.history.is_of_reviewer(op) { Self::extend_choice } else { Self::restate };
+            if let Some(written) = self.astray(op).and_then(|named| write(self, op, &named)) {
                 return Some(written);
             }
         }
@@ -147,7 +148,8 @@ impl Document {
     /// The replaced operations that one builds on, unless its writer knew of that.
     fn astray(&self, op: Op) -> Option<SmallVec<[Op; 2]>> {
         let (history, chain) = (&self.history, self.history.chain(op.chain));
-        let mut named = (chain.edits_text && chain.format > 1).then(|| history.named_by(op))?;
+        let can_build = chain.format > 1 && (chain.edits_text || history.is_of_reviewer(op));
+        let mut named = can_build.then(|| history.named_by(op))?;
         // An aside goes with its edit.
         named.extend(history.reconciling.chains.contains(&op.chain).then(|| history.edit_of(op)).flatten());
         named.retain(|other| self.fate(*other) != Fate::Stands);
@@ -155,6 +157,22 @@ impl Document {
         let saw = |step: &Vec<Lv>| step.iter().any(|&change| history.graph.reaches(&[own], change));
         let is_unaware = |other: &Op| !self.ended_by(*other).iter().all(saw);
         (self.fate(op) == Fate::Stands && named.iter().any(is_unaware)).then_some(named)
+    }
+
+    /// Makes a reviewer's choice hide and show the same of what stands now, for as long as it is in effect.
+    fn extend_choice(&mut self, op: Op, named: &[Op]) -> Option<Written> {
+        let history = &self.history;
+        let basis = named.iter().flat_map(|&other| self.ended_by(other)).flatten().chain([history.change_at(op)]);
+        let basis = basis.collect();
+        let mut said = history.effects(op).to_vec();
+        said.retain(|it| matches!(it, Effect::Delete(_) | Effect::Cover(_) | Effect::Keep(_) | Effect::Excuse(_)));
+        // The choice itself goes on showing the characters that it named.
+        let shown = said.iter().filter_map(|it| if let Effect::Keep(slots) = *it { Some(slots.each()) } else { None });
+        let outdated = shown.flatten().filter(|&slot| self.fate(history.writer(slot)) != Fate::Stands);
+        let mut effects: Vec<Effect> = outdated.map(|slot| Effect::Cover(slot.into())).collect();
+        effects.extend(self.carried_over(&said, named));
+        effects.push(Effect::Op(Link::Needs, op));
+        (effects.len() > 1).then(|| self.write_apart(op, &[Operation::with(effects)], basis))?
     }
 
     fn restate(&mut self, op: Op, named: &[Op]) -> Option<Written> {
@@ -165,7 +183,10 @@ impl Document {
         let key = Key { content: AGAIN, ..Key::new("", &format!("{own} {}", op.seq), b"") };
         let (run, old) = (history.chain(op.chain).run, history.chain(op.chain).operation(op.chain, op.seq));
         let (parent, written) = (old.origins.right.or(old.origins.left), history.written(op.into()));
-        let place = parent.filter(|_| !written.is_empty()).and_then(|parent| self.place_for(parent, old.origins));
+        // Otherwise it goes before its old text. After that, it could hang on what was built on it, and each would be
+        // written again for the other without end.
+        let moved = || parent.and_then(|parent| self.place_for(parent, old.origins));
+        let place = (!written.is_empty()).then(|| moved().unwrap_or(Place::Before(written.first())));
         let (root, is_of_itself) = (history.root(op), |it: &&Effect| {
             history.restated(it).is_some_and(|it| history.root(it) == history.root(op))
         });
@@ -182,13 +203,12 @@ impl Document {
             ..origins_after(view, Some(left), old.origins.replaces)
         };
         let origins = match place {
-            _ if written.is_empty() => Origins::default(),
+            None => Origins::default(),
             Some(Place::Before(right)) => {
                 let left = self.history.chain(right.chain).origins(right.chain, right.n).left;
                 Origins { left, right: Some(right), ..old.origins }
             }
             Some(Place::After(left)) => after(self.base(&footing), left),
-            None => after(self.base(&footing), written.last()),
         };
         let written = self.write_one(&footing, &Operation { origins, effects, ..old }, Some(key), Ok(()));
         written.ok().filter(|written| written.change.is_some())

@@ -87,15 +87,17 @@ impl History {
             let origins = chain.origins(op.chain, written.start);
             origins.right.or(origins.left).into_iter().for_each(|parent| add(writers(parent.into())));
         }
-        chain.each_effect(op.seq..op.seq + u32::from(chain.edits_text), |_, effect| match effect {
-            Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => add(writers(slots)),
-            Effect::Slot(_, slot) => add(writers(slot.into())),
-            Effect::Op(Link::Judges | Link::SpanEnd, _) => {}
-            Effect::Inherit(other) | Effect::Excuse(other) | Effect::Op(_, other) => add(other.into()),
-            Effect::Target(Link::Restates, target) => {
-                self.targets[target as usize].edits.iter().copied().for_each(&mut add)
+        chain.each_effect(op.seq..op.seq + u32::from(chain.edits_text || self.is_of_reviewer(op)), |_, effect| {
+            match effect {
+                Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => add(writers(slots)),
+                Effect::Slot(_, slot) => add(writers(slot.into())),
+                Effect::Op(Link::Judges | Link::SpanEnd, _) => {}
+                Effect::Inherit(other) | Effect::Excuse(other) | Effect::Op(_, other) => add(other.into()),
+                Effect::Target(Link::Restates, target) => {
+                    self.targets[target as usize].edits.iter().copied().for_each(&mut add)
+                }
+                _ => {}
             }
-            _ => {}
         });
         named.retain(|other| self.root(*other) != self.root(op));
         named
@@ -103,6 +105,11 @@ impl History {
 
     pub(super) fn own_target(&self, ops: Ops) -> Target {
         Target { run: self.chain(ops.chain).run, edits: [ops].into(), own: true }
+    }
+
+    /// Whether an operation is part of a revert or a settlement.
+    pub(super) fn is_of_reviewer(&self, op: Op) -> bool {
+        matches!(self.run_of(op.chain).opening.role, Role::Revert | Role::Settle)
     }
 
     fn is_decision(&self, op: Op) -> bool {

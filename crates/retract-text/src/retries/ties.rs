@@ -16,6 +16,7 @@ impl Document {
     }
 
     /// What is in effect in the place of those of `doubled` that a target holds, and is not in the target itself.
+    /// No revert holds what a reviewer chose to keep.
     fn stand_ins(&self, target: &Target, doubled: &[Op]) -> Vec<Ops> {
         let holds = |op: Op| match &target.edits[..] {
             [] => self.history.chain(op.chain).run == target.run,
@@ -25,7 +26,10 @@ impl Document {
             Fate::Replaced(now) if !holds(now) && self.present.standing(now) == Standing::InEffect => Some(now),
             _ => None,
         };
-        let found = doubled.iter().filter(|&&op| holds(op)).filter_map(in_its_place);
+        let is_kept = |op: Op| {
+            !target.own && !self.view().sparers(&Target { edits: [op.into()].into(), ..target.clone() }).is_empty()
+        };
+        let found = doubled.iter().filter(|&&op| holds(op) && !is_kept(op)).filter_map(in_its_place);
         found.map(|now| self.history.whole_edits(now.into())).collect()
     }
 

@@ -67,7 +67,7 @@ impl Survey<'_> {
 
 impl View<'_> {
     /// The standing `keep`s of some of a run's edits, or of any if none are given.
-    pub(super) fn sparers(self, edits: &Target) -> Vec<Op> {
+    pub(crate) fn sparers(self, edits: &Target) -> Vec<Op> {
         let history = self.history;
         let spares = |effect: &Effect| match *effect {
             Effect::Target(Link::Spares, it) => {

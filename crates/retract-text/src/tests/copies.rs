@@ -5,7 +5,7 @@ use std::cell::Cell;
 use fastrand::Rng;
 
 use super::replica::{created, fresh, signed, typed};
-use crate::{ChangeId, Document, Edit, Key, OwnUndo, RunId, Selection, Splice, Unit};
+use crate::{ChangeId, Choice, Choices, Document, Edit, Key, OwnUndo, RunId, Selection, Splice, Unit};
 
 const TERMS: &str = "Pay within thirty days. Notices go by post.";
 
@@ -35,6 +35,11 @@ impl Document {
 
     fn ctrl_z(&mut self, change: ChangeId, redo: bool) {
         self.undo_own(&OwnUndo { run: change.run, base: None, first: change, last: change, redo, key: None }).unwrap();
+    }
+
+    fn take_back_with(&mut self, run: RunId, contested: Choice) -> RunId {
+        let choices = Choices { contested, ..Choices::default() };
+        self.revert_with(&Selection::Runs(vec![run]), &choices, &fresh("reviewer"), None).unwrap().id.run
     }
 
     fn reconciled(&mut self) -> usize {
@@ -191,30 +196,153 @@ fn a_row_of_keyed_edits_that_each_side_took_keeps_its_order() {
 }
 
 /// Each of three sides types, key by key, in a word of its own. They hear of each other in any order.
+fn typed_at_random(seed: u64) -> ([Document; 3], [RunId; 3]) {
+    let mut rng = Rng::with_seed(seed);
+    let mut words = ["alpha", "bravo", "charlie"].map(String::from);
+    let (mut sides, _) = took::<3>("days", "days <alpha> and [bravo] or {charlie}");
+    let runs = sides.each_mut().map(|side| side.begin("lawyer"));
+    for _ in 0..rng.usize(..25) {
+        let (here, there) = (rng.usize(..3), rng.usize(..3));
+        if rng.usize(..4) == 0 {
+            let other = sides[there].clone();
+            sides[here].pull(&other);
+            sides[here].reconciled();
+            continue;
+        }
+        let (word, start) = (&mut words[here], sides[here].text().find(['<', '[', '{'][here]).unwrap() + 1);
+        let at = rng.usize(..=word.len());
+        let (delete, insert) =
+            if at < word.len() && rng.bool() { (1, String::new()) } else { (0, rng.lowercase().into()) };
+        word.replace_range(at..at + delete, &insert);
+        sides[here].splice(runs[here], start + at, delete, &insert);
+        sides[here].reconciled();
+    }
+    let [a, b, c] = words;
+    assert_eq!(heal(&mut sides), TERMS.replace("days", &format!("days <{a}> and [{b}] or {{{c}}}")), "seed {seed}");
+    (sides, runs)
+}
+
 #[test]
 fn any_typing_on_any_copies_comes_to_the_same_as_on_one() {
-    for seed in 0..150 {
-        let mut rng = Rng::with_seed(seed);
-        let mut words = ["alpha", "bravo", "charlie"].map(String::from);
-        let (mut sides, _) = took::<3>("days", "days <alpha> and [bravo] or {charlie}");
-        let runs = sides.each_mut().map(|side| side.begin("lawyer"));
-        for _ in 0..rng.usize(..25) {
-            let (here, there) = (rng.usize(..3), rng.usize(..3));
-            if rng.usize(..4) == 0 {
-                let other = sides[there].clone();
-                sides[here].pull(&other);
-                sides[here].reconciled();
-                continue;
-            }
-            let (word, start) = (&mut words[here], sides[here].text().find(['<', '[', '{'][here]).unwrap() + 1);
-            let at = rng.usize(..=word.len());
-            let (delete, insert) =
-                if at < word.len() && rng.bool() { (1, String::new()) } else { (0, rng.lowercase().into()) };
-            word.replace_range(at..at + delete, &insert);
-            sides[here].splice(runs[here], start + at, delete, &insert);
-            sides[here].reconciled();
+    (0..150).for_each(|seed| _ = typed_at_random(seed));
+}
+
+#[test]
+fn a_cut_and_paste_beside_each_copy_comes_to_an_end() {
+    many_times(|| {
+        let (mut sides, _) = took::<2>("days.", "days. One new rule applies to sellers.");
+        sides[0].correct("kim", "sellers", "buyers");
+        let (lee, cut) = (sides[1].begin("lee"), "Pay within thirty days. ");
+        sides[1].splice(lee, 0, cut.len(), "");
+        sides[1].splice(lee, "One new rule applies to sellers. ".len(), 0, cut);
+        assert_eq!(heal(&mut sides), "One new rule applies to buyers. Pay within thirty days. Notices go by post.");
+    });
+}
+
+/// Replicas on which Kim and Lee each corrected their own copy, with the runs of the copies and Lee's.
+fn corrected_twice() -> ([Document; 2], [RunId; 2], RunId) {
+    let (mut sides, copies) = took::<2>("post.", "post. Sellers bear all costs. Buyers pay all taxes.");
+    sides[0].correct("kim", "costs", "fees");
+    let lee = sides[1].correct("lee", "taxes", "duties");
+    (sides, copies.map(|copy| copy.run), lee.run)
+}
+
+#[test]
+fn a_choice_to_keep_one_copy_keeps_the_edit() {
+    many_times(|| {
+        let (mut sides, copies, _) = corrected_twice();
+        sides[1].take_back_with(copies[1], Choice::Keep);
+        assert_eq!(heal(&mut sides), format!("{TERMS} Sellers bear all fees. Buyers pay all duties."));
+    });
+}
+
+#[test]
+fn what_the_choice_original_deleted_on_one_copy_stays_away() {
+    many_times(|| {
+        let (mut sides, copies, _) = corrected_twice();
+        let revert = sides[1].take_back_with(copies[1], Choice::Original);
+        assert_eq!(heal(&mut sides), format!("{TERMS} fees"));
+        sides[0].bring_back(revert);
+        assert_eq!(heal(&mut sides), format!("{TERMS} Sellers bear all fees. Buyers pay all duties."));
+    });
+}
+
+#[test]
+fn what_the_choice_original_restored_on_one_copy_shows_once() {
+    many_times(|| {
+        let (mut sides, _, lee) = corrected_twice();
+        sides[1].correct("max", "pay all duties", "owe levies");
+        sides[1].take_back_with(lee, Choice::Original);
+        let alone = sides[1].text();
+        assert_eq!(heal(&mut sides), alone.replace("costs", "fees"));
+    });
+}
+
+/// Faults that are known. Each test states what is right, and loses its mark with the fault.
+mod open {
+    use super::*;
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn a_choice_to_keep_a_correction_of_one_copy_holds() {
+        many_times(|| {
+            let (mut sides, _, lee) = corrected_twice();
+            sides[1].correct("max", "duties", "duties due");
+            sides[1].take_back_with(lee, Choice::Keep);
+            assert_eq!(
+                heal(&mut sides),
+                format!("{TERMS} Sellers bear all fees. Buyers pay all duties due."),
+                "known-8"
+            );
+        });
+    }
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn corrections_hold_in_the_middle_of_copies_that_differ_at_both_ends() {
+        let mut sides = ["days (of a valid invoice)", "days, of a valid invoice"].map(|insert| {
+            let ([side], _) = took::<1>("days", insert);
+            side
+        });
+        sides[0].correct("kim", "valid", "signed");
+        sides[1].correct("lee", "invoice", "bill");
+        let text = heal(&mut sides);
+        assert!(text.contains("of a signed bill"), "known-8: {text}");
+    }
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn a_revert_of_either_copy_reports_the_corrections_that_it_leaves() {
+        let (mut sides, copies, _) = corrected_twice();
+        heal(&mut sides);
+        for copy in copies {
+            let mut side = sides[0].clone();
+            let revert = side.take_back(copy);
+            assert_eq!(side.report(revert).unwrap().kept.len(), 2, "known-8");
         }
-        let [a, b, c] = words;
-        assert_eq!(heal(&mut sides), TERMS.replace("days", &format!("days <{a}> and [{b}] or {{{c}}}")), "seed {seed}");
+    }
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn the_run_of_either_copy_has_the_passages_that_a_revert_of_a_clause_needs() {
+        let (mut sides, copies, _) = corrected_twice();
+        heal(&mut sides);
+        for run in copies {
+            let ids: Vec<String> = sides[0].redline(run).unwrap().into_iter().map(|passage| passage.id).collect();
+            let hunks = sides[0].preview(&Selection::Passages { run, ids }).map(|preview| preview.hunks);
+            assert!(hunks.is_ok_and(|hunks| !hunks.is_empty()), "known-8");
+        }
+    }
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn a_redline_shows_each_typed_letter_once() {
+        for seed in 0..150 {
+            let (sides, runs) = typed_at_random(seed);
+            for passage in runs.into_iter().flat_map(|run| sides[0].redline(run).unwrap()) {
+                let letters = |text: &str| text.chars().filter(char::is_ascii_lowercase).count();
+                assert!(letters(&passage.written) <= letters(&passage.present), "known-8: {passage:?}");
+            }
+        }
     }
 }

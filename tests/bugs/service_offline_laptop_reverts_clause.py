@@ -1,0 +1,50 @@
+"""An offline laptop refuses to take back a clause of a run that was written and closed on a server."""
+
+import subprocess
+
+from _check import until
+from _peers import R, call, new, ok, token, verdict
+from _service import laptop, servers, start, stop, text
+
+TERMS = "1. Fees. Pay within 30 days.\n\n2. Term. One year.\n\n3. Notices. By post.\n"
+peers = servers()
+ada, agent = token("ada"), token("drafter", "agent")
+doc, _ = new(peers[0], ada, TERMS)
+own = laptop(peers, "ada")
+subprocess.run([R, "pin", doc[6:], "--url", own["url"], "--token", ada], check=True, capture_output=True)
+
+
+def edit(peer, tok, run, find, replace):
+    return ok(peer, tok, doc + "/edits", {"run": run, "edits": [{"find": find, "replace": replace}]})
+
+
+whole = ok(peers[0], agent, doc + "/runs", {"label": "Whole"})["run"]
+edit(peers[0], agent, whole, "30", "60")
+edit(peers[0], agent, whole, "One year", "Two years")
+ok(peers[0], agent, f"{doc}/runs/{whole}/close", {})
+partial = ok(peers[0], ada, doc + "/runs", {"label": "Partial"})["run"]
+edit(peers[0], ada, partial, "post", "fax")
+until(lambda: "fax" in text(own, ada, doc), "the laptop to catch up")
+ok(own, ada, doc + "/edits", {"edits": [{"find": "Fees", "replace": "Price"}]})
+own["child"].terminate()
+own["child"].wait()
+edit(peers[0], ada, partial, "By", "Only by")
+stop(*peers)
+start(own)
+
+
+def revert(run, clause):
+    status, reply = call(own, ada, doc + "/reverts?stale=true", {"run": run, "clause": clause, "wait_ms": 1000})
+    print("clause", clause, status, reply.get("error", ""))
+    return status
+
+
+ok(own, ada, f"{doc}/runs/{partial}/close?stale=true", {"wait_ms": 1000})
+statuses = [revert(whole, "1"), revert(partial, "3")]
+stop(own)
+start(own)
+statuses += [revert(whole, "2"), revert(partial, "3")]
+now = text(own, ada, doc + "?stale=true")
+print(repr(now))
+# The laptop's own close does not show that it has all of a run.
+verdict(statuses != [202, 409, 202, 409] or now != TERMS.replace("Fees", "Price").replace("post", "fax"))
