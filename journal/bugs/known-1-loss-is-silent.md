@@ -12,14 +12,21 @@ disk reads again, or by `retract accept-loss`.
 **Wrong at first.** New edits made up the count of operations, and so ended the alarm. A loss that only the count shows is now never ended by
 what arrives.
 
-**Left.** Before the verdict, such a count can still be made up by other changes that the copy had not seen. That needs a document's last append
-to be damaged within 2 s of a crash, and no other replica to notice. Damage to a log's very last commit still looks like a torn write.
-
 **Tests.** `tests/stories/damage.rs`, `four_bad_bytes_anywhere_in_a_last_append_are_pinned_on_its_document`,
 `a_change_that_is_damaged_on_every_disk_is_an_alarm`, and `known_damage_forgotten.py`.
 
 **The simulator** wanted no alarm after the heal, also where damage had taken a change that was on one disk alone. Its operator now accepts
-such a loss, only where a peer whose files a fault damaged reports it, and counts it. Every saved change must still be there at the end.
+such a loss, only where a peer whose files a fault damaged reports it, a damaged disk really held a change that no replica has, and counts it. Every saved change must still be there at the end.
 
 **Costs.** The verdict takes a second. A new call, command and field. A document that has lost its first change keeps the log from shedding
 its segment until the loss is accepted.
+
+**Second try.** Three silent losses were real: damage to a log's last commit, a wiped stretch that took a document's last records with their headers,
+and others' edits that made up the count of a lost one. The log alone cannot show the first two, so each segment now has a witness (`witness.rs`), a second
+list of its synced records that also names each append's last change. A mark after each commit in the log itself was ruled out, since one bad sector takes both.
+The names also end an alarm that stayed after an unreadable sector had come back. MCP's replies now say `lost_changes`.
+Tests: `whatever_wipes_out_a_stretch_of_the_log_every_document_that_lost_an_append_is_marked`, `a_damaged_witness_takes_nothing_and_raises_no_alarm`,
+`the_loss_of_the_last_commit_is_an_alarm_only_if_no_copy_has_it`, `the_edits_of_others_do_not_make_up_for_a_lost_offline_edit`.
+Real peers were tried with zeroed, noisy, cut and unreadable sectors on one to three disks. The simulator's operator accepted any alarm of a damaged peer;
+it now wants proof, and also accepts while the copies come to rest. The witness costs a write with no fsync for each commit, and 53 bytes a record.
+It is not synced, so damage to what was written just before a power loss is judged as before. Of an append with concurrent changes only the last is named.

@@ -12,3 +12,5 @@ untouched, in `restore` too. The header lies within one sector. A separate marke
 either release as `RETRACT_OLD`. The test of a later version now uses 3 in place of 2.
 
 **Costs.** The way back is a backup that the old release made, restored into an empty folder.
+
+**Second try.** The script passed three times, and the folders and backups of both releases open as recorded.

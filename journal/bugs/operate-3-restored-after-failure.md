@@ -13,3 +13,5 @@ leaves in a blob and the peer merges at its start.
 `a_token_stays_revoked_in_a_cluster_that_is_rebuilt_from_more_backups_than_can_be_open`.
 
 **Costs.** A new kind of entry, under the backup's version 2.
+
+**Second try.** The code was read again, and the script passed three times. Nothing broke.

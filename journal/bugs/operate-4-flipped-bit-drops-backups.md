@@ -8,3 +8,5 @@
 `operate_restore_drops_whole_backups.py`.
 
 **Costs.** A damaged length can make it read up to 4 GiB ahead into memory, since an entry's head has no checksum of its own.
+
+**Second try.** The code was read again, and the script passed three times. Nothing broke.

@@ -9,3 +9,5 @@ with exit 1. Links were ruled out: a backup only reads the folder, and a killed 
 **Tests.** `a_backup_holds_the_documents_that_are_dropped_while_it_runs`, and `operate_backup_omits_moving_documents.py`.
 
 **Costs.** One descriptor for each document, and the room of replaced files, until the backup ends.
+
+**Second try.** The code was read again, and the script passed three times. Nothing broke.

@@ -11,3 +11,5 @@ last list stands as it did. A change of 099a588 names its list by content, and c
 `a_change_that_names_a_list_by_its_content_comes_after_the_last_such_list_that_it_saw`, and `operate_old_share_shuts_everyone_out.py`.
 
 **Costs.** Such a document's `revision` changes once, and reading its access looks at each of its runs.
+
+**Second try.** The script passed three times. No fresh input was tried.

@@ -10,3 +10,5 @@ at which it was made, as it was then, and the sweep has its first name.
 **Tests.** `the_lists_of_the_first_release_are_its_history_and_the_last_stands`, and `operate_upgrade_changes_answers.py`.
 
 **Costs.** None.
+
+**Second try.** The script passed three times. No fresh input was tried.

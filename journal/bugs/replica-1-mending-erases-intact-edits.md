@@ -12,3 +12,5 @@ copies fill each other's gaps. The rest is known-1.
 **Tests.** `a_replica_that_is_behind_does_not_end_the_mending`, `a_copy_with_a_loss_keeps_out_whom_it_had_shut_out`, and both `replica_mending_*.py`.
 
 **Costs.** A copy that still lacks something answers 503 while a holder is out of reach and not yet marked down. A new form of stored summary.
+
+**Second try.** Wiped, cut and unreadable sectors on two of three disks lost nothing and left no alarm. Both scripts passed three times.

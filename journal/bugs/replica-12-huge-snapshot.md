@@ -8,3 +8,5 @@
 **Tests.** `a_history_whose_snapshot_is_too_large_reaches_a_new_disk_as_changes`, and `replica_huge_history_never_refills.py`.
 
 **Costs.** The sender makes one snapshot in vain.
+
+**Second try.** The script passed three times on a release build. The new disk was filled in about 20 s.

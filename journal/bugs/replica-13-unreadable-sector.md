@@ -11,3 +11,6 @@ which nothing can be read still stops the start, so that a peer on a dead disk d
 and `replica_bad_sector_stops_start.py`.
 
 **Costs.** None on a sound disk.
+
+**Second try.** A sector that could be read at every other start, with edits in between, lost nothing. On all three disks at once it left an alarm after the
+bytes had come back: see known-1.

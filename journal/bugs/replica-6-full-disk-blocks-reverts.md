@@ -10,3 +10,5 @@ cannot use its disk counts as out of reach once a pull has not moved for the usu
 and `replica_full_disk_blocks_revert.py`.
 
 **Costs.** None.
+
+**Second try.** The script passed three times. No fresh input was tried.

@@ -7,3 +7,5 @@
 **Tests.** `a_machine_whose_disk_has_failed_can_be_drained`, and `replica_drain_of_full_disk_hangs.py`.
 
 **Costs.** The homes end that peer's automatic runs later. If it is started again, it hands on once more what its disk still has.
+
+**Second try.** The script passed three times. No fresh input was tried.

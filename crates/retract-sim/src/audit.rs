@@ -51,6 +51,8 @@ pub(crate) struct Audit {
     dropped: Vec<(usize, DocId, u64, Rc<Document>)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
+    /// The documents that their disks held just before.
+    before_damage: Vec<(DocId, Version)>,
     /// What each peer has given its store, and would have on a sound medium.
     pub written: BTreeMap<(usize, DocId), Stored>,
     /// Replicas at the heal that nobody has taken for one at some time since.
@@ -193,6 +195,24 @@ impl World {
             self.fail(format!("p{dropper} dropped {doc} before two other machines had all of it"));
         }
         self.count("drops held against the disks", 1);
+    }
+
+    /// A fault is about to damage one of the peer's files.
+    pub fn note_tampering(&mut self, peer: usize) {
+        self.audit.tampered.insert(peer);
+        // What is not synced yet counts too, since a start after a kill finds it.
+        let _ = retract_store::for_each_document(&self.peers[peer].disk, |doc, stored| {
+            self.audit.before_damage.push((DocId(doc), stored.rebuild().0.version()));
+            Ok(())
+        });
+    }
+
+    /// Whether a damaged disk held a change of the document that neither this peer nor any replica has now.
+    pub fn is_real_loss(&self, peer: usize, doc: DocId) -> bool {
+        let holders = self.replicas(doc).into_iter().chain([peer]);
+        let copies: Vec<Rc<Document>> = holders.map(|holder| self.peers[holder].durable(doc)).collect();
+        let mut heads = self.audit.before_damage.iter().filter(|(of, _)| *of == doc).flat_map(|(_, it)| it.heads());
+        heads.any(|head| copies.iter().all(|copy| !copy.holds(&Version::from_iter([*head]))))
     }
 
     pub fn has_lost_data(&self, peer: usize) -> bool {

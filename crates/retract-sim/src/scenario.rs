@@ -1,5 +1,6 @@
 //! One seed's run: the cluster and the faults that it draws, the busy time, the heal, and the final checks.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -145,7 +146,13 @@ impl Scenario {
         let laptop = sim.world().laptop_of(PARTNER);
         laptop.into_iter().for_each(|laptop| sim.world().stop(laptop, true));
         if sim.world().audit.dead.is_none() {
-            futures_util::future::join(check_convergence(&sim), await_copies(&sim)).await;
+            let is_at_rest = Cell::new(false);
+            let copies = async {
+                await_copies(&sim).await;
+                is_at_rest.set(true);
+            };
+            let operator = accept_losses_until(&sim, u64::MAX, |_| is_at_rest.get());
+            futures_util::future::join3(check_convergence(&sim), copies, operator).await;
             expect_certainty(&sim).await;
         } else {
             check_convergence(&sim).await;
@@ -177,14 +184,7 @@ impl Scenario {
 
     async fn await_repair(&self, sim: &Sim, docs: &[DocId], after: &str) {
         let deadline = sim.now() + self.setup.tuning.grace_ms * MS + REPAIR;
-        let is_due = |world: &mut World| find_unrepaired(world, docs).is_none() || find_loss(world).is_some();
-        while sim.wait_for(deadline, 500 * MS, is_due).await && sim.now() < deadline {
-            let Some((peer, doc)) = find_loss(&sim.world()) else { break };
-            sim.world().count("losses that the operator accepted", 1);
-            let accept = Request::post("/v1/cluster/losses/accept", json!({"doc": doc.to_string()}));
-            Client::new(sim, "operator", Kind::Admin).require::<LossAccepted>(peer, &accept).await;
-            sim.sleep(SECOND..SECOND + 1).await;
-        }
+        accept_losses_until(sim, deadline, |world| find_unrepaired(world, docs).is_none()).await;
         let unrepaired = find_unrepaired(&sim.world(), docs);
         if let Some(why) = unrepaired {
             sim.world().fail(format!("long after {after}, {why}"));
@@ -282,9 +282,24 @@ async fn close_automatic_runs(sim: &Sim, docs: &[DocId]) {
     }
 }
 
+async fn accept_losses_until(sim: &Sim, deadline: u64, is_done: impl Fn(&World) -> bool) {
+    let is_due = |world: &mut World| is_done(world) || find_loss(world).is_some();
+    while sim.wait_for(deadline, 500 * MS, is_due).await && sim.now() < deadline {
+        let Some((peer, doc)) = find_loss(&sim.world()) else { break };
+        sim.world().count("losses that the operator accepted", 1);
+        let accept = Request::post("/v1/cluster/losses/accept", json!({"doc": doc.to_string()}));
+        Client::new(sim, "operator", Kind::Admin).require::<LossAccepted>(peer, &accept).await;
+        sim.sleep(SECOND..SECOND + 1).await;
+    }
+}
+
 /// Damage can take a change that was on that disk alone. Such a change was never saved, which the final checks see to.
+/// An alarm for anything else is not accepted, and so fails the run.
 fn find_loss(world: &World) -> Option<(usize, DocId)> {
-    let lost_on = |&peer: &usize| Some((peer, world.peers[peer].peek(|node| node.status().lost.first().copied())??));
+    let lost_on = |&peer: &usize| {
+        let alarms = world.peers[peer].peek(|node| node.status().lost)?;
+        Some((peer, alarms.into_iter().find(|&doc| world.is_real_loss(peer, doc))?))
+    };
     world.audit.tampered.iter().find_map(lost_on)
 }
 

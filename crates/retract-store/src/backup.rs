@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
-use retract_text::{Change, Document};
+use retract_text::{Change, Document, Version};
 
 use crate::backup_file::{Entry, Kind, Reader, Writer};
 use crate::files::Name;
 use crate::history::Salvage;
-use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, record, view};
+use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, index, record, view};
 
 /// The blob in which a restore leaves a backup's revocations for the peer.
 const REVOKED: &str = "revoked";
@@ -77,12 +77,24 @@ fn unpack_names(bytes: &[u8]) -> Option<BTreeSet<String>> {
 ///
 /// Damage in the backup is an error, but only after all that is whole in it has been restored.
 pub fn restore<D: Disk>(from: impl Read, store: &mut Store<D>) -> Result<Copied, Error> {
+    restore_with_summaries(from, store, |summary| (!summary.is_empty()).then(Version::default))
+}
+
+/// Gives the version that a summary describes, if it has one.
+type ReadSummary = fn(&[u8]) -> Option<Version>;
+
+/// The store cannot read a summary, so its caller says what a damaged document in the folder once held.
+pub fn restore_with_summaries<D: Disk>(
+    from: impl Read,
+    store: &mut Store<D>,
+    read_summary: ReadSummary,
+) -> Result<Copied, Error> {
     store.check_unfailed()?;
     let (mut copied, mut reader, mut refusals) = (Copied::default(), Reader::new(from), Vec::new());
     while let Some(entry) = reader.next()? {
         let restored = match entry.kind {
             Kind::Revocations => restore_revocations(store, &entry.body),
-            _ => restore_document(store, entry, &mut copied),
+            _ => restore_document(store, entry, read_summary, &mut copied),
         };
         match restored {
             Err(Error::Invalid(cause)) => refusals.push(cause),
@@ -119,7 +131,12 @@ fn parse(kind: Kind, bytes: &[u8]) -> Result<Salvage, retract_text::Error> {
     Ok(Salvage { loose, ..Salvage::default() })
 }
 
-fn restore_document<D: Disk>(store: &mut Store<D>, entry: Entry, copied: &mut Copied) -> Result<(), Error> {
+fn restore_document<D: Disk>(
+    store: &mut Store<D>,
+    entry: Entry,
+    read_summary: ReadSummary,
+    copied: &mut Copied,
+) -> Result<(), Error> {
     let Entry { kind, doc, body } = entry;
     let invalid = |error| Error::Invalid(format!("document {} in the backup: {error}", files::hex(&doc)));
     let mut all = parse(kind, &body).map_err(invalid)?;
@@ -137,18 +154,24 @@ fn restore_document<D: Disk>(store: &mut Store<D>, entry: Entry, copied: &mut Co
     };
     let (known, held_operations) = (held.document.landmarks(), held.operations());
     all.absorb(held).map_err(invalid)?;
+    let is_made_good = !stored.damaged || {
+        let had = store.index.get(&doc).and_then(|entry| what_it_had(entry, &stored, read_summary));
+        !stored.unreadable
+            && all.operations() >= held_operations + stored.missing
+            && had.is_some_and(|had| all.document.holds(&had))
+    };
     let through = store.last_ticket;
     // Another backup or a replica may have their parents. They are durable again before a snapshot ends the old tail.
     append(store, doc, &all.loose)?;
-    if stored.unreadable || all.operations() < held_operations + stored.missing {
-        // The disk may yet give those bytes back, and until then the peer must find the gap. So nothing is replaced.
+    if !is_made_good {
+        // The disk or a replica may yet give the rest, and until then the peer must find the gap. So nothing is replaced.
         let mut backlog = all.document.backlog(&known);
         while !backlog.is_empty() {
             append(store, doc, &all.document.next_changes(&mut backlog, APPEND_BYTES))?;
         }
         copied.problems.extend(damage);
     } else if all.document.operations() > 0 {
-        store.start_restored_snapshot(doc, through, all.document.save());
+        store.start_restored_snapshot(doc, through, &all.document);
         if !settle(store)?.contains(&Completion::SnapshotStored { doc, through }) {
             return Err(io::Error::other("a snapshot was not stored").into());
         }
@@ -159,6 +182,16 @@ fn restore_document<D: Disk>(store: &mut Store<D>, entry: Entry, copied: &mut Co
     copied.documents += u64::from(kind == Kind::Document);
     copied.operations += operations;
     Ok(())
+}
+
+/// `None` if a snapshot is lost, and nothing says what it held.
+fn what_it_had(entry: &index::Entry, stored: &Stored, read_summary: ReadSummary) -> Option<Version> {
+    let summarized = read_summary(&entry.note.summary);
+    let has_lost_snapshot = entry.note.generation != 0 && stored.snapshot.is_none();
+    if has_lost_snapshot && summarized.is_none() && entry.note.restored.is_none() {
+        return None;
+    }
+    Some(summarized.unwrap_or_default().heads().iter().chain(&stored.lost).copied().collect())
 }
 
 fn load<D: Disk>(store: &mut Store<D>, doc: DocKey) -> Result<Stored, Error> {

@@ -1,12 +1,13 @@
 //! The files of a store's folder: their names, their common header, and writing one whole or not at all.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
 use crate::disk::is_obstacle;
-use crate::reading::patiently;
+use crate::reading::{patiently, read_around_errors};
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
 /// Rises with any format that a file may hold, so that an earlier release refuses the folder before it changes anything.
@@ -22,6 +23,8 @@ const MAGIC: &[u8; 8] = b"retract\0";
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {
     Segment(u64),
+    /// Lists the records of the segment of that number.
+    Witness(u64),
     /// No two snapshots of a store share a generation, so a new one never overwrites one that the log names.
     Snapshot {
         doc: DocKey,
@@ -41,6 +44,7 @@ impl Name {
     pub fn parse(text: &str) -> Option<Name> {
         let name = match text.split_once('-') {
             Some(("log", number)) => Name::Segment(number.parse::<NonZeroU32>().ok()?.get().into()),
+            Some(("witness", number)) => Name::Witness(number.parse::<NonZeroU32>().ok()?.get().into()),
             Some(("blob", name)) => Name::Blob(name.into()),
             Some(("doc", rest)) => {
                 let (doc, generation) = rest.split_once('-')?;
@@ -57,6 +61,7 @@ impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Name::Segment(number) => write!(f, "log-{number:010}"),
+            Name::Witness(number) => write!(f, "witness-{number:010}"),
             Name::Snapshot { doc, generation } => write!(f, "doc-{}-{generation}", hex(doc)),
             Name::Blob(name) => write!(f, "blob-{name}"),
             Name::Unfinished => f.write_str("unfinished"),
@@ -73,6 +78,14 @@ pub(crate) fn list(disk: &impl Disk) -> io::Result<Vec<Name>> {
     let mut names: Vec<Name> = disk.list()?.iter().filter_map(|name| Name::parse(name)).collect();
     names.sort_unstable();
     Ok(names)
+}
+
+/// The segments, with those of which only a witness is left.
+pub(crate) fn segments_ever(names: &[Name]) -> BTreeSet<u64> {
+    names
+        .iter()
+        .filter_map(|name| if let Name::Witness(number) = name { Some(*number) } else { name.segment() })
+        .collect()
 }
 
 /// The version has a checksum of its own, so that a flipped bit is not mistaken for a newer format.
@@ -103,7 +116,11 @@ fn checksum(name: &Name, body: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-fn write_atomically<D: Disk>(disk: &D, name: &Name, fill: impl FnOnce(&D::File) -> io::Result<()>) -> io::Result<()> {
+fn write_atomically<D: Disk>(
+    disk: &D,
+    name: &impl ToString,
+    fill: impl FnOnce(&D::File) -> io::Result<()>,
+) -> io::Result<()> {
     let unfinished = Name::Unfinished.to_string();
     let file = disk.create(&unfinished)?;
     file.write(0, &header(VERSION))?;
@@ -134,15 +151,28 @@ pub(crate) fn read_sealed(file: &impl DiskFile, name: &Name) -> io::Result<Optio
     Ok(unseal(name, patiently(|| file.read_all())?))
 }
 
-/// Keeps the file under a second name, which is not the store's. A copy would lack what cannot be read.
+/// Keeps the file under a second name, which is not the store's. A copy would lack what cannot be read, so one
+/// is made only on a file system without hard links.
 pub(crate) fn set_aside<'a>(disk: &impl Disk, names: impl IntoIterator<Item = &'a Name>) -> io::Result<()> {
     for name in names {
-        match disk.link(&name.to_string(), &format!("{ASIDE}{name}")) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::NotFound) => {}
-            linked => linked?,
+        let aside = format!("{ASIDE}{name}");
+        match disk.link(&name.to_string(), &aside).map_err(|error| error.kind()) {
+            Ok(()) | Err(io::ErrorKind::AlreadyExists | io::ErrorKind::NotFound) => {}
+            Err(_) => copy(disk, name, &aside)?,
         }
     }
     disk.sync_names()
+}
+
+/// Copies all that can be read, unless an earlier copy has that name.
+fn copy(disk: &impl Disk, from: &Name, to: &String) -> io::Result<()> {
+    match open_unless_lost(disk, from)? {
+        Some(file) if !disk.list()?.contains(to) => {
+            let bytes = read_around_errors(&file)?.bytes;
+            write_atomically(disk, to, |copy| write_gently(copy, 0, bytes.chunks(FLUSH_BYTES)))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A blob's name is used again and again, so each one that is set aside gets a number.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use retract_text::{Head, Version};
+
 use crate::files::{MAX_COUNT, Name};
-use crate::record::{Fields, Place};
+use crate::record::{self, Fields, Place};
 use crate::{DocKey, Listed, Ticket};
 
 /// Stands for the appends that a summary describes, if the document has gained a snapshot with more.
@@ -21,6 +23,8 @@ pub(crate) struct Entry {
     /// The appends after the snapshot, oldest first.
     pub tail: Vec<Appended>,
     pub damaged: bool,
+    /// The count and the last change of appends that a start found damaged.
+    pub lost: Vec<(u64, Head)>,
     /// The generations of the snapshots that are on their way to disk.
     pub writing: Vec<u64>,
     /// The latest ticket that a snapshot was asked to replace.
@@ -35,6 +39,8 @@ pub(crate) struct Note {
     pub replaced: u64,
     /// How many appends the summary describes.
     pub summarized: u64,
+    /// What the snapshot holds, where that count is [`OUTDATED`].
+    pub restored: Option<Box<Version>>,
     /// Empty if there is none.
     pub summary: Vec<u8>,
 }
@@ -53,16 +59,27 @@ impl Note {
         for number in [self.generation, self.replaced, self.summarized] {
             out.extend_from_slice(&number.to_le_bytes());
         }
+        if let Some(version) = &self.restored {
+            record::put_change(out, version.to_string().as_bytes());
+        }
         out.extend_from_slice(&self.summary);
     }
 
     pub fn parse(body: &[u8], count: u64) -> Option<Note> {
         let mut fields = Fields(body);
         let (generation, replaced, summarized) = (fields.u64()?, fields.u64()?, fields.u64()?);
+        let restored = match summarized {
+            OUTDATED => {
+                let version = fields.u32().and_then(|len| fields.take(len as usize))?;
+                Some(Box::new(str::from_utf8(version).ok()?.parse().ok()?))
+            }
+            _ => None,
+        };
         (generation < MAX_COUNT && replaced <= count).then(|| Note {
             generation,
             replaced,
             summarized,
+            restored,
             summary: fields.0.to_vec(),
         })
     }

@@ -7,6 +7,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use retract_text::{Head, Version};
+
 use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
@@ -53,9 +55,11 @@ pub(crate) struct Load {
     pub tail: Vec<Appended>,
     damaged: bool,
     has_summary: bool,
+    restored: Option<Box<Version>>,
     /// See [`Entry::accounted_for`], and how many later appends were missing at the start.
     accounted_for: u64,
     gaps: u64,
+    lost: Vec<Head>,
 }
 
 /// A job that could not open or name a file, for want of permission or descriptors. No write is in doubt.
@@ -118,10 +122,12 @@ impl Job {
 }
 
 pub(crate) fn remove(disk: &impl Disk, name: &Name) -> io::Result<()> {
+    // A witness that outlived its segment would testify to a loss.
+    name.segment().map_or(Ok(()), |number| remove(disk, &Name::Witness(number)))?;
     match disk.remove(&name.to_string()) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         // Segments must vanish oldest first, or a crash could undo a drop. A snapshot that comes back is only litter.
-        _ if matches!(name, Name::Segment(_)) => disk.sync_names(),
+        _ if matches!(name, Name::Segment(_) | Name::Witness(_)) => disk.sync_names(),
         _ => Ok(()),
     }
 }
@@ -132,7 +138,9 @@ impl Load {
         let later = entry.tail.iter().filter(|appended| appended.count > accounted_for).count();
         let gaps = entry.count.saturating_sub(accounted_for).saturating_sub(later as u64);
         let (snapshot, tail) = (entry.snapshot(doc), entry.tail.clone());
-        Load { doc, snapshot, tail, damaged: entry.damaged, has_summary, accounted_for, gaps }
+        let lost = entry.lost.iter().filter(|(count, _)| *count > accounted_for).map(|(_, last)| *last).collect();
+        let restored = entry.note.restored.clone();
+        Load { doc, snapshot, tail, damaged: entry.damaged, has_summary, restored, accounted_for, gaps, lost }
     }
 
     fn run(&self, disk: &impl Disk) -> io::Result<Stored> {
@@ -144,8 +152,10 @@ impl Load {
         let mut stored = Stored { damaged: self.damaged, missing: self.gaps, ..Stored::default() };
         if let Some(name) = &self.snapshot {
             let read = open(name)?.map_or(Ok(None), |file| files::read_sealed(&*file, name));
-            stored.snapshot = stored.note_reading(read, !self.has_summary);
+            stored.snapshot = stored.note_reading(read, !self.has_summary && self.restored.is_none());
         }
+        let restored = self.restored.iter().filter(|_| stored.snapshot.is_none()).flat_map(|it| it.heads());
+        stored.lost = restored.chain(&self.lost).copied().collect();
         for in_segment in self.tail.chunk_by(|a, b| a.place.segment == b.place.segment) {
             let file = open(&Name::Segment(in_segment[0].place.segment))?;
             for appended in in_segment {

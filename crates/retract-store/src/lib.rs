@@ -22,9 +22,10 @@ mod record;
 mod recovery;
 mod store;
 mod view;
+mod witness;
 
 pub use appends::Appends;
-pub use backup::{Copied, backup, backup_with_revocations, restore, restored_revocations};
+pub use backup::{Copied, backup, backup_with_revocations, restore, restore_with_summaries, restored_revocations};
 pub use disk::{Disk, DiskFile, Folder};
 pub use history::{Problem, Verified, operations_with, receive_in_any_order, verify};
 pub use job::{Blocked, Finished, Job};

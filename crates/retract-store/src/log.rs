@@ -2,10 +2,13 @@
 
 use std::io;
 
+use retract_text::Head;
+
 use crate::files::{self, Name};
 use crate::reading::patiently;
 use crate::record::{self, Header, Kind, Place};
 use crate::recovery::End;
+use crate::witness::{Witness, Witnessed};
 use crate::{Disk, DiskFile, DocKey, job};
 
 /// Room for an ordinary commit. The buffer gives back whatever a larger one took.
@@ -13,6 +16,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 pub(crate) struct Log<F> {
     file: F,
+    witness: Witness<F>,
     /// Everything before this is synced.
     pub durable: Place,
     /// The commit that is being gathered. It goes at `durable`.
@@ -28,15 +32,15 @@ impl<F: DiskFile> Log<F> {
         let active = match end {
             End::Nowhere => 0,
             End::Commit(_, end) => end.segment,
-            End::Unread(_) => segments().max().unwrap_or(0),
+            End::Damaged(_) => files::segments_ever(names).pop_last().unwrap_or(0),
         };
-        for number in segments().filter(|&number| number > active) {
+        for number in files::segments_ever(names).into_iter().filter(|&number| number > active) {
             job::remove(disk, &Name::Segment(number))?;
         }
         let previous_end = match end {
             End::Nowhere => 0,
             End::Commit(start, end) => return Self::resume(disk, start, end),
-            End::Unread(offset) => {
+            End::Damaged(offset) => {
                 segments().try_for_each(|number| disk.open(&Name::Segment(number).to_string())?.sync())?;
                 offset
             }
@@ -62,20 +66,25 @@ impl<F: DiskFile> Log<F> {
         file.write(last_commit.offset, &commit)?;
         files::write_zeros(&file, end.offset..file.size()?)?;
         file.sync()?;
-        Ok(Log { file, durable: end, buffer: Vec::new(), begin: None })
+        Ok(Log { file, witness: Witness::open(disk, end.segment), durable: end, buffer: Vec::new(), begin: None })
     }
 
     /// Starts on an empty segment, after one that ended at `previous_end`.
     pub fn begin(disk: &impl Disk<File = F>, segment: u64, previous_end: u64) -> io::Result<Self> {
         let file = disk.open(&Name::Segment(segment).to_string())?;
         let durable = Place { segment, offset: files::HEADER_BYTES as u64 };
-        Ok(Log { file, durable, buffer: Vec::new(), begin: Some(previous_end) })
+        Ok(Log { file, witness: Witness::open(disk, segment), durable, buffer: Vec::new(), begin: Some(previous_end) })
     }
 
     /// Adds a record to the commit, and returns its place and size.
     pub fn put(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
         self.put_begin();
-        self.put_record(kind, doc, count, body)
+        self.put_record(kind, doc, count, None, body)
+    }
+
+    pub fn put_changes(&mut self, doc: DocKey, count: u64, last: Option<Head>, body: &[u8]) -> (Place, u32) {
+        self.put_begin();
+        self.put_record(Kind::Changes, doc, count, last, |out| out.extend_from_slice(body))
     }
 
     pub fn is_unused(&self) -> bool {
@@ -84,20 +93,30 @@ impl<F: DiskFile> Log<F> {
 
     fn put_begin(&mut self) {
         if let Some(previous_end) = self.begin.take() {
-            self.put_record(Kind::Begin, DocKey::default(), previous_end, |_| {});
+            self.put_record(Kind::Begin, DocKey::default(), previous_end, None, |_| {});
         }
     }
 
-    fn put_record(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
+    fn put_record(
+        &mut self,
+        kind: Kind,
+        doc: DocKey,
+        count: u64,
+        last: Option<Head>,
+        body: impl FnOnce(&mut Vec<u8>),
+    ) -> (Place, u32) {
         let place = Place { offset: self.durable.offset + self.buffer.len() as u64, ..self.durable };
         let header = Header { kind, starts_commit: self.buffer.is_empty(), doc, count };
-        (place, record::put(&mut self.buffer, place, header, body))
+        let size = record::put(&mut self.buffer, place, header, body);
+        self.witness.gather(Witnessed { place, size, kind, doc, last });
+        (place, size)
     }
 
     pub fn commit(&mut self) -> io::Result<()> {
         if !self.buffer.is_empty() {
             self.file.write(self.durable.offset, &self.buffer)?;
             self.file.sync()?;
+            self.witness.write();
             self.durable.offset += self.buffer.len() as u64;
             self.buffer.clear();
             self.buffer.shrink_to(BUFFER_BYTES);

@@ -44,6 +44,7 @@ struct State {
     fails_after: Option<u64>,
     full: bool,
     blocked: bool,
+    lacks_links: bool,
 }
 
 /// One step that happens whole or not at all: a name goes, a name comes, or both.
@@ -110,6 +111,19 @@ impl MemoryDisk {
         self.0.borrow_mut().blocked = blocked;
     }
 
+    /// Makes it a file system without hard links, such as exFAT.
+    pub fn refuse_links(&self) {
+        self.0.borrow_mut().lacks_links = true;
+    }
+
+    /// Makes all that was written durable, as the system does by itself within a minute.
+    pub fn write_back(&self) {
+        for name in self.list().expect("a disk in memory can be listed") {
+            _ = self.open(&name).and_then(|file| file.sync());
+        }
+        _ = self.sync_names();
+    }
+
     /// Changes a file behind its owner's back, as a bad medium does.
     pub fn tamper(&self, name: &str, change: impl Fn(&mut Vec<u8>)) {
         if let Some(file) = self.0.borrow().names.get(name) {
@@ -174,6 +188,9 @@ impl Disk for MemoryDisk {
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        if self.0.borrow().lacks_links {
+            return Err(obstacle(io::ErrorKind::PermissionDenied, "simulated lack of hard links".into()));
+        }
         let file = self.open(from)?;
         if self.0.borrow().names.contains_key(to) {
             return Err(io::ErrorKind::AlreadyExists.into());

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use retract_text::Head;
+
 use crate::Appends;
 
 /// The 16 bytes that name a document.
@@ -85,6 +87,8 @@ pub struct Stored {
     /// How many of the missing appends came after the newest summary, so that nothing says what they held. A missing
     /// snapshot without a summary counts as one.
     pub missing: u64,
+    /// The last change of each of those appends, where that is known, and the newest of a missing snapshot that a restore made.
+    pub lost: Box<[Head]>,
     /// The disk refused to read some of it, and those bytes may be whole.
     pub unreadable: bool,
 }

@@ -15,6 +15,7 @@ pub(crate) fn patiently<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Resul
 }
 
 /// As much of a file as can be read.
+#[derive(Default)]
 pub(crate) struct Readable {
     pub bytes: Vec<u8>,
     /// Where the last block that cannot be read ends, and why it cannot.

@@ -25,6 +25,18 @@ pub(crate) enum Kind {
     Drop = 4,
 }
 
+impl Kind {
+    pub fn parse(byte: u8) -> Option<Kind> {
+        match byte {
+            1 => Some(Kind::Begin),
+            2 => Some(Kind::Changes),
+            3 => Some(Kind::Note),
+            4 => Some(Kind::Drop),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
     pub kind: Kind,
@@ -64,13 +76,7 @@ pub(crate) fn put(out: &mut Vec<u8>, place: Place, header: Header, put_body: imp
 /// The record at the start of `bytes`, if its header is whole. The body is `None` if that is not.
 pub(crate) fn parse(bytes: &[u8], place: Place) -> Option<(Header, Option<&[u8]>)> {
     let (head, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
-    let kind = match head[KIND_AT] & !STARTS_COMMIT {
-        1 => Kind::Begin,
-        2 => Kind::Changes,
-        3 => Kind::Note,
-        4 => Kind::Drop,
-        _ => return None,
-    };
+    let kind = Kind::parse(head[KIND_AT] & !STARTS_COMMIT)?;
     let mut fields = Fields(head);
     if fields.array()? != header_checksum(place, &head[4..]) {
         return None;

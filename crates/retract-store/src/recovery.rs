@@ -9,19 +9,23 @@
 //! | Anything else that is no record | yes | Damage | Skip to the next record, and report it |
 //! | A segment is missing, or ends before the next `Begin` says | yes | Damage | Report it |
 //! | Bytes that the disk refuses to read | no | Perhaps confirmed records | Report it, cut nothing, and go on in a new segment |
+//! | Anything but the records that the segment's witness lists | either | Damage | The same |
 //! | A damaged file header | | Damage | Report it, and read the records |
 //! | A whole file header of a later version | | Another format | Refuse to start, and change nothing |
 //!
-//! A document is marked as damaged if a skipped record's header, or its remains, name it, if its counts jump, or if its snapshot's
-//! file is gone. If damage takes a document's last records, headers and all, the document is merely as it was
-//! before them, like one on an old disk. Damage to the very last commit looks like a torn tail, with the same result.
+//! A document is marked as damaged if the witness, a skipped record's header, or its remains, name it, if its counts jump,
+//! or if its snapshot's file is gone. Where the witness is lost too, damage to the very last commit looks like a torn tail,
+//! and a document whose last records are gone, headers and all, is merely as it was before them, like one on an old disk.
 
 use std::collections::BTreeSet;
+
+use retract_text::Head;
 
 use crate::files::{self, Name};
 use crate::index::{Appended, Index, Note};
 use crate::reading::Readable;
 use crate::record::{self, Header, Kind, Place, Remains};
+use crate::witness::{Testimony, Witnessed};
 use crate::{DocKey, Error};
 
 /// Reports past this many are only counted.
@@ -43,13 +47,13 @@ pub(crate) enum End {
     Nowhere,
     /// Where the last commit starts, and where its whole records end.
     Commit(Place, Place),
-    /// Among bytes that cannot be read, some way after the last whole record, which ends at this offset.
-    Unread(u64),
+    /// Among bytes that cannot be read, or in a commit that is known to be damaged. The last whole record ends at this offset.
+    Damaged(u64),
 }
 
 enum Found {
     Record { place: Place, size: u32, header: Header, note: Option<Note> },
-    Unreadable { place: Place, size: u64, owner: Owner },
+    Unreadable { place: Place, size: u64, owner: Owner, witnessed: Vec<Witnessed> },
 }
 
 /// Whose append some unreadable bytes began with.
@@ -67,8 +71,8 @@ pub(crate) struct Replay {
     /// Where the last record that was applied ends, and whether anything was skipped since.
     end: Option<Place>,
     skipped: bool,
-    /// Where the last bytes end that the disk refused to read.
-    unread: Option<Place>,
+    /// Where the last bytes end that are no record, and cannot be taken for a torn write.
+    uncut: Option<Place>,
     damage: Vec<String>,
     damaged_segments: BTreeSet<Name>,
     unreported: usize,
@@ -76,20 +80,27 @@ pub(crate) struct Replay {
 
 impl Replay {
     /// Segments must come in order.
-    pub fn read_segment(&mut self, segment: u64, Readable { bytes, unread, .. }: &Readable) -> Result<(), Error> {
+    pub fn read_segment(
+        &mut self,
+        segment: u64,
+        Readable { bytes, unread, .. }: &Readable,
+        testimony: &Testimony,
+    ) -> Result<(), Error> {
         if let Some((offset, cause)) = unread {
             self.report(format!("a part of {} cannot be read: {cause}", Name::Segment(segment)));
             self.damaged_segments.insert(Name::Segment(segment));
-            self.unread = Some(Place { segment, offset: *offset });
+            self.uncut = Some(Place { segment, offset: *offset });
         }
         if !files::check_header(&Name::Segment(segment), bytes)? {
             self.report(format!("the header of {} is damaged", Name::Segment(segment)));
         }
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        let synced = testimony.end() as usize;
+        let from = |at: usize| bytes.get(at..).unwrap_or_default();
         let place = |at: usize| Place { segment, offset: at as u64 };
         let mut at = files::HEADER_BYTES;
-        while at < used {
-            let parsed = record::parse(&bytes[at..], place(at));
+        while at < used.max(synced) {
+            let parsed = record::parse(from(at), place(at));
             if parsed.is_some_and(|(header, _)| header.starts_commit) {
                 self.settle();
             }
@@ -99,13 +110,19 @@ impl Replay {
                 self.undecided.push(Found::Record { place: place(at), size: size as u32, header, note });
                 at += size;
             } else {
-                let next = (at + 1..used).find(|&at| record::parse(&bytes[at..], place(at)).is_some()).unwrap_or(used);
+                let next = (at + 1..used).find(|&at| record::parse(from(at), place(at)).is_some());
+                let next = next.unwrap_or(used.max(synced));
+                if at < synced {
+                    self.uncut = self.uncut.max(Some(place(next)));
+                }
                 let owner = match parsed {
                     Some((header, _)) if header.kind == Kind::Changes => Owner::Named(header.doc),
                     Some(_) => Owner::Nobody,
-                    None => record::remains(&bytes[at..next]).map_or(Owner::Nobody, Owner::Perhaps),
+                    None => record::remains(&from(at)[..from(at).len().min(next - at)])
+                        .map_or(Owner::Nobody, Owner::Perhaps),
                 };
-                self.undecided.push(Found::Unreadable { place: place(at), size: (next - at) as u64, owner });
+                let witnessed = testimony.within(at as u64..next as u64).to_vec();
+                self.undecided.push(Found::Unreadable { place: place(at), size: (next - at) as u64, owner, witnessed });
                 at = next;
             }
         }
@@ -115,9 +132,9 @@ impl Replay {
     /// `names` are the folder's files, sorted.
     pub fn finish(mut self, names: &[Name]) -> Replayed {
         let start = self.undecided.first().map(Found::place);
-        let (end, torn_bytes) = if self.unread.is_some_and(|unread| start.is_none_or(|start| start < unread)) {
+        let (end, torn_bytes) = if self.uncut.is_some_and(|uncut| start.is_none_or(|start| start < uncut)) {
             self.settle();
-            (End::Unread(self.end.map_or(0, |end| end.offset)), 0)
+            (End::Damaged(self.end.map_or(0, |end| end.offset)), 0)
         } else {
             self.cut_torn_tail()
         };
@@ -153,19 +170,33 @@ impl Replay {
         for found in std::mem::take(&mut self.undecided) {
             match found {
                 Found::Record { place, size, header, note } => self.apply(place, size, header, note),
-                Found::Unreadable { place, size, owner } => {
+                Found::Unreadable { place, size, owner, witnessed } => {
                     let file = Name::Segment(place.segment);
                     self.report(format!("{size} bytes of {file} are damaged, from byte {}", place.offset));
                     self.skipped = true;
                     self.damaged_segments.insert(file);
-                    if let Some(doc) = self.identify(owner) {
-                        // Counting the lost append leaves a gap, which lasts until a snapshot replaces it.
-                        let entry = self.index.entry(doc).or_default();
-                        entry.count += 1;
+                    if witnessed.first().is_none_or(|first| first.place != place)
+                        && let Some(doc) = self.identify(owner)
+                    {
+                        self.count_lost_append(doc, None);
+                    }
+                    for Witnessed { kind, doc, last, .. } in witnessed {
+                        match kind {
+                            Kind::Changes => self.count_lost_append(doc, last),
+                            Kind::Drop => _ = self.index.remove(&doc),
+                            Kind::Begin | Kind::Note => {}
+                        }
                     }
                 }
             }
         }
+    }
+
+    /// That leaves a gap, which lasts until a snapshot replaces it.
+    fn count_lost_append(&mut self, doc: DocKey, last: Option<Head>) {
+        let entry = self.index.entry(doc).or_default();
+        entry.count += 1;
+        entry.lost.extend(last.map(|last| (entry.count, last)));
     }
 
     fn identify(&self, owner: Owner) -> Option<DocKey> {

@@ -5,15 +5,19 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use retract_text::{Document, Version};
+
+use crate::appends::Row;
 use crate::cleaner::Cleaner;
 use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Index, Note, OUTDATED};
 use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
-use crate::reading::{patiently, read_around_errors};
+use crate::reading::{Readable, patiently, read_around_errors};
 use crate::record::Kind;
 use crate::recovery::{Replay, Replayed};
+use crate::witness::Testimony;
 use crate::{Completion, Disk, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
 
 #[derive(Clone, Debug)]
@@ -39,11 +43,17 @@ enum NextSegment {
     Ready,
 }
 
+/// What says what a new snapshot holds.
+enum Contents {
+    Summarized(Vec<u8>),
+    Restored(Version),
+}
+
 pub struct Store<D: Disk> {
     pub(crate) disk: D,
     options: Options,
     log: Log<D::File>,
-    index: Index,
+    pub(crate) index: Index,
     cleaner: Cleaner,
     /// The segments before the one being written, oldest first.
     closed_segments: VecDeque<u64>,
@@ -87,7 +97,7 @@ impl<D: Disk> Store<D> {
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
             cleaner: Cleaner::plan(&index, log.durable.segment, &options),
-            closed_segments: names.iter().filter_map(Name::segment).filter(|&it| it < log.durable.segment).collect(),
+            closed_segments: files::segments_ever(&names).range(..log.durable.segment).copied().collect(),
             next_segment: NextSegment::Absent,
             last_generation: index.values().map(|entry| entry.note.generation).max().unwrap_or(0),
             disk,
@@ -125,16 +135,16 @@ impl<D: Disk> Store<D> {
             Request::Check { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::Check(Load::new(doc, entry))))
             }
-            Request::Append(appends) => appends.rows().for_each(|(row, body)| self.append(row.doc, body, row.ticket)),
+            Request::Append(appends) => appends.rows().for_each(|(row, body)| self.append(row, body)),
             Request::Summarize { doc, summary } => {
                 // While a snapshot is on its way, the summary might describe changes that only the snapshot holds.
                 if let Some(entry) = self.index.get_mut(&doc).filter(|entry| entry.writing.is_empty()) {
-                    (entry.note.summarized, entry.note.summary) = (entry.count, summary);
+                    (entry.note.summarized, entry.note.restored, entry.note.summary) = (entry.count, None, summary);
                     self.put_note(doc);
                 }
             }
             Request::Snapshot { doc, through, bytes, summary } => {
-                self.start_snapshot(doc, through, bytes, Some(summary))
+                self.start_snapshot(doc, through, bytes, Contents::Summarized(summary))
             }
             Request::SetAside { doc } => {
                 self.staged_jobs.extend(self.index.get(&doc).map(|entry| Work::SetAside(entry.files(doc))))
@@ -246,22 +256,22 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    fn append(&mut self, doc: DocKey, body: &[u8], ticket: Ticket) {
+    fn append(&mut self, &Row { doc, ticket, last, .. }: &Row, body: &[u8]) {
         (self.ticket, self.last_ticket) = (Some(ticket), ticket);
         if !body.is_empty() {
             let entry = self.index.entry(doc).or_default();
             entry.count += 1;
-            let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| out.extend_from_slice(body));
+            let (place, size) = self.log.put_changes(doc, entry.count, last, body);
             entry.tail.push(Appended { place, size, count: entry.count, ticket });
         }
     }
 
     /// Keeps the summary, as an outdated one. It tells the peer what the copy once had, and so whether that is all back.
-    pub(crate) fn start_restored_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>) {
-        self.start_snapshot(doc, through, bytes, None);
+    pub(crate) fn start_restored_snapshot(&mut self, doc: DocKey, through: Ticket, document: &Document) {
+        self.start_snapshot(doc, through, document.save(), Contents::Restored(document.version()));
     }
 
-    fn start_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>, summary: Option<Vec<u8>>) {
+    fn start_snapshot(&mut self, doc: DocKey, through: Ticket, bytes: Vec<u8>, contents: Contents) {
         let entry = self.index.entry(doc).or_default();
         // An older snapshot that arrives late lacks appends which are no longer in the tail.
         if through < entry.replaced_through {
@@ -271,9 +281,11 @@ impl<D: Disk> Store<D> {
         self.last_generation += 1;
         entry.writing.push(self.last_generation);
         let replaced = entry.count_through(through);
-        let (summarized, summary) =
-            summary.map_or_else(|| (OUTDATED, entry.note.summary.clone()), |new| (replaced, new));
-        let note = Note { generation: self.last_generation, replaced, summarized, summary };
+        let (summarized, restored, summary) = match contents {
+            Contents::Summarized(summary) => (replaced, None, summary),
+            Contents::Restored(version) => (OUTDATED, Some(Box::new(version)), entry.note.summary.clone()),
+        };
+        let note = Note { generation: self.last_generation, replaced, summarized, restored, summary };
         self.staged_jobs.push(Work::Snapshot { doc, through, note, bytes });
     }
 
@@ -307,9 +319,12 @@ impl<D: Disk> Store<D> {
 /// A disk that reads nothing at all is not damaged but out of order, and the peer must not start as an empty one.
 fn replay(disk: &impl Disk, names: &[Name]) -> Result<Replayed, Error> {
     let (mut replay, mut has_read_any, mut unread) = (Replay::default(), false, None);
-    for number in names.iter().filter_map(Name::segment) {
-        let read = read_around_errors(&patiently(|| disk.open(&Name::Segment(number).to_string()))?)?;
-        replay.read_segment(number, &read)?;
+    for number in files::segments_ever(names) {
+        let read = match names.binary_search(&Name::Segment(number)) {
+            Ok(at) => read_around_errors(&patiently(|| disk.open(&names[at].to_string()))?)?,
+            Err(_) => Readable::default(),
+        };
+        replay.read_segment(number, &read, &Testimony::read(disk, number))?;
         (has_read_any, unread) = (has_read_any || read.has_read_any, read.unread.or(unread));
     }
     unread.filter(|_| !has_read_any).map_or_else(|| Ok(replay.finish(names)), |(_, cause)| Err(cause.into()))
@@ -318,7 +333,7 @@ fn replay(disk: &impl Disk, names: &[Name]) -> Result<Replayed, Error> {
 fn is_litter(name: &Name, index: &Index) -> bool {
     match name {
         Name::Snapshot { doc, generation } => index.get(doc).is_none_or(|entry| entry.note.generation != *generation),
-        Name::Segment(_) | Name::Blob(_) => false,
+        Name::Segment(_) | Name::Witness(_) | Name::Blob(_) => false,
         Name::Unfinished => true,
     }
 }

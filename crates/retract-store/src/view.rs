@@ -9,6 +9,7 @@ use crate::job::Load;
 use crate::reading::read_around_errors;
 use crate::record::{self, Place};
 use crate::recovery::{Replay, Replayed};
+use crate::witness::Testimony;
 use crate::{Disk, DocKey, Error, Recovered, Stored};
 
 /// How often to look again for something that the peer may have moved, before calling it damaged.
@@ -107,12 +108,14 @@ fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
     let first_record = Place { segment: *last, offset: files::HEADER_BYTES as u64 };
     let read = read_around_errors(file)?;
     let begun = read.unread.is_some()
+        || Testimony::read(disk, *last).end() > 0
         || read.bytes.get(files::HEADER_BYTES..).and_then(|rest| record::parse(rest, first_record)).is_some();
     if !begun && segments.len() > 1 {
         segments.pop();
     }
     let mut replay = Replay::default();
     for (number, (segment, file)) in segments.iter().enumerate() {
+        let testimony = Testimony::read(disk, *segment);
         let mut read = read_around_errors(file)?;
         if number + 1 == segments.len() {
             // A read can pass a spot just before the peer writes there, and still see the commit after it.
@@ -120,7 +123,7 @@ fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
             let again = read_around_errors(file)?.bytes;
             read.bytes.truncate(read.bytes.iter().zip(&again).take_while(|(a, b)| a == b).count());
         }
-        replay.read_segment(*segment, &read)?;
+        replay.read_segment(*segment, &read, &testimony)?;
     }
     let names = files::list(disk)?;
     let replayed = replay.finish(&names);

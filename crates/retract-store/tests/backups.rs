@@ -288,6 +288,38 @@ fn a_restore_over_a_rotten_snapshot_says_so_and_keeps_its_bytes_and_its_summary(
 }
 
 #[test]
+fn a_rotten_snapshot_is_replaced_only_by_a_backup_that_is_known_to_have_all_that_it_had() {
+    for (has_summary, is_newest) in [(true, true), (true, false), (false, true), (false, false)] {
+        let disk = MemoryDisk::default();
+        let mut replica = Replica::create(&disk);
+        let older = backed_up(&disk);
+        replica.run("agent", 7, 2, "60");
+        let summary = if has_summary { replica.document.version().to_string().into() } else { Vec::new() };
+        replica.store.submit(Request::Snapshot { doc: DOC, through: 9, bytes: replica.document.save(), summary });
+        replica.store.settle();
+        let file = if is_newest { backed_up(&disk) } else { older };
+        disk.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
+        let read_summary = |summary: &[u8]| str::from_utf8(summary).ok()?.parse().ok();
+        let copied = retract_store::restore_with_summaries(&file[..], &mut store_on(&disk), read_summary).unwrap();
+        let is_whole = has_summary && is_newest;
+        assert_eq!([copied.problems.is_empty(), verify(&disk).unwrap().problems.is_empty()], [is_whole; 2]);
+    }
+}
+
+#[test]
+fn a_restored_snapshot_that_rots_is_made_good_by_its_own_backup_and_not_by_an_older_one() {
+    let ((_, [older, newer]), disk) = (rotten(), MemoryDisk::default());
+    restore(&newer[..], &mut store_on(&disk)).unwrap();
+    disk.tamper(&format!("doc-{}-1", "07".repeat(16)), |bytes| bytes[30] ^= 1);
+    assert_eq!(restore(&older[..], &mut store_on(&disk)).unwrap().problems.len(), 1);
+    let (version, mut lost) = (restored(&[&newer]).unwrap().version(), None);
+    for_each_document(&disk, |_, stored| Ok(_ = lost.replace(stored.lost))).unwrap();
+    assert_eq!(lost.as_deref(), Some(version.heads()));
+    assert_eq!(restore(&newer[..], &mut store_on(&disk)).unwrap().problems, [""; 0]);
+    assert_eq!(verify(&disk).unwrap().problems, [""; 0]);
+}
+
+#[test]
 fn a_backup_holds_the_documents_that_are_dropped_while_it_runs() {
     /// Drops them all once the first is being written.
     struct Dropping(Store<MemoryDisk>, Vec<u8>);

@@ -7,6 +7,7 @@ use retract_store::{
 const A: DocKey = [0xa; 16];
 const B: DocKey = [0xb; 16];
 const FIRST: &str = "log-0000000001";
+const WITNESS: &str = "witness-0000000001";
 
 fn options() -> Options {
     Options { segment_bytes: 400, log_segments: 100 }
@@ -155,7 +156,7 @@ fn any_flipped_byte_is_noticed_and_never_served() {
     peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![1, 2, 3] });
     (0..6).for_each(|n| _ = peer.commit(&[(A, &format!("a{n}")), (B, &format!("b{n}"))]));
     let whole = [peer.read(A), peer.read(B)];
-    for name in peer.disk.list().unwrap() {
+    for name in peer.disk.durable_copy().list().unwrap().into_iter().filter(|name| !name.starts_with("witness-")) {
         for at in 0..peer.disk.open(&name).unwrap().size().unwrap() as usize {
             let disk = peer.disk.durable_copy();
             disk.tamper(&name, |bytes| bytes[at] ^= 0x10);
@@ -194,6 +195,7 @@ fn a_folder_of_the_first_version_opens_and_is_then_closed_to_its_release() {
     let mut peer = Peer::new();
     peer.snapshot(A, "start");
     peer.commit(&[(A, "one")]);
+    peer.disk.remove(WITNESS).unwrap();
     for name in peer.disk.list().unwrap() {
         peer.disk.tamper(&name, |bytes| {
             bytes[8] = 1;
@@ -289,6 +291,69 @@ fn four_bad_bytes_anywhere_in_a_last_append_are_pinned_on_its_document() {
         let stored = Peer::on(disk).load(A);
         assert_eq!((stored.damaged, stored.missing), (true, 1), "at {at}");
     }
+}
+
+#[test]
+fn whatever_wipes_out_a_stretch_of_the_log_every_document_that_lost_an_append_is_marked() {
+    let (mut peer, docs) = (Peer::new(), [A, B, [0xc; 16]]);
+    for (number, doc) in [0, 1, 0, 2, 1, 1, 0, 2, 2, 0, 1, 0, 2, 1].into_iter().enumerate() {
+        peer.commit(&[(docs[doc], &format!("edit{number}"))]);
+    }
+    let whole = docs.map(|doc| peer.read(doc));
+    peer.disk.write_back();
+    let segments = peer.disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+    for (name, at) in segments.flat_map(|name| (0..450).step_by(7).map(move |at| (name.clone(), at))) {
+        for way in 0..5 {
+            let disk = peer.disk.durable_copy();
+            match way {
+                0 => disk.tamper(&name, |bytes| bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1)),
+                1 => disk.tamper(&name, |bytes| bytes.iter_mut().skip(at).take(150).for_each(|byte| *byte = 0)),
+                2 => disk.tamper(&name, |bytes| bytes.iter_mut().skip(at).take(150).for_each(|byte| *byte = 0x55)),
+                3 => disk.tamper(&name, |bytes| bytes.truncate(at)),
+                _ => disk.remove(&name).unwrap(),
+            }
+            let mut after = Peer::on(disk);
+            for _ in 0..2 {
+                for (read, whole) in docs.map(|doc| after.read(doc)).iter().zip(&whole) {
+                    assert!((read == whole) != read.ends_with('!'), "{name} at {at} in way {way}: {read}");
+                    assert!(read.trim_end_matches(" !") != whole || read == whole, "a false alarm");
+                }
+                after = after.restart();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_witness_takes_nothing_and_raises_no_alarm() {
+    let mut peer = Peer::new();
+    _ = (peer.commit(&[(A, "one")]), peer.commit(&[(A, "two")]));
+    peer.disk.write_back();
+    for at in 0..contents(&peer.disk, WITNESS).len() {
+        let disk = peer.disk.durable_copy();
+        disk.tamper(WITNESS, |bytes| if at % 2 == 0 { bytes[at] ^= 0x10 } else { bytes.truncate(at) });
+        let mut after = Peer::on(disk);
+        assert_eq!((after.read(A).as_str(), after.found.damage.len()), ("one two", 0));
+        after.commit(&[(A, "three")]);
+        after.flip("three", BODY);
+        assert_eq!(Peer::on(after.disk).read(A), "one two !");
+    }
+}
+
+#[test]
+fn without_hard_links_damaged_files_are_copied_aside() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "old");
+    _ = (peer.commit(&[(B, "one")]), peer.commit(&[(B, "two")]));
+    peer.flip("one", BODY);
+    let (disk, snapshot) = (peer.disk.durable_copy(), format!("doc-{}-1", "0a".repeat(16)));
+    let before = [FIRST, &snapshot].map(|name| contents(&disk, name));
+    disk.refuse_links();
+    let mut peer = Peer::on(disk);
+    peer.ask(Request::SetAside { doc: A });
+    peer.snapshot(A, "new");
+    let disk = peer.restart().disk;
+    assert_eq!([FIRST, &snapshot].map(|name| contents(&disk, &format!("damaged-{name}"))), before);
 }
 
 #[test]

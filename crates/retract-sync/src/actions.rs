@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use retract_store::{Appends, Request, Ticket};
+use retract_text::Change;
 
 use crate::{Action, DocId};
 
@@ -18,8 +19,9 @@ pub(crate) struct Actions {
 }
 
 impl Actions {
-    pub fn append(&mut self, doc: DocId, change: &[u8], ticket: Ticket) {
-        self.appends.push(doc.0, change, ticket);
+    pub fn append(&mut self, doc: DocId, change: &Change, ticket: Ticket) {
+        self.appends.push(doc.0, change.bytes(), ticket);
+        self.appends.name_last(change.id().head());
     }
 
     pub fn push_back(&mut self, action: Action) {

@@ -166,6 +166,14 @@ impl Replica {
     }
 }
 
+fn take_note(stored: &[u8]) -> Option<(Note<'_>, &[u8])> {
+    postcard::take_from_bytes(stored.strip_prefix(&[NOTE_FORMAT])?).ok()
+}
+
+pub(crate) fn noted_version(stored: &[u8]) -> Option<Version> {
+    take_note(stored).map(|(note, _)| note.summary.into_owned().version)
+}
+
 /// The pins that count: of laptops still in the roster, whose owners may read the document.
 pub(crate) fn pins_of<'a>(roster: &'a Roster, summary: &'a Summary) -> impl Iterator<Item = PeerId> + 'a {
     summary.pins.iter().copied().filter(|peer| {
@@ -229,8 +237,7 @@ impl Node {
 
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let (doc, listed) = (DocId(listed.doc), self.recover_damage(listed));
-        let encoded = listed.summary.as_deref().and_then(|bytes| bytes.strip_prefix(&[NOTE_FORMAT]));
-        let (note, rest) = encoded.and_then(|bytes| postcard::take_from_bytes::<Note>(bytes).ok()).unzip();
+        let (note, rest) = listed.summary.as_deref().and_then(take_note).unzip();
         let Postscript { weight, has_unsaved_pin } =
             rest.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
         self.agenda.residency.room.note_weight(doc, weight);

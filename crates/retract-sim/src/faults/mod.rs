@@ -128,7 +128,7 @@ impl World {
         let Some(name) = self.pick(names.into_iter().filter(|name| name.starts_with(prefix))) else { return };
         let (kind, place, len) = (self.rng.u8(..8), self.rng.f64(), self.rng.usize(1..200));
         trace!(self, "p{peer} has {name} damaged in way {kind}");
-        self.audit.tampered.insert(peer);
+        self.note_tampering(peer);
         if kind == 0 {
             return drop(disk.remove(&name).and_then(|()| disk.sync_names()));
         }

@@ -202,7 +202,7 @@ impl Replica {
     fn record(&mut self, cx: &mut Context, change: &Change, patches: Patches, origin: Option<PeerId>) -> Vec<Orphan> {
         let (doc, id) = (cx.doc, change.id());
         let loaded = self.loaded.as_mut().expect("only a document in memory applies a change");
-        let first = std::mem::replace(&mut self.appended, cx.append(change.bytes())) == 0;
+        let first = std::mem::replace(&mut self.appended, cx.append(change)) == 0;
         self.altered = cx.clock.stamp();
         loaded.snapshots.tail_bytes += change.bytes().len();
         (loaded.summary_is_stored, loaded.touched_ms) = (false, cx.now.steady_ms);

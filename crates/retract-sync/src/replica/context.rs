@@ -1,6 +1,7 @@
 //! All that a replica may see and do beyond itself.
 
 use retract_store::Request;
+use retract_text::Change;
 
 use crate::actions::Actions;
 use crate::agenda::Agenda;
@@ -119,8 +120,8 @@ impl Context<'_> {
     }
 
     /// Logs a change and gives its ticket. That counts the bytes so far, which makes the disk's backlog a subtraction.
-    pub fn append(&mut self, change: &[u8]) -> u64 {
-        self.disk.appended += change.len() as u64;
+    pub fn append(&mut self, change: &Change) -> u64 {
+        self.disk.appended += change.bytes().len() as u64;
         self.actions.append(self.doc, change, self.disk.appended);
         self.disk.appended
     }

@@ -13,6 +13,7 @@ use retract_text::{Change, Document, Head, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Loaded, Replica};
+use crate::catalog::noted_version;
 use crate::catch_up::CatchUp;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
@@ -66,6 +67,10 @@ impl Damage {
         document.is_created() && document.holds(&self.expected) && has_as_much
     }
 
+    fn take_from(stored: &[u8]) -> Option<(Damage, &[u8])> {
+        postcard::take_from_bytes(stored.strip_prefix(&[DAMAGE_FORMAT])?).ok()
+    }
+
     pub fn put_before(&self, summary: &[u8]) -> Vec<u8> {
         [&postcard::to_extend(self, vec![DAMAGE_FORMAT]).expect("a vector takes any length"), summary].concat()
     }
@@ -104,9 +109,8 @@ impl Replica {
         let missing = if summary_was_old { built.missing } else { 0 };
         let had = retract_store::operations_with(&built.document, &built.salvage) + missing;
         damage.operations = damage.operations.max(had);
-        if lost_some {
-            damage.expected = damage.expected.heads().iter().chain(self.summary.version.heads()).copied().collect();
-        }
+        let summarized = if lost_some { self.summary.version.heads() } else { &[] };
+        damage.expected = damage.expected.heads().iter().chain(summarized).chain(&built.lost).copied().collect();
         damage.is_nameless &= built.damaged || !damage.may_be_intact;
         damage.may_be_intact = built.unreadable;
         damage.is_loss &= !lost_some && missing == 0;
@@ -242,12 +246,17 @@ impl Replica {
 impl Node {
     /// Takes what is stored about damage out of a document's summary.
     pub(crate) fn recover_damage(&mut self, mut listed: Listed) -> Listed {
-        let stored = listed.summary.as_deref().and_then(|bytes| bytes.strip_prefix(&[DAMAGE_FORMAT]));
-        if let Some((damage, summary)) = stored.and_then(|bytes| postcard::take_from_bytes(bytes).ok()) {
+        if let Some((damage, summary)) = listed.summary.as_deref().and_then(Damage::take_from) {
             self.knowledge.damage.insert(DocId(listed.doc), damage);
             (listed.summary, listed.damaged) = (Some(summary.to_vec()), true);
         }
         listed
+    }
+
+    /// What a copy is known to have had, by its stored summary.
+    pub fn stored_version(summary: &[u8]) -> Option<Version> {
+        let (damage, summary) = Damage::take_from(summary).unwrap_or((Damage::default(), summary));
+        Some(noted_version(summary)?.heads().iter().chain(damage.expected.heads()).copied().collect())
     }
 
     /// How catching up ends for now, if the copy still lacks some of what it had. The holders in reach have answered.

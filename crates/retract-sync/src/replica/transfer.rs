@@ -136,7 +136,7 @@ impl Replica {
         let summary = self.stored_summary(cx);
         cx.ask_disk(Request::Snapshot { doc: cx.doc.0, through: self.appended, bytes, summary });
         for change in early {
-            self.appended = cx.append(change.bytes());
+            self.appended = cx.append(&change);
         }
         self.unload(cx);
         self.ongoing().loading = Some(Loading::default());

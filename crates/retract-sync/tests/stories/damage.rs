@@ -177,6 +177,49 @@ fn offline_edits_come_back_after(unreadable: &str) {
     assert_eq!(cluster.node("laptop").status().damaged, 0);
 }
 
+/// Zeroes the log from some way before the word to its end, a while after the peer has stopped.
+fn wipe_from(cluster: &mut Cluster, name: Name, word: &str) {
+    cluster.peer(name).disk.write_back();
+    cluster.power_off(name);
+    cluster.peer(name).disk.tamper("log-0000000001", |bytes| {
+        let at = bytes.windows(word.len()).position(|window| window == word.as_bytes()).unwrap();
+        bytes[at - 100..].fill(0);
+    });
+}
+
+#[test]
+fn the_loss_of_the_last_commit_is_an_alarm_only_if_no_copy_has_it() {
+    for wiped in 1..=3 {
+        let mut cluster = Cluster::of(&TRIO);
+        let doc = cluster.create("ada", &"Pay".repeat(50));
+        cluster.pass(3_000);
+        cluster.append_saved("ada", doc, " first");
+        cluster.pass(50);
+        TRIO[..wiped].iter().for_each(|name| wipe_from(&mut cluster, name, "first"));
+        for _ in 0..2 {
+            restart_all(&mut cluster);
+            let is_whole = wiped < 3;
+            assert_eq!([cluster.read("ada", doc).unwrap().ends_with("first"), is_safe(&mut cluster)], [is_whole; 2]);
+        }
+    }
+}
+
+#[test]
+fn the_edits_of_others_do_not_make_up_for_a_lost_offline_edit() {
+    let (mut cluster, doc) = crate::laptops::office();
+    cluster.isolate("laptop");
+    cluster.append_saved("ada", doc, " and a good deal more than was lost");
+    cluster.append("laptop", doc, "lou", None, " first");
+    cluster.pass(10);
+    cluster.peer("laptop").disk.write_back();
+    cluster.power_off("laptop");
+    spoil(&mut cluster, "laptop", "first");
+    cluster.heal();
+    cluster.start("laptop");
+    cluster.pass(20_000);
+    assert!(cluster.node("laptop").has_lost_changes(doc));
+}
+
 #[test]
 fn a_laptop_cannot_accept_a_servers_loss() {
     let (mut cluster, doc) = crate::laptops::office();

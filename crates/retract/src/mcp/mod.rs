@@ -86,7 +86,14 @@ impl Tools {
         // Asked first, so that the run which `start_run` opens does not hide the one before it.
         let latest = api::Page { author: Some(self.author.clone()), limit: Some(1), ..Default::default() };
         let runs = doc.runs(&latest).await.map(|list| list.runs).unwrap_or_default();
-        reply(tool(doc, about).await, runs.first().and_then(|run| self.taken_back(&run.run, &run.reverted_by)))
+        let lost_changes = about.lost_changes;
+        let mut result = tool(doc, about).await;
+        if lost_changes && let Ok(Value::Object(body)) = &mut result {
+            let message =
+                "A damaged disk has lost some of this document's edits, so its text may be incomplete. Tell your user.";
+            body.insert("lost_changes".into(), message.into());
+        }
+        reply(result, runs.first().and_then(|run| self.taken_back(&run.run, &run.reverted_by)))
     }
 
     /// Tells the agent who else has taken back its run, or a part of it.

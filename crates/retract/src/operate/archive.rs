@@ -72,7 +72,7 @@ impl Restore {
 
 fn restore_file(path: &Path, store: &mut Store<Folder>) -> Result<()> {
     let Copied { documents, operations, problems, mended } =
-        retract_store::restore(BufReader::new(File::open(path)?), store)?;
+        retract_store::restore_with_summaries(BufReader::new(File::open(path)?), store, Node::stored_version)?;
     for damage in mended {
         eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }

@@ -103,6 +103,12 @@ async fn a_change_that_is_damaged_on_every_disk_is_an_alarm() {
     cluster.start_all().await;
     assert!(cluster.agreed(doc.id(), 0..3, SOON).await.lost_changes);
     assert!(fail(&mut cluster.command(0, "admin", &["status"]), 3).contains("accept-loss"));
+    let params = serde_json::json!({"name": "outline", "arguments": {"doc": doc.id()}});
+    let call = serde_json::json!({"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": params});
+    let mcp = crate::settings::http().tls_certs_only([]).build().unwrap().post(format!("{}/mcp", cluster.peers[0].url));
+    let mcp = mcp.bearer_auth(cluster.token("agent")).body(call.to_string()).header("content-type", "application/json");
+    let reply = mcp.header("accept", "application/json, text/event-stream").send().await.unwrap().text().await.unwrap();
+    assert!(reply.contains("lost_changes"), "{reply}");
     let refusal = cluster.client(0, "Rosa").accept_loss(doc.id()).await.unwrap_err();
     assert_eq!(refusal.code(), Some(retract_client::api::Code::Forbidden));
     let accepted = crate::cluster::succeed(&mut cluster.command(1, "admin", &["accept-loss", &doc.id()[..8]]));
