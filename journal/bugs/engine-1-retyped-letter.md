@@ -16,3 +16,7 @@ In random histories of tangled pastes, about one history in 300 has a withdrawn 
 
 Cost: an edit that is no plain key reads the text that it changes two more times. The rules number is 3, so a run that was open across the
 upgrade takes no new edit, while a resend to it is still recognised.
+
+**Second try.** It held. The four recordings gave the wanted text after each of their 202,543 edits, in runs of 2,000 by three people and an agent, and a revert of all runs gave the first text.
+`tests/letters.rs` passed 6,000 new seeds. 69,112 edits, Ctrl-Zs and redos that 099a588 had planned were all recognised when sent again, and so were ten on real peers across the upgrade.
+That now has a test: `edits_that_earlier_rules_planned_are_recognised_when_they_are_sent_again` in `stored.rs`.

@@ -13,3 +13,5 @@ Leaving such covers out altogether would bring a deleted sentence back without i
 
 Test: `a_paste_shows_although_the_surroundings_of_its_cut_are_deleted` in `tests/pastes.rs`.
 Cost: effects 28 and 29, which earlier releases cannot read, and one more operation in each paste. Stored changes mean what they did.
+
+**Second try.** It held on 6,000 new seeds of `tests/letters.rs`, and no letter was lost in 1,500 more in which all three writers move lines.

@@ -12,3 +12,6 @@ Test: `a_copy_that_someone_relies_on_stays_when_its_original_is_deleted` in `tes
 
 Left: someone who backspaces through the original key by key writes no veto, so those letters go from the moved text. That is a clause deleted while it moves.
 Cost: one more operation in the first edit of another run's pasted sentence. Deleting a sentence reads the last 50 edits of other open runs.
+
+**Second try.** It held on real peers for an agent that pastes a renumbered clause and then deletes the original, raced by a correction or a deletion of either one.
+Each case was followed by a revert of the run, of each half alone or of the colleague, and each undo was exact.

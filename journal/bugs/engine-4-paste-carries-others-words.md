@@ -11,3 +11,5 @@ not see the hiding edit no longer hop, and typing that began inside a cut goes o
 
 Tests: `what_others_write_where_a_cut_was_stays_there` and `typing_that_raced_a_cut_comes_along_to_its_end` in `tests/pastes.rs`.
 Cost: with more than eight texts that stay, the paste is a copy.
+
+**Second try.** It held in 4,000 new histories of the random tester, where no edit showed anything but its splice.

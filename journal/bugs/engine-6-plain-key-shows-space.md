@@ -8,3 +8,5 @@ that letter takes a space after it as the last one did.
 
 Tests in `tests/splices.rs`: `erasing_the_separator_of_a_changed_number_leaves_no_space`, `a_latin_letter_after_a_script_without_spaces_brings_no_space` and
 `backspacing_a_line_that_others_have_changed_leaves_no_space`. Cost: a look at the next two characters, for keys that take no shortcut.
+
+**Second try.** In over 1,000 new random histories and in the recordings, no key showed a space that it had not typed.

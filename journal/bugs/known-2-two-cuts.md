@@ -10,3 +10,10 @@ other one's place wins. That test now also requires that the loser is listed, an
 
 Left: if the two cuts differ in their words and both are pasted, both texts show. Releasing such a rival was tried, and brought back words that it had deleted and the paster never had.
 With three people who all move lines, 3 of 4,000 random histories doubled a line even so. Cost: none to speak of.
+
+**Second try.** Two natural cases still doubled a line, and are fixed. If one person cut a line and another cut it with its neighbours, the second paste was a copy, because the first had moved
+a part of its cut. It now fetches each line from where it is. And a rival's cut may now also hold words that are deleted anyway, as when the paster had corrected the line.
+Tests: `a_line_shows_once_when_two_cuts_that_differ_are_both_pasted` (every pair of ranges of four lines, in six orders) and `a_line_that_one_of_two_cutters_had_corrected_shows_once`.
+
+Still open, as `known_cut_of_corrected_line_doubles.py`: the other cut holds a word that the paster never had, and the paster has not seen its paste.
+It is a copy. The three doublings in 1,500 histories with three movers were all of this kind. Releasing that cut would cure it, but would bring back a word that its own author may have meant to delete.

@@ -8,3 +8,7 @@ or it would be swapped under their caret. Holding nothing for letters before a w
 
 Test: `a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone` in `tests/splices.rs`.
 Cost: effect 30, which shows nothing, and a look at the newest change after each write. If the peer dies between the two changes, the word stays and is reported, as before.
+
+**Second try.** On the live socket, with keys sent one by one or pipelined, the second change reached the typist and a watcher on another peer, and both mirrors matched the text.
+But a word that ended in a comma kept the agent's word for good: `at most, 12% Rent`. The comma parted the two, and only a blank noted the claim. Now any sign after a letter does,
+unless it ties the two into one value. The test has two more cases.

@@ -112,7 +112,7 @@ test("editor-3: Ctrl-Z puts no colleague's words inside the word that it restore
   for (let times = 0; times < 12; times++) await ana.press("Control+z");
   await expect.poll(() => ana.text()).not.toContain("Vendor");
   const text = await settled();
-  stillFails(() => expect(text).toBe("The Supplier or its agent shall pay"));
+  expect(text).toBe("The Supplier or its agent shall pay");
 });
 
 test("editor-5: a line that two people cut at once, and then paste, is not doubled", async () => {

@@ -3,8 +3,9 @@
 //! `format-1.snapshot` has text of each width, a keyed change of three edits, covers, an inherited cover, a keep, a
 //! retyped letter, a forked run, Ctrl-Z, an attribute, closed runs, a revert, and more than one block of hashes.
 //! `format-2.snapshot` has as much, with claims, soft spaces, releases, a move and a settlement.
+//! `rules-2.snapshot` ends in an open run that release 099a588 planned.
 
-use retract_text::{Document, Edit, Key, Signature, Splice, Step, Unit};
+use retract_text::{Document, Edit, Error, Key, Signature, Splice, Step, Unit, Version};
 
 const TEXT: &str = "Pay 50 € in 90 days to Zoë 🙂.\nSealed Signed ";
 
@@ -73,4 +74,29 @@ fn a_keyed_edit_that_was_made_again_after_the_upgrade_gives_way_to_its_first_cop
         assert!(old.reconcile().is_some());
         assert_eq!((old.text(), old.written_with(key)), (TEXT.to_owned(), stored().written_with(key)));
     }
+}
+
+#[test]
+fn edits_that_earlier_rules_planned_are_recognised_when_they_are_sent_again() {
+    let (data, law) = ("Data. Keep backups.\n", "Law. English law governs.\n");
+    let keys = [(14, 1, ""), (14, 0, "5"), (13, 2, "9"), (14, 0, "0")];
+    let moves = [(22, 20, ""), (0, 0, data), (0, 0, law), (68, 26, "")];
+    let sent = [&keys[..], &moves, &[(0, 0, "A"), (1, 0, " ")]].concat();
+    let mut document = Document::load(include_bytes!("rules-2.snapshot")).unwrap();
+    let changes = document.next_changes(&mut document.backlog(&[]), usize::MAX);
+    let (before, held) = changes.split_at(changes.len() - sent.len());
+    let mut earlier = Document::new();
+    before.iter().for_each(|change| _ = earlier.receive(change).unwrap());
+    let (run, mut base) = (held[0].id().run, earlier.version());
+    let mut send = |base: &Version, (at, delete, insert): (usize, usize, &str)| {
+        let steps = &[Step::Typed(Splice { at, delete, insert })];
+        document.edit(&Edit { run, base: Some(base), steps, unit: Unit::Scalar, key: None })
+    };
+    for (splice, first) in sent.into_iter().zip(held) {
+        let again = send(&base, splice).unwrap();
+        assert_eq!((again.id, again.change.is_none()), (first.id(), true), "{splice:?}");
+        base = again.id.into();
+    }
+    assert_eq!(send(&base, (2, 0, "new ")).err(), Some(Error::OtherRules(run)));
+    assert_eq!(document.text(), ["A ", law, data, "Fees. Pay in 90 days.\n"].concat());
 }

@@ -38,6 +38,13 @@ impl Half {
         (start..end).map(move |seq| Op { chain, seq }).filter(move |&op| !view.history.is_aside(op))
     }
 
+    pub fn each_line(self, view: View<'_>) -> impl Iterator<Item = Self> + '_ {
+        self.edits(view).map(move |edit| {
+            let line = Self { ops: view.history.whole_edits(edit.into()), len: 0, goes_on: false };
+            Self { len: line.slots(view).into_iter().map(Slots::len).sum(), ..line }
+        })
+    }
+
     /// A revert of the edit that this begins moves the text back, and does not bring the half back.
     pub fn withdraw(self, draft: &mut Draft) {
         let target = draft.intern(self.target(draft.view()));
@@ -135,7 +142,7 @@ fn find(view: View, lines: Vec<Half>, text: &str) -> Option<Half> {
     let (mut splices, len) = (lines, text.chars().count() as u32);
     splices.reverse();
     splices.dedup_by(|next, last| last.join(*next));
-    let counts = |half: &Half| half.stands(view) || half.has_yielded(view);
+    let counts = |half: &Half| half.each_line(view).all(|line| line.stands(view) || line.has_yielded(view));
     splices.into_iter().rfind(|half| half.len == len && !half.goes_on && counts(half) && half.text(view) == text)
 }
 

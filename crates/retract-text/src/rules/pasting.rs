@@ -13,7 +13,8 @@ use super::halves::Half;
 use super::moves::Plan;
 use super::rivals::Rivals;
 use super::sight::{NOBODY, Sight};
-use super::{leans, parts};
+use super::{leans, parts, splice};
+use crate::Splice;
 use crate::checkout::{Form, Marker, OpSet, View};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Slot, Slots};
@@ -102,17 +103,34 @@ fn rest_of_paragraph(view: View, ends: Ends, cut: Op) -> Option<Slot> {
 }
 
 /// Only with `may_adjust` can the paste give another text than the cut's. If it fails, the text is as it was.
-pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> bool {
+pub(super) fn paste(draft: &mut Draft, cut: Half, mut to: u32, may_adjust: bool) -> bool {
+    let lines: Vec<Half> = cut.each_line(draft.view()).collect();
+    let view = draft.view();
+    if lines.iter().all(|line| line.stands(view) == lines[0].stands(view)) {
+        return paste_whole(draft, cut, to, may_adjust).is_some();
+    }
+    // Another's paste has taken some of the lines elsewhere, so each is fetched from where it is.
+    for line in lines.into_iter().filter(|_| may_adjust) {
+        to = paste_whole(draft, line, to, true).unwrap_or_else(|| {
+            splice::write(draft, &Splice { at: to as usize, delete: 0, insert: &line.text(draft.view()) });
+            to + line.len
+        });
+    }
+    may_adjust
+}
+
+/// Gives the offset at which the pasted text ends.
+fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Option<u32> {
     let (view, start) = (draft.view(), draft.progress());
     let (slots, text) = (cut.slots_to_paste(view), cut.text(view));
     if !is_together(view, &slots, cut.first()) || !draft.may_move() {
-        return false;
+        return None;
     }
     let (hole, mut rivals) = (Hole::of(view, &slots, cut.first()), Rivals::default());
     let (was, is_mixed) = (offsets(view, hole.ends), !hole.staying.is_empty() && !hole.carried.is_empty());
     let is_at_hole = (was.start..=was.end).contains(&to);
     if hole.staying.len() > MOST_STAYING || (is_mixed && is_at_hole) {
-        return false;
+        return None;
     }
     let carried = hole.carried.iter().map(|&ends| offsets(view, ends));
     let carried: Vec<(Range<u32>, String)> = carried.map(|range| (range.clone(), read(view, &range))).collect();
@@ -133,7 +151,7 @@ pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> 
     }
     let is_same = carried.is_empty() && differ_in_spaces_at_most(&left, &text);
     if !is_same && (!may_adjust || is_lost(&left)) {
-        return false;
+        return None;
     }
     // The character before the place is not in the cut, so it still tells the place when the text is back.
     let before = to.checked_sub(1).map(|offset| draft.view().slot_at(offset).0);
@@ -147,7 +165,7 @@ pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> 
     let is_adjusted = !carried.is_empty() || (moved != text && !shows_just(view, &moving, &slots));
     if is_adjusted && !may_adjust {
         draft.give_up(start);
-        return false;
+        return None;
     }
     if !is_at_hole || !hole.staying.is_empty() {
         let ends = hole.staying.is_empty().then(|| [slots[0].first(), slots[slots.len() - 1].last()]);
@@ -157,9 +175,10 @@ pub(super) fn paste(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> 
     let at = to - carried.iter().map(gone_before).sum::<u32>();
     let gone = carried.iter().rev().map(|(range, removed)| Wanted { at: range.start, removed, inserted: "" });
     let arrival = Wanted { at, removed: "", inserted: if is_adjusted { &moved } else { &text } };
+    let end = at + arrival.inserted.chars().count() as u32;
     let is_done = draft.confirm(start, &gone.chain([arrival]).collect::<Vec<_>>());
     draft.is_adjusted |= is_done && is_adjusted;
-    is_done
+    is_done.then_some(end)
 }
 
 /// Moves some stretches, in their order, to the place after a slot.

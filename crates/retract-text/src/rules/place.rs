@@ -11,7 +11,7 @@ use super::gaps::{origins_after, slot_before};
 use super::halves::is_movable;
 use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
-use super::sight::{Sight, State};
+use super::sight::{NOBODY, Sight, State};
 use super::window::{Cell, Window};
 use crate::checkout::{Form, MarkKind, Stretch};
 use crate::draft::Draft;
@@ -37,6 +37,29 @@ struct Gap<'a> {
 pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
     let gap = Gap::new(sight, window, window.gap.clone());
     gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) }, text)
+}
+
+/// The slot that a replacement follows, if it ends at an offset with the slot `last`. What this run has erased from there
+/// on is replaced too, so that the new text does not stand inside the old word when that returns.
+pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot) -> Slot {
+    if sight.view.stretch_after(sight.view.point_after(last), NOBODY).is_none_or(|next| next.visible) {
+        return last;
+    }
+    let window = Window::at(sight, offset);
+    let (gap, mut end) = (Gap::new(sight, &window, window.gap.clone()), last);
+    for (index, cell) in gap.range.clone().zip(&window.cells[gap.range.clone()]) {
+        if cell.state == State::Dead && cell.form != Form::Marker {
+            continue;
+        }
+        let is_same_word = joins(&[sight.view.history.char(end)], &[cell.char]);
+        let is_erased = |op: Op| sight.is_erasure(op) || (is_same_word && !is_movable(sight.view, op));
+        if gap.replaced_at(index).is_none() || !sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(is_erased)
+        {
+            break;
+        }
+        end = cell.slot;
+    }
+    end
 }
 
 /// How many characters before an offset this run has typed in a row, each after the one before it.

@@ -14,7 +14,8 @@ pub(super) struct Rivals {
 }
 
 impl Rivals {
-    /// The edits in effect that did not see a cut, and that deleted some of its slots and otherwise only blanks.
+    /// The edits in effect that did not see a cut, and that deleted some of its slots and otherwise only blanks, or
+    /// words that have been deleted anyway.
     pub fn of(view: View, slots: &[Slots], cut: Op) -> Self {
         let (history, own) = (view.history, OpSet::of_slots(slots.iter().copied()));
         let stretches = slots.iter().flat_map(|&slots| view.stretches_in(slots, NOBODY));
@@ -25,11 +26,21 @@ impl Rivals {
         ops.dedup();
         let with_blanks = |op: Op| {
             let all: Vec<Slots> = history.effects(op).iter().filter_map(deleted).collect();
-            let beside: Vec<Slots> = all.iter().flat_map(|&slots| own.others(slots)).collect();
+            let is_only_deleter = |slot: &Slot| {
+                let marks = view.fragment(view.point_before(*slot).at).marks();
+                let mut deleters = view.marks().live_of_kind(marks, slot.n, MarkKind::Delete);
+                deleters.all(|other| other == op || view.standing(other) != Standing::InEffect)
+            };
+            let others = all.iter().flat_map(|&slots| own.others(slots)).flat_map(|slots| slots.each());
+            let mut beside = Vec::<Slots>::new();
+            for slot in others.filter(|slot| history.char(*slot).is_whitespace() || is_only_deleter(slot)) {
+                history.char(slot).is_whitespace().then_some(())?;
+                beside.push(slot.into());
+            }
+            beside.dedup_by(|next, last| last.join(*next));
             let is_cut = all.iter().map(|slots| slots.len()).sum::<u32>() > 1
                 && history.written(op.into()).is_empty()
-                && !history.is_aside(op)
-                && beside.iter().flat_map(|slots| slots.each()).all(|slot| history.char(slot).is_whitespace());
+                && !history.is_aside(op);
             (is_cut && history.are_concurrent(op, cut)).then_some((op, beside))
         };
         Self { edits: ops.into_iter().filter_map(with_blanks).collect() }

@@ -141,7 +141,9 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
     });
     if !splice.insert.is_empty() {
         operation.origins = match ends {
-            Some((_, last)) => origins_after(sight.view, Some(last), true),
+            Some((_, last)) => {
+                origins_after(sight.view, Some(place::end_of_replaced(sight, at + splice.delete as u32, last)), true)
+            }
             None => place::origins(sight, &Window::at(sight, at), splice.insert),
         };
     }

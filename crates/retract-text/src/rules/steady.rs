@@ -53,7 +53,13 @@ pub(super) fn note_outgrown(draft: &mut Draft, written: Range<u32>, deleted: Opt
         Some((first, last)) => {
             written.is_empty() && first == last && sight.is_own(first.chain) && history.char(first).is_alphabetic()
         }
-        None => sight.shown_from(written.end, false).next().is_some_and(|(c, ..)| c.is_whitespace()),
+        None => {
+            let mut typed = sight.shown_from(written.end, false).map(|(c, ..)| c);
+            // A comma or a stop after a digit may be part of a number that is being corrected.
+            typed.next().is_some_and(|c| {
+                c.is_whitespace() || (!c.is_alphanumeric() && typed.next().is_some_and(char::is_alphabetic))
+            })
+        }
     };
     // A reverted replacement is not judged again, so its claim must be one that only this typing has brought about.
     let came_with_a_key = |claim: Op| {

@@ -229,3 +229,51 @@ fn a_sentence_that_is_added_to_a_moving_paragraph_goes_along_and_a_new_line_does
         }
     }
 }
+
+#[test]
+fn a_line_shows_once_when_two_cuts_that_differ_are_both_pasted() {
+    let lines = [FEES, DATA, LAW, "Term. One year.\n"];
+    let text = lines.concat() + "End. That is all.\n";
+    let cuts: Vec<String> = (0..4).flat_map(|from| (from + 1..=4).map(move |to| lines[from..to].concat())).collect();
+    for (lees, kims) in cuts.iter().flat_map(|lees| cuts.iter().map(move |kims| (lees, kims))) {
+        for plan in ["lk", "Llk", "lKk", "LKlk", "LlKk", "KLlKk"] {
+            let mut lee = created(&text);
+            let mut kim = lee.clone();
+            let runs = [lee.start("lee"), kim.start("kim")];
+            lee.splice(runs[0], text.find(lees).unwrap(), lees.len(), "");
+            kim.splice(runs[1], text.find(kims).unwrap(), kims.len(), "");
+            for step in plan.chars() {
+                match step {
+                    'L' => lee.pull(&kim),
+                    'K' => kim.pull(&lee),
+                    'l' => _ = lee.splice(runs[0], lee.text().find("End.").unwrap(), 0, lees),
+                    _ => _ = kim.splice(runs[1], kim.text().len(), 0, kims),
+                }
+            }
+            let mut both = merged(lee, &kim);
+            let story = format!("{plan} {lees:?} {kims:?}: {:?}", both.text());
+            assert_eq!(lines.map(|line| both.text().matches(line).count()), [1; 4], "{story}");
+            runs.into_iter().for_each(|run| _ = both.take_back(run));
+            assert_eq!(both.text(), text, "{story}");
+        }
+    }
+}
+
+#[test]
+fn a_line_that_one_of_two_cutters_had_corrected_shows_once() {
+    let (text, line) = ([FEES, DATA, LAW].concat(), FEES.replace("30", "45"));
+    let mut lee = created(&text);
+    let mut kim = lee.clone();
+    let runs = [lee.start("lee"), kim.start("kim")];
+    rewrite(&mut lee, runs[0], "[30|45]");
+    rewrite(&mut lee, runs[0], &format!("[{line}|]"));
+    rewrite(&mut kim, runs[1], &format!("[{FEES}|]"));
+    lee.pull(&kim);
+    rewrite(&mut lee, runs[0], &format!("[|{line}]Law."));
+    kim.pull(&lee);
+    kim.splice(runs[1], kim.text().len(), 0, FEES);
+    let mut both = merged(lee, &kim);
+    assert_eq!(both.text(), [DATA, LAW, &line].concat());
+    runs.into_iter().for_each(|run| _ = both.take_back(run));
+    assert_eq!(both.text(), text);
+}

@@ -1,7 +1,7 @@
 //! An edit changes the text by its splice alone, however it is planned.
 
 use super::replica::{created, fresh};
-use crate::{Choice, Choices, Document, RunId, Selection, Splice, Written};
+use crate::{Choice, Choices, Document, OwnUndo, RunId, Selection, Splice, Written};
 
 /// Makes the edit `before[old|new]after` at the one place that reads so, and requires that it shows as asked.
 #[track_caller]
@@ -119,6 +119,8 @@ fn backspaces_are_planned_alike_whichever_branch_of_a_run_came_first() {
 fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() {
     for (edit, before, erased, after, wanted) in [
         ("[pays|owes 12%] interest", "at mos", 0, "t ", "Lee at most pays interest."),
+        ("[pays|owes 12%] interest", "at mos", 0, "t,", "Lee at most,pays interest."),
+        ("[pays|owes] interest", "still", 0, ":", "Lee still:pays interest."),
         ("[pays|owes] interest", "still", 0, " ", "Lee still pays interest."),
         ("[pays|owes] interest", "st", 2, "", "Lee pays interest."),
         ("[pays|owes] interest", "st", 1, "", "Lee sowes interest."),
@@ -145,5 +147,26 @@ fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() 
         other.take_back(agent);
         other.assert_invariants();
         assert_eq!(other.text(), wanted);
+    }
+}
+
+#[test]
+fn a_replacement_follows_all_that_was_backspaced_however_the_keys_were_sent() {
+    for (text, old) in [("The Supplier shall pay", "Supplier"), ("Then our Supplier shall pay", "our Supplier")] {
+        let (at, end) = (text.find(old).unwrap(), text.find(" shall").unwrap());
+        for (left, a_splice) in (0..old.len()).flat_map(|left| [(left, 1), (left, 2), (left, 3)]) {
+            let mut document = created(text);
+            let [ann, bob] = ["ann", "bob"].map(|author| document.start(author));
+            let erase = |keys: &[usize]| document.splice(ann, keys[0], keys.len(), "").id;
+            let first = Vec::from_iter(at + left..end).rchunks(a_splice).map(erase).collect::<Vec<_>>()[0];
+            exactly(&mut document, ann, Splice { at, delete: left, insert: "V" });
+            let last = document.splice(ann, at + 1, 0, "endor").id;
+            type_keys(&mut document, bob, at + "Vendor".len(), " or its agent");
+            let mut reverted = document.clone();
+            reverted.take_back(ann);
+            document.undo_own(&OwnUndo { run: ann, base: None, first, last, redo: false, key: None }).unwrap();
+            let wanted = text.replace(" shall", " or its agent shall");
+            assert_eq!([document.text(), reverted.text()], [&wanted[..]; 2], "{left} left, {a_splice} a splice");
+        }
     }
 }
