@@ -8,3 +8,5 @@ A segment is no larger, and nothing stored changes.
 **Left.** Across a real partition the walk still goes back to where the sides parted. It is counted, so it leaves the event loop.
 
 **Tests.** `reporting::reports_cost_the_same_if_all_openings_arrive_first` and `check_mended_copy_scans_history.py`.
+
+**Second try.** Only its script was run again, on a release build. It passes.

@@ -5,3 +5,5 @@
 **Fix.** For a forked run, `Trial::news` takes its 64 latest edits at the word too.
 
 **Tests.** `formed::a_formed_word_stays_marked_when_a_forked_run_and_its_rival_edit_nearby` and `check_merged_mark_vanishes.py`.
+
+**Second try.** Only its script was run again, on a release build. It passes.

@@ -7,3 +7,5 @@ This is the peer's side. With `$1,000` by an agent and `,000` by a lawyer, the o
 **Fix.** For a settlement, `removes` names all that shows now and goes, each after its author.
 
 **Test.** `restoring::removing_a_kept_value_names_all_that_goes`.
+
+**Second try.** Its test holds. A spot in a long passage still names no words, which is open: `review_long_passage_names_no_words.py`.

@@ -7,3 +7,6 @@
 **Failed try.** Written as a revert of the same level, its undo lifted the first revert too, which the random test caught. It is written as a settlement, whose undo is exact.
 
 **Test.** `restoring::another_choice_for_a_kept_passage_is_applied_if_its_reviewer_saw_the_keep`.
+
+**Second try.** Over HTTP, 254 second choices gave the text of a first one, and their undos were exact. But their dry runs and receipts listed no marks, although `places` then had some: a settlement has no
+targets, so it had no findings. Its report now has those of the reverts that it adds to (`restoring::choosing_anew_previews_and_reports_the_marks_that_it_leaves`).

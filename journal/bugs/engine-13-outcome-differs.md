@@ -18,3 +18,6 @@ A spot grows over all that an outcome changes. Writing each plan on a copy would
 word then begins with a space. The test allows that one space and nothing else.
 
 **Tests.** `restoring::each_outcome_of_a_spot_is_what_settling_it_gives_in_tangled_stories` and `engine_settle_differs_from_outcome.py`.
+
+**Second try.** Outcomes were true in 266 settlements on real contracts, and in tangled stories with moves and with edits after the revert, but for the loose space.
+That showed in 15 of the 266, and is open: `review_remove_drops_unshown_space.py`.

@@ -7,3 +7,5 @@
 **Left.** Two reviewers who race on thousands of passages are still compared choice by choice.
 
 **Tests.** `reporting::a_choice_is_not_compared_with_each_earlier_choice` and `engine_choices_stall_replicas.py`.
+
+**Second try.** Only its script was run again, on a release build. It passes.

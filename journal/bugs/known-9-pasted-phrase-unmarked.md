@@ -8,3 +8,6 @@ they are marked `copied`, and the entry is dropped. The words stay the paster's,
 **Tests.** `review::words_that_were_cut_and_pasted_without_being_moved_are_marked_and_not_called_removed` and `known_moved_phrase.py`.
 
 **Left.** A paste in another run than its cut is found only if it repeats five of the run's words or a whole sentence.
+
+**Second try.** Two paragraphs that were cut and pasted over another sentence, in either order or in one request, stayed and were marked `copied`. As a whole text they are a move:
+see [review-emptied-clause.md](review-emptied-clause.md).

@@ -5,3 +5,5 @@
 **Fix.** A number is gone if its line's title now stands under another number.
 
 **Tests.** Three scenes in `retract-prose/tests/distance.rs`, and `more_restored_clause_takes_cited_number.py`, all four cases of which fail at 099a588.
+
+**Second try.** Only its script was run again, on a release build. It passes.

@@ -23,3 +23,6 @@ Such an edit is no longer taken as made away from the passage, so the old word c
 `engine_original_breaks_word.py` and `user_original_leaves_one_letter.py`.
 
 **Cost.** One more pass over a passage's values. No format changes.
+
+**Second try.** 239 stories on three real contracts over HTTP, with each choice and each settlement, and 1,000 tangled stories with edits after the revert, formed no word of letters.
+Two cases are open: see [review-open-choices-and-reports.md](review-open-choices-and-reports.md).

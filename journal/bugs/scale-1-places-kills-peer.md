@@ -8,3 +8,6 @@ A report is given up when its caller has gone. With 180 reverts the peer now tak
 **Left.** Time is still reverts times the later *fragments* in their lines, which are passed but not read, plus the checks at a distance, which end 50,000 operations after each revert. Nothing is cached between calls.
 
 **Tests.** `reporting::an_old_revert_reads_no_text_that_came_and_went_after_it` and `scale_places_kills_peer.py`.
+
+**Second try.** The script passes on a release build. The time is open: `review_places_time_grows.py`. Leaving text out of windows made a report panic:
+see [review-report-panics.md](review-report-panics.md).

@@ -18,3 +18,8 @@ kept it wherever a later edit had covered it, and kept every old soft space. A l
 Scripts: `scale_revert_reads_older_history.py`, `known_report_stalls_peer.py`, `service_long_word_hangs_peer.py` and `service_sweep_reports_on_the_loop.py`.
 
 **Cost.** A counter in each walk of the graph and each reading. A report that runs out of steps wastes those few milliseconds, and pays for a copy.
+
+**Second try.** The four scripts pass on a release build. Giving up previews, redlines, places and plans at budgets a sixteenth apart, in tangled stories with moves, caused no panic and changed no later
+result (`restoring::a_review_that_is_given_up_at_any_step_changes_nothing_in_tangled_stories`).
+Choosing `original` at 20,000 passages held the loop for 1.3 s. Choices are now tried within a review's steps first, and past those the revert is made on a copy and taken over, as a settlement is
+(`review_choices_on_the_loop.py`). Small choices are therefore worked out twice. Those of a revert by author are still worked out on the loop.

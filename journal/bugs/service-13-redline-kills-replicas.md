@@ -10,3 +10,6 @@ Windows by fragment were not built: a text of many short clauses needs nearly ev
 **Tests.** `reporting::a_run_with_too_much_text_to_list_can_be_taken_back_and_its_lines_are_marked` and `service_redline_kills_all_replicas.py`.
 
 **Cost.** A run of 4 to about 30 million characters had a redline before, at 550 MiB for each 9 million, and now has none.
+
+**Second try.** The script passes on a release build. Renaming a party throughout a real contract, repeated to 4.1 million characters, has a redline. At 6.2 million it gets 413,
+although such a redline worked at 099a588. That is open: `review_rename_has_no_redline.py`.

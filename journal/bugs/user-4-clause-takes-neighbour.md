@@ -12,3 +12,11 @@ A revert by clause is refused with 409 if a passage in it still holds words outs
 **Tests.** `review::clauses_written_or_deleted_in_one_splice_are_a_passage_each`, those in `clause_cuts.rs`, and `user_clause_revert_takes_neighbour.py`.
 
 **Left.** Unnumbered text that one edit puts in place of a whole clause is that clause's replacement, but reads as part of the clause before. Taking that one back restores it.
+
+**Second try.** Five clauses of a real contract, three of them each rewritten, extended, deleted or left by one whole text, and then one taken back: 69 of 508 stories were wrong or refused.
+Two causes are fixed, and `review_clause_revert_takes_deleted_neighbour.py` shows both:
+
+- A replacement that ended before a line end gave the first clause a line end of the second, so a rewritten clause and a deleted one after it were one passage. The line end now goes with the second.
+- With hidden clauses put back, a doubled number made the next clause read as part of this one, and its revert deleted two clauses. A passage that shows words outside the present clause is now refused with 409.
+
+Words that the comparison matches across clauses are open: `review_clause_revert_crosses_clauses.py`.

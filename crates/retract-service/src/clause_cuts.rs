@@ -47,7 +47,14 @@ pub fn cut_at_clauses(text: &str, mut differences: Vec<Difference>) -> Vec<Diffe
 
 /// Replaces each clause of `old` by the one of `new` with its number, and the other parts in their order.
 fn by_clause(mut at: usize, old: &str, new: &str) -> Vec<Splice> {
-    let ([mut old, mut new], mut splices) = ([old, new].map(clauses), Vec::new());
+    let mut parts = [old, new].map(|text| clauses(text, false));
+    let [first, last] =
+        [VecDeque::front, VecDeque::back].map(|end| end(&parts[0]).map(|it| &it.0) == end(&parts[1]).map(|it| &it.0));
+    // The last line end is outside the splice, so a last clause that only comes or goes takes the one before it.
+    if first && !last && !old.ends_with(is_line_end) && !new.ends_with(is_line_end) {
+        parts = [old, new].map(|text| clauses(text, true));
+    }
+    let ([mut old, mut new], mut splices) = (parts, Vec::new());
     while !old.is_empty() || !new.is_empty() {
         let number = |parts: &VecDeque<(String, &str)>| parts.front().map(|(number, _)| number.clone());
         // A few are enough to look ahead, since a comparison has matched the clauses that are alike.
@@ -68,14 +75,16 @@ fn by_clause(mut at: usize, old: &str, new: &str) -> Vec<Splice> {
 }
 
 /// A text cut before each later line that has a clause number, with those numbers. The first part may have none.
-fn clauses(text: &str) -> VecDeque<(String, &str)> {
+/// The line ends there go with the later part if they `lead`.
+fn clauses(text: &str, lead: bool) -> VecDeque<(String, &str)> {
     let (mut parts, mut start, mut end, mut number) = (VecDeque::new(), 0, 0, String::new());
     for line in text.split_inclusive(is_line_end) {
         let chars: Vec<char> = line.chars().take(NUMBER_REACH).collect();
         if let Some(own) = clause_number(&chars) {
             let before = std::mem::replace(&mut number, chars[own].iter().collect());
             if !text[start..end].trim().is_empty() {
-                parts.push_back((before, &text[std::mem::replace(&mut start, end)..end]));
+                let cut = if lead { text[..end].trim_end_matches(is_line_end).len() } else { end };
+                parts.push_back((before, &text[std::mem::replace(&mut start, cut)..cut]));
             }
         }
         end += line.len();
@@ -99,6 +108,7 @@ mod tests {
             parts.map(|(n, it)| (n, it.into()))
         );
         assert_eq!(cut("3. Law.", "2.1 Term.\n3. Venue."), [(0, "2.1 Term.\n".into()), (7, "3. Venue.".into())]);
+        assert_eq!(cut("Audit.\n3. Law.", "Tax."), [(6, "Tax.".into()), (8, String::new())]);
         assert_eq!(cut("one\ntwo", "é"), [(7, "é".into())]);
     }
 

@@ -4,7 +4,9 @@ use retract_api::{
     Choice, Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert,
 };
 use retract_sync::{AuthorWork, Need, Node, Outcome, RevertScope, companions, lifted_by};
-use retract_text::{ChangeId, Choices, Clauses, Document, Hunk, Key, Preview, RunId, Selection, Size, Unit, Version};
+use retract_text::{
+    ChangeId, Choices, Clauses, Document, Hunk, Key, Passage, Preview, RunId, Selection, Size, Unit, Version,
+};
 
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
@@ -74,6 +76,12 @@ async fn write(
         // The first copy may have arrived meanwhile.
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
+    if let Some(selection) = &selection
+        && !matches!(target, RevertScope::Author(_))
+        && is_slow_to_choose(handle, selection, &choices).await?
+    {
+        return write_on_copy(handle, selection.clone(), choices, &request.reason, key).await.map(Some);
+    }
     let write = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), &request.reason);
         // The key alone is stored, or a retry would take back the runs begun since.
@@ -84,6 +92,29 @@ async fn write(
         })
     };
     handle.with(write).await
+}
+
+/// Whether working out some choices would hold up typing.
+async fn is_slow_to_choose(handle: &Handle, selection: &Selection, choices: &Choices) -> Result<bool> {
+    if choices.contested == retract_text::Choice::Exact && choices.named.is_empty() {
+        return Ok(false);
+    }
+    // A refusal is left to the write, which may find the first copy of its key instead.
+    Ok(handle.glance(|_| false, |document| Ok(document.try_choices(selection, choices).is_ok())).await?.is_none())
+}
+
+/// The revert is then as if made on another peer.
+async fn write_on_copy(
+    handle: &Handle,
+    selection: Selection,
+    choices: Choices,
+    reason: &str,
+    key: Option<Key>,
+) -> Result<ChangeId> {
+    let signature = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
+    let drafted = handle.on_copy(move |copy| Ok(copy.revert_with(&selection, &choices, &signature, key)?)).await?;
+    let Some(change) = drafted.change else { return Ok(drafted.id) };
+    handle.with(|node, now| Ok(node.write_revert(now, handle.doc, |document| document.take_over(change, key))?)).await
 }
 
 /// The request's one selection.
@@ -131,15 +162,22 @@ async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<
     Outlined::review(handle, run, redline, move |Outlined { text, outline, .. }, passages| {
         let clauses = Clauses::new(&text.string, &outline, &passages);
         let find = |outline| find_clause_to_write(&text.string, outline, &clause, unit);
-        let span = match find(&outline) {
-            Ok(found) => clauses.widen(found),
+        let (span, present) = match find(&outline) {
+            Ok(found) => (clauses.widen(found), Some(&found.span.chars)),
             // One that the run deleted goes by its old number.
             Err(failure) if failure.code() == Code::NotFound => {
-                find(clauses.outline()).map_err(|_| failure)?.span.chars.clone()
+                (find(clauses.outline()).map_err(|_| failure)?.span.chars.clone(), None)
             }
             Err(failure) => return Err(failure),
         };
-        if (0..passages.len()).any(|index| clauses.is_in(index, &span) && clauses.sticks_out(index, &span)) {
+        // With the hidden clauses put back, a doubled number can make the next clause read as part of this one.
+        let shows_outside = |passage: &Passage| {
+            let Some(clause) = present.filter(|_| passage.moved_from.is_none()) else { return false };
+            let mut chars = passage.present.chars().zip(passage.at.chars as usize..);
+            chars.any(|(c, at)| !c.is_whitespace() && !clause.contains(&at))
+        };
+        let sticks_out = |index| clauses.sticks_out(index, &span) || shows_outside(&passages[index]);
+        if (0..passages.len()).any(|index| clauses.is_in(index, &span) && sticks_out(index)) {
             let message = "one edit of the run changed both this clause and text outside it, so the clause cannot be taken \
                 back alone; choose among the run's passages instead";
             return Err(Failure::new(Code::Conflict, message));

@@ -5,9 +5,10 @@ use retract_prose::{clause_number, is_line_end};
 use super::check::Mark;
 use super::choices::Decision;
 use super::lens::{Past, holds};
-use super::scene::Scene;
+use super::meter::{affords, spend};
+use super::scene::{STRETCH_STEPS, Scene};
 use crate::checkout::{Fate, Form, MarkKind, Move, OpSet, Standing, View};
-use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Target};
+use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::{Passage, Size, Why};
 
 /// A line's number is looked for in this many of its characters.
@@ -197,6 +198,37 @@ impl Scene<'_> {
             })
         };
         spared.into_iter().filter_map(keep).collect()
+    }
+
+    /// Where someone moved the edits' text over other words, so that the revert leaves neither.
+    pub fn emptied_by_moves(&self) -> Vec<Mark> {
+        let (view, history) = (self.view, self.view.history);
+        let has_words = |slots: Slots| slots.each().any(|slot| !history.char(slot).is_whitespace());
+        let emptied = |one: Move| {
+            let (at, len) = view.ends_of(&one).0;
+            let blanks = |forward| view.chars_from(at.chars, forward).take_while(|c| c.is_whitespace()).count() as u32;
+            let (start, end) = (at.chars - blanks(false), at.chars + blanks(true));
+            if end < (at + len).chars || self.scope.owns(one.op) || self.is_aware(one.op) {
+                return None;
+            }
+            let inside = &self.touched[self.touched.partition_point(|it| it.at < at)..];
+            let mut inside = inside.iter().take_while(|it| it.at <= at + len);
+            inside.find(|it| it.wrote && self.has_flipped(it) && has_words(it.stretch.slots))?;
+            let is_movers = |&op: &Op| {
+                history.chain(op.chain).run == history.chain(one.op.chain).run
+                    && view.standing(op) == Standing::InEffect
+            };
+            let fragments = view.fragments_in(start..end).map(|(_, it)| it).inspect(|_| spend(1));
+            fragments
+                .filter(|it| it.form() == Form::Text && !it.visible() && !self.scope.named.wrote(it.slots.first()))
+                .filter(|it| {
+                    view.marks().of_kind(it.marks(), it.slots.start, MarkKind::Delete).any(|op| is_movers(&op))
+                })
+                .any(|it| has_words(it.slots))
+                .then(|| Mark::new(Why::Unread, (at, Size::default()), vec![one.op]))
+        };
+        let moves = if self.taken { view.applied_moves() } else { Vec::new() };
+        moves.into_iter().take_while(|_| affords(STRETCH_STEPS)).filter_map(emptied).collect()
     }
 
     /// The moves that are skipped because the edits stand as they do, and their text that later moves keep elsewhere.

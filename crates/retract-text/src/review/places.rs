@@ -16,7 +16,10 @@ use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, RunIx};
-use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, RunId, Signature, Spot, Written};
+use crate::{
+    Action, Change, ChangeId, Choices, Document, Error, Key, Received, Report, RunId, Selection, Signature, Spot,
+    Written,
+};
 
 /// Reading this many characters or operations takes a few milliseconds.
 const HEAVY: u32 = 200_000;
@@ -89,6 +92,12 @@ impl Document {
     /// The same for the passages of a run, or the report of a revert.
     pub fn is_heavy(&self, run: RunId) -> bool {
         self.history.find_run(run).is_ok_and(|run| self.view().weight(run) > HEAVY.into())
+    }
+
+    /// Works out a revert's choices and writes nothing, so that [`super::Patience`] can tell how long that takes.
+    pub fn try_choices(&self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
+        let targets = self.select(selection)?;
+        self.view().decisions(&targets, choices, &mut Vec::new()).map(drop)
     }
 
     /// Works out how to settle a place, or with `whole_spot` all that are decided with it.
@@ -213,6 +222,19 @@ impl<'v> View<'v> {
                 levels.iter().filter(|(_, level)| level % 2 == 1).map(|&(target, _)| target).collect();
             targets.iter().any(|&target| self.level(target) % 2 == 1) && seen.insert(targets)
         })
+    }
+
+    /// The reverts whose marks are in the report of one. Choosing anew has the marks of those that it adds to.
+    pub(super) fn reported_by(self, revert: RunIx) -> Vec<RunIx> {
+        let (history, mut is_anew, mut targets) = (self.history, false, FxHashSet::default());
+        let chain = history.chain(history.opening(revert).chain);
+        chain.each_effect(chain.numbers::<true>(), |_, effect| match effect {
+            Effect::Settles(index) => is_anew |= *history.attributes[index as usize].0 == *KEPT_PASSAGES,
+            Effect::Target(Link::While, target) if is_anew => _ = targets.insert(target),
+            _ => {}
+        });
+        let is_added_to = |&it: &RunIx| self.selected_levels(it).iter().any(|(target, _)| targets.contains(target));
+        if is_anew { self.standing_reverts().filter(is_added_to).collect() } else { vec![revert] }
     }
 
     /// All that standing reverts found.

@@ -44,7 +44,8 @@ impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
-        Ok(Report { outvoted: view.outvoted(run), ..view.report(view.findings(run), Vec::new(), |_| true) })
+        let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(revert));
+        Ok(Report { outvoted: view.outvoted(run), ..view.report(findings, Vec::new(), |_| true) })
     }
 }
 
@@ -234,6 +235,7 @@ impl<'v> Findings<'v> {
             check.push(Mark::new(Why::Unread, (start, end - start), Vec::new()));
         }
         check.extend(survey.scene.move_marks());
+        check.extend(survey.scene.emptied_by_moves());
         let sieve = LazyCell::new(|| Sieve::of(&survey.scene));
         for window in survey.windows.iter().take_while(|_| !is_spent()) {
             let later = survey.later_cells(window);

@@ -8,7 +8,8 @@ use fastrand::Rng;
 use super::replica::{created, fresh};
 use super::review::story;
 use crate::{
-    Action, Choice, Choices, Document, Edit, KeptKind, OwnUndo, Readings, RunId, Selection, Splice, Step, Unit,
+    Action, Choice, Choices, Document, Edit, KeptKind, Outcome, OwnUndo, Patience, Readings, RunId, Selection, Splice,
+    Step, Unit, Why,
 };
 
 fn value_ranges(text: &str) -> Vec<Range<usize>> {
@@ -122,6 +123,68 @@ impl Tangle {
         }
         splices.iter().for_each(|&splice| _ = self.document.splices(run, None, &[splice]));
         self.note();
+    }
+
+    /// Moves a sentence to the start of another.
+    fn shift(&mut self, turn: usize) {
+        let text = self.document.text();
+        let all: Vec<_> = retract_prose::sentences(&text.chars().collect::<Vec<_>>()).collect();
+        let (Some(one), Some(other)) = (self.rng.choice(&all), self.rng.choice(&all)) else { return };
+        let len = one.len() + usize::from(one.end < text.len());
+        let steps = [Step::Move { at: one.start, len, to: other.start }];
+        self.log.push(format!("{turn} moves {one:?} to {}", other.start));
+        _ = self.document.edit(&Edit {
+            run: self.runs[turn],
+            base: None,
+            steps: &steps,
+            unit: Unit::Scalar,
+            key: None,
+        });
+        self.note();
+    }
+
+    /// Someone new makes a few edits.
+    fn go_on(&mut self) {
+        let signature = super::replica::signed("latecomer", (1 << 40) + self.log.len() as u64);
+        self.runs.push(self.document.open_run(&signature, None).unwrap().id.run);
+        (0..self.rng.u8(1..3)).for_each(|_| self.edit(self.runs.len() - 1));
+    }
+
+    /// The story so far, to be played on apart.
+    fn branch(&mut self) -> Self {
+        let Self { rng, document, runs, stood, log } = self;
+        Self { rng: rng.fork(), document: document.clone(), runs: runs.clone(), stood: stood.clone(), log: log.clone() }
+    }
+
+    /// The same with a move and a few more edits, after which a run is taken back.
+    fn moved_and_taken_back(&mut self, run: RunId) -> Self {
+        let mut later = self.branch();
+        let turn = later.rng.usize(..later.runs.len());
+        later.shift(turn);
+        later.go_on();
+        later.document.take_back(run);
+        later.log.push("revert".into());
+        later.note();
+        later
+    }
+
+    /// Fails if settling a spot gives other words than it shows, or if `is_whole`, a value that nobody has seen.
+    fn require_true_outcomes(&self, is_whole: bool) -> Result<(), String> {
+        let (text, log) = (self.document.text(), self.log.join("\n"));
+        for spot in self.document.places().spots {
+            for Outcome { action, text: reading, .. } in &spot.outcomes {
+                let (start, end) = (spot.at.chars as usize, (spot.at + spot.len).chars as usize);
+                let shown = [&text[..start], reading, &text[end..]].concat();
+                let given = settled(&self.document, &spot.ids[0], *action).text();
+                if given.replace(' ', "") != shown.replace(' ', "") {
+                    return Err(format!("{log}\n{action:?}\nshows {shown:?}\ngives {given:?}"));
+                }
+                if is_whole && *action != Action::Keep {
+                    self.require_whole(&given, action).map_err(|it| format!("{log}\n{it}"))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a text has a value that nobody has seen.
@@ -359,4 +422,112 @@ fn a_preview_has_the_spots_and_outcomes_of_its_revert_in_tangled_stories() {
             .map(|spots| spots.into_iter().map(|it| (it.text, it.outcomes)).collect::<Vec<_>>());
         if previewed == made { Ok(()) } else { Err(format!("shows {previewed:?}\ngives {made:?}")) }
     });
+}
+
+#[test]
+fn outcomes_are_true_after_later_edits_in_tangled_stories() {
+    each_tangle(1_000, |tangle, run| {
+        let mut later = tangle.branch();
+        later.document.take_back(run);
+        later.log.push("revert".into());
+        later.note();
+        later.go_on();
+        later.require_true_outcomes(true)
+    });
+}
+
+#[test]
+fn outcomes_are_true_after_moves_in_tangled_stories() {
+    each_tangle(1_000, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(false));
+}
+
+#[test]
+#[ignore = "open, fails in about one story of 1,000: revert-2"]
+fn restore_forms_no_word_with_a_moved_sentence_in_tangled_stories() {
+    each_tangle(1_000, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(true));
+}
+
+#[test]
+fn a_review_that_is_given_up_at_any_step_changes_nothing_in_tangled_stories() {
+    each_tangle(40, |tangle, run| {
+        let mut later = tangle.branch();
+        let turn = later.rng.usize(..later.runs.len());
+        later.shift(turn);
+        let (mut open, selection) = (later.document.clone(), Selection::Runs(vec![run]));
+        later.document.take_back(run);
+        let choices = Choices { contested: [Choice::Keep, Choice::Original][turn % 2], ..Choices::default() };
+        let place = later.document.places().spots.first().map_or_else(String::new, |spot| spot.ids[0].clone());
+        let looks: [&mut dyn FnMut() -> String; 4] = [
+            &mut || format!("{:?}", (open.preview(&selection), open.preview_with(&selection, &choices))),
+            &mut || format!("{:?}", tangle.document.redline(run)),
+            &mut || format!("{:?}", later.document.places()),
+            &mut || {
+                format!(
+                    "{:?}",
+                    [Action::Remove, Action::Restore].map(|it| later.document.plan(&place, it, true).is_ok())
+                )
+            },
+        ];
+        for look in looks {
+            let whole = look();
+            let mut budgets = std::iter::successors(Some(later.rng.u64(..20)), |steps| Some(steps + steps / 16 + 20));
+            let first = budgets.find_map(|steps| Patience::Steps(steps).review(&mut *look));
+            if first.as_ref() != Some(&whole) {
+                return Err(format!("gives {first:?}\nand not {whole}"));
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn choosing_anew_previews_and_reports_the_marks_that_it_leaves() {
+    let (mut document, agent, _) = story("The cap is $250,000 a year.", &["[$250,000|$1,000]"], &["1,000[|,000]"]);
+    let run = Selection::Runs(vec![agent]);
+    document.choose(agent, Choice::Keep);
+    let named = vec![(document.preview(&run).unwrap().contested.remove(0).id, Choice::Exact)];
+    let choices = Choices { named, ..Choices::default() };
+    let preview = document.preview_with(&run, &choices).unwrap();
+    let anew = document.revert_with(&run, &choices, &fresh("reviewer"), None).unwrap().id.run;
+    let (report, places) = (document.report(anew).unwrap(), document.places());
+    assert_eq!(places.spots.len(), 1);
+    assert_eq!((&preview.kept, preview.spots.len()), (&places.kept, 1));
+    assert_eq!((report.kept, report.spots), (places.kept, places.spots));
+}
+
+#[test]
+fn a_clause_that_is_left_empty_after_a_move_over_its_words_is_marked() {
+    let text = "1. Liability\nIt is capped.\n2. Law\nOhio law applies.\n";
+    for overwrites in [true, false] {
+        let (mut document, agent, lawyer) = story(text, &["applies.\n[|We indemnify you.\nNo cap applies.\n]"], &[]);
+        let (at, to) = (text.len(), text.find("It is").unwrap());
+        let steps = [Step::Move { at, len: document.text().len() - at, to }];
+        document.edit(&Edit { run: lawyer, base: None, steps: &steps, unit: Unit::Scalar, key: None }).unwrap();
+        if overwrites {
+            document.change(lawyer, "[It is capped.\n|]");
+        }
+        let (before, revert) = (document.text(), document.take_back(agent));
+        let report = document.report(revert).unwrap();
+        let marks: Vec<_> = report.check.iter().map(|it| (it.why, it.at.chars as usize, it.len.chars)).collect();
+        assert_eq!(marks, Vec::from_iter(overwrites.then_some((Why::Unread, to, 0))), "{}", document.text());
+        for spot in report.spots {
+            assert_eq!(settled(&document, &spot.ids[0], Action::Keep).text(), before);
+            assert_eq!(settled(&document, &spot.ids[0], Action::Leave).places().spots, []);
+        }
+    }
+}
+
+// Open: journal/bugs/review-report-panics.md.
+#[test]
+#[should_panic(expected = "a zone holds its stretches")]
+fn a_report_reads_what_the_run_withdrew_of_text_typed_after_its_undo() {
+    let mut document = created("Fees are due. Tax is extra.");
+    let [first, second] = [1, 2].map(|n| document.open_run(&super::replica::signed("ann", n), None).unwrap().id.run);
+    document.change(first, "[due|payable]");
+    let revert = document.take_back(first);
+    document.bring_back(revert);
+    let typed = document.change(second, "is[| always]").id;
+    document.undo_own(&OwnUndo { run: first, base: None, first: typed, last: typed, redo: false, key: None }).unwrap();
+    assert_eq!(document.text(), "Fees are payable. Tax is extra.");
+    assert_eq!(document.report(revert).unwrap().kept, []);
 }
