@@ -20,3 +20,6 @@ put back to a copy from the same run of its peer is in the same state as after a
 
 The first version noted a lost disk at the next tick, and a sweep in that moment was still whole. The note now comes with the first roster
 and makes a new ring, and a search during which a loss became known is asked again: `losses::no_search_is_whole_in_the_moment_…`.
+
+**Second try.** A new disk that stored a roster by itself and was restarted before it met the others announced no loss. Another
+disk in its entry now counts as one: `losses::a_new_disk_that_was_restarted_…`. What stays open is in `known-5-losses-misjudged.md`.

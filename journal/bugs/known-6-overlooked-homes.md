@@ -15,3 +15,6 @@ is quadratic, and trusts clocks.
 
 **Cost.** Two more entries of gossip for each absence over 1.5 s. A new disk names every dead server of the cluster until that is
 drained. A server that falls silent during a join can be overlooked for up to 5 s. The simulator still has no cluster this large.
+
+**Second try.** The gap of up to 5 s shows with 72 servers:
+`old_copies::in_a_large_cluster_a_former_home_is_named_from_the_moment_that_it_falls_silent` is expected to fail. Flapping links were not tried.

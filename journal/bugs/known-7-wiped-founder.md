@@ -18,3 +18,7 @@ circle. Two flags in each heartbeat.
 
 **Second try.** A backup that was restored into the folder of `retract up`, with a copy of the key, was never founded, so it gave no 404 and no whole list.
 The Python and TypeScript tests of a restored cluster failed. `retract up` now always founds, since its folder holds the whole cluster.
+
+**Second try.** On real peers with only a copy of the key: one `--join` list for all, the same with advertised host names as in
+`deploy/peer.toml`, `retract found` and `retract up` all become Safe. Servers that all name only the first, and servers that name each other in a
+circle, save and read, but need `retract found` for Safe. The changelog had left those two out.

@@ -14,3 +14,15 @@ Of the other seeds of more-10, 88008024 is load-6. In 88009965 the only copy is 
 keeps a member that every server has forgotten, which looks like replica-9. 88006231 is J5.
 
 In 41913 an ID went with a twin that was thrown away. It still fails at 099a588 with these changes, and was not traced further.
+
+**Second try.** J1 to J4 are as strict as the promises: each excuses only what the peer could not know or had truly done. With
+`is_stranded` and `is_marooned` gone the judge is stricter than it was. The operator gives a laptop up only if it is stopped and a server's
+data was destroyed, so a needless wait still fails a seed. Seeds 41913, 88003460 and 100464 pass at 9b6d990, which proves nothing, since they
+play differently there. Of seeds 7,000,000 to 7,003,999 at 9b6d990, seven failed:
+
+| Seeds | Cause |
+| --- | --- |
+| 7000103, 7000888, 7001158 | An unsaved change is damaged on its only disk. The alarm is right, and the simulated operator accepted it too late. |
+| 7001074 | Replicas differ in a run's `last`: `run-last-differs.md` |
+| 7002648 | A report panics in `review/survey.rs` |
+| 7002882, 7003390 | `known-5-losses-misjudged.md` |

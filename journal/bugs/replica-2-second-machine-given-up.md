@@ -15,3 +15,8 @@ confirmed and notes the number. One that has not is given up only with `--accept
 **Cost.** Roster format 4. Each loss makes every member send one `Confirm` a copy to its homes, and change its entry once. Two
 drains through different peers within one round of gossip are not caught, and nor is giving up a laptop and then the one home that
 had its edit.
+
+**Second try.** Giving up a laptop and then its only home did lose a saved edit without the flag. Giving a laptop up is now a
+numbered loss, which servers answer for and other laptops do not: `losses::after_a_laptop_is_given_up_…`. Still open: two drains through
+different peers at once, `losses::two_machines_are_not_given_up_at_once_through_different_peers`, which is expected to fail. Neither peer can
+refuse, so status would need an alarm that an admin accepts.

@@ -21,3 +21,7 @@ merges of a large document now take turns. A summary of an earlier release has n
 With the shares alone, `scale_heal_kills_peer.py` passed, but peaked at 1,693 MiB on a debug build. So a document that takes over half the
 budget is now caught up by changes and never merged: `memory::a_document_whose_copies_would_not_fit_the_budget_heals_without_any`.
 The script has not been run since, and the time of that heal has not been measured.
+
+**Second try.** On a release build and a busy machine, `scale_heal_kills_peer.py` passes with a peak of 967 MiB, but the replicas
+agreed only after 24 s, where the promise is 5 s (known-17). From reading `Node::admit`: while one document of over half the budget
+travels to a slow peer, loads for every other peer wait. That was not run.

@@ -15,3 +15,6 @@ later changes never raise a document's rank. A relay now keeps one place for a d
 
 **Cost.** A summary has only each author's last time, so a document can come twice. An offline edit that arrives between pages
 with an older date can still move its document past the reader.
+
+**Second try.** A document whose last author edits it again between pages does come twice:
+`lists::a_document_that_is_edited_again_by_its_last_author_comes_once` is expected to fail.

@@ -3,7 +3,7 @@
 //! A peer cannot tell an old disk from a current one. So after a start it gets all that each possible holder in reach
 //! has. What is saved is on two machines, so that is everything if the others are all on one. If they are on more, it
 //! needs a witness: a copy that has caught up itself, or one that is older than the doubt. A copy that was made from
-//! this one meanwhile is neither. That wait ends when all of them are marked down.
+//! this one meanwhile is neither. Once all of them are marked down, any copy that is not doubtful will do.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -165,10 +165,12 @@ impl Node {
         }
         if !self.can_do_without(doc, &holders, &unreachable) {
             holders.retain(|peer| !unreachable.contains(peer));
+            // A holder's doubt can have ended since it last answered.
+            let after = after.max(if self.is_doubtful(doc) { asked } else { 0 });
             if self.poll_peers(doc, &holders, after).waiting {
                 return CatchUp::Waiting;
             }
-            if !holders.iter().any(|peer| self.is_witness(doc, *peer, after)) {
+            if !holders.iter().any(|peer| self.is_witness(doc, *peer, after, &unreachable)) {
                 return CatchUp::CutOff;
             }
         }
@@ -179,18 +181,25 @@ impl Node {
         CatchUp::CaughtUp
     }
 
-    /// Servers that are marked down may never return, so a copy is served without them, and its replies name them.
+    /// Servers that are marked down may never return, so a copy that is not doubtful is served without them, and its
+    /// replies name them.
     fn can_do_without(&self, doc: DocId, holders: &[PeerId], missing: &[PeerId]) -> bool {
         let is_elsewhere = |peer: &PeerId| !missing.contains(peer) && self.count_machines(&[self.me, *peer]) == 2;
         let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
-        let is_bearable = self.count_machines(missing) == 1 || missing.iter().all(|peer| self.is_down(*peer));
+        let is_bearable = self.count_machines(missing) == 1 || (self.are_noted_down(missing) && !self.is_doubtful(doc));
         missing.is_empty() || (is_bearable && holders.iter().any(is_elsewhere) && !is_damaged)
     }
 
-    fn is_witness(&self, doc: DocId, peer: PeerId, after: Stamp) -> bool {
+    fn are_noted_down(&self, peers: &[PeerId]) -> bool {
+        peers.iter().all(|peer| self.is_noted_down(*peer))
+    }
+
+    fn is_witness(&self, doc: DocId, peer: PeerId, after: Stamp, missing: &[PeerId]) -> bool {
+        let is_damaged = self.docs[&doc].state.condition() == Condition::Damaged;
         match self.answer_of(doc, peer).filter(|answer| answer.stamp > after).and_then(|answer| answer.quality) {
             Some(Quality::Current) => true,
-            Some(Quality::Whole) => self.were_homes_together(doc, peer),
+            Some(Quality::Whole) if self.are_noted_down(missing) && !is_damaged => true,
+            Some(Quality::Whole | Quality::Doubtful) => self.were_homes_together(doc, peer),
             Some(Quality::Partial) | None => false,
         }
     }

@@ -105,7 +105,7 @@ impl Node {
         let lost = self.next_loss();
         let ordered = |member: Member| match member.state {
             _ if is_gone(&member) => {
-                let marks = if member.is_laptop() { member.marks } else { Marks { lost, ..member.marks } };
+                let marks = Marks { lost, ..member.marks };
                 Member { state: MemberState::Left, down: true, marks, ..member }.raised(ORDER_STEP)
             }
             MemberState::Active => Member { state: MemberState::Draining, ..member }.raised(ORDER_STEP),

@@ -39,6 +39,8 @@ pub(crate) struct Gossip {
     asked_ms: Option<u64>,
     /// How often a newcomer has asked for its first roster.
     unanswered: u32,
+    /// On a laptop: it has entries that the servers lack, and only all of theirs can show which.
+    wants_all: bool,
     /// The ring and the stored roster follow the roster at a pace that slows as it grows.
     ring_is_stale: bool,
     next_ring_ms: u64,
@@ -152,7 +154,7 @@ impl Node {
     /// With the far end's own entry, since two processes of one identity take each other's links too soon to ask.
     pub(crate) fn introduce_to(&mut self, peer: PeerId) {
         let members = [self.me, peer].into_iter().filter_map(|peer| self.roster.get(peer).cloned()).collect();
-        self.links.send(peer, &Message::Roster { members, revoked: Vec::new(), whole: false });
+        self.links.send(peer, &Message::Roster { members, revoked: Vec::new(), whole_of: None });
     }
 
     pub(crate) fn compare_rosters(&mut self, from: PeerId, digest: u64) {
@@ -168,8 +170,12 @@ impl Node {
         } else if due && (digest != self.roster.digest() || !self.gossip.joined) {
             self.gossip.asked_ms = Some(now_ms);
             self.gossip.unanswered += u32::from(!self.gossip.joined);
-            let ask = Message::AskRoster { buckets: self.roster.buckets(), revocations: self.roster.revoked_digest() };
+            let buckets = if self.gossip.wants_all { Vec::new() } else { self.roster.buckets() };
+            let ask = Message::AskRoster { buckets, revocations: self.roster.revoked_digest() };
             self.links.send(from, &ask);
+        }
+        if digest == self.roster.digest() && self.gossip.joined && self.links.is_server(from) {
+            self.note_whole_roster(from);
         }
         if digest != self.roster.digest() && self.own_entry().is_laptop() {
             self.introduce_to(from);
@@ -186,24 +192,37 @@ impl Node {
             link.next_roster_ms = now_ms + ASK_WHILE_BUSY_EVERY_MS;
         }
         let revoked = self.roster.revoked_unless(revocations);
-        self.links.send(from, &Message::Roster { members, revoked, whole: true });
+        self.links.send(from, &Message::Roster { members, revoked, whole_of: Some(self.roster.len()) });
     }
 
-    pub(crate) fn on_roster(&mut self, from: PeerId, members: Vec<Arc<Member>>, revoked: Vec<String>, whole: bool) {
+    pub(crate) fn on_roster(
+        &mut self,
+        from: PeerId,
+        members: Vec<Arc<Member>>,
+        revoked: Vec<String>,
+        whole_of: Option<usize>,
+    ) {
+        let whole = whole_of.is_some();
         let is_beside = members.iter().any(|it| it.id() == from && it.profile.machine == self.profile().machine);
         let Some(link) = self.links.open.get_mut(&from) else { return };
         link.is_beside |= is_beside;
         if let Some(owner) = link.owner() {
             let own = |member: &Arc<Member>| member.id() == from && member.profile.owner.as_deref() == Some(owner);
-            if let Some(member) = members.into_iter().find(own).filter(|member| self.roster.is_news(member)) {
+            // Only a server numbers a loss.
+            let lost = self.roster.get(from).map_or(0, |known| known.marks.lost);
+            let is_news = |member: &Arc<Member>| self.roster.is_news(member) && member.marks.lost <= lost;
+            if let Some(member) = members.into_iter().find(own).filter(is_news) {
                 self.merge_member(member);
                 self.retire_former_ids(from);
             }
         } else {
-            self.settle_identity(from, &members, whole);
+            self.settle_identity(&members, whole);
             if whole && self.own_entry().is_laptop() {
                 // A laptop may have heard news that every server then lost in a crash, and it cannot tell them.
                 members.iter().filter(|it| it.id() != self.me).for_each(|member| self.roster.yield_to(member));
+            }
+            if let Some(size) = whole_of.filter(|_| self.own_entry().is_laptop()) {
+                self.forget_strangers(from, &members, size);
             }
             let own_news = std::mem::take(&mut self.gossip.news);
             members.into_iter().for_each(|member| self.merge_member(member));
@@ -217,8 +236,32 @@ impl Node {
                 }
             }
             self.gossip.news.extend(own_news);
+            if whole {
+                self.note_whole_roster(from);
+            }
         }
         self.follow_roster();
+    }
+
+    /// On a laptop, which cannot tell servers of anyone: drops the entries that the servers do not have, as after a
+    /// rebuild from backups. One server can be behind or have an old disk, so it takes two machines that agree.
+    fn forget_strangers(&mut self, from: PeerId, members: &[Arc<Member>], size: usize) {
+        let servers = || self.links.open.iter().filter(|(_, link)| link.is_server() && link.last_beat.is_founded);
+        let theirs = self.links.open.get(&from).map(|link| link.last_beat.roster);
+        let agreeing = servers().filter(|(_, link)| Some(link.last_beat.roster) == theirs).map(|(peer, _)| *peer);
+        let agreeing = Vec::from_iter(agreeing.filter(|peer| self.member(*peer).is_some()));
+        let is_agreed = agreeing.contains(&from) && self.count_machines(&agreeing) > 1;
+        self.gossip.wants_all = is_agreed && members.len() < size && self.roster.len() > size;
+        if is_agreed && members.len() == size {
+            let listed: BTreeSet<PeerId> = members.iter().map(|member| member.id()).collect();
+            let is_kept =
+                |peer: &PeerId| *peer == self.me || listed.contains(peer) || self.links.open.contains_key(peer);
+            for peer in Vec::from_iter(self.roster.iter().map(|member| member.id()).filter(|peer| !is_kept(peer))) {
+                self.roster.forget(peer);
+                self.gossip.hasten_ring();
+                self.gossip.hasten_store();
+            }
+        }
     }
 
     fn merge_member(&mut self, member: Arc<Member>) {
@@ -300,7 +343,7 @@ impl Node {
         let news = std::mem::take(&mut self.gossip.news);
         let members = news.into_iter().filter_map(|peer| self.roster.get(peer).cloned()).collect();
         let message =
-            Message::Roster { members, revoked: std::mem::take(&mut self.gossip.revocations.news), whole: false };
+            Message::Roster { members, revoked: std::mem::take(&mut self.gossip.revocations.news), whole_of: None };
         let laptops = self.links.open.iter().filter(|(_, link)| !link.is_server()).map(|(peer, _)| *peer);
         for peer in laptops.chain(self.flood_targets()).collect::<Vec<_>>() {
             self.links.send(peer, &message);

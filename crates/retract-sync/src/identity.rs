@@ -26,8 +26,6 @@ pub(crate) struct Identity {
     is_new: bool,
     /// Its ID is on the disk.
     pub is_stored: bool,
-    /// It has yet to see whom it replaces.
-    is_unsettled: bool,
     /// Its name does not follow from its ID.
     is_named: bool,
     /// The last life that the folder knows of, until another has shown that it has lost something.
@@ -94,7 +92,8 @@ impl Node {
         let is_new = stored.is_none();
         let last_life = Some(stored.and_then(|id| self.member(id)).map(|member| member.life).unwrap_or_default());
         let is_named = !profile.name.is_empty();
-        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_unsettled: is_new, is_named, last_life };
+        self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life };
+        self.roster.is_guess |= is_new;
         self.me = stored.unwrap_or(profile.id);
         self.roster.me = Some(self.me);
         let (profile, life) =
@@ -117,15 +116,15 @@ impl Node {
     }
 
     /// Takes the place that a server's entries show for this peer, if its folder is new. Comes before merging them.
-    pub(crate) fn settle_identity(&mut self, from: PeerId, members: &[Arc<Member>], whole: bool) {
-        if !self.gossip.identity.is_unsettled {
+    pub(crate) fn settle_identity(&mut self, members: &[Arc<Member>], whole: bool) {
+        if !self.roster.is_guess {
             return;
         }
         let own = self.own_entry().clone();
         let holder = members.iter().find(|member| whole && member.id() == self.me && member.disk != own.disk);
-        // The peers of a machine lose their disk together, and may meet each other first.
-        let is_elsewhere = self.member(from).is_some_and(|sender| sender.profile.machine != own.profile.machine);
-        self.gossip.identity.is_unsettled = holder.is_none() && !(whole && is_elsewhere && self.knows_all_seeds());
+        if holder.is_some() {
+            self.end_guess();
+        }
         let has_own_place = |member: &Member| {
             let (own, other) = (&own.profile, &member.profile);
             let same_name = (&other.machine, &other.name, &other.owner) == (&own.machine, &own.name, &own.owner);
@@ -156,13 +155,27 @@ impl Node {
         holder.into_iter().for_each(|holder| self.roster.yield_to(holder));
     }
 
+    /// This peer has every entry that the server has. If none of them was its place, it is a new member.
+    pub(crate) fn note_whole_roster(&mut self, from: PeerId) {
+        // The peers of a machine lose their disk together, and may meet each other first.
+        let is_elsewhere = self.member(from).is_some_and(|sender| sender.profile.machine != self.profile().machine);
+        if self.roster.is_guess && is_elsewhere && self.knows_all_seeds() {
+            self.end_guess();
+        }
+    }
+
+    fn end_guess(&mut self) {
+        self.roster.is_guess = false;
+        self.gossip.hasten_store();
+    }
+
     fn take_id(&mut self, id: PeerId, entry: Member) {
         for peer in self.links.open.keys().copied().collect::<Vec<_>>() {
             self.close_link(peer);
         }
         let entry = Member { profile: self.under(id, entry.profile.clone()), ..entry };
         self.roster.yield_to(&entry);
-        (self.me, self.roster.me, self.gossip.identity.is_unsettled) = (id, Some(id), false);
+        (self.me, self.roster.me, self.roster.is_guess) = (id, Some(id), false);
         self.adopt(entry);
         self.gossip.hasten_ring();
         self.restart_briefing();
@@ -176,11 +189,12 @@ impl Node {
         }
         let is_other_disk = theirs.disk != own.disk;
         let Identity { is_new, last_life, .. } = &mut self.gossip.identity;
-        let is_forgotten = |last: &mut Life| theirs.life != own.life && (theirs.life > *last || *is_new);
+        let is_forgotten =
+            |last: &mut Life| theirs.life != own.life && (theirs.life > *last || *is_new || is_other_disk);
         if last_life.take_if(is_forgotten).is_some() {
             self.knowledge.losses.note_lost_disk();
         }
-        if !self.roster.is_news(&theirs) || (is_other_disk && self.gossip.identity.is_unsettled) {
+        if !self.roster.is_news(&theirs) || (is_other_disk && self.roster.is_guess) {
             return;
         }
         // An order raises the incarnation. And an empty folder where one has left is a new member.
@@ -205,7 +219,7 @@ impl Node {
 
     /// What to tell a server that turns out to have this peer's ID. The two can have no link, and may know no third peer.
     pub fn claim(&self) -> Claim {
-        Claim { entry: self.own_entry().clone(), is_unsettled: self.gossip.identity.is_unsettled }
+        Claim { entry: self.own_entry().clone(), is_unsettled: self.roster.is_guess }
     }
 
     /// A server with this peer's ID has just shaken hands with it, which proves that both are running.
@@ -217,7 +231,7 @@ impl Node {
             return;
         }
         if is_other_disk {
-            self.settle_identity(self.me, std::slice::from_ref(&theirs), true);
+            self.settle_identity(std::slice::from_ref(&theirs), true);
         }
         if self.me == own.id() && theirs.life < own.life {
             self.step_aside(theirs);
@@ -240,8 +254,7 @@ impl Node {
     /// Gives up on the servers that a new folder has replaced although it has another ID: it settled among peers that
     /// knew no better, or has taken another since. It listens where they did, so one that still runs has moved, and says so.
     pub(crate) fn retire_replaced_servers(&mut self) {
-        let Identity { is_new, is_unsettled, .. } = self.gossip.identity;
-        if is_new && !is_unsettled && !self.own_entry().is_laptop() {
+        if self.gossip.identity.is_new && !self.roster.is_guess && !self.own_entry().is_laptop() {
             self.retire_others_at(self.me, |_, _| true);
         }
     }

@@ -56,7 +56,7 @@ pub enum MemberState {
 /// What an entry says beyond placement. Each figure only rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Marks {
-    /// The number of the server's last loss of data: a new, old or damaged disk, or being given up.
+    /// The number of its last loss of data: being given up, or a server's new, old or damaged disk.
     pub lost: u64,
     /// Since the loss with this number, a home on another machine has confirmed each of its copies.
     pub shown: u64,

@@ -105,6 +105,7 @@ impl Node {
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.roster.is_founded |= founds;
+        node.recover_doubts(&recovered.blobs);
         node.start_membership(me, key_mark, join, &recovered.blobs);
         node.examine_some();
         node
@@ -355,7 +356,7 @@ impl Node {
                 Message::RollCall { stamp, epoch } => self.on_roll_call(from, stamp, epoch),
                 Message::Receipt { stamp, lacking } => self.on_receipt(from, stamp, lacking),
                 Message::AskRoster { buckets, revocations } => self.on_ask_roster(from, &buckets, revocations),
-                Message::Roster { members, revoked, whole } => self.on_roster(from, members, revoked, whole),
+                Message::Roster { members, revoked, whole_of } => self.on_roster(from, members, revoked, whole_of),
                 Message::AskRevocations { stamp, digest, count } => self.on_ask_revocations(from, stamp, digest, count),
                 Message::Revocations { stamp, revoked } => self.on_revocations(from, stamp, revoked),
                 Message::Survey { id, question } => self.on_survey(from, id, question),

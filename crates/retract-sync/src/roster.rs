@@ -8,7 +8,7 @@ use crate::{DiskId, Life, Member, MemberState, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Format 3 has an `UnmarkedMember` and lacks `is_founded`. Formats 1 and 2 have an `EarlyMember` and lack `me` too,
+/// Format 3 has an `UnmarkedMember` and lacks `is_founded` and `is_guess`. Formats 1 and 2 have an `EarlyMember` and lack `me` too,
 /// and format 1 also lacks `met_seeds`.
 const FORMAT: u8 = 4;
 
@@ -27,7 +27,10 @@ pub(crate) struct Roster {
     pub me: Option<PeerId>,
     /// It goes back to a server that was told to found a cluster, or to two machines that name each other. Likewise.
     pub is_founded: bool,
+    /// `me` is only an empty folder's guess: it has yet to see whom it replaces. Likewise.
+    pub is_guess: bool,
     latest_loss: u64,
+    latest_laptop_loss: u64,
     members_digest: u64,
     revoked_digest: u64,
 }
@@ -54,6 +57,11 @@ impl Roster {
         self.latest_loss
     }
 
+    /// The same, counting the laptops that were given up.
+    pub fn latest_loss_of_any(&self) -> u64 {
+        self.latest_loss.max(self.latest_laptop_loss)
+    }
+
     pub fn digest(&self) -> u64 {
         self.members_digest ^ self.revoked_digest
     }
@@ -78,9 +86,8 @@ impl Roster {
             return false;
         }
         let hash = hash_bytes(&postcard::to_stdvec(&member).expect("a vector takes any length"));
-        if !member.is_laptop() {
-            self.latest_loss = self.latest_loss.max(member.marks.lost);
-        }
+        let latest = if member.is_laptop() { &mut self.latest_laptop_loss } else { &mut self.latest_loss };
+        *latest = member.marks.lost.max(*latest);
         let replaced = self.members.insert(member.id(), (member, hash));
         self.members_digest ^= hash ^ replaced.map_or(0, |(_, hash)| hash);
         true
@@ -89,8 +96,12 @@ impl Roster {
     /// Forgets an entry that outranks this one, so that this one is news.
     pub fn yield_to(&mut self, member: &Member) {
         if self.get(member.id()).is_some_and(|known| **known != *member) && !self.is_news(member) {
-            self.members_digest ^= self.members.remove(&member.id()).map_or(0, |(_, hash)| hash);
+            self.forget(member.id());
         }
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.members_digest ^= self.members.remove(&peer).map_or(0, |(_, hash)| hash);
     }
 
     /// Says whether the revocation was news.
@@ -127,7 +138,7 @@ impl Roster {
 
     pub fn encode(&self) -> Vec<u8> {
         let members: Vec<&Arc<Member>> = self.iter().collect();
-        let stored = (members, &self.revoked, self.met_seeds, self.me, self.is_founded);
+        let stored = (members, &self.revoked, self.met_seeds, self.me, (self.is_founded, self.is_guess));
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
 
@@ -138,7 +149,7 @@ impl Roster {
             down,
             ..Member::new(profile, joined_ms)
         };
-        let (members, revoked, met_seeds, me, is_founded): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
+        let (members, revoked, met_seeds, me, flags): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
             (3, bytes) => {
                 let (members, revoked, met_seeds, me): (Vec<UnmarkedMember>, _, _, _) =
@@ -151,16 +162,17 @@ impl Roster {
                     more,
                     ..early(first)
                 };
-                (members.into_iter().map(member).collect(), revoked, met_seeds, me, true)
+                (members.into_iter().map(member).collect(), revoked, met_seeds, me, (true, false))
             }
             (format @ (1 | 2), bytes) => {
                 let ((members, revoked), rest) = postcard::take_from_bytes::<(Vec<EarlyMember>, _)>(bytes).ok()?;
                 let met_seeds = *format == 1 || postcard::from_bytes(rest).ok()?;
-                (members.into_iter().map(early).collect(), revoked, met_seeds, None, true)
+                (members.into_iter().map(early).collect(), revoked, met_seeds, None, (true, false))
             }
             _ => return None,
         };
-        let mut roster = Self { met_seeds, me, is_founded, ..Self::default() };
+        let (is_founded, is_guess) = flags;
+        let mut roster = Self { met_seeds, me, is_founded, is_guess, ..Self::default() };
         for member in members {
             roster.merge(Arc::new(member));
         }

@@ -39,11 +39,12 @@ pub(crate) enum Message<'a> {
         buckets: Vec<u64>,
         revocations: u64,
     },
-    /// `whole` marks the answer to `AskRoster`, after which the asker knows all that the sender does.
+    /// `whole_of` marks the answer to `AskRoster`, after which the asker knows all that the sender does. It is the
+    /// number of entries that the sender has.
     Roster {
         members: Vec<Arc<Member>>,
         revoked: Vec<String>,
-        whole: bool,
+        whole_of: Option<usize>,
     },
     Survey {
         id: u64,
@@ -209,6 +210,8 @@ pub(crate) enum Urgency {
 pub(crate) enum Quality {
     /// Damaged, or still arriving.
     Partial,
+    /// Whole, but two silent machines may have saved more without it.
+    Doubtful,
     /// Whole, but it may be from an old disk.
     Whole,
     /// It has caught up since its peer started.

@@ -43,7 +43,7 @@ struct Showing {
 impl Node {
     /// Later than all that this peer knows of. The clock orders it among those that it does not.
     pub(crate) fn next_loss(&self) -> u64 {
-        self.now.unix_ms.max(self.roster.latest_loss().saturating_add(1))
+        self.now.unix_ms.max(self.roster.latest_loss_of_any().saturating_add(1))
     }
 
     /// A lost disk makes a new ring, so that nobody takes this peer's word without knowing of the loss. After damage
@@ -67,7 +67,10 @@ impl Node {
         if !self.gossip.joined || !self.has_read_its_disk() {
             return;
         }
-        let (loss, now_ms) = (self.roster.latest_loss(), self.now.steady_ms);
+        // Laptops save nothing with each other.
+        let loss =
+            if self.own_entry().is_laptop() { self.roster.latest_loss() } else { self.roster.latest_loss_of_any() };
+        let now_ms = self.now.steady_ms;
         if loss <= self.own_entry().marks.shown {
             return;
         }
@@ -104,10 +107,10 @@ impl Node {
         }
     }
 
-    /// Whether a server on another machine has lost data since this member last had its copies confirmed.
+    /// Whether a member that it may have saved a change with has lost data since this member last had its copies confirmed.
     pub(crate) fn may_hold_only_copies(&self, member: &Member) -> bool {
-        let mut others =
-            self.roster.iter().filter(|it| !it.is_laptop() && it.profile.machine != member.profile.machine);
+        let others = self.roster.iter().filter(|it| it.profile.machine != member.profile.machine);
+        let mut others = others.filter(|it| !(it.is_laptop() && member.is_laptop()));
         member.state != MemberState::Left && others.any(|other| other.marks.lost > member.marks.shown)
     }
 

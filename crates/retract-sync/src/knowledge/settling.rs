@@ -5,6 +5,8 @@
 //! of those have, that ring is *settled* and is stored. Doubt after the next change, or the next start, reaches back
 //! no further than it. An empty disk has none, and nor has a folder of the first release.
 
+mod doubts;
+
 use std::collections::BTreeSet;
 
 use retract_store::Request;
@@ -23,6 +25,7 @@ const SILENCE_KNOWN_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(crate) struct Settling {
+    pub doubts: doubts::Doubts,
     settled: Option<Ring>,
     /// The servers whose word is awaited, and the ring that they were worked out for.
     awaited: Option<(Epoch, BTreeSet<PeerId>)>,
@@ -89,6 +92,7 @@ impl Node {
     }
 
     pub(super) fn review_settling(&mut self) {
+        self.review_doubts();
         // In a large cluster the former homes have to be dialled, which a peer without documents has no use for.
         let has_use = self.ring.is_small() || !self.docs.is_empty();
         let is_calm = self.ring.is_small() || self.now.steady_ms - self.knowledge.epoch_ms >= CALM_MS;

@@ -239,6 +239,9 @@ impl Replica {
             loaded.answers.insert(peer, answer);
         }
         if quality.is_some_and(|quality| quality != Quality::Partial) && cx.links.is_server(peer) {
+            if quality == Some(Quality::Doubtful) && !self.state.is_whole() {
+                cx.knowledge.settling.doubts.insert(cx.doc);
+            }
             self.note_whole(cx);
         }
         cx.knowledge.note_answer(cx.doc, peer, stamp);

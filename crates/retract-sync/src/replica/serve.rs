@@ -81,7 +81,7 @@ impl Replica {
             return false;
         }
         let Some(document) = self.loaded().map(|loaded| &loaded.document) else {
-            let slice = Slice::empty(stamp, self.summary.version.clone(), self.state.quality(), homes);
+            let slice = Slice::empty(stamp, self.summary.version.clone(), self.quality(cx), homes);
             cx.tell(from, DocMessage::Slice(slice));
             return true;
         };
@@ -108,7 +108,7 @@ impl Replica {
                 from,
                 DocMessage::Slice(Slice {
                     end: None,
-                    ..Slice::empty(stamp, Version::default(), self.state.quality(), homes)
+                    ..Slice::empty(stamp, Version::default(), self.quality(cx), homes)
                 }),
             );
             self.ongoing().cursors.insert(from, cursor);
@@ -132,7 +132,7 @@ impl Replica {
         let end = cursor.backlog.is_empty().then(|| cursor.end.clone());
         let has_evidence = end.is_some() && !next.is_empty() && cx.is_on_laptop();
         let evidence = has_evidence.then(|| Box::new(cx.keeping.evidence(cx.doc)));
-        let (quality, homes) = (self.state.quality(), cx.ring.homes_digest(cx.doc));
+        let (quality, homes) = (self.quality(cx), cx.ring.homes_digest(cx.doc));
         let slice = Slice { stamp: cursor.stamp, changes, end, quality, homes, evidence };
         match slice.end {
             None => self.ongoing().cursors.insert(to, Cursor { used_ms: cx.now.steady_ms, ..cursor }),

@@ -182,8 +182,7 @@ fn an_old_copy_and_those_made_from_it_do_not_vouch_for_each_other() {
     assert_eq!(cluster.holders(doc).len(), 5, "the new homes have copied the old text");
     for _ in 0..2 {
         for name in &rest {
-            // Both are marked down, so there is no more to learn. It serves what it has, and says who is missing.
-            assert_eq!(cluster.read(name, doc).unwrap(), "Old");
+            assert_eq!(cluster.read(name, doc), Err(Error::CatchingUp));
             assert_eq!(out_of_touch(&mut cluster, name, doc), cut_off);
         }
         rest.iter().for_each(|name| cluster.power_off(name));

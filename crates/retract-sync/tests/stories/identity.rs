@@ -206,3 +206,42 @@ fn empty_peers_of_one_machine_do_not_take_each_other_for_the_cluster() {
     assert_eq!((cluster.node("cyd").id(), cluster.node("cyd").hindrance()), (old, None));
     assert_eq!(cluster.node("ada").members().count(), 4);
 }
+
+#[test]
+fn a_second_laptop_with_the_same_owner_and_machine_is_the_twin() {
+    let mut cluster = Cluster::of(&THREE);
+    for name in ["laptop", "other"] {
+        cluster.add(name, |profile| (profile.owner, profile.machine) = (Some("lou".into()), "laptop".into()));
+        cluster.peer(name).config.join = THREE.map(String::from).into();
+        cluster.restart_with(name, MemoryDisk::default());
+        cluster.pass(5_000);
+    }
+    assert_eq!(cluster.node("laptop").id(), cluster.id("laptop"));
+    assert_eq!(["laptop", "other"].map(|name| cluster.node(name).hindrance()), [None, Some(Hindrance::Twin)]);
+}
+
+#[test]
+fn a_guessed_identity_is_still_a_guess_after_a_restart() {
+    let mut cluster = Cluster::of(&THREE);
+    let (doc, cyd) = (cluster.create("ada", "Pay."), cluster.id("cyd"));
+    cluster.peer("cyd").config.me.url = "moved".into();
+    cluster.power_off("cyd");
+    cluster.start("cyd");
+    cluster.pass(1_000);
+    // As at an address that Cyd has left, it derives Cyd's ID. It founds a cluster by itself, and stores that ID.
+    cluster.add("dot", |profile| profile.id = cyd);
+    cluster.isolate("dot");
+    cluster.peer("dot").config.join.clear();
+    cluster.restart_with("dot", MemoryDisk::default());
+    cluster.pass(400);
+    cluster.peer("dot").config.join = vec!["ada".into()];
+    ["dot", "cyd"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.heal();
+    for name in ["dot", "cyd"] {
+        cluster.start(name);
+        cluster.pass(5_000);
+    }
+    assert_eq!(["cyd", "dot"].map(|name| cluster.node(name).hindrance()), [None, None]);
+    assert_eq!((cluster.node("cyd").id(), cluster.node("ada").members().count()), (cyd, 4));
+    assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay.");
+}

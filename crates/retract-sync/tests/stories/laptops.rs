@@ -215,3 +215,40 @@ fn status_names_a_laptop_whose_edits_are_refused_until_it_proves_their_author() 
     cluster.pass(3_000);
     assert!(cluster.survey("ben", Query::Status).is_safe());
 }
+
+#[test]
+fn a_laptop_forgets_the_servers_that_a_rebuilt_cluster_never_had() {
+    // The larger roster is compared in parts.
+    for rebuilt in [&["n1", "n2", "n3"][..], &["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8", "n9"]] {
+        let (mut cluster, _) = office();
+        cluster.names().into_iter().for_each(|name| cluster.power_off(name));
+        for name in rebuilt {
+            cluster.add(name, |_| {});
+            cluster.peer(name).config.join = vec!["n1".into(), "n2".into()];
+            cluster.restart_with(name, MemoryDisk::default());
+        }
+        cluster.pass(3_000);
+        cluster.peer("laptop").config.join = vec!["n1".into()];
+        cluster.start("laptop");
+        cluster.pass(10_000);
+        assert_eq!(cluster.node("laptop").members().count(), rebuilt.len() + 1);
+        let doc = cluster.create("n1", "Pay.");
+        cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+        let change = cluster.append("laptop", doc, "lou", None, " Now.");
+        assert!(cluster.is_saved("laptop", doc, change));
+        cluster.pass(1_000);
+        assert_eq!(cluster.read("n2", doc).unwrap(), "Pay. Now.");
+    }
+}
+
+#[test]
+fn a_laptop_forgets_nobody_on_the_word_of_one_old_disk() {
+    let (mut cluster, _) = office();
+    let old = cluster.peer("ada").disk.durable_copy();
+    cluster.add("dot", |_| {});
+    cluster.pass(3_000);
+    ["ben", "cyd", "dot"].into_iter().for_each(|name| cluster.isolate(name));
+    cluster.restart_with("ada", old);
+    cluster.pass(10_000);
+    assert_eq!(cluster.node("laptop").members().count(), 5);
+}

@@ -94,3 +94,20 @@ fn answers_that_were_sifted_against_a_lost_one_do_not_count() {
         assert!(page.documents.len() == docs.len() || !page.silent.is_empty(), "{lost_at_ms}: {page:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open: service-8")]
+fn a_document_that_is_edited_again_by_its_last_author_comes_once() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let docs: Vec<DocId> = (0..7).map(|_| cluster.create("ada", "Pay.")).collect();
+    cluster.pass(500);
+    cluster.append_saved("ada", docs[0], " More.");
+    cluster.pass(500);
+    let seen = page_through(&mut cluster, "ben", 2, |cluster| {
+        let run = cluster.open_run("ada", docs[0], "lawyer");
+        cluster.append("ada", docs[0], "lawyer", Some(run), " More.");
+        cluster.pass(500);
+    });
+    assert!(docs.iter().all(|doc| seen.contains(doc)));
+    assert_eq!(seen.len(), docs.len(), "open: service-8");
+}

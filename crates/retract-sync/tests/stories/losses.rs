@@ -3,7 +3,7 @@
 use retract_store::MemoryDisk;
 use retract_sync::*;
 
-use crate::cluster::{Cluster, Name};
+use crate::cluster::{Cluster, Name, creation};
 use crate::laptops::office;
 
 fn says_safe(cluster: &mut Cluster, name: Name) -> bool {
@@ -177,4 +177,114 @@ fn no_search_is_whole_in_the_moment_after_a_new_disk_has_joined() {
         cluster.pass(after_ms);
         assert!(!is_search_whole(&mut cluster, "ben"), "after {after_ms} ms");
     }
+}
+
+#[test]
+fn after_a_laptop_is_given_up_so_is_a_silent_home_only_on_an_explicit_order() {
+    let (mut cluster, doc) = office();
+    cluster.add("dot", |_| {});
+    cluster.pass(4_000);
+    let home = cluster.holders(doc)[0];
+    let rest = Vec::from_iter(["ada", "ben", "cyd", "dot"].into_iter().filter(|name| *name != home));
+    rest.iter().for_each(|far| [home, "laptop"].into_iter().for_each(|near| cluster.cut(near, far)));
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    assert!(cluster.is_saved("laptop", doc, change));
+    cluster.pass(4_000);
+    cluster.drain(rest[0], "laptop").unwrap();
+    cluster.pass(4_000);
+    assert!(matches!(cluster.drain(rest[1], home), Err(Error::Refused(_))));
+    // Once the others have its edit, it is given up as usual.
+    cluster.power_off("laptop");
+    cluster.heal();
+    cluster.pass(5_000);
+    cluster.power_off(home);
+    cluster.pass(4_000);
+    cluster.drain(rest[1], home).unwrap();
+    cluster.pass(4_000);
+    assert_eq!(cluster.read(rest[1], doc).unwrap(), "Pay. Mine.");
+}
+
+#[test]
+fn giving_a_laptop_up_does_not_wait_for_another() {
+    let (mut cluster, _) = office();
+    cluster.add("other", |profile| profile.owner = Some("max".into()));
+    cluster.pass(1_000);
+    cluster.power_off("laptop");
+    cluster.drain("ben", "other").unwrap();
+    cluster.pass(4_000);
+    assert!(says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+#[should_panic(expected = "open: replica-2")]
+fn two_machines_are_not_given_up_at_once_through_different_peers() {
+    let mut cluster = five();
+    ["dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.pass(3_000);
+    let (statuses, now) = (cluster.survey("ada", Query::Status).statuses, cluster.now());
+    let orders = [("ada", "dot"), ("ben", "eve")].map(|(by, it)| cluster.node(by).drain(now, it, &statuses, false));
+    cluster.pass(5_000);
+    assert!(orders.iter().any(Result::is_err) || !says_safe(&mut cluster, "cyd"), "open: replica-2");
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn a_disk_that_is_put_back_to_a_copy_from_the_same_run_is_not_safe() {
+    let (mut cluster, doc) = office();
+    let old = cluster.peer("ada").disk.durable_copy();
+    strand(&mut cluster, doc);
+    cluster.restart_with("ada", old);
+    cluster.heal();
+    cluster.pass(6_000);
+    assert!(!says_safe(&mut cluster, "ben"), "open: known-5");
+}
+
+#[test]
+fn a_new_disk_that_was_restarted_before_it_met_the_others_is_not_safe_either() {
+    let (mut cluster, doc) = office();
+    strand(&mut cluster, doc);
+    cluster.restart_with("ada", MemoryDisk::default());
+    cluster.pass(1_000);
+    cluster.power_off("ada");
+    cluster.start("ada");
+    assert_waits_for_the_laptop(&mut cluster, doc);
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn a_start_that_ends_before_it_has_stored_its_roster_is_no_loss() {
+    let (mut cluster, _) = office();
+    cluster.power_off("laptop");
+    for is_stalled in [true, false] {
+        cluster.power_off("ada");
+        cluster.peer("ada").files_stalled = is_stalled;
+        cluster.start("ada");
+        cluster.pass(1_000);
+    }
+    cluster.pass(5_000);
+    assert!(says_safe(&mut cluster, "ben"), "open: known-5");
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn a_newcomer_that_only_a_lost_disk_knew_of_is_waited_for() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ada", "Pay.");
+    cluster.pass(3_000);
+    ["ben", "cyd"].into_iter().for_each(|name| cluster.power_off(name));
+    let docs = Vec::from_iter((0..20).map(|_| cluster.node("ada").new_doc_id()));
+    cluster.add("dot", |_| {});
+    cluster.pass(4_000);
+    let mut saved = 0;
+    for new in docs {
+        let change = cluster.written("dot", creation(new, "New.", None), 3_000).unwrap();
+        saved += usize::from(cluster.is_saved("dot", new, change));
+    }
+    assert!(saved > 0);
+    cluster.power_off("dot");
+    cluster.restart_with("ada", MemoryDisk::default());
+    ["ben", "cyd"].into_iter().for_each(|name| cluster.start(name));
+    cluster.pass(8_000);
+    assert_eq!(cluster.read("ben", doc).unwrap(), "Pay.");
+    assert!(!says_safe(&mut cluster, "ben"), "open: known-5");
 }

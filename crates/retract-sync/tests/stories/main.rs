@@ -13,6 +13,7 @@ mod losses;
 mod membership;
 mod memory;
 mod offices;
+mod old_copies;
 mod panics;
 mod provenance;
 mod pulling;

@@ -1,0 +1,98 @@
+//! While two machines are marked down, a copy that missed their last edits waits, and every other is served.
+
+use retract_store::MemoryDisk;
+use retract_sync::*;
+
+use crate::cluster::{Cluster, Name, writer};
+
+const FIVE: [Name; 5] = ["ada", "ben", "cyd", "dot", "eve"];
+const LEFT: [Name; 3] = ["ada", "ben", "cyd"];
+
+/// Gives documents of every placement, and one whose homes are Cyd, Dot and Eve.
+fn filled() -> (Cluster, Vec<DocId>, DocId) {
+    let mut cluster = Cluster::tuned(&FIVE, Tuning { grace_ms: 5_000, ..Tuning::default() });
+    let docs = Vec::from_iter((0..30).map(|_| cluster.create("ada", "Old")));
+    cluster.pass(5_000);
+    let doc = docs.iter().copied().find(|doc| cluster.holders(*doc) == ["cyd", "dot", "eve"]).unwrap();
+    (cluster, docs, doc)
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    LEFT.into_iter().for_each(|name| cluster.power_off(name));
+    LEFT.into_iter().for_each(|name| cluster.start(name));
+    cluster.pass(4_000);
+}
+
+fn assert_open(cluster: &mut Cluster, docs: &[DocId]) {
+    for name in LEFT {
+        assert!(docs.iter().all(|doc| cluster.read(name, *doc) == Ok("Old".into())), "{name}");
+    }
+}
+
+#[test]
+fn an_old_disk_that_returns_after_the_newer_homes_are_marked_down_waits_for_them_and_holds_up_no_new_document() {
+    let (mut cluster, _, doc) = filled();
+    cluster.power_off("cyd");
+    cluster.append_saved("dot", doc, " and new");
+    ["dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.start("cyd");
+    cluster.pass(20_000);
+    let old = cluster.peer("cyd").disk.durable_copy();
+    let new = Vec::from_iter((0..20).map(|_| cluster.create("ada", "Old")));
+    cluster.pass(2_000);
+    for disk in [old, MemoryDisk::default()] {
+        restart_all(&mut cluster);
+        assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Err(Error::CatchingUp)));
+        assert_open(&mut cluster, &new);
+        cluster.restart_with("cyd", disk);
+        cluster.pass(5_000);
+    }
+    assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Err(Error::CatchingUp)));
+    cluster.start("dot");
+    cluster.pass(5_000);
+    assert!(LEFT.iter().all(|name| cluster.read(name, doc) == Ok("Old and new".into())));
+}
+
+#[test]
+fn every_document_opens_after_two_machines_died_at_once_whatever_restarts_or_is_replaced_later() {
+    let (mut cluster, docs, _) = filled();
+    let old = cluster.peer("cyd").disk.durable_copy();
+    ["dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.pass(20_000);
+    restart_all(&mut cluster);
+    assert_open(&mut cluster, &docs);
+    for (name, disk) in [("cyd", old), ("ben", MemoryDisk::default())] {
+        cluster.restart_with(name, disk);
+        cluster.pass(5_000);
+        restart_all(&mut cluster);
+        assert_open(&mut cluster, &docs);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open: known-6")]
+fn in_a_large_cluster_a_former_home_is_named_from_the_moment_that_it_falls_silent() {
+    let old = ["ada", "ben", "cyd", "dot", "eve", "fay", "gus"];
+    let mut cluster = Cluster::of(&old);
+    let docs = Vec::from_iter((0..30).map(|_| cluster.node("ada").new_doc_id()));
+    for &doc in &docs {
+        let content = NewDocument { title: "Terms".into(), text: "Old".into(), replicas: 7, access: Vec::new() };
+        cluster.written("ada", Need::Create { doc, content, writer: writer("clerk"), key: None }, 0).unwrap();
+    }
+    cluster.pass(3_000);
+    docs.iter().for_each(|doc| _ = cluster.read("fay", *doc));
+    old[..5].iter().for_each(|name| cluster.power_off(name));
+    docs.iter().for_each(|doc| cluster.append_saved("fay", *doc, " and new"));
+    cluster.pass(2_100);
+    old[5..].iter().for_each(|name| cluster.power_off(name));
+    old[..5].iter().for_each(|name| cluster.start(name));
+    (0..65).for_each(|number| cluster.add(format!("n{number}").leak(), |_| {}));
+    for _ in 0..50 {
+        cluster.pass(100);
+        for (doc, name) in Vec::from_iter(docs.iter().flat_map(|doc| Some(*doc).zip(cluster.holders(*doc).pop()))) {
+            let now = cluster.now();
+            let replicas = cluster.node(name).replicas(now, doc);
+            assert!(replicas.iter().any(|it| !it.in_touch), "open: known-6");
+        }
+    }
+}
