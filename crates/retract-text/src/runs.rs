@@ -181,11 +181,12 @@ impl Document {
     pub fn run(&self, run: RunId) -> Option<RunInfo> {
         let (index, history) = (self.find_edit_run(run).ok()?, &self.history);
         let (mut edits, mut asides, mut inserted, mut deleted, mut ends) = (0, 0, 0, 0, Vec::new());
+        let mut last_asides = Vec::new();
         for &chain in &history.run(index).chains {
-            let (held, mut span) = (history.chain(chain), None::<[u32; 2]>);
+            let (held, mut span, mut aside) = (history.chain(chain), None::<[u32; 2]>, None);
             held.each_stroke(held.numbers::<true>(), |stroke, ops| {
                 if history.is_aside(Op { chain, seq: ops.start }) {
-                    span = span.map(|[first, _]| [first, ops.start]);
+                    aside = Some(Op { chain, seq: ops.start });
                     asides += 1;
                 } else if is_edit(held, stroke) {
                     if !held.stored_effects(ops.start).contains(&Effect::Number(Link::Marker, 0)) {
@@ -207,10 +208,14 @@ impl Document {
                 _ => {}
             });
             ends.extend(span.into_iter().flatten().map(|seq| Op { chain, seq }));
+            last_asides.extend(aside);
         }
+        // Where a run forks, the order of arrival decides which branch goes on in the chain of the edit before it.
+        let first = ends.iter().map(|op| op.seq).min();
+        ends.extend(last_asides.into_iter().filter(|op| first.is_some_and(|first| first < op.seq)));
         let names_at =
             |seq: Option<u32>| ends.iter().filter(move |op| Some(op.seq) == seq).map(|&op| history.id(history.lv(op)));
-        let (first, last) = (ends.iter().map(|op| op.seq).min(), ends.iter().map(|op| op.seq).max());
+        let last = ends.iter().map(|op| op.seq).max();
         let in_one_line = first.zip(last).is_none_or(|(first, last)| edits + asides <= last - first + 1);
         Some(RunInfo {
             run,
