@@ -3,6 +3,7 @@ pinned document gets 503.
 """
 
 # needs: time
+# open, shows sometimes: replica-9
 
 import subprocess
 import time
