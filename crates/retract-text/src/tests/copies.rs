@@ -346,3 +346,21 @@ mod open {
         }
     }
 }
+
+#[test]
+fn a_runs_last_change_does_not_depend_on_whether_its_close_or_an_aside_came_first() {
+    for (undoer, word) in [0, 1].into_iter().flat_map(|undoer| ["hand", "fax", "mail"].map(|word| (undoer, word))) {
+        let mut first = created(TERMS);
+        let run = first.begin("agent");
+        let mut sides = [first.clone(), first];
+        sides[1].correct("lawyer", "post", word);
+        let copies = sides.each_mut().map(|side| side.swap(run, "thirty", "sixty", Some(key())));
+        sides[undoer].ctrl_z(copies[undoer], false);
+        let before = sides[undoer].clone();
+        sides[undoer].close_run(run, 0).unwrap();
+        sides[1 - undoer].pull(&before);
+        sides[1 - undoer].reconciled();
+        heal(&mut sides);
+        assert_eq!(sides[0].run(run).unwrap().last, sides[1].run(run).unwrap().last);
+    }
+}
