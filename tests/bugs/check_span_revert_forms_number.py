@@ -2,8 +2,6 @@
 that never stood there.
 """
 
-# open: check-3
-
 from _peers import call, new, ok, token, up, verdict
 
 p = up()[0]

@@ -1,7 +1,5 @@
 """Taking back a run that nobody came near adds a space, if an earlier revert had restored the text beside it."""
 
-# open: engine-14
-
 from _engine import Doc, differs, need
 from _peers import verdict
 

@@ -3,7 +3,6 @@ $RETRACT_OLD.
 """
 
 # needs: old
-# open: known-3
 
 import os
 import sys

@@ -2,8 +2,6 @@
 saw the one before.
 """
 
-# open: user-8
-
 import re
 
 from _user import Cases, Firm, quote

@@ -18,7 +18,7 @@ use crate::{AuthorKind, Change, Document, Edit, Error, Key, Patches, Step, Versi
 pub(crate) struct Footing {
     pub path: Path,
     pub parents: Lvs,
-    seat: Seat,
+    pub seat: Seat,
 }
 
 impl Footing {
@@ -217,20 +217,32 @@ impl Document {
         key: Option<Key>,
         allowed: Result<(), Error>,
     ) -> Result<Written, Error> {
+        self.write_all(footing, std::slice::from_ref(operation), key, allowed)
+    }
+
+    /// The same for several, none of which names another.
+    #[inline(always)]
+    pub(crate) fn write_all(
+        &mut self,
+        footing: &Footing,
+        operations: &[Operation],
+        key: Option<Key>,
+        allowed: Result<(), Error>,
+    ) -> Result<Written, Error> {
         let (Footing { path, parents, .. }, history) = (footing, &self.history);
         let base = self.base(footing);
         let (mut bytes, mut namer) = (Bytes::new(), Namer::writing(history, path, base.cuts()));
         footing.write_header(history, key, &mut bytes);
         let chain = history.chain(path.prev.expect("an edit follows its run's opening").chain);
-        namer.operation(operation).write(chain.format, &mut bytes);
+        operations.iter().for_each(|operation| namer.operation(operation).write(chain.format, &mut bytes));
         let verbatim = namer.irregular.then(|| &bytes[..]);
-        let id = Change::name(&bytes, Some((chain.name, path.seq)), 1);
+        let id = Change::name(&bytes, Some((chain.name, path.seq)), operations.len() as u32);
         self.look_at_present();
         if path.forks() && self.history.find_change(&id).is_ok() {
             return Ok(Written::retry(id));
         }
         allowed?;
-        let (operations, mut patches) = (std::slice::from_ref(operation), Patches::new());
+        let mut patches = Patches::new();
         self.commit(&Resolved { id: &id, path: *path, parents, key, operations, verbatim }, &mut patches);
         Ok(Written { id, change: Some(Change { id, bytes }), patches })
     }

@@ -1,6 +1,7 @@
 //! Ctrl-Z and redo. Unlike a revert, each is part of its author's run, and goes when that run is taken back.
 
 use crate::checkout::{Standing, View};
+use crate::edit::Footing;
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
 use crate::{ChangeId, Document, Error, OwnUndo, Version, Written};
 
@@ -49,16 +50,50 @@ impl Document {
                 operation.effects.push(Effect::Target(Link::Withdraw, target));
             }
             operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
-            document.write_one(&footing, &operation, undo.key, allowed)
+            let repairs = document.repairs_of_own_undo(&footing, &operation, target);
+            document.write_all(&footing, &[vec![operation], repairs].concat(), undo.key, allowed)
         })
+    }
+
+    /// The repairs that a Ctrl-Z or a redo of a target needs at its base. One that sets a level, as for format 1, has none.
+    fn repairs_of_own_undo(
+        &mut self,
+        footing: &Footing,
+        operation: &Operation,
+        target: u32,
+    ) -> Vec<Operation<'static>> {
+        let history = &self.history;
+        let edits = std::slice::from_ref(&history.targets[target as usize]);
+        let ended = |effect: &Effect| match *effect {
+            Effect::Target(Link::Withdraw, _) => Some(edits[0].clone()),
+            Effect::Op(Link::Release, op) => {
+                Some(Target { run: history.chain(op.chain).run, edits: [op.into()].into(), own: true })
+            }
+            _ => None,
+        };
+        let Some(ended) = operation.effects.iter().map(ended).collect::<Option<Vec<_>>>() else { return Vec::new() };
+        // Ending the very last edits leads back to a text that has stood.
+        let are_last = |ops: &Ops| {
+            let [first, last] = [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
+            footing.parents[..] == [history.lv(last)] && history.clock(last) - history.clock(first) == ops.len() - 1
+        };
+        if matches!(&Ops::normalize(ended.iter().flat_map(|it| it.edits.clone()))[..], [ops] if are_last(ops)) {
+            return Vec::new();
+        }
+        let turn = if ended == edits { [edits, &[]] } else { [&[], edits] };
+        let checkout = self.pool.checkout(footing.seat, &mut self.present);
+        // A run of edits cannot name a revert, so these do not rest on any.
+        let repairs = checkout.repairs_if(history, [&ended, &[]], turn);
+        repairs.into_iter().map(|repair| repair.operation).collect()
     }
 }
 
-/// The Ctrl-Zs of a target that no redo has lifted.
+/// The Ctrl-Zs of a target that no redo has lifted, each with its repairs.
 fn withdrawals(base: View, target: u32) -> Vec<Op> {
     let withdraws = |op: &Op| base.history.effects(*op).contains(&Effect::Target(Link::Withdraw, target));
     let stands = |op: &Op| matches!(base.standing(*op), Standing::InEffect | Standing::Reverted);
     let mut ops: Vec<Op> = base.history.uses(target).links.iter().copied().filter(stands).filter(withdraws).collect();
     ops.sort_by(|a, b| base.history.by_age(a, b));
-    ops
+    let with_repairs = |op: Op| (op.seq..base.history.whole_edits(op.into()).end).map(move |seq| Op { seq, ..op });
+    ops.into_iter().flat_map(with_repairs).collect()
 }

@@ -31,8 +31,8 @@ impl Document {
         self.once(key, |document| {
             let (targets, mut levels) = (document.select(selection)?, Operation::default());
             let lifted = document.lifted_by(selection, &targets);
-            let mut spaces = document.spaces_for(&targets, &document.odd_ones(&lifted));
-            let decisions = document.view().decisions(&targets, choices, &mut spaces)?;
+            let mut repairs = document.repairs_for(&targets, &document.odd_ones(&lifted));
+            let decisions = document.view().decisions(&targets, choices, &mut repairs)?;
             let is_of_author = matches!(selection, Selection::Author(_));
             if !decisions.is_empty() && !targets.iter().any(|target| document.view().is_raised(target)) {
                 return document.settle_anew(decisions, signature, key);
@@ -58,7 +58,7 @@ impl Document {
             levels.effects.extend(found_held);
             let decisions = decisions.into_iter().map(|decision| decision.intern(&mut document.history));
             let operations: Vec<Operation> =
-                [levels].into_iter().chain(decisions).chain(further).chain(spaces).collect();
+                [levels].into_iter().chain(decisions).chain(further).chain(repairs).collect();
             document.open(Role::Revert, signature, &operations, key)
         })
     }
@@ -95,10 +95,10 @@ impl Document {
                 targets.collect::<Vec<_>>()
             };
             let (held, lifted) = (flipped(true), flipped(false));
-            let needs_none = document.view().is_guarded(&held, &lifted) || document.view().leads_back(run, &levels);
-            let spaces = if needs_none { Vec::new() } else { document.spaces_for(&held, &lifted) };
+            let needs_none = document.view().leads_back(run, &levels);
+            let repairs = if needs_none { Vec::new() } else { document.repairs_at(&levels, &held, &lifted) };
             let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
-            let operations: Vec<Operation> = [Operation::with(effects)].into_iter().chain(spaces).collect();
+            let operations: Vec<Operation> = [Operation::with(effects)].into_iter().chain(repairs).collect();
             document.open(Role::Undo(revert), signature, &operations, key)
         })
     }
@@ -121,9 +121,9 @@ impl Document {
             .iter()
             .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target).is_empty());
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
-        let spaces = self.spaces_for(&targets, &lifted);
-        let contested = self.view().contested(&targets, spaces.iter().filter_map(|space| space.origins.left));
-        let is_plain = self.view().decisions(&targets, choices, &mut Vec::new())?.is_empty() && spaces.is_empty();
+        let repairs = self.repairs_for(&targets, &lifted);
+        let contested = self.view().contested(&targets, &repairs);
+        let is_plain = self.view().decisions(&targets, choices, &mut Vec::new())?.is_empty() && repairs.is_empty();
         let (report, hunks) = if is_plain && !has_choices {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
             let report = self.view().supposed_report(&targets);

@@ -1,23 +1,24 @@
-use clap::ValueEnum;
-use retract_traffic::FaultKind::{self, OriginalMissing, TypingMatters, WordFormed};
+use retract_traffic::FaultKind::{self, TypingMatters, WordFormed};
 use retract_traffic::trace::Trace;
 use retract_traffic::{Ingredient, Pen, Tally, Vocabulary, tell, trial, try_seed};
 
-/// Stories that the engine is known to get wrong. They are faults to fix, and `count --seed N --stories 1 --cases 1`
-/// prints one. No seed may be added here.
-type Open = [(FaultKind, &'static [u64]); 3];
+/// Stories that the engine is known to get wrong, and `count --seed N --stories 1 --cases 1` prints one. A seed that
+/// passes must be taken out, and none may be added.
+type Open = [(FaultKind, &'static [u64])];
 
-const OPEN_IN_TYPING: Open =
-    [(WordFormed, &[]), (OriginalMissing, &[127]), (TypingMatters, &[12, 72, 75, 84, 96, 100, 118, 129])];
-const OPEN_IN_ALL: Open = [(WordFormed, &[43, 121]), (OriginalMissing, &[125]), (TypingMatters, &[90])];
+const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[12, 72, 100, 118, 129])];
+const OPEN_IN_ALL: &Open = &[(WordFormed, &[121])];
 
-fn no_new_fault_with(ingredients: &[Ingredient], open: Open) {
+fn no_new_fault_with(ingredients: &[Ingredient], open: &Open) {
     let vocabulary = Vocabulary::built_in();
     let tally = Tally::of(&vocabulary, ingredients, 0..150);
     let is_open = |kind, seed| open.iter().any(|(known, seeds)| known == kind && seeds.contains(seed));
     let mut faults = tally.faults.iter().flat_map(|(kind, seeds)| seeds.iter().map(move |seed| (kind, seed)));
     if let Some((_, &seed)) = faults.find(|&(kind, seed)| !is_open(kind, seed)) {
         panic!("{tally}\n{}", try_seed(&vocabulary, ingredients, seed).1.unwrap().shrunk());
+    }
+    for (kind, seeds) in open {
+        assert_eq!(tally.faults.get(kind).map_or(&[][..], Vec::as_slice), *seeds, "an open seed passes");
     }
     assert!(tally.counts.tangled > 2 * tally.stories, "the stories are not tangled:\n{tally}");
 }
@@ -29,7 +30,18 @@ fn stacked_reverts_of_typing_keep_the_rules_but_for_the_open_faults() {
 
 #[test]
 fn so_do_reverts_among_pastes_moves_and_races() {
-    no_new_fault_with(Ingredient::value_variants(), OPEN_IN_ALL);
+    no_new_fault_with(&Ingredient::OF_STORIES, OPEN_IN_ALL);
+}
+
+#[test]
+fn what_is_tried_beside_a_story_leaves_it_as_it_is() {
+    let vocabulary = Vocabulary::built_in();
+    let beside = [Ingredient::Choices, Ingredient::Settling, Ingredient::Reviewers];
+    let [plain, tried] = [&[][..], &beside].map(|more| {
+        let tally = Tally::of(&vocabulary, &[&[Ingredient::Partial], more].concat(), 0..6);
+        format!("{tally}")
+    });
+    assert_eq!(plain, tried);
 }
 
 #[test]

@@ -67,6 +67,13 @@ impl Checkout {
         self.settle(history, unsettled, watch)
     }
 
+    /// Shows the text as if some targets had other levels. The same call with their own ends that.
+    pub fn suppose_levels(&mut self, history: &History, levels: &[(u32, u32)], watch: &mut Watch) {
+        let mut unsettled = Unsettled::new();
+        levels.iter().for_each(|&(target, level)| self.set_level(history, target, level, &mut unsettled));
+        self.settle(history, unsettled, watch);
+    }
+
     /// Those of some operations that are in the tree, absent or not.
     #[inline(always)]
     pub(super) fn taken(&self, ops: Ops) -> Ops {

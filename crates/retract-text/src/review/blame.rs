@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::lens::holds;
 use crate::ChangeId;
 use crate::checkout::{Standing, View};
-use crate::local::Op;
+use crate::local::{Aside, Effect, Link, Op};
 
 pub(super) struct Blame<'a> {
     view: View<'a>,
@@ -27,6 +27,13 @@ impl<'a> Blame<'a> {
         }
         self.upholders.extend(passed.into_iter().map(|earlier| (earlier, op)));
         op
+    }
+
+    /// The edit for whose sake a repair was written, or else the operation itself.
+    pub fn cause(&self, op: Op) -> Op {
+        let needed = |effect: &Effect| if let Effect::Op(Link::Needs, edit) = *effect { Some(edit) } else { None };
+        let is_repair = self.view.history.is_claim(op, Aside::Upkeep);
+        self.view.history.effects(op).iter().filter(|_| is_repair).find_map(needed).unwrap_or(op)
     }
 
     /// The reverts that hold an operation, or else the operation itself.

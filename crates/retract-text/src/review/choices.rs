@@ -52,12 +52,12 @@ pub(super) fn overlaps(sorted: &[Ops], others: &[Ops]) -> bool {
 
 impl View<'_> {
     /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
-    /// it makes another choice. Of its `spaces`, those go that would change a passage that it keeps.
+    /// it makes another choice. Of its `repairs`, those go that would change a passage with a choice.
     pub(crate) fn decisions(
         self,
         targets: &[Target],
         choices: &Choices,
-        spaces: &mut Vec<Operation>,
+        repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
         let history = self.history;
         let is_raised = |target: &Target| self.is_raised(target);
@@ -108,11 +108,13 @@ impl View<'_> {
             match choice {
                 Choice::Keep => {
                     decisions.extend(survey.keeping_passage(passage, &without(&passage.edits, &unseen_edits)));
-                    survey.drop_spaces(passage, spaces);
+                    survey.drop_spaces(passage, repairs);
+                    survey.drop_repairs(passage, repairs);
                 }
                 Choice::Original if contested => {
                     let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell| is_unseen(cell.writer));
                     decisions.extend(survey.writing(passage, &rewrite, true));
+                    survey.drop_repairs(passage, repairs);
                 }
                 _ => {}
             }
@@ -158,6 +160,18 @@ impl Survey<'_> {
             Some((Target { run, edits, own: false }, self.scene.targets.iter().find(|target| target.run == run)?))
         };
         runs.into_iter().filter_map(of_run).collect()
+    }
+
+    /// Drops those of some repairs that would change a passage's letters.
+    fn drop_repairs(&self, passage: &Traced, repairs: &mut Vec<Operation>) {
+        if repairs.is_empty() {
+            return;
+        }
+        let slots =
+            OpSet::of_slots(self.window(passage).cells[passage.reach.clone()].iter().map(|cell| cell.slot.into()));
+        let is_letter = |slot: Slot| !self.scene.view.history.char(slot).is_whitespace();
+        repairs
+            .retain(|repair| repair.text == " " || !repair.repaired().any(|slot| slots.wrote(slot) && is_letter(slot)));
     }
 
     /// Drops those of some soft spaces that would show in or against a passage as it reads now.

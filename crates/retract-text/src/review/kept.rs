@@ -91,6 +91,7 @@ impl Scene<'_> {
                 }
             }
         }
+        by.iter_mut().for_each(|op| *op = blame.cause(*op));
         match (comes, stretch.visible) {
             _ if by.is_empty() => None,
             (true, _) => Some((KeptKind::NotRestored, by)),

@@ -26,6 +26,7 @@ mod pasted;
 mod places;
 mod redline;
 mod rehearsal;
+mod repairs;
 mod repeats;
 mod report;
 mod rewrite;

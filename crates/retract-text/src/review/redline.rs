@@ -10,7 +10,7 @@ use super::scene::Scene;
 use super::survey::{Survey, Traced};
 use super::window::{Cells, whole_values};
 use crate::checkout::{OpSet, Standing, View};
-use crate::local::{Slot, Target};
+use crate::local::{Effect, Operation, Target};
 use crate::{Document, Error, Passage, Readings, RunId, Size};
 
 impl Document {
@@ -35,19 +35,41 @@ impl Document {
             .passages
             .iter()
             .take_while(|_| !is_spent())
-            .map(|traced| (survey.with_readings(traced, &OpSet::EMPTY), &traced.edits[..]));
+            .map(|traced| (survey.with_readings(traced, &Repaired::default()), &traced.edits[..]));
         Ok(view.with_moves(passages.collect(), moves))
     }
 }
 
 impl View<'_> {
-    /// The contested passages that a revert of some targets would take back. It writes a soft space after the
-    /// `spaced` slots.
-    pub(crate) fn contested(self, targets: &[Target], spaced: impl Iterator<Item = Slot>) -> Vec<Passage> {
+    /// The contested passages that a revert of some targets would take back. It writes some `repairs`.
+    pub(crate) fn contested(self, targets: &[Target], repairs: &[Operation]) -> Vec<Passage> {
         let survey = Survey::noisy(Scene::new(self, targets.to_vec(), Some(Standing::InEffect)), |_, _| false);
         let contested = survey.passages.iter().filter(|traced| !traced.rivals.is_empty() && !is_spent());
-        let spaced = OpSet::of_slots(spaced.map(Into::into));
-        contested.map(|traced| survey.with_readings(traced, &spaced)).collect()
+        let repaired = Repaired::by(repairs);
+        contested.map(|traced| survey.with_readings(traced, &repaired)).collect()
+    }
+}
+
+/// The slots that some repairs hide, show, and put a soft space after.
+#[derive(Default)]
+struct Repaired {
+    hidden: OpSet,
+    shown: OpSet,
+    spaced: OpSet,
+}
+
+impl Repaired {
+    fn by(repairs: &[Operation]) -> Self {
+        let effects = || repairs.iter().flat_map(|repair| &repair.effects);
+        Self {
+            hidden: OpSet::of_slots(
+                effects().filter_map(|it| if let Effect::Cover(slots) = *it { Some(slots) } else { None }),
+            ),
+            shown: OpSet::of_slots(
+                effects().filter_map(|it| if let Effect::Keep(slots) = *it { Some(slots) } else { None }),
+            ),
+            spaced: OpSet::of_slots(repairs.iter().filter_map(|repair| Some(repair.origins.left?.into()))),
+        }
     }
 }
 
@@ -85,15 +107,23 @@ impl Survey<'_> {
         Passage { id, at, len, original, written, present, reverted, own, contested, readings: None, moved_from: None }
     }
 
-    fn with_readings(&self, traced: &Traced, spaced: &OpSet) -> Passage {
+    fn with_readings(&self, traced: &Traced, repaired: &Repaired) -> Passage {
         let passage = self.passage(traced);
         if !passage.contested || passage.reverted {
             return passage;
         }
         let (sides, window) = (self.sides(traced), self.window(traced));
-        let (rewrite, now) = (self.restoring(traced, &sides, &|_| false), self.scene.lens(When::Now));
-        let spaced = || traced.margin.clone().filter(|&cell| spaced.wrote(window.cells[cell].slot));
-        let [exact, rewrite] = [Rewrite::to(sides.without), rewrite].map(|it| it.with_spaces(window, spaced()));
+        let (mut rewrite, now) = (self.restoring(traced, &sides, &|_| false), self.scene.lens(When::Now));
+        let among =
+            |slots: &OpSet| traced.margin.clone().filter(|&cell| slots.wrote(window.cells[cell].slot)).collect();
+        let [hides, shows, spaced]: [Vec<usize>; 3] = [&repaired.hidden, &repaired.shown, &repaired.spaced].map(among);
+        rewrite.result.leave_out(|cell| window.cells[cell].soft && hides.contains(&cell));
+        let without = self.scene.lens(When::Without(&self.scene.scope));
+        let exact = match (Rewrite { hides, shows, ..Rewrite::default() }) {
+            repair if repair.is_empty() => Rewrite::to(sides.without),
+            repair => repair.over(window, &traced.margin, &without),
+        };
+        let [exact, rewrite] = [exact, rewrite].map(|it| it.with_spaces(window, spaced.iter().copied()));
         let readings = [&window.read(&traced.margin, &now), &exact.result, &rewrite.result];
         // An edit also keeps hidden what has since come back inside it.
         let is_alone = self.windows[traced.window].1.len() == 1;

@@ -73,6 +73,10 @@ impl Scope {
                 .chain(chain)
                 .each_effect(start..end, |seq, effect| links.extend(inheritance(Op { chain, seq }, effect)));
         }
+        // A claim that needs one of the edits comes into effect with it.
+        for heir in self.named.ops.iter().flat_map(|&ops| view.history.needing(ops)) {
+            links.extend(view.history.effects(heir).iter().filter_map(|&effect| inheritance(heir, effect)));
+        }
         while let Some((from, heir)) = links.pop() {
             let heirs = self.heirs.entry(from).or_default();
             if heirs.is_empty() && !self.named.holds(from) && !view.acts(MarkKind::Cover, from) {
@@ -411,7 +415,28 @@ impl<'v> Scene<'v> {
         if let Some(last) = zones.last_mut() {
             last.text.end = self.line_edge(last.text.end, true);
         }
+        self.take_in_originals(&mut zones);
         zones
+    }
+
+    /// Widens zones over the earlier lines that have come back because the edits' claims no longer cover them.
+    fn take_in_originals(&self, zones: &mut [Zone]) {
+        for &Ops { chain, start, end } in self.scope.edits.ops.iter().filter(|_| self.taken) {
+            self.view.history.chain(chain).each_effect(start..end, |_, effect| {
+                let Effect::Cover(slots) = effect else { return };
+                let point = self.view.point_before(slots.first());
+                if !self.view.fragment(point.at).visible() {
+                    return;
+                }
+                let at = self.view.offset_of(point).chars;
+                let next = zones.partition_point(|zone| zone.text.end < at);
+                let floor = zones[..next].last().map_or(0, |before| before.text.end + 1);
+                if let Some(zone) = zones.get_mut(next).filter(|zone| zone.text.start.saturating_sub(at) <= LINE_REACH)
+                {
+                    zone.text.start = zone.text.start.min(at.max(floor));
+                }
+            });
+        }
     }
 
     /// The offset past the nearest line end, other than those directly at `from`.

@@ -271,6 +271,11 @@ impl Reading {
         self.cells.push(cell as u32);
     }
 
+    pub fn leave_out(&mut self, goes: impl Fn(usize) -> bool) {
+        let all = self.chars.iter().copied().zip(self.cells.iter().copied());
+        (self.chars, self.cells) = all.filter(|&(_, cell)| !goes(cell as usize)).unzip();
+    }
+
     pub fn has(&self, cell: usize) -> bool {
         self.cells.binary_search(&(cell as u32)).is_ok()
     }

@@ -151,7 +151,7 @@ impl Claim {
         split
     }
 
-    fn operation(mut self, sight: Sight) -> Option<Operation<'static>> {
+    pub fn operation(mut self, sight: Sight) -> Option<Operation<'static>> {
         if self.is_empty() {
             return None;
         }

@@ -6,8 +6,8 @@ use super::gaps::origins_after;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
-use crate::checkout::{Form, MarkKind, Standing, takes_space_after, takes_space_before, would_touch};
-use crate::local::{Effect, Op, Operation, Origins, Slot, Slots};
+use crate::checkout::{Form, MarkKind, Standing, View, takes_space_after, takes_space_before, would_touch};
+use crate::local::{Aside, Effect, Op, Operation, Origins, Slot, Slots};
 
 /// A soft space to write after a slot.
 #[derive(Clone, Copy)]
@@ -208,5 +208,31 @@ impl Reader<'_> {
             [false, false] => parted_at().is_some(),
             [true, true] => takes_space_after(left.char) && (never_met(left, right) || never_met(right, left)),
         }
+    }
+}
+
+impl View<'_> {
+    /// Whether some run has made one value of two slots: it kept one, and kept or wrote the other.
+    fn are_one_value(&self, left: Slot, right: Slot) -> bool {
+        let history = self.history;
+        let keeps = |slot: Slot| {
+            let marks = self.fragment(self.point_before(slot).at).marks();
+            let is_real = |op: &Op| matches!(self.standing(*op), Standing::InEffect | Standing::Reverted);
+            self.marks().of_kind(marks, slot.n, MarkKind::Keep).filter(is_real)
+        };
+        [(left, right), (right, left)].into_iter().any(|(kept, other)| {
+            let mut values = keeps(kept).filter(|&op| history.is_claim(op, Aside::Value) || !history.is_aside(op));
+            // Not so if someone deleted the first before the run went on to write the other.
+            let deleters = || {
+                self.marks().live_of_kind(self.fragment(self.point_before(kept).at).marks(), kept.n, MarkKind::Delete)
+            };
+            let wrote = |op: Op| {
+                let between = history.clock(op)..history.clock(history.writer(other));
+                history.chain(op.chain).run == history.chain(other.chain).run
+                    && !deleters()
+                        .any(|one| self.standing(one) == Standing::InEffect && between.contains(&history.clock(one)))
+            };
+            values.any(|op| wrote(op) || keeps(other).any(|one| one == op))
+        })
     }
 }

@@ -14,6 +14,7 @@ mod originals;
 mod pairs;
 mod pastes;
 mod random;
+mod repairs;
 mod replica;
 mod reporting;
 mod restoring;

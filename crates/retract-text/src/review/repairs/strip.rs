@@ -1,0 +1,242 @@
+//! A few words around one place, slot by slot, and how they read now and in earlier versions.
+
+use std::ops::{Range, RangeInclusive};
+
+use retract_prose::values;
+use smallvec::SmallVec;
+
+use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, View, would_touch};
+use crate::local::{Op, Slot, count_step};
+use crate::review::lens::Lens;
+
+static NOBODY: &OpSet = &{ OpSet::EMPTY };
+
+/// A longer row of letters is no word.
+const LONGEST_TOKEN: usize = 64;
+/// How many blanks a strip passes beyond the words at its place.
+const CONTEXT_BLANKS: usize = 3;
+/// Of a longer gap than twice this, the middle is left out.
+const HIDDEN: usize = 96;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Shows {
+    No,
+    /// A soft space that is ready.
+    IfNeeded,
+    Yes,
+}
+
+pub(super) struct Cell {
+    pub slot: Slot,
+    pub writer: Op,
+    pub marks: MarkList,
+    pub char: char,
+    pub form: Form,
+    pub shows: Shows,
+    /// Hidden slots between this one and the next are left out.
+    elides: bool,
+}
+
+/// Something on a page that somebody must have written, by its cells.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Unit {
+    /// A value, or a sign that belongs to none.
+    Word(SmallVec<[usize; 12]>),
+    /// Two words that touch where a space could stand, as in `2(a)`.
+    Seam([usize; 2]),
+}
+
+impl Unit {
+    pub fn cells(&self) -> &[usize] {
+        match self {
+            Self::Word(cells) => cells,
+            Self::Seam(cells) => cells,
+        }
+    }
+
+    pub fn span(&self) -> RangeInclusive<usize> {
+        self.cells()[0]..=self.cells()[self.cells().len() - 1]
+    }
+}
+
+pub(super) struct Strip<'v> {
+    pub view: View<'v>,
+    pub cells: Vec<Cell>,
+    /// The cells of the words at its place, with the hidden ones and the blank on each side.
+    pub focus: Range<usize>,
+    /// Whether the text goes on before it, and after it.
+    goes_on: [bool; 2],
+}
+
+/// The offsets of the words on the two sides of a place, and of the blanks around them.
+pub(super) fn words_at(view: View, offset: u32) -> Range<u32> {
+    let reach = |forward| {
+        let mut chars = view.chars_from(offset, forward).take(LONGEST_TOKEN).enumerate();
+        let mut passed = 0;
+        chars.find(|&(at, c)| {
+            passed += 1;
+            at > 0 && c.is_whitespace()
+        });
+        passed
+    };
+    offset - reach(false)..offset + reach(true)
+}
+
+/// The place after the character before an offset.
+pub(super) fn gap_start(view: View, offset: u32) -> Option<Point> {
+    offset.checked_sub(1).map(|left| view.point_after(view.slot_at(left).0)).or_else(|| view.start())
+}
+
+fn cells_from(view: View<'_>, point: Option<Point>, forward: bool) -> impl Iterator<Item = Cell> {
+    point.into_iter().flat_map(move |point| view.stretches(point, forward, NOBODY)).flat_map(move |stretch| {
+        let (slots, marks, form) = (stretch.slots, stretch.marks, stretch.form);
+        let shows = match (form, stretch.visible) {
+            (Form::Ready, _) => Shows::IfNeeded,
+            (_, true) => Shows::Yes,
+            (_, false) => Shows::No,
+        };
+        (0..slots.len()).map(move |step| {
+            count_step();
+            let slot = Slot { chain: slots.chain, n: if forward { slots.start + step } else { slots.end - 1 - step } };
+            let (writer, char) = (view.history.writer(slot), view.history.char(slot));
+            Cell { slot, writer, marks, char, form, shows, elides: false }
+        })
+    })
+}
+
+impl<'v> Strip<'v> {
+    pub fn around(view: View<'v>, words: Range<u32>) -> Self {
+        let context = |offset, forward| {
+            let mut blanks = 0;
+            let is_near = |c: &char| {
+                let passed = blanks;
+                blanks += usize::from(c.is_whitespace());
+                passed < CONTEXT_BLANKS
+            };
+            view.chars_from(offset, forward).take(LONGEST_TOKEN).take_while(is_near).count() as u32
+        };
+        let (text, len) =
+            (words.start - context(words.start, false)..words.end + context(words.end, true), view.size().chars);
+        let (mut cells, mut focus) = (Vec::<Cell>::new(), 0..0);
+        for offset in text.start..=text.end {
+            let shown = (offset < len).then(|| view.slot_at(offset).0);
+            if offset == words.start {
+                focus.start = cells.len();
+            }
+            let (mut gap, first) = (cells_from(view, gap_start(view, offset), true), cells.len());
+            cells.extend(gap.by_ref().take_while(|cell| Some(cell.slot) != shown).take(2 * HIDDEN + 1));
+            let end = || shown.map(|slot| view.point_before(slot)).or_else(|| view.end());
+            if cells.len() - first > 2 * HIDDEN {
+                cells.truncate(first + HIDDEN);
+                cells[first + HIDDEN - 1].elides = true;
+                cells.extend(cells_from(view, end(), false).take(HIDDEN));
+                cells[first + HIDDEN..].reverse();
+            }
+            if offset == words.end {
+                focus.end = cells.len();
+            }
+            cells.extend(cells_from(view, end().filter(|_| offset < text.end), true).take(1));
+        }
+        Self { view, cells, focus, goes_on: [text.start > 0, text.end < len] }
+    }
+
+    /// The operations of this version that mark a cell in one way.
+    pub fn marking(&self, cell: &Cell, kind: MarkKind) -> impl Iterator<Item = Op> + use<'v> {
+        let view = self.view;
+        view.marks().of_kind(cell.marks, cell.slot.n, kind).filter(move |&op| view.standing(op) != Standing::Absent)
+    }
+
+    /// Those that wrote, deleted or moved some cells, oldest first. Upkeep of soft spaces is not among them.
+    pub fn edits(&self, cells: impl Iterator<Item = usize>) -> Vec<Op> {
+        let (history, mut edits) = (self.view.history, Vec::new());
+        for cell in cells.map(|index| &self.cells[index]) {
+            let is_soft = matches!(cell.form, Form::Soft | Form::Ready);
+            edits.extend((!is_soft).then_some(cell.writer));
+            edits.extend(self.marking(cell, MarkKind::Delete).filter(|&op| !is_soft || !history.is_aside(op)));
+        }
+        edits.sort_unstable();
+        edits.dedup();
+        edits.sort_by_cached_key(|&op| history.clock(op));
+        edits
+            .chunk_by_mut(|a, b| history.clock(*a) == history.clock(*b))
+            .for_each(|tie| tie.sort_by(|a, b| history.by_age(a, b)));
+        edits
+    }
+
+    /// Some cells with the hidden ones on both sides of them.
+    pub fn with_gaps(&self, cells: RangeInclusive<usize>) -> Range<usize> {
+        let shows = |cell: &Cell| cell.shows == Shows::Yes;
+        let (start, end) = (*cells.start(), cells.end() + 1);
+        let after = self.cells[end..].iter().position(shows).map_or(self.cells.len(), |passed| end + passed);
+        self.cells[..start].iter().rposition(shows).map_or(0, |left| left + 1)..after
+    }
+
+    /// Whether a soft space would show between two cells.
+    pub fn takes_space(&self, pair: [usize; 2]) -> bool {
+        let [left, right] = pair.map(|index| &self.cells[index]);
+        would_touch(left.char, right.char) && !self.view.history.is_row(left.slot, right.slot)
+    }
+
+    pub fn now(&self) -> Vec<Unit> {
+        self.read(|cell| cell.shows, |_| false)
+    }
+
+    /// Where a move stood otherwise then, other text was there.
+    pub fn then(&self, lens: &Lens) -> Vec<Unit> {
+        let marks = self.view.marks();
+        let shows = |cell: &Cell| {
+            let written = lens.standing(cell.writer) == Standing::InEffect;
+            let is_kept = || marks.of_kind(cell.marks, 0, MarkKind::Keep).any(|op| lens.acts(MarkKind::Keep, op));
+            match marks.shows(cell.marks, cell.slot.n, written, |kind, op| lens.acts(kind, op)) {
+                false => Shows::No,
+                true if cell.form == Form::Text || is_kept() => Shows::Yes,
+                true => Shows::IfNeeded,
+            }
+        };
+        self.read(shows, |marker| lens.differs_on(marker.writer))
+    }
+
+    /// The units in order, but for those that may go on in what the strip leaves out.
+    fn read(&self, shows: impl Fn(&Cell) -> Shows, parts: impl Fn(&Cell) -> bool) -> Vec<Unit> {
+        const CUT: usize = usize::MAX;
+        const BREAK: usize = usize::MAX - 1;
+        let (mut shown, mut ready, mut after_elision) = (Vec::<usize>::new(), None, false);
+        // Whether a word could go on beyond the strip. Past a blank it is taken not to, although that is hidden.
+        let (mut cut_before, mut cut_after) = (self.goes_on[0], false);
+        for (index, cell) in self.cells.iter().enumerate() {
+            let how = if cell.form == Form::Marker { Shows::No } else { shows(cell) };
+            shown.extend((cell.form == Form::Marker && parts(cell)).then_some(BREAK));
+            shown.extend(((cut_before || after_elision) && how == Shows::Yes).then_some(CUT));
+            match how {
+                Shows::No => {}
+                Shows::IfNeeded => ready = ready.or(Some(index)),
+                Shows::Yes => {
+                    let touches = |&left: &usize| left < BREAK && self.takes_space([left, index]);
+                    shown.extend(ready.take().filter(|_| shown.last().is_some_and(touches)));
+                    shown.push(index);
+                    (cut_before, cut_after) = (false, true);
+                }
+            }
+            if cell.form == Form::Text && cell.char.is_whitespace() {
+                (cut_before, cut_after) = (false, false);
+            }
+            shown.extend((cell.elides && how == Shows::Yes).then_some(CUT));
+            after_elision = cell.elides;
+        }
+        shown.extend((self.goes_on[1] && cut_after).then_some(CUT));
+        let chars: Vec<char> = shown.iter().map(|&at| self.cells.get(at).map_or('\n', |cell| cell.char)).collect();
+        let (mut units, mut values, mut start) = (Vec::new(), values(&chars).peekable(), 0);
+        while start < chars.len() {
+            let end = values.next_if(|value| value.start == start).map_or(start + 1, |value| value.end);
+            if !chars[start].is_whitespace() {
+                if start > 0 && would_touch(chars[start - 1], chars[start]) {
+                    units.push(Unit::Seam([shown[start - 1], shown[start]]));
+                }
+                let is_cut = [start.wrapping_sub(1), end].iter().any(|&at| shown.get(at) == Some(&CUT));
+                units.extend((!is_cut && end - start <= LONGEST_TOKEN).then(|| Unit::Word(shown[start..end].into())));
+            }
+            start = end;
+        }
+        units
+    }
+}

@@ -1,0 +1,161 @@
+//! No revert, undo or Ctrl-Z shows a word that nobody wrote.
+
+use super::replica::{created, fresh};
+use super::review::story;
+use super::steps;
+use crate::{ChangeId, Choice, Choices, Document, KeptKind, OwnUndo, RunId, Selection};
+
+fn span(edit: ChangeId) -> Selection {
+    Selection::Span { first: edit, last: edit }
+}
+
+impl Document {
+    /// The same on a replica that has only received it, and after loading.
+    fn agreed_text(&self) -> String {
+        let mut other = Self::new();
+        other.pull(self);
+        self.assert_invariants();
+        assert_eq!([other.text(), Self::load(&self.save()).unwrap().text()], [self.text(), self.text()]);
+        self.text()
+    }
+
+    fn press_ctrl_z(&mut self, edit: ChangeId, redo: bool) {
+        self.undo_own(&OwnUndo { run: edit.run, base: None, first: edit, last: edit, redo, key: None }).unwrap();
+    }
+}
+
+/// One run's edits, and the first of them.
+fn reworked(text: &str, edits: &[&str]) -> (Document, RunId, ChangeId) {
+    let mut document = created(text);
+    let run = document.start("lee");
+    let made: Vec<ChangeId> = edits.iter().map(|edit| document.change(run, edit).id).collect();
+    (document, run, made[0])
+}
+
+#[test]
+fn taking_back_one_edit_of_a_run_leaves_the_value_that_a_later_one_made() {
+    for (text, edits, wanted) in [
+        ("Pay 30 days.", ["[3|6]0", "6[0|5]"], "Pay 65 days."),
+        ("Pay 45 days.", ["4[5|8]", "[48|sixty]"], "Pay sixty days."),
+        ("Pay fair now.", ["[fair|$1,000]", "$1,000[|,000]"], "Pay $1,000,000 now."),
+        ("Pay 723 now.", ["[7|2]23", "[223|40.4%]"], "Pay 40.4% now."),
+    ] {
+        let (mut document, run, first) = reworked(text, &edits);
+        let before = document.text();
+        let preview = document.preview(&span(first)).unwrap();
+        let revert = document.revert(&span(first), &fresh("reviewer"), None).unwrap().id.run;
+        assert_eq!(document.agreed_text(), wanted);
+        assert_eq!(preview.hunks, document.effect(revert).unwrap());
+        let kept = document.report(revert).unwrap().kept;
+        assert!(kept.iter().any(|it| it.kind == KeptKind::NotRestored && it.by[0].0 == "lee"), "{kept:?}");
+
+        let undo = document.bring_back(revert);
+        assert_eq!(document.text(), before);
+        document.bring_back(undo);
+        assert_eq!(document.text(), wanted);
+        document.take_back(run);
+        assert_eq!(document.agreed_text(), text);
+    }
+}
+
+#[test]
+fn a_repair_goes_with_the_edit_that_it_was_for() {
+    let (mut document, _, first) = reworked("Pay 30 days.", &["[3|6]0"]);
+    let second = document.change(first.run, "6[0|5]").id;
+    document.revert(&span(first), &fresh("reviewer"), None).unwrap();
+    document.press_ctrl_z(second, false);
+    assert_eq!(document.agreed_text(), "Pay 30 days.");
+    document.press_ctrl_z(second, true);
+    assert_eq!(document.agreed_text(), "Pay 65 days.");
+}
+
+#[test]
+fn two_reviewers_who_repair_one_word_at_once_do_so_once_and_one_undo_ends_both() {
+    let (mut here, _, first) = reworked("Pay the invoice date.", &["[invoice date|delivery]"]);
+    let kim = here.start("kim");
+    here.change(first.run, "[delivery|shipment]");
+    here.change(kim, "[the|each]");
+    let (before, mut there) = (here.text(), here.clone());
+    let revert = here.revert(&span(first), &fresh("reviewer"), None).unwrap().id.run;
+    there.revert(&span(first), &fresh("another"), None).unwrap();
+    here.pull(&there);
+    assert_eq!(here.agreed_text(), there.text());
+    assert!(here.text().ends_with(" shipment."), "{}", here.text());
+    here.bring_back(revert);
+    assert_eq!(here.agreed_text(), before);
+}
+
+#[test]
+fn ctrl_z_and_redo_leave_no_scrap_and_a_resend_is_known() {
+    let (mut document, _, edit) = reworked("Essential late.", &["lat[e|ly]"]);
+    document.press_ctrl_z(edit, false);
+    let agent = document.start("agent");
+    document.change(agent, "[ late|]");
+    let (base, mut other) = (document.version(), document.clone());
+    let redo = OwnUndo { run: edit.run, base: Some(&base), first: edit, last: edit, redo: true, key: None };
+    let first = document.undo_own(&redo).unwrap().id;
+    assert_eq!(document.agreed_text(), "Essential.");
+    other.change(agent, "[Essential|Vital]");
+    assert_eq!([document.undo_own(&redo).unwrap().id, other.undo_own(&redo).unwrap().id], [first; 2]);
+    document.take_back(agent);
+    assert_eq!(document.agreed_text(), "Essential latly.");
+}
+
+#[test]
+fn ctrl_z_of_a_last_key_leaves_the_word_as_it_was_before_that_key() {
+    let (mut document, run, _) = reworked("Pay now.", &["Pay [| ]now"]);
+    let keys: Vec<_> =
+        "fees".chars().enumerate().map(|(at, key)| document.splice(run, 4 + at, 0, &key.to_string()).id).collect();
+    for (key, wanted) in keys.into_iter().rev().zip(["Pay fee now.", "Pay fe now.", "Pay f now.", "Pay  now."]) {
+        document.press_ctrl_z(key, false);
+        assert_eq!(document.text(), wanted);
+    }
+}
+
+#[test]
+fn numbers_that_a_sign_parted_stay_apart() {
+    for (text, by_agent, by_lawyer, wanted) in [
+        ("Pay in days.", "in [|30+15 ]days", ["[30|60]+", "+[15|10]"], "Pay in 60 10 days."),
+        ("Fees:\nEnd.", "Fees:\n[|#500#80#\n]", ["[500|600]", "[80|90]"], "Fees:\n600 90 End."),
+    ] {
+        let (mut document, agent, _) = story(text, &[by_agent], &by_lawyer);
+        document.take_back(agent);
+        assert_eq!(document.agreed_text(), wanted);
+    }
+}
+
+#[test]
+fn a_revert_parts_nothing_that_stood_together_before_its_run() {
+    let (mut document, agent, lawyer) = story("See 2 now.", &["[2|3]"], &[]);
+    document.take_back(agent);
+    document.change(lawyer, "2[|(a)]");
+    let next = document.start("agent");
+    document.change(next, "2[|b](a)");
+    document.take_back(next);
+    assert_eq!(document.agreed_text(), "See 2(a) now.");
+}
+
+#[test]
+fn a_passage_that_is_kept_is_not_repaired() {
+    let (mut document, _, first) = reworked("Pay 30 days.", &["[3|6]0", "6[0|5]"]);
+    let kim = document.start("kim");
+    document.change(kim, "65[| business]");
+    let choices = Choices { contested: Choice::Keep, ..Choices::default() };
+    document.revert_with(&span(first), &choices, &fresh("reviewer"), None).unwrap();
+    assert_eq!(document.agreed_text(), "Pay 65 business days.");
+}
+
+#[test]
+fn repairing_costs_no_more_after_a_long_history_at_the_place() {
+    let cost = |rounds: usize| {
+        let (mut document, run, _) = reworked("Pay 30 days.", &["[30|50]"]);
+        (0..rounds).for_each(|round| _ = document.splice(run, 4, 2, &(51 + round % 8).to_string()));
+        let edit = document.splice(run, 4, 1, "6").id;
+        document.splice(run, 5, 1, "9");
+        let count = steps(|| _ = document.revert(&span(edit), &fresh("reviewer"), None).unwrap());
+        assert_eq!(document.text(), "Pay 69 days.");
+        count
+    };
+    let (few, many) = (cost(500), cost(5_000));
+    assert!(many < 2 * few, "{few} steps, then {many}");
+}

@@ -1,0 +1,29 @@
+# revert-5: a claim holds too much
+
+Open in part. With revert-6 and revert-7 this is known-4. The letters are those of the causes that were found by reading shrunk stories.
+
+**How it showed.** An original stayed away, or a run's word stayed, outside rules 3 and 4.
+
+| Cause | Fix |
+| --- | --- |
+| E, I. The walk of `Site` took separate edits for one replacement, stopped at others' words, and read keys and splices differently. | `rules/family.rs` follows what the edits name, from marks and origins near them, up to 400 edits. It decides whether a replacement is short, whether a word still stands, and what the original is. `original.rs` is gone. |
+| An unrelated key judged an old overwrite again, and held what the run had written since. | `Site::is_outgrown` leaves the claims alone if the run has worked there after its words were changed. |
+| F. What stood beside an original was read with today's reverts, so a whole sentence was not seen to be one. | `Site::was_there` takes the levels of that time. |
+
+**Tests.** Three stories in `retract-traffic/tests/stories.txt` (`fair`, `Derive`, `principal`). Seven of the 13 excused seeds pass, and the rest must fail.
+
+**Wrong guesses.** Reading covers at an earlier time made a resend build other bytes, since digests leave out different dead marks on each replica.
+Only writers and deletions are read so. The new texts also showed that the outcome of `keep` missed an original on an earlier line (`Scene::take_in_originals`).
+
+**Cost.** An edit that is about to claim a replacement reads its family. No format changes.
+
+## Not done, in the order to take
+
+1. **G, H: lost words.** `Claim::keep` excuses every idle deletion, also a third person's that is only taken back, so its undo does nothing (seeds 7530, 8426, 8117).
+   Let holds and supplies excuse only the judged run. That alone formed words before, which repairs now cure.
+2. A paste supplies the letters that show of a changed word, and not its other spelling (2038, 5846, 8223), and is judged again for later words (5041, 8179).
+3. A hold keeps all the site's words, and not only the family's. A run that wrote over a third person's correction loses that (8479, 8440, 8578).
+4. Lost surroundings and typing back still use the walk (4421, 6130). **more-3** belongs here: `is_typed_back` reads only at the hidden text's own offset, and must also look past the shared `,`.
+5. **`6. Mutual Compliance mutual.`** The streamed `Mutual` sits after all the hidden text, so covering the old word gives `6. Compliance mutual.` The agent's word must be placed after the one that it repeats.
+6. **editor-21**, and revert-6's misplaced lines (4715, 7516, 5019), are about placement and were not tried.
+7. A slip beside a soft space that shows can pin it, and leave two spaces (1401, 9023, 12050).
