@@ -1,4 +1,4 @@
-//! Three replicas of one document. This is all that the judge touches of the product.
+//! Three replicas of one document. This and `sidelines` are all that the judge touches of the product.
 
 use std::ops::Range;
 
@@ -25,6 +25,17 @@ pub(crate) enum Review {
     Run(RunId),
     Passage(RunId, String),
     Undo(RunId),
+}
+
+impl Review {
+    /// What it takes back, unless it is an undo.
+    pub(crate) fn selection(&self) -> Option<Selection> {
+        match self {
+            Self::Run(run) => Some(Selection::Runs(vec![*run])),
+            Self::Passage(run, id) => Some(Selection::Passages { run: *run, ids: vec![id.clone()] }),
+            Self::Undo(_) => None,
+        }
+    }
 }
 
 /// An entry of a report's `kept`. Text that does not show has an empty range.
@@ -104,6 +115,10 @@ impl Peers {
         Ok(())
     }
 
+    pub(crate) fn reviewers(&self) -> &Document {
+        &self.replicas[REVIEWER]
+    }
+
     pub(crate) fn passages(&self, run: RunId) -> Result<Vec<Passage>, Error> {
         self.replicas[REVIEWER].passages(run)
     }
@@ -152,13 +167,10 @@ fn compared(difference: &Difference) -> Step<'_> {
     }
 }
 
-fn ask(replica: &mut Document, review: &Review, nonce: usize) -> Result<Written, Error> {
+pub(crate) fn ask(replica: &mut Document, review: &Review, nonce: usize) -> Result<Written, Error> {
     let reviewer = signature("reviewer", AuthorKind::Person, nonce as u64);
     match review {
-        Review::Run(run) => replica.revert(&Selection::Runs(vec![*run]), &reviewer, None),
-        Review::Passage(run, id) => {
-            replica.revert(&Selection::Passages { run: *run, ids: vec![id.clone()] }, &reviewer, None)
-        }
         Review::Undo(revert) => replica.undo(*revert, &reviewer, None),
+        _ => replica.revert(&review.selection().expect("it is a revert"), &reviewer, None),
     }
 }

@@ -10,6 +10,7 @@ mod judge;
 mod ledger;
 mod pen;
 mod player;
+mod sidelines;
 mod story;
 mod tally;
 pub mod trace;

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::thread;
 
 use anyhow::{Context, Result};
-use clap::{Args, Parser, ValueEnum};
+use clap::{Args, Parser};
 use retract_traffic::trace::Trace;
 use retract_traffic::{FaultKind, Ingredient, Story, Tally, Vocabulary, tell, trial, try_seed};
 
@@ -39,7 +39,7 @@ struct Count {
     /// The first story's seed. The others count up from it.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Only these ingredients, or with no value none of them. The default is all.
+    /// Only these ingredients, or with no value none of them. The default is all but choices, settling and reviewers.
     #[arg(long, num_args = 0.., value_delimiter = ',')]
     with: Option<Vec<Ingredient>>,
     /// Prints this many failures of each kind, shrunk, the shortest first.
@@ -82,7 +82,7 @@ fn count(options: &Count) -> Result<bool> {
         [] => Vocabulary::built_in(),
         all => Vocabulary::of(&all.join("\n")).context("these files have too few different words")?,
     };
-    let ingredients = options.with.as_deref().unwrap_or(Ingredient::value_variants());
+    let ingredients = options.with.as_deref().unwrap_or(&Ingredient::OF_STORIES);
     // A panic is a fault like any other, and `play` shows where it was.
     std::panic::set_hook(Box::new(|_| {}));
 
