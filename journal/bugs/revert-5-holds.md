@@ -1,23 +1,29 @@
 # revert-5: a claim holds too much
 
-Open in part. With revert-6 and revert-7 this is known-4. The letters are those of the causes that were found by reading shrunk stories.
+Open. With revert-6 and revert-7 this is known-4. The letters are those of the causes that were found by reading shrunk stories.
 
 **How it showed.** An original stayed away, or a run's word stayed, outside rules 3 and 4.
 
-| Cause | Fix |
+## The family: built, and taken out again
+
+The commit "Repair words that nobody wrote, and hold only what a replacement's edits made" has it, and the commit that takes the family out can be reverted.
+
+| Cause | What it did |
 | --- | --- |
 | E, I. The walk of `Site` took separate edits for one replacement, stopped at others' words, and read keys and splices differently. | `rules/family.rs` follows what the edits name, from marks and origins near them, up to 400 edits. It decides whether a replacement is short, whether a word still stands, and what the original is. `original.rs` is gone. |
 | An unrelated key judged an old overwrite again, and held what the run had written since. | `Site::is_outgrown` leaves the claims alone if the run has worked there after its words were changed. |
 | F. What stood beside an original was read with today's reverts, so a whole sentence was not seen to be one. | `Site::was_there` takes the levels of that time. |
 
-**Tests.** Three stories in `retract-traffic/tests/stories.txt` (`fair`, `Derive`, `principal`). Seven of the 13 excused seeds pass, and the rest must fail.
+Of the 9,600 stories from seed 0, those that had failed by a missing original or a word that stays fell from 89 to 63, and by the way of typing from 143 to 100.
+Seven of the 13 excused seeds passed, as did all drafting cases. **But typed words were lost more often on unseen seeds:** 6 in 2,400 from 5,000,000, where
+the first 1,700 had shown 1. No harmful kind may rise, so it is out. In seed 5001618 a whole line does not return with an undo. The likely cause is that
+`has_lost_its_sides` now takes a neighbour that is only taken back for a deleted one. Use the new `was_there` for the test of a sentence alone, and count again.
+Seeds 5000476, 5001535 and 5001550 also lose a word, and were not traced. The last two may be a repair's doing.
 
 **Wrong guesses.** Reading covers at an earlier time made a resend build other bytes, since digests leave out different dead marks on each replica.
 Only writers and deletions are read so. The new texts also showed that the outcome of `keep` missed an original on an earlier line (`Scene::take_in_originals`).
 
-**Cost.** An edit that is about to claim a replacement reads its family. No format changes.
-
-## Not done, in the order to take
+## Next, after the family is back
 
 1. **G, H: lost words.** `Claim::keep` excuses every idle deletion, also a third person's that is only taken back, so its undo does nothing (seeds 7530, 8426, 8117).
    Let holds and supplies excuse only the judged run. That alone formed words before, which repairs now cure.

@@ -3,17 +3,14 @@
 //! Otherwise `30`, an agent's `60` and a lawyer's `45` would become `3045`. In doubt nothing is claimed, so the original
 //! comes back.
 
-use std::cell::LazyCell;
-
 use retract_prose::{holds_sentence, is_letter, is_line_end, sentences, values};
 
 use super::bearing::SITE_BREAKS;
 use super::claim::{Claim, OpList, in_agreed_order};
-use super::family::{Family, spelling};
 use super::sight::{NOBODY, State, in_order};
-use super::site::{Part, Reach, SHORT, Site};
+use super::site::{Part, Reach, Site};
 use crate::checkout::{MarkKind, Standing, Stretch};
-use crate::local::{Aside, Effect, Link, Op, Slot, Slots};
+use crate::local::{Aside, Effect, Link, Op, Slot};
 
 /// How far the rest of a sentence is read.
 const LONGEST_SENTENCE: usize = 1_000;
@@ -29,7 +26,6 @@ impl Site<'_> {
         claim.judges = Some(opening);
         match self.reach {
             Reach::TooFar => return None,
-            Reach::Whole if self.is_outgrown() => return None,
             Reach::Whole if self.parts.iter().any(Part::is_old) => self.judge(&mut claim, has_cut),
             Reach::Enough if self.is_typed_back() => self.keep_away(&mut claim),
             _ => {}
@@ -41,31 +37,6 @@ impl Site<'_> {
             return None;
         }
         (!claim.is_empty() || !claim.replaces.is_empty()).then_some(claim)
-    }
-
-    /// Whether the run has worked here since its words were last changed. An edit holds only what its author saw.
-    fn is_outgrown(&self) -> bool {
-        let (sight, overwritten) = (self.sight, self.overwritten());
-        let ends = |part: &Part| [part.stretch.slots.first(), part.stretch.slots.last()];
-        let changes = |slot: Slot| {
-            let marks = sight.marks_of(slot);
-            sight.markers(marks, slot.n, MarkKind::Delete).chain(self.holders(marks))
-        };
-        let ours = self.new_parts().flat_map(ends).flat_map(changes).filter(|op| sight.is_own(op.chain));
-        let ours = ours.map(|op| sight.clock(op));
-        let written_at = overwritten.into_iter().flat_map(|(offset, ..)| {
-            let word = |forward| {
-                sight
-                    .shown_from(offset, forward)
-                    .take_while(|&(_, slot, _)| self.is_fresh(slot))
-                    .find(|&(c, ..)| is_letter(c))
-            };
-            word(true).or_else(|| word(false)).map(|(_, slot, _)| sight.written_at(slot))
-        });
-        let touched = self.parts.iter().filter(|part| part.touch.is_some()).flat_map(ends);
-        let theirs = touched.filter_map(|slot| self.edit_of(slot)).map(|op| sight.clock(op)).max();
-        self.is_changed(overwritten.is_some())
-            && ours.chain(written_at).chain(self.changed_by.map(|op| sight.clock(op))).max() < theirs
     }
 
     fn new_parts(&self) -> impl Iterator<Item = &Part> {
@@ -84,7 +55,7 @@ impl Site<'_> {
     fn is_changed(&self, is_overwritten: bool) -> bool {
         let is_changed = |part: &Part| {
             let is_ours = |op: Op| self.sight.is_own(op.chain) && self.sight.clock(op) > self.since;
-            part.state.shows() && self.has_letters(part) && self.holders(part.stretch.marks).any(is_ours)
+            part.state.shows() && self.has_letters(part) && self.holders(part).any(is_ours)
         };
         is_overwritten || self.changed_by.is_some() || self.new_parts().any(is_changed)
     }
@@ -92,18 +63,12 @@ impl Site<'_> {
     fn judge(&self, claim: &mut Claim, has_cut: bool) {
         let standing = self.parts.iter().any(|part| self.stands(part));
         let overwritten = self.overwritten();
-        let family = LazyCell::new(|| {
-            let slots = self.new_parts().flat_map(|part| part.stretch.slots.each()).take(LONGEST_SENTENCE);
-            self.family(slots.filter_map(|slot| self.edit_of(slot)))
-        });
-        let stands = || standing || (family.is_whole && self.any_stands(&family));
-        let is_short = || self.is_short() && (!family.is_whole || family.words(self.sight) <= SHORT);
-        if self.is_changed(overwritten.is_some()) && (!stands() || is_short()) {
-            return self.hold(claim, overwritten, &family, is_short());
+        if self.is_changed(overwritten.is_some()) && (!standing || self.is_short()) {
+            return self.hold(claim, overwritten);
         }
         let mut helpers = Vec::new();
         let may_have_lost = !standing && (has_cut || !claim.replaces.is_empty());
-        if self.is_typed_back() || (may_have_lost && self.has_lost_its_sides(&mut helpers) && !stands()) {
+        if self.is_typed_back() || (may_have_lost && self.has_lost_its_sides(&mut helpers)) {
             self.keep_away(claim);
             if !helpers.is_empty() {
                 helpers.extend(self.helpers());
@@ -112,36 +77,18 @@ impl Site<'_> {
         }
     }
 
-    /// The run's edit because of which a slot shows, or does not.
-    fn edit_of(&self, slot: Slot) -> Option<Op> {
-        Some(self.sight.touch(slot, self.sight.marks_of(slot), self.run)?.op)
-    }
-
-    /// What a replacement stands for. A separate cut beside it is no part of that.
-    fn original(&self, family: &Family) -> Vec<Slots> {
-        let all = || self.old_parts().map(|part| part.stretch.slots);
-        if !family.is_whole {
-            return all().collect();
-        }
-        let slots = all().flat_map(Slots::each).take(LONGEST_SENTENCE);
-        slots.filter(|&slot| self.edit_of(slot).is_some_and(|edit| family.has(edit))).map(Slots::from).collect()
-    }
-
     fn keep_away(&self, claim: &mut Claim) {
         self.old_parts().for_each(|part| claim.cover(part.stretch.slots));
         self.inherit(claim);
     }
 
     /// The replacement stays as it is now, and its original stays away.
-    fn hold(&self, claim: &mut Claim, overwritten: Option<(u32, Slot, &Part)>, family: &Family, short: bool) {
-        let (sight, original) = (self.sight, self.original(family));
+    fn hold(&self, claim: &mut Claim, overwritten: Option<(u32, Slot, &Part)>) {
+        let (sight, short, original) = (self.sight, self.is_short(), self.original());
         let mut chars: Vec<char> =
             original.iter().flat_map(|&slots| sight.chars(slots)).take(LONGEST_SENTENCE).collect();
         if !chars.iter().copied().any(is_letter) {
             return;
-        }
-        if family.is_whole && family.old.len() > chars.len() {
-            chars = spelling(sight, &family.old);
         }
         // A few words do not stand for a whole sentence, unless they are one.
         let wrote_sentence = || {
@@ -151,16 +98,10 @@ impl Site<'_> {
             })
         };
         let mut is_sentence = || {
-            let ends = || family.old.first().into_iter().chain(family.old.last()).copied().filter(|_| family.is_whole);
-            let began = ends().filter_map(|slot| self.edit_of(slot)).map(|op| sight.clock(op)).min();
-            let side = |forward| {
-                let (edges, order) =
-                    (ends().chain(self.edge(forward)), |&slot: &Slot| sight.view.order(sight.view.point_before(slot)));
-                let edge = if forward { edges.max_by_key(order) } else { edges.min_by_key(order) };
-                self.side_from(edge, forward, began.unwrap_or(self.since))
-            };
-            let before = side(false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
-            chars.extend(side(true).map(|(c, ..)| c).next().filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)));
+            let before = self.side(false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
+            chars.extend(
+                self.side(true).map(|(c, ..)| c).next().filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)),
+            );
             // It may have lost its capital to an earlier cut.
             let fills_one = before.is_none_or(is_stop) && chars.last().is_some_and(|&c| is_stop(c));
             chars.len() >= LONGEST_SENTENCE || holds_sentence(&chars) || (fills_one && values(&chars).nth(3).is_some())
@@ -169,9 +110,7 @@ impl Site<'_> {
         original.into_iter().filter(|_| stays_away).for_each(|slots| claim.cover(slots));
         for part in self.new_parts().filter(|part| part.state != State::Taken && (short || part.state.shows())) {
             let is_loose = |slot: &Slot| {
-                !short
-                    && sight.view.history.char(*slot).is_whitespace()
-                    && self.holders(part.stretch.marks).next().is_none()
+                !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
             };
             // A hidden word is held in case it returns, but not one that was written over or has several spellings.
             let is_gone = || {
@@ -236,8 +175,7 @@ impl Site<'_> {
         let words = self
             .new_parts()
             .filter(|part| part.state != State::Taken && !self.sight.covers_for_sure(part.stretch.marks));
-        words
-            .flat_map(|part| self.deleters(part).chain(self.holders(part.stretch.marks).filter(|_| part.state.shows())))
+        words.flat_map(|part| self.deleters(part).chain(self.holders(part).filter(|_| part.state.shows())))
     }
 
     /// The latest of each third run among some operations.
@@ -355,17 +293,11 @@ impl Site<'_> {
 
     /// The characters that stood on one side of the site once the run had left it, nearest first.
     fn side(&self, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> {
-        self.side_from(self.edge(forward), forward, self.since)
-    }
-
-    fn edge(&self, forward: bool) -> Option<Slot> {
-        if forward { self.touched().next_back().map(Slots::last) } else { self.touched().next().map(Slots::first) }
-    }
-
-    /// The same beyond some slot, at a Lamport time.
-    fn side_from(&self, edge: Option<Slot>, forward: bool, time: u32) -> impl Iterator<Item = (char, Slot, Stretch)> {
-        let sight = self.sight;
-        let from = edge.map(|slot| if forward { sight.view.point_after(slot) } else { sight.view.point_before(slot) });
+        let (sight, mut touched) = (self.sight, self.touched());
+        let edge = if forward { touched.next_back() } else { touched.next() };
+        let from = edge.map(|slots| {
+            if forward { sight.view.point_after(slots.last()) } else { sight.view.point_before(slots.first()) }
+        });
         let stretches = from
             .into_iter()
             .flat_map(move |from| sight.walk(from, forward))
@@ -374,7 +306,10 @@ impl Site<'_> {
         let slots = text.flat_map(move |stretch| {
             let touch = sight.touch(stretch.slots.first(), stretch.marks, self.run);
             let stood = move |slot: &Slot| {
-                touch.map_or_else(|| self.was_there(*slot, time), |touch| touch.shows_it && stretch.visible)
+                touch.map_or_else(
+                    || self.was_there(*slot, &stretch, self.since),
+                    |touch| touch.shows_it && stretch.visible,
+                )
             };
             in_order(stretch.slots, forward)
                 .filter(stood)

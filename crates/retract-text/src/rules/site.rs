@@ -4,11 +4,11 @@ use retract_prose::{is_letter, is_line_end};
 use smallvec::SmallVec;
 
 use super::sight::{Sight, State, Touch, in_order};
-use crate::checkout::{Form, MarkKind, MarkList, Point, Standing, Stretch};
+use crate::checkout::{Form, MarkKind, Point, Standing, Stretch};
 use crate::local::{Aside, Op, RunIx, Slot, Slots};
 
 /// A replacement of up to this many words is held whole when one of its values changes.
-pub(super) const SHORT: usize = 3;
+const SHORT: usize = 3;
 /// So many spaces and punctuation marks of the older text do not break a row, as in `two (2) months`.
 const LONGEST_BRIDGE: u32 = 3;
 /// Past this many pieces of earlier overwritten text, which are inherited and not listed, the site has ended.
@@ -96,17 +96,14 @@ impl<'a> Site<'a> {
 
     /// Whether it is one of the run's words that nobody has deleted or holds.
     pub fn stands(&self, part: &Part) -> bool {
-        part.is_new()
-            && part.state.shows()
-            && self.holders(part.stretch.marks).next().is_none()
-            && self.has_letters(part)
+        part.is_new() && part.state.shows() && self.holders(part).next().is_none() && self.has_letters(part)
     }
 
-    /// The claims of other runs that hold a slot as a changed value, or as supplied by a paste.
-    pub fn holders(&self, marks: MarkList) -> impl Iterator<Item = Op> {
+    /// The claims of other runs that hold a part as a changed value, or as supplied by a paste.
+    pub fn holders(&self, part: &Part) -> impl Iterator<Item = Op> {
         let holds = |op| self.sight.is_claim(op, Aside::Value) || self.sight.is_claim(op, Aside::Supplied);
         self.sight
-            .markers(marks, 0, MarkKind::Keep)
+            .markers(part.stretch.marks, 0, MarkKind::Keep)
             .filter(move |&op| self.sight.run_of(op.chain) != self.run && holds(op))
     }
 
@@ -169,7 +166,7 @@ impl<'a> Site<'a> {
                 }
                 is_unsure = (is_unsure || starts_spot) && !touch.wrote;
                 since = since.min(sight.clock(touch.op));
-                let stood = |part: &Part| self.was_there(part.stretch.slots.first(), since);
+                let stood = |part: &Part| self.was_there(part.stretch.slots.first(), &part.stretch, since);
                 let mut passed = self.parts.iter().rev().take_while(|part| part.touch.is_none());
                 if passed.any(|part| {
                     !part.bridges && self.may_be_flank(&part.stretch) && stood(part) && self.has_letters(part)
@@ -178,7 +175,7 @@ impl<'a> Site<'a> {
                 }
                 (wrote, has_row, bridge, buried) = (touch.wrote, has_row || touch.wrote, 0, None);
             } else if self.may_be_flank(&stretch) {
-                let is_flank = |slot: Slot| self.was_there(slot, since);
+                let is_flank = |slot: Slot| self.was_there(slot, &stretch, since);
                 if is_flank(slots.first()) || is_flank(slots.last()) {
                     let breaks_row = |c| is_letter(c) || is_line_end(c) || matches!(c, '.' | '!' | '?' | '|' | '\t');
                     for slot in in_order(slots, forward).filter(|&slot| is_flank(slot)) {
@@ -216,28 +213,13 @@ impl<'a> Site<'a> {
     }
 
     /// Whether a slot that the run left alone showed at Lamport time `time`.
-    pub fn was_there(&self, slot: Slot, time: u32) -> bool {
-        self.sight.view.shows_if(slot, self.sight.marks_of(slot), |kind, op| self.acted_at(kind, op, time))
-    }
-
-    /// Whether a mark or a writer counted at a Lamport time, as far as reverts and undos go.
-    fn acted_at(&self, kind: MarkKind, op: Op, time: u32) -> bool {
-        let (sight, view, history) = (self.sight, self.sight.view, self.sight.view.history);
-        let is_earlier = |op: Op| view.standing(op) != Standing::Absent && sight.clock(op) < time;
-        let holds = |target: &&u32| {
-            let edits = &history.targets[**target as usize].edits;
-            edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
-        };
-        let level = |&target: &u32| {
-            let writes = history.uses(target).levels.iter().filter(|&&(by, _)| is_earlier(by));
-            (writes.map(|&(_, level)| level).max().unwrap_or(0) % 2, view.level(target) % 2)
-        };
-        let levels = history.run_of(op.chain).targets.iter().filter(holds).map(level);
-        let (then, now) = levels.fold((0, 0), |all, one| (all.0 | one.0, all.1 | one.1));
-        // Which of the claims that do not act are still listed differs between replicas.
-        let is_as_now = then == now || kind != MarkKind::Delete;
-        is_earlier(op)
-            && if is_as_now { view.acts(kind, op) } else { then == 0 && view.standing(op) != Standing::Withdrawn }
+    pub fn was_there(&self, slot: Slot, stretch: &Stretch, time: u32) -> bool {
+        let (sight, view) = (self.sight, self.sight.view);
+        let hid = |&(kind, op): &(_, _)| view.acts(kind, op) && sight.clock(op) < time;
+        sight.written_at(slot) < time
+            && (stretch.visible
+                || (stretch.writer == Standing::InEffect
+                    && !view.marks().live_hiders(stretch.marks, stretch.slots.start).any(|one| hid(&one))))
     }
 
     /// The parts that the run wrote or deleted.
