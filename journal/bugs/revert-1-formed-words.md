@@ -41,4 +41,6 @@ run which nobody came near. A seam that others came near costs up to three readi
 2. **A person mends their own word** (`Registe[r|r]`, seeds 1146, 8458). `Spot::mending` runs only where another run has a part in the word.
 3. **Choices and settlements** write no repair. A revert drops those that lie in a passage with a choice. `keep` can still leave a scrap (`--with settling`).
 4. **A move's marker inside a hidden word** tears it when it returns (seeds 10719, 12328).
-5. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact.
+5. **A long run** that is taken back whole and alone is not judged (`is_left_to_its_guards`), so user-8 is still possible in one. Judging it took 403,168 steps in
+   `a_revert_does_no_work_in_proportion_to_history`, whose bound is 300,000. Find the places that others came near without supposing the revert, and drop that exception.
+6. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact.

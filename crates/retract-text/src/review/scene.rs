@@ -37,6 +37,8 @@ pub(super) struct Scope {
     redone: OpSet,
     /// For each operation whose covers the edits inherit, at any remove, its heirs on the way to them.
     heirs: FxHashMap<Op, Edits>,
+    /// The covers that they write, each with its operation.
+    covers: Vec<(Op, Slots)>,
 }
 
 impl Scope {
@@ -69,9 +71,12 @@ impl Scope {
     fn find_heirs(&mut self, view: View) {
         let mut links = Vec::new();
         for &Ops { chain, start, end } in &self.named.ops {
-            view.history
-                .chain(chain)
-                .each_effect(start..end, |seq, effect| links.extend(inheritance(Op { chain, seq }, effect)));
+            view.history.chain(chain).each_effect(start..end, |seq, effect| {
+                links.extend(inheritance(Op { chain, seq }, effect));
+                if let Effect::Cover(slots) = effect {
+                    self.covers.push((Op { chain, seq }, slots));
+                }
+            });
         }
         // A claim that needs one of the edits comes into effect with it.
         for heir in self.named.ops.iter().flat_map(|&ops| view.history.needing(ops)) {
@@ -421,21 +426,17 @@ impl<'v> Scene<'v> {
 
     /// Widens zones over the earlier lines that have come back because the edits' claims no longer cover them.
     fn take_in_originals(&self, zones: &mut [Zone]) {
-        for &Ops { chain, start, end } in self.scope.edits.ops.iter().filter(|_| self.taken) {
-            self.view.history.chain(chain).each_effect(start..end, |_, effect| {
-                let Effect::Cover(slots) = effect else { return };
-                let point = self.view.point_before(slots.first());
-                if !self.view.fragment(point.at).visible() {
-                    return;
-                }
-                let at = self.view.offset_of(point).chars;
-                let next = zones.partition_point(|zone| zone.text.end < at);
-                let floor = zones[..next].last().map_or(0, |before| before.text.end + 1);
-                if let Some(zone) = zones.get_mut(next).filter(|zone| zone.text.start.saturating_sub(at) <= LINE_REACH)
-                {
-                    zone.text.start = zone.text.start.min(at.max(floor));
-                }
-            });
+        for (_, slots) in self.scope.covers.iter().filter(|&&(op, _)| self.taken && self.scope.edits.holds(op)) {
+            let point = self.view.point_before(slots.first());
+            if !self.view.fragment(point.at).visible() {
+                continue;
+            }
+            let at = self.view.offset_of(point).chars;
+            let next = zones.partition_point(|zone| zone.text.end < at);
+            let floor = zones[..next].last().map_or(0, |before| before.text.end + 1);
+            if let Some(zone) = zones.get_mut(next).filter(|zone| zone.text.start.saturating_sub(at) <= LINE_REACH) {
+                zone.text.start = zone.text.start.min(at.max(floor));
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use self::tiling::Repair;
 use super::choices::Decision;
 use super::lens::{Past, holds};
 use super::meter::is_spent;
+use crate::change::{RULES, Role};
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::History;
 use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots, Target};
@@ -26,6 +27,9 @@ use crate::{Document, Patches};
 
 /// A place with more stretches than this is not taken to be quiet.
 const MOST_STRETCHES: usize = 256;
+
+/// A longer run that is taken back whole and alone is not judged, since that would slow the revert by a third or more.
+const MOST_OPERATIONS: u32 = 1_500;
 
 /// What the repairs so far do, since the next strip may overlap theirs.
 type Decided = FxHashMap<Slot, Shows>;
@@ -40,6 +44,9 @@ struct Turn<'a> {
 impl Document {
     /// The repairs of a revert that makes the targets `held` odd, and the odd ones `lifted` even.
     pub(crate) fn repairs_for(&mut self, held: &[Target], lifted: &[Target]) -> Vec<Operation<'static>> {
+        if self.view().is_left_to_its_guards(held, lifted) {
+            return Vec::new();
+        }
         let (view, mut holds, mut decided) = (self.view(), Vec::new(), Decided::default());
         for target in held.iter().filter(|it| self.history.find_target(it).is_none_or(|it| view.level(it) % 2 == 0)) {
             let hold = |operation| Decision { operation, links: vec![(Link::While, target.clone())] };
@@ -121,6 +128,18 @@ fn changed_ranges(patches: &Patches) -> Vec<Range<u32>> {
 }
 
 impl View<'_> {
+    /// Whether a revert is of one long run, and is the very one that the edits around it have guarded against.
+    fn is_left_to_its_guards(self, held: &[Target], lifted: &[Target]) -> bool {
+        let ([target], []) = (held, lifted) else { return false };
+        let (history, opening) = (self.history, &self.history.run(target.run).opening);
+        let all = history.target_ops(target);
+        target.edits.is_empty()
+            && (opening.role, opening.rules) == (Role::Edits, RULES)
+            && all.iter().map(|ops| ops.len()).sum::<u32>() > MOST_OPERATIONS
+            && self.standing_targets().next().is_none()
+            && !(self.has_moves() && all.iter().any(|&ops| !self.moves_of(ops).is_empty()))
+    }
+
     /// The repairs for the text as it is, where some patches have just changed it.
     fn repairs(self, patches: &Patches, turn: Turn, decided: Decided) -> Vec<Decision> {
         let turned = turn.held.iter().chain(turn.lifted).flat_map(|target| self.history.target_ops(target));
