@@ -18,7 +18,7 @@ Of the 9,600 stories from seed 0, those that had failed by a missing original or
 Seven of the 13 excused seeds passed, as did all drafting cases. **But typed words were lost more often on unseen seeds:** 6 in 2,400 from 5,000,000, where
 the first 1,700 had shown 1. No harmful kind may rise, so it is out. In seed 5001618 a whole line does not return with an undo. The likely cause is that
 `has_lost_its_sides` now takes a neighbour that is only taken back for a deleted one. Use the new `was_there` for the test of a sentence alone, and count again.
-Seeds 5000476, 5001535 and 5001550 also lose a word, and were not traced. The last two may be a repair's doing.
+Seed 5000476 also lost a word only with the family, and was not traced.
 
 **Wrong guesses.** Reading covers at an earlier time made a resend build other bytes, since digests leave out different dead marks on each replica.
 Only writers and deletions are read so. The new texts also showed that the outcome of `keep` missed an original on an earlier line (`Scene::take_in_originals`).

@@ -96,7 +96,9 @@ impl<'a> Tiling<'a> {
             let keeps = self.strip.marking(&self.strip.cells[index], MarkKind::Keep);
             keeps.filter(|&op| view.acts(MarkKind::Keep, op)).map(|op| view.history.clock(op)).max()
         };
-        let held = || word.cells().iter().filter_map(kept_at).min();
+        // A claim also keeps the letters of the word that its edit has changed.
+        let is_ended = self.lives[word].enders().any(|op| view.standing(op) == Standing::InEffect);
+        let held = || word.cells().iter().filter_map(kept_at).min().filter(|_| !is_ended);
         (birth.map(|op| view.history.clock(op)).or_else(held).unwrap_or(0), birth.is_some(), word.cells().len())
     }
 
