@@ -27,5 +27,6 @@ play differently there. Of seeds 7,000,000 to 7,003,999 at 9b6d990, seven failed
 | 7002648 | A report panics in `review/survey.rs` |
 | 7002882, 7003390 | `known-5-losses-misjudged.md` |
 
-With the fixes to replication but not that to `last`, seeds 7,004,000 to 7,005,499 had three failures. Two differ in a list of runs, and one of
-those was checked to be `last`. In 7005456 a peer confirmed a version that its disk lacked. That one is open.
+With the fixes to replication but not that to `last`, seeds 7,004,000 to 7,006,499 had six failures. Three differ in a list of runs, and one of
+those was checked to be `last`. Two show the alarm of a loss. 7005456 is J1 again: the reply to a create sat for 8 s in a paused forwarder while
+its peer handed the copy on. That is open: the judge of creates in `clients.rs` calls `audit_answer`, and should call `audit_answer_since`.
