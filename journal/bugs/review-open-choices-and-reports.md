@@ -11,3 +11,6 @@ Open. Worst first. None has been tried beyond its test.
 | A rename throughout a text of 6 million characters has no redline (service-13) | A survey holds all its windows at once. A redline needs one at a time. | `review_rename_has_no_redline.py` |
 | `remove` deletes a loose space that its outcome does not show (engine-13) | The space is outside the spot. An outcome needs an extent of its own. | `review_remove_drops_unshown_space.py` |
 | The time of `places` is reverts times later history (scale-1) | Nothing is kept between calls. | `review_places_time_grows.py` |
+
+With `TANGLES=20000`, four tests of `restoring::` failed at 1354767 that pass at their usual size: those of formed words, of readings, of outcomes, and of outcomes after later edits.
+Their stories have not been reduced.

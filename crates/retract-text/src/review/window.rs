@@ -8,8 +8,8 @@ use super::lens::Lens;
 use super::meter::{affords, spend};
 use super::scene::{Scene, Zone};
 use crate::Size;
-use crate::checkout::{Form, Fragment, MarkKind, MarkList, View, would_touch};
-use crate::local::{ChainIx, Op, Slot, count_step};
+use crate::checkout::{Form, Fragment, MarkKind, MarkList, OpSet, View, would_touch};
+use crate::local::{ChainIx, Op, Slot, Slots, count_step};
 
 /// A review holds no more cells than this at a time, which take about 200 MiB.
 pub(super) const MOST_CELLS: usize = if cfg!(test) { 400_000 } else { 4_000_000 };
@@ -70,9 +70,12 @@ pub(super) struct Window {
 impl Window {
     /// A zone, without the hidden text that was dead before the edits, or that came and went after their revert.
     pub fn of_zone(scene: &Scene, zone: &Zone, most: usize) -> Option<Self> {
+        // A Ctrl-Z touches text that bears no mark of it.
+        let touched = OpSet::of_slots(scene.touched[zone.touched.clone()].iter().map(|one| one.stretch.slots));
         let left_out = |fragment: &Fragment| {
             let start = if scene.is_dead(fragment) { fragment.slots.start } else { scene.passing_from(fragment) };
-            start..fragment.slots.end
+            let idle = Slots { start, ..fragment.slots };
+            (if touched.others(idle).next() == Some(idle) { start } else { idle.end })..idle.end
         };
         let mut window = Self::new(scene.view, zone.text.clone(), most, left_out)?;
         let mut parts = zone.touched.clone().peekable();

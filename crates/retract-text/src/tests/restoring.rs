@@ -517,9 +517,7 @@ fn a_clause_that_is_left_empty_after_a_move_over_its_words_is_marked() {
     }
 }
 
-// Open: journal/bugs/review-report-panics.md.
 #[test]
-#[should_panic(expected = "a zone holds its stretches")]
 fn a_report_reads_what_the_run_withdrew_of_text_typed_after_its_undo() {
     let mut document = created("Fees are due. Tax is extra.");
     let [first, second] = [1, 2].map(|n| document.open_run(&super::replica::signed("ann", n), None).unwrap().id.run);
