@@ -278,14 +278,15 @@ impl Site<'_> {
         }
         for (index, side) in sides.into_iter().enumerate().filter(|&(index, _)| is_sentence || !at_edge[index]) {
             let whole_sentence = at_edge[1 - index] && !is_sentence;
-            for (.., stretch) in side
+            for (_, slot, stretch) in side
                 .take_while(|&(c, ..)| if whole_sentence { !is_stop(c) } else { is_letter(c) })
                 .filter(|(c, ..)| is_letter(*c))
             {
                 if stretch.visible {
                     return false;
                 }
-                deleters.extend(self.sight.markers(stretch.marks, stretch.slots.start, MarkKind::Delete));
+                // Replicas may cut a row of backspaces into other stretches, so the letter itself is asked.
+                deleters.extend(self.sight.markers(self.sight.marks_of(slot), slot.n, MarkKind::Delete));
             }
         }
         deleters.iter().any(|op| self.sight.is_own(op.chain))

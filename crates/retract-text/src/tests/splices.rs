@@ -116,6 +116,22 @@ fn backspaces_are_planned_alike_whichever_branch_of_a_run_came_first() {
 }
 
 #[test]
+fn a_deletion_beside_backspaces_is_planned_alike_whichever_branch_of_their_run_came_first() {
+    let mut here = created("he 52");
+    let [agent, ann, bob] = ["agent", "ann", "bob"].map(|author| here.start(author));
+    here.splice(ann, 0, 0, "s");
+    let mut there = here.clone();
+    here.splice(ann, 0, 0, "01");
+    there.splice(ann, 1, 0, " so");
+    here.pull(&there);
+    rewrite(&mut here, agent, "[5|]2");
+    [4, 3, 2].into_iter().for_each(|at| _ = here.splice(ann, at, 1, ""));
+    there.pull(&here);
+    let [first, second] = [&mut here, &mut there].map(|one| rewrite(one, bob, "[01ohe 2|]").id);
+    assert_eq!(first, second);
+}
+
+#[test]
 fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() {
     for (edit, before, erased, after, wanted) in [
         ("[pays|owes 12%] interest", "at mos", 0, "t ", "Lee at most pays interest."),
