@@ -135,8 +135,8 @@ fn a_deletion_beside_backspaces_is_planned_alike_whichever_branch_of_their_run_c
 fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() {
     for (edit, before, erased, after, wanted) in [
         ("[pays|owes 12%] interest", "at mos", 0, "t ", "Lee at most pays interest."),
-        ("[pays|owes 12%] interest", "at mos", 0, "t,", "Lee at most,pays interest."),
-        ("[pays|owes] interest", "still", 0, ":", "Lee still:pays interest."),
+        ("[pays|owes 12%] interest", "at mos", 0, "t, ", "Lee at most, pays interest."),
+        ("[pays|owes] interest", "still", 0, ": ", "Lee still: pays interest."),
         ("[pays|owes] interest", "still", 0, " ", "Lee still pays interest."),
         ("[pays|owes] interest", "st", 2, "", "Lee pays interest."),
         ("[pays|owes] interest", "st", 1, "", "Lee sowes interest."),
@@ -152,9 +152,15 @@ fn a_word_that_was_typed_against_as_its_revert_came_goes_once_it_stands_alone() 
             assert!(!document.has_outgrown());
             exactly(&mut document, ann, Splice { at, delete: 1, insert: "" });
         }
-        type_keys(&mut document, ann, at, after);
-        if document.has_outgrown() {
-            document.release_outgrown(&fresh("ann")).unwrap();
+        let follow_up = |document: &mut Document| {
+            if document.has_outgrown() {
+                document.release_outgrown(&fresh("ann")).unwrap();
+            }
+        };
+        follow_up(&mut document);
+        for (at, key) in (at..).zip(after.chars()) {
+            type_keys(&mut document, ann, at, &key.to_string());
+            follow_up(&mut document);
         }
         assert_eq!(document.text(), wanted);
         let mut other = Document::new();
