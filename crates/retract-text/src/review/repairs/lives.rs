@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::strip::{Shows, Strip, Unit};
+use crate::change::Role;
 use crate::checkout::{MarkKind, Standing, View};
 use crate::local::Op;
 use crate::review::lens::{Edits, Lens, Past, When};
@@ -115,13 +116,20 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     // A word that a claim holds was on its writer's page.
     let mut keepers: Vec<Op> =
         strip.cells[strip.focus.clone()].iter().flat_map(|cell| strip.marking(cell, MarkKind::Keep)).collect();
+    // So was what the release of an outgrown claim left, which finished its writer's key.
+    let ends_outgrown =
+        |op: &Op| view.standing(*op) != Standing::Absent && history.run_of(op.chain).opening.role == Role::Attributes;
+    let mut releases: Vec<Op> = keepers.iter().flat_map(|&op| history.releasing(op)).filter(ends_outgrown).collect();
+    releases.sort_by(|a, b| history.by_age(b, a));
+    releases.dedup();
+    let released = releases.into_iter().take(MOST_CHANGES).flat_map(|op| read(strip, past, op, true));
     keepers.retain(|&op| view.standing(op) == Standing::InEffect && history.chain(op.chain).edits_text);
     keepers.sort_by(|a, b| history.by_age(b, a));
     keepers.dedup();
     keepers.retain(|&op| changes.iter().all(|places| change(places[0].1) != change(op)));
     let witnessed =
         keepers.into_iter().take(MOST_CHANGES).take_while(|_| !is_spent()).flat_map(|op| read(strip, past, op, false));
-    for unit in fresh.into_values().flatten().chain(witnessed) {
+    for unit in fresh.into_values().flatten().chain(witnessed).chain(released) {
         lives.entry(unit).or_default().lasted = true;
     }
     lives
