@@ -9,6 +9,6 @@ first run. And that was not stored, so a restart took a guessed ID for settled.
 **Fix.** It is decided after the merge, or when a heartbeat shows the same roster. `Roster::is_guess` is stored.
 
 **Test.** `identity::a_second_laptop_with_the_same_owner_and_machine_is_the_twin`, `a_guessed_identity_is_still_a_guess_after_a_restart`.
-`replica_newcomer_swaps_identity.py` has not been run with the fix, and keeps its mark. Seed 54089 was not replayed.
+`replica_newcomer_swaps_identity.py` passes. Seed 54089 was not replayed.
 
 **Cost.** One flag in roster format 4.

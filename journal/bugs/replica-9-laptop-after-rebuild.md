@@ -8,6 +8,6 @@
 among them. It does so only when founded servers on two machines have the same roster, so one old disk cannot make it forget anyone.
 
 **Test.** `laptops::a_laptop_forgets_the_servers_that_a_rebuilt_cluster_never_had`, `a_laptop_forgets_nobody_on_the_word_of_one_old_disk`.
-`replica_laptop_after_rebuild.py` has not been run with the fix, and keeps a mark that lets it pass or fail.
+`replica_laptop_after_rebuild.py` passes.
 
 **Cost.** A field in that message. A laptop beside a rebuilt cluster of one machine waits for the second.

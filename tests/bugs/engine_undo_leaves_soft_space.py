@@ -1,5 +1,4 @@
 """Two racing replacements of one word touch. Both are taken back and both reverts undone, and a space now parts them."""
-# open: engine-17
 
 from _engine import Doc, differs, need
 from _peers import verdict

@@ -3,7 +3,6 @@ pinned document gets 503.
 """
 
 # needs: time
-# open, shows sometimes: replica-9
 
 import subprocess
 import time

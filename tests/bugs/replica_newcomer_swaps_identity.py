@@ -2,8 +2,6 @@
 the first loses its pins.
 """
 
-# open, shows sometimes: replica-14
-
 import time
 
 from _peers import call, new

@@ -441,8 +441,9 @@ fn outcomes_are_true_after_moves_in_tangled_stories() {
     each_tangle(1_000, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(false));
 }
 
+/// Open: revert-2.
 #[test]
-#[ignore = "open, fails in about one story of 1,000: revert-2"]
+#[should_panic(expected = "1 fail\nseed 814:")]
 fn restore_forms_no_word_with_a_moved_sentence_in_tangled_stories() {
     each_tangle(1_000, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(true));
 }

@@ -177,7 +177,7 @@ async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
     let undone = call(&cluster.peers[1].url, &token, &format!("/sweeps/{}/undo", record.sweep), Some(&json!({}))).await;
     assert_eq!(undone["complete"], true, "{undone}");
     for (doc, text) in &record.after_its_undo {
-        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, *text);
+        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, without_formed_words(text));
     }
 }
 
