@@ -112,7 +112,8 @@ impl Replica {
         let summary_was_old = std::mem::take(&mut self.summary_is_old);
         let salvage = self.assess_damage(cx, &mut built, summary_was_old);
         let damaged = salvage.is_some();
-        if damaged {
+        // The disk can be ahead too, by a merge that was stored and then given up.
+        if damaged || built.summary.version != self.summary.version {
             self.dismiss_watchers(cx);
         }
         if summary_was_old {
