@@ -77,8 +77,8 @@ async fn write(
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
     if let Some(selection) = &selection
-        && !matches!(target, RevertScope::Author(_))
-        && is_slow_to_choose(handle, selection, &choices).await?
+        && is_one_change(handle, &target).await?
+        && is_slow_to_plan(handle, selection, &choices).await?
     {
         return write_on_copy(handle, selection.clone(), choices, &request.reason, key).await.map(Some);
     }
@@ -94,17 +94,20 @@ async fn write(
     handle.with(write).await
 }
 
-/// Whether working out some choices would hold up typing.
-async fn is_slow_to_choose(handle: &Handle, selection: &Selection, choices: &Choices) -> Result<bool> {
-    if choices.contested == retract_text::Choice::Exact && choices.named.is_empty() {
-        return Ok(false);
-    }
+/// A revert of an author can also have to lift that author's own reverts.
+async fn is_one_change(handle: &Handle, target: &RevertScope) -> Result<bool> {
+    let RevertScope::Author(work) = target else { return Ok(true) };
+    handle.read(|document| Ok(work.lifts(document).is_empty())).await
+}
+
+/// Whether working out a revert's repairs and choices would hold up typing.
+pub async fn is_slow_to_plan(handle: &Handle, selection: &Selection, choices: &Choices) -> Result<bool> {
     // A refusal is left to the write, which may find the first copy of its key instead.
-    Ok(handle.glance(|_| false, |document| Ok(document.try_choices(selection, choices).is_ok())).await?.is_none())
+    Ok(handle.glance(|_| false, |document| Ok(document.try_planning(selection, choices).is_ok())).await?.is_none())
 }
 
 /// The revert is then as if made on another peer.
-async fn write_on_copy(
+pub async fn write_on_copy(
     handle: &Handle,
     selection: Selection,
     choices: Choices,

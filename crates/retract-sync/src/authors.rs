@@ -66,7 +66,7 @@ impl AuthorWork {
     }
 
     /// The runs to revert: those that are not taken back already.
-    fn selection(&self, document: &Document) -> Selection {
+    pub fn selection(&self, document: &Document) -> Selection {
         Selection::Author(self.runs(document).into_iter().filter(|&run| !document.is_taken_back(run)).collect())
     }
 

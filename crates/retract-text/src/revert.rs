@@ -63,6 +63,13 @@ impl Document {
         })
     }
 
+    /// Works out a revert's repairs and choices and writes nothing, so that [`crate::Patience`] can tell how long that takes.
+    pub fn try_planning(&mut self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
+        let targets = self.select(selection)?;
+        let mut repairs = self.repairs_for(&targets, &self.odd_ones(&self.lifted_by(selection, &targets)));
+        self.view().decisions(&targets, choices, &mut repairs).map(drop)
+    }
+
     /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
     fn overruling(&self, target: u32) -> Option<Operation<'static>> {
         let kept = self.kept_by_agents(&self.history.targets[target as usize]);

@@ -89,6 +89,9 @@ async fn visit_this_copy(
     wait: u64,
 ) -> Result<SweptDoc> {
     rights::require_good_token(&handle.api, &handle.caller)?;
+    if action == SweepAction::Revert {
+        write_if_slow(handle, plan, &work).await?;
+    }
     let written = handle.with(|node, now| {
         let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work))??;
         match left {
@@ -129,6 +132,21 @@ async fn visit_this_copy(
             handle.read(check).await
         }
     }
+}
+
+/// Makes the next part on a copy, if planning it would hold up the event loop.
+async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Result<()> {
+    let next = |document: &mut Document| {
+        let (done, left) = progress(document, plan, work)?;
+        Ok(left.filter(|left| left.lifts(document).is_empty()).map(|left| (left.selection(document), done.len())))
+    };
+    if let Some((selection, part)) = handle.read(next).await?
+        && reverts::is_slow_to_plan(handle, &selection, &Default::default()).await?
+    {
+        reverts::write_on_copy(handle, selection, Default::default(), &plan.reason, Some(plan.key(part))).await?;
+        handle.note_written();
+    }
+    Ok(())
 }
 
 /// The sweep's reverts in a document, by part, and the work that is left.

@@ -113,7 +113,7 @@ impl Replica {
         let salvage = self.assess_damage(cx, &mut built, summary_was_old);
         let damaged = salvage.is_some();
         // The disk can be ahead too, by a merge that was stored and then given up.
-        if damaged || built.summary.version != self.summary.version {
+        if damaged || (!summary_was_old && built.summary.version != self.summary.version) {
             self.dismiss_watchers(cx);
         }
         if summary_was_old {

@@ -16,10 +16,7 @@ use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, RunIx};
-use crate::{
-    Action, Change, ChangeId, Choices, Document, Error, Key, Received, Report, RunId, Selection, Signature, Spot,
-    Written,
-};
+use crate::{Action, Change, ChangeId, Document, Error, Key, Received, Report, RunId, Signature, Spot, Written};
 
 /// Reading this many characters or operations takes a few milliseconds.
 const HEAVY: u32 = 200_000;
@@ -92,12 +89,6 @@ impl Document {
     /// The same for the passages of a run, or the report of a revert.
     pub fn is_heavy(&self, run: RunId) -> bool {
         self.history.find_run(run).is_ok_and(|run| self.view().weight(run) > HEAVY.into())
-    }
-
-    /// Works out a revert's choices and writes nothing, so that [`super::Patience`] can tell how long that takes.
-    pub fn try_choices(&self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
-        let targets = self.select(selection)?;
-        self.view().decisions(&targets, choices, &mut Vec::new()).map(drop)
     }
 
     /// Works out how to settle a place, or with `whole_spot` all that are decided with it.

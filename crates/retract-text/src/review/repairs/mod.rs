@@ -17,7 +17,7 @@ use self::strip::{Shows, Strip, Unit, gap_start, words_at};
 use self::tiling::Repair;
 use super::choices::Decision;
 use super::lens::{Past, holds};
-use super::meter::is_spent;
+use super::meter::affords;
 use crate::change::{RULES, Role};
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::History;
@@ -30,6 +30,9 @@ const MOST_STRETCHES: usize = 256;
 
 /// A longer run that is taken back whole and alone is not judged, since that would slow the revert by a third or more.
 const MOST_OPERATIONS: u32 = 1_500;
+
+/// What looking at one seam costs, besides the readings that count themselves.
+const SEAM_STEPS: usize = 200;
 
 /// What the repairs so far do, since the next strip may overlap theirs.
 type Decided = FxHashMap<Slot, Shows>;
@@ -153,7 +156,7 @@ impl View<'_> {
             repairs: Vec::new(),
         };
         for offset in
-            changed_ranges(patches).into_iter().flat_map(|range| self.seams(range)).take_while(|_| !is_spent())
+            changed_ranges(patches).into_iter().flat_map(|range| self.seams(range)).take_while(|_| affords(SEAM_STEPS))
         {
             let words = words_at(self, offset);
             if !repairer.is_quiet(words.clone()) {
