@@ -13,7 +13,7 @@ use std::ops::Range;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::lives::{lives, read};
-use self::strip::{Shows, Strip, Unit, gap_start, words_at};
+use self::strip::{Shows, Strip, Unit, gap_start, is_wordless, words_at};
 use self::tiling::Repair;
 use super::choices::Decision;
 use super::lens::{Past, holds};
@@ -30,6 +30,9 @@ const MOST_STRETCHES: usize = 256;
 
 /// A longer run that is taken back whole and alone is not judged, since that would slow the revert by a third or more.
 const MOST_OPERATIONS: u32 = 1_500;
+
+/// A place whose slots times its edits come to more would take too long to read.
+const MOST_READING: usize = 200_000;
 
 /// What looking at one seam costs, besides the readings that count themselves.
 const SEAM_STEPS: usize = 200;
@@ -158,6 +161,9 @@ impl View<'_> {
         for offset in
             changed_ranges(patches).into_iter().flat_map(|range| self.seams(range)).take_while(|_| affords(SEAM_STEPS))
         {
+            if is_wordless(self, offset) {
+                continue;
+            }
             let words = words_at(self, offset);
             if !repairer.is_quiet(words.clone()) {
                 repairer.judge(words);
@@ -255,7 +261,7 @@ impl Repairer<'_> {
             formed.retain(|unit| !then.contains(unit));
         }
         formed.retain(|unit| !self.is_raced(&strip, strip.with_gaps(unit.span())));
-        if formed.is_empty() {
+        if formed.is_empty() || strip.cells.len() * edits.len() > MOST_READING {
             return;
         }
         let lives = lives(&strip, &self.past);

@@ -13,6 +13,8 @@ static NOBODY: &OpSet = &{ OpSet::EMPTY };
 
 /// A longer row of letters is no word.
 const LONGEST_TOKEN: usize = 64;
+/// So many characters on each side show that a place is in text without words.
+const WORDLESS: usize = 8;
 /// How many blanks a strip passes beyond the words at its place.
 const CONTEXT_BLANKS: usize = 3;
 /// Of a longer gap than twice this, the middle is left out.
@@ -80,6 +82,15 @@ pub(super) fn words_at(view: View, offset: u32) -> Range<u32> {
         passed
     };
     offset - reach(false)..offset + reach(true)
+}
+
+/// Whether the text around a place has neither blanks nor letters that join into words, as in Chinese.
+pub(super) fn is_wordless(view: View, offset: u32) -> bool {
+    [false, true].into_iter().all(|forward| {
+        view.chars_from(offset, forward)
+            .take(WORDLESS)
+            .all(|c| !c.is_whitespace() && !c.is_ascii() && !would_touch(c, c))
+    }) && view.size().chars as usize > WORDLESS
 }
 
 /// The place after the character before an offset.
