@@ -13,3 +13,5 @@ Windows by fragment were not built: a text of many short clauses needs nearly ev
 
 **Second try.** The script passes on a release build. Renaming a party throughout a real contract, repeated to 4.1 million characters, has a redline. At 6.2 million it gets 413,
 although such a redline worked at 099a588. That is open: `review_rename_has_no_redline.py`.
+
+The trial `most_edits_in_a_request` meets the same 413, and expects it while this is open. A higher limit was considered: at 11 million cells, three reviews at once would come near 2 GiB again.

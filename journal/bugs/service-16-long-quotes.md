@@ -15,3 +15,6 @@ for similar passages stops at a million hits. Edges are read once. A request res
 
 **Second try.** Three quotes at once in 10 million Hangul characters with a link took 1,120 MiB, since each character needed 16 bytes for the way back from the folded
 text. `pieces.rs` keeps that in about four, and the same takes 550 MiB: `service_hangul_quotes_take_memory.py`. A look-up now reads up to 16 pieces after its binary search.
+
+**A fault of the fix.** It counted each quote's bytes once for every edit of the request, so 10,000 short quotes got 413, against limits.md. A quote is read once, and now counts once.
+The trial `most_quotes` in `tests/limits` showed it.

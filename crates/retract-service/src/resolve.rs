@@ -151,14 +151,17 @@ pub fn named_by(edit: &Edit) -> Vec<(Option<&str>, Option<&str>)> {
 
 /// The bytes of an edit's quotes and new text.
 pub fn own_bytes(edit: &Edit) -> usize {
-    let quoted: usize = named_by(edit).into_iter().filter_map(|(_, quote)| quote).map(str::len).sum();
-    quoted
-        + match edit {
-            Edit::Splice(splice) => splice.insert.len(),
-            Edit::Quote(quote) => quote.replace.len(),
-            Edit::Rewrite(rewrite) => rewrite.text.len(),
-            Edit::Move(_) | Edit::Relocate(_) => 0,
-        }
+    new_bytes(edit) + named_by(edit).into_iter().filter_map(|(_, quote)| quote).map(str::len).sum::<usize>()
+}
+
+/// Those that it adds to the text, which every later edit searches too.
+pub fn new_bytes(edit: &Edit) -> usize {
+    match edit {
+        Edit::Splice(splice) => splice.insert.len(),
+        Edit::Quote(quote) => quote.replace.len(),
+        Edit::Rewrite(rewrite) => rewrite.text.len(),
+        Edit::Move(_) | Edit::Relocate(_) => 0,
+    }
 }
 
 /// What an edit comes to, and the passages that it named.

@@ -10,7 +10,7 @@ use super::edits::{Outcome, only_quotes, write};
 use super::extract::wait_ms;
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::resolve::{Resolved, Resolver, named_by, own_bytes};
+use super::resolve::{Resolved, Resolver, named_by, new_bytes, own_bytes};
 use super::since::Since;
 use super::taken_back;
 
@@ -83,10 +83,11 @@ impl Wording<'_> {
 
     /// Resolves the edits in `text`, which is that at `version`.
     async fn place(&self, text: String, version: Version) -> Result<(Version, Resolved)> {
-        let work = (text.len() + self.edits.iter().map(own_bytes).sum::<usize>()).saturating_mul(self.edits.len());
-        if work > limits::QUOTE_WORK {
+        let searched = (text.len() + self.edits.iter().map(new_bytes).sum::<usize>()).saturating_mul(self.edits.len());
+        if searched > limits::QUOTE_WORK {
             return Err(too_many_quotes());
         }
+        let work = searched + self.edits.iter().map(own_bytes).sum::<usize>();
         let mut resolver = Resolver::new(text, self.unit);
         while resolver.done < self.edits.len() {
             let edits = self.edits.clone();

@@ -34,6 +34,9 @@ const MOST_OPERATIONS: u32 = 1_500;
 /// A place whose slots times its edits come to more would take too long to read.
 const MOST_READING: usize = 200_000;
 
+/// An undo, a Ctrl-Z and a settlement are planned on the event loop, so they look at no more seams than this.
+const MOST_SEAMS: usize = 4_000;
+
 /// What looking at one seam costs, besides the readings that count themselves.
 const SEAM_STEPS: usize = 200;
 
@@ -45,6 +48,7 @@ type Decided = FxHashMap<Slot, Shows>;
 struct Turn<'a> {
     held: &'a [Target],
     lifted: &'a [Target],
+    most_seams: usize,
 }
 
 impl Document {
@@ -62,7 +66,12 @@ impl Document {
             let shows = view.fragment(view.point_before(slot).at).visible();
             decided.insert(slot, if shows { Shows::Yes } else { Shows::No });
         }
-        let repairs = self.present.repairs_after(&self.history, [held, lifted], Turn { held, lifted }, decided);
+        let repairs = self.present.repairs_after(
+            &self.history,
+            [held, lifted],
+            Turn { held, lifted, most_seams: usize::MAX },
+            decided,
+        );
         holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
     }
 
@@ -77,7 +86,8 @@ impl Document {
         let raised: Vec<_> = levels.iter().map(|&(target, level)| (target, level.max(present.level(target)))).collect();
         let before: Vec<_> = levels.iter().map(|&(target, _)| (target, present.level(target))).collect();
         present.suppose_levels(history, &raised, &mut Watch::patches(&mut patches));
-        let repairs = present.view(history).repairs(&patches, Turn { held, lifted }, Decided::default());
+        let repairs =
+            present.view(history).repairs(&patches, Turn { held, lifted, most_seams: MOST_SEAMS }, Decided::default());
         present.suppose_levels(history, &before, &mut Watch::Nothing);
         repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
     }
@@ -100,7 +110,7 @@ impl Checkout {
         supposed: [&[Target]; 2],
         [held, lifted]: [&[Target]; 2],
     ) -> Vec<Decision> {
-        self.repairs_after(history, supposed, Turn { held, lifted }, Decided::default())
+        self.repairs_after(history, supposed, Turn { held, lifted, most_seams: MOST_SEAMS }, Decided::default())
     }
 
     fn repairs_after(
@@ -158,8 +168,11 @@ impl View<'_> {
             spaced: FxHashSet::default(),
             repairs: Vec::new(),
         };
-        for offset in
-            changed_ranges(patches).into_iter().flat_map(|range| self.seams(range)).take_while(|_| affords(SEAM_STEPS))
+        for offset in changed_ranges(patches)
+            .into_iter()
+            .flat_map(|range| self.seams(range))
+            .take(turn.most_seams)
+            .take_while(|_| affords(SEAM_STEPS))
         {
             if is_wordless(self, offset) {
                 continue;

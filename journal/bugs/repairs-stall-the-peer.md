@@ -1,0 +1,18 @@
+# The repairs of formed words stall the peer
+
+A fault of [the fix of revert-1](revert-1-formed-words.md), found before it was released.
+
+**How it showed.** A revert with 40,000 contested places held the event loop for 5 s, which failed `service_sweep_reports_on_the_loop.py` and the trial
+`most_places`. In `random_faults`, peers fell seconds behind without any fault, and lost `in_touch`.
+
+**Causes.** Repairs were planned on the event loop, and `Patience` hardly counted them. And in text without blanks, a place was 256 characters with all
+their hidden text, read twice for each of some hundred changes. A profile of the peers had nine tenths of their time there.
+
+**Fix.** Each seam counts as work, and a revert or a sweep whose planning outlasts a glance is planned on a copy. Text without blanks or joining letters has no
+words to repair, and is skipped. A place with too many slots and edits is skipped too, and an undo or a Ctrl-Z looks at 4,000 seams at most.
+
+**Still open.** Past those last two bounds a formed word stays, marked as before. Undos, Ctrl-Z, and reverts that lift an author's own reverts should go to a copy too.
+
+**Cost.** A small revert is planned twice.
+
+**Tests.** That script and that trial, and the three runs of `random_faults` in docs/fault-testing.md.
