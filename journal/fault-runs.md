@@ -72,3 +72,28 @@ The run at `122a03a` replaces one of 60 faults at `c3d10c8`, which also broke no
 was made once. It had no full disk, and no outage longer than the grace period; local runs with a grace of 12 or 25 s had
 those outages. Its build had no prints, so that its partitions led to merges is inferred from the local runs, where cuts of the
 same length did. The join and the drain were not listed as faults, so they excused nothing.
+
+## Results on one computer, before release 099a588
+
+Five release peers at `adb8c72`, with two documents of marks and six of [prose](../docs/fault-testing.md#prose) at a time, and `--claims`. Each run was made once,
+side by side on a 32-core machine that other work kept at a load of 80 to 115. **All three fail, on the first open fault below.**
+
+| | `SEED=101 FAULTS=20` | `SEED=102 FAULTS=0 DISKS=1 MIXED=4` | `SEED=7 FAULTS=14 LONG=1` |
+| --- | --- | --- | --- |
+| Faults | 20 kills, pauses and partitions | 2 old and 4 empty disks, 4 of them during another fault | 14 kills, pauses and partitions |
+| Edits, and reverts or undos | 49,963 and 4,366 | 38,149 and 3,464 | 38,378 and 3,253 |
+| Lines moved | 2,671 | 2,018 | Not counted |
+| `safe`, whole lists, 404s | 969, 1,213, 1,527 | 1,085, 1,290, 1,364 | 775, 959, 1,192 |
+| Reads all `in_touch`, complete sweeps | 12,821, 74 | 11,621, 71 | 9,986, 55 |
+| Revoked tokens, and removed guests, at a returning peer | 42, 170 | 80, 41 | 45, 125 |
+| Longest lag after a heal | 254 ms | 772 ms | 376 ms |
+| Claims that lapsed without a recorded fault | 30 | 18 | 18 |
+| Documents of prose with a wrong line | 1 of 56 | 1 of 44 | 2 of 44 |
+
+No saved edit was lost, no claim was made without evidence, and no revoked token or removed guest got in where the peer had to know.
+Every claim was positive again 5 s after each fault. The long document was not reverted before its run ended. Two faults were open:
+
+1. Two people cut one line at once, and one pastes after seeing the other's cut. Her paste is a copy. It is credited to her, a revert of
+   its real writers leaves their words, and the line can be doubled or torn. This breaks promise 3, and needs no fault.
+2. The report of a long run with thousands of contested passages is made on the event loop. The third run, on an earlier build, did revert its
+   2,000 edits, and the text was right. But a report with 2,098 spots took 0.9 to 2.2 s, in which that peer answered nobody and lost `in_touch`.
