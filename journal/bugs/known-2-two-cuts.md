@@ -17,3 +17,6 @@ Tests: `a_line_shows_once_when_two_cuts_that_differ_are_both_pasted` (every pair
 
 Still open, as `known_cut_of_corrected_line_doubles.py`: the other cut holds a word that the paster never had, and the paster has not seen its paste.
 It is a copy. The three doublings in 1,500 histories with three movers were all of this kind. Releasing that cut would cure it, but would bring back a word that its own author may have meant to delete.
+
+**It can fail CI.** `prose_stays_right_through_a_split_a_pause_and_a_kill` failed 1 run of 24 on a busy machine. Two people had cut one line 20 ms apart, and one's text had a
+correction that the other's lacked, so a paste became a copy and its words went to the paster. That is the open case above.
