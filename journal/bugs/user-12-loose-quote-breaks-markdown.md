@@ -10,4 +10,5 @@ Marks that would cross or nest in their like are refused. A backslash goes with 
 **Cost.** A quote near any mark reads the lines before it once, to know whether it is in a code fence.
 
 **Second try.** Thirteen quotes in nested marks. Three asterisks that belong to two pairs, as in `***Buyer** shall pay*`, were not paired, so a deletion left `***`.
-`parted` pairs them, with new cases in `marks_and_escapes_stay_whole`. Deleting all the words between `~~` leaves those signs, which are text to a quote.
+`parted` pairs them, with new cases in `marks_and_escapes_stay_whole`. Deleting all the words between `~~` left those signs. They are now paired like an emphasis,
+with cases in the same test. A quote must still spell them out, since struck words read differently.

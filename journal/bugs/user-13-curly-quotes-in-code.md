@@ -8,4 +8,5 @@
 
 **Cost.** New text with a quotation mark reads the lines before it once. Indented code counts as prose, since contracts indent that.
 
-**Second try.** Feet and inches, an elision, a code span and an address in one replacement. The code and the address stayed straight. The prose took curly marks, `5' 10"` too.
+**Second try.** Feet and inches, an elision, a code span and an address in one replacement. The code and the address stayed straight. The prose took curly marks, and so did `5' 10"`.
+A mark after a digit now stays as it was sent, unless it closes a quotation or is an apostrophe. The same test has the cases.

@@ -22,4 +22,6 @@ colon, and one before `。` or `：` were deleted. `Der Verkäufer haftet.` and 
 body. `is_unclear` now refuses these, and a Korean title in brackets is read: `a_body_alone_is_refused_where_a_title_cannot_be_told_from_a_sentence`.
 So a true title of three or four words in lower case is refused too, where no clause beside it has one like it.
 
-**Open.** A sentence of two words, or of up to four among titles in lower case, still passes for a title: `user_short_sentence_kept_as_title.py`. Refusing those would refuse `Governing law.` too.
+**Third try.** A sentence of two words, or of up to four among titles in lower case, still passed for a title. Counting words cannot tell `Buyer pays.` from
+`Governing law.`, and no list of verbs is complete. `may_be_sentence` asks for evidence the other way round: each word in lower case must be a joining word or a
+known noun. All other such captions are refused, so `Late filing.` now needs the whole clause. Tests: new cases in the same test, and `user_short_sentence_kept_as_title.py`.

@@ -1,7 +1,5 @@
 """A rewrite with only a body keeps a first sentence of two words, or of up to four among titles in lower case."""
 
-# open: user-7
-
 from _user import Cases, Firm, clause
 
 firm, cases = Firm(), Cases()

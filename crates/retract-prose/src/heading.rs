@@ -13,13 +13,19 @@ pub(crate) const LONGEST_RUN_IN: usize = 4;
 const LONGEST_SET_OFF: usize = 12;
 /// A first sentence of up to this many words, or characters where words have no spaces, cannot be told from a caption.
 const LONGEST_DOUBTFUL: usize = 8;
-/// Few sentences of a contract have fewer words.
-const SHORTEST_SENTENCE: usize = 3;
 /// No caption in lower case has one of these words, and most short sentences of a contract do.
 const VERBS: [&str; 19] = [
     "shall", "will", "must", "may", "can", "cannot", "should", "is", "are", "was", "were", "has", "have", "does", "do",
     "means", "agrees", "applies", "apply",
 ];
+/// Verbs that are too short for their small letter to tell against a caption.
+const SHORT_VERBS: [&str; 6] = ["pay", "own", "owe", "buy", "use", "get"];
+/// Words in lower case that leave no doubt about a caption: they join its words, or are nouns. A plural counts too.
+const CAPTION_WORDS: &str = "a an and by for from in of on or the to with law fee term date price period notice data tax taxes \
+    interest delivery property remedies parties warranties warranty right party service good expense majeure insurance \
+    compliance acceptance performance maintenance title licence";
+/// So do words with these endings.
+const NOUN_ENDINGS: [&str; 6] = ["tion", "sion", "ment", "ity", "itie", "ship"];
 /// In characters. A caption's stop is looked for only so far into a line.
 const CAPTION_REACH: usize = 250;
 
@@ -107,6 +113,19 @@ fn is_plain(caption: &str, line: &Line) -> bool {
     !is_caption(&untagged(caption)) && !is_set_off(line, caption)
 }
 
+/// Whether a caption that is not set off has a word that may be a verb, as "Buyer pays" has and "Governing law" has not.
+fn may_be_sentence(caption: &str, line: &Line) -> bool {
+    let is_known = |word: &str| CAPTION_WORDS.split_whitespace().any(|known| known == word);
+    let is_no_verb = |word: &str| {
+        let stem = word.strip_suffix('s').unwrap_or(word);
+        let is_noun = NOUN_ENDINGS.iter().any(|end| stem.strip_suffix(end).is_some_and(|start| start.len() > 2));
+        !word.starts_with(char::is_lowercase) || is_known(word) || is_known(stem) || is_noun
+    };
+    let words: Vec<&str> = caption.unicode_words().collect();
+    let has_short_verb = words.iter().rev().skip(1).any(|word| SHORT_VERBS.contains(word));
+    has_short_verb && !is_set_off(line, caption) || is_plain(caption, line) && !words.into_iter().all(is_no_verb)
+}
+
 /// The first words of a line that has no caption for certain, if they may be one.
 fn doubtful_caption<'a>(line: &Line<'a>) -> Option<&'a str> {
     let rest = after_number(line);
@@ -121,7 +140,7 @@ fn doubtful_caption<'a>(line: &Line<'a>) -> Option<&'a str> {
 }
 
 /// Whether a clause's first words may be misjudged: a title taken for a sentence, or a sentence for a title. Such words
-/// are a title only if the clauses beside it have titles of that look, and a sentence only if those have none.
+/// are a title only if none may be a verb and the clauses beside it have titles, and a sentence only if those have none.
 fn is_unclear(own: &Line, new: &str, siblings: &[Line]) -> bool {
     let (caption, body) = split_caption(own);
     let is_titled = |line: &Line| !split_caption(line).0.is_empty();
@@ -134,9 +153,7 @@ fn is_unclear(own: &Line, new: &str, siblings: &[Line]) -> bool {
             caption.ends_with('.') || own.text[offset_in(own.text, caption) + caption.len()..].starts_with('.');
         own.heading.is_none() && is_stopped && caption.contains(' ') && !is_set_off(own, caption)
     } else {
-        let is_alike = |line: &Line| is_titled(line) && is_plain(split_caption(line).0, line);
-        let may_be_sentence = caption.split_whitespace().count() >= SHORTEST_SENTENCE && !siblings.iter().any(is_alike);
-        !body.is_empty() && is_plain(caption, own) && (may_be_sentence || !most(&is_titled))
+        !body.is_empty() && (may_be_sentence(caption, own) || is_plain(caption, own) && !most(&is_titled))
     }
 }
 

@@ -10,6 +10,9 @@ use crate::words::is_letter;
 /// In bytes. Marks that are further apart are not taken for a pair.
 const REACH: usize = 4_096;
 
+/// What the marks of an emphasis or a code span are made of. Two tildes strike words through.
+pub(crate) const SIGNS: [char; 4] = ['*', '_', '`', '~'];
+
 /// The marks around an emphasis, a code span or a link's words.
 #[derive(Clone)]
 pub(crate) struct Pair {
@@ -22,6 +25,7 @@ pub(crate) struct Pair {
 pub(crate) enum Kind {
     /// With the length of its mark.
     Emphasis(usize),
+    Strike,
     Code,
     Link,
 }
@@ -32,13 +36,13 @@ pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
     let mut pairs: Vec<Pair> =
         links.map(|it| Pair { opening: it.opening..it.opening + 1, closing: it.closing, kind: Kind::Link }).collect();
     let near = text.floor_char_boundary(part.start.saturating_sub(REACH))..text.floor_char_boundary(part.end + REACH);
-    if pairs.is_empty() && !text[near.clone()].contains(['*', '_', '`']) {
+    if pairs.is_empty() && !text[near.clone()].contains(SIGNS) {
         return pairs;
     }
     let (verbatim, mut open, mut last) = (verbatim(&text[..near.end]), Vec::<Range<usize>>::new(), near.start);
     pairs.retain(|link| !is_inside(&verbatim, link.opening.start));
-    for (at, _) in text[near.clone()].match_indices(['*', '_', '`']).map(|(by, mark)| (near.start + by, mark)) {
-        let mark = at..at + mark_len(text, at);
+    for (at, _) in text[near.clone()].match_indices(SIGNS).map(|(by, mark)| (near.start + by, mark)) {
+        let mark = at..at + mark_len(text, at).max(strike_len(text, at));
         if mark.is_empty() || is_inside(&verbatim, at) {
             continue;
         }
@@ -47,7 +51,11 @@ pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
         }
         for mark in parted(text, mark, &mut open) {
             if let Some(depth) = open.iter().rposition(|opening| text[opening.clone()] == text[mark.clone()]) {
-                let kind = if text[at..].starts_with('`') { Kind::Code } else { Kind::Emphasis(mark.len()) };
+                let kind = match text.as_bytes()[at] {
+                    b'`' => Kind::Code,
+                    b'~' => Kind::Strike,
+                    _ => Kind::Emphasis(mark.len()),
+                };
                 pairs.extend(open.drain(depth..).next().map(|opening| Pair { opening, closing: mark, kind }));
             } else if text[mark.end..].starts_with(|next: char| {
                 !next.is_whitespace() && (is_letter(next) || !text[..at].ends_with(is_letter))
@@ -58,6 +66,12 @@ pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
     }
     pairs.sort_by_key(|pair| pair.opening.start);
     pairs
+}
+
+/// Like [`mark_len`], for the mark of struck words. A quote must spell that out, since it changes what a reader understands.
+fn strike_len(text: &str, at: usize) -> usize {
+    let is_two = text[at..].strip_prefix("~~").is_some_and(|rest| !rest.starts_with('~'));
+    if is_two && !text[..at].ends_with(['~', '\\']) { 2 } else { 0 }
 }
 
 /// Three marks in a row can be two of different pairs, as in `***a** b*` and `*a **b***`. Parts such a row, whether it is

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::compare::{Hunk, hunks};
 use crate::fold::Folded;
 use crate::links::{links_near, marks_in};
-use crate::markup::{Kind, Pair, is_escaped, pairs_near};
+use crate::markup::{Kind, Pair, SIGNS, is_escaped, pairs_near};
 use crate::span::{CONTEXT, Ruler, with_context};
 use crate::{Difference, QuoteError, Span, Styles, compare_in};
 
@@ -37,7 +37,7 @@ pub fn replace_match(text: &str, span: &Span, quote: &str, replacement: &str) ->
         };
         pairs.retain(|pair| match pair.kind {
             Kind::Link => !(spells_links && quotes(pair, found)),
-            Kind::Emphasis(_) | Kind::Code => !is_spelt(&pair.opening) && !is_spelt(&pair.closing),
+            Kind::Emphasis(_) | Kind::Strike | Kind::Code => !is_spelt(&pair.opening) && !is_spelt(&pair.closing),
         });
         changes.extend(placed.into_iter().map(|(change, _)| change));
     }
@@ -91,7 +91,7 @@ fn place_changes<'a>(
         let after_word = !quote[..hunk.old.start].ends_with(char::is_whitespace);
         let start = in_text(hunk.old.start, !hunk.old.is_empty() || after_word).max(done);
         done = in_text(hunk.old.end, false).max(start);
-        (Change { bytes: start..done, words: &replacement[hunk.new] }, quote[hunk.old].contains(['*', '_', '`']))
+        (Change { bytes: start..done, words: &replacement[hunk.new] }, quote[hunk.old].contains(SIGNS))
     };
     let hunks = hunks(quote, replacement).into_iter().flat_map(|hunk| word_by_word(hunk, quote, replacement));
     (hunks.map(place).collect(), spells_links)
@@ -160,7 +160,7 @@ impl<'a> Draft<'a> {
             if words.trim().is_empty() && words != was {
                 continue;
             }
-            if matches!(pair.kind, Kind::Emphasis(_)) && words != was {
+            if matches!(pair.kind, Kind::Emphasis(_) | Kind::Strike) && words != was {
                 // An emphasis cannot begin or end with a space, or reach over a paragraph's end.
                 part = part.end - words.trim_start().len()..part.start + words.trim_end().len();
                 words.trim().lines().all(|line| !line.trim().is_empty()).then_some(())?;

@@ -224,6 +224,11 @@ fn a_body_alone_is_refused_where_a_title_cannot_be_told_from_a_sentence() {
             "2. Der Verkäufer haftet. Er liefert frei Haus.",
             "Niemand haftet für Zufall.",
         ),
+        ("1. Fees. Pay now.", "2. Buyer pays. It may wait.", "The Seller bears all costs."),
+        ("1. Fees. Pay now.", "2. Prices rise. They do so yearly.", "The price is fixed."),
+        ("1. Fees. Pay now.", "2. We pay VAT. It is due yearly.", "The price is fixed."),
+        ("1. Late fees. Pay now.", "2. Risk passes on delivery. It may wait.", "The Seller bears all costs."),
+        ("1. Späte Zahlung. Sie kostet.", "2. Käufer zahlt. Er darf warten.", "Niemand haftet für Zufall."),
         ("1. Prix. Le client paie.", "2. Durée du contrat : il dure un an.", "Il dure deux ans."),
         ("1. 付款：买方应付款。", "2. 交货：卖方应交货。", "卖方应在十日内交货。"),
         ("1. 매도인은 인도한다.", "2. 매수인은 지급한다.", "매수인은 30일 이내에 지급한다."),
@@ -236,6 +241,8 @@ fn a_body_alone_is_refused_where_a_title_cannot_be_told_from_a_sentence() {
     }
     for (head, name, old, new) in [
         ("1. Late fees. None.\n2. Governing law. ", "2", "Ohio's applies.", "Utah's applies."),
+        ("1. Fees. None.\n2. Payment and delivery. ", "2", "Both are due now.", "Both are due in May."),
+        ("1. Fees. None.\n2. Early termination. ", "2", "It is free.", "It costs a month's fee."),
         ("제1조(목적) 매매를 정한다.\n제2조(지급) ", "제2조", "매수인은 지급한다.", "매수인은 30일 이내에 지급한다."),
     ] {
         assert_eq!(rewritten(&format!("{head}{old}\n"), name, new), Ok(format!("{head}{new}\n")));

@@ -132,6 +132,13 @@ fn marks_and_escapes_stay_whole() {
         ("The ***Buyer** shall pay* now", "Buyer shall", "", "The  *pay* now"),
         ("The *Buyer shall **pay*** now", "shall pay now", "shall now", "The *Buyer shall* now"),
         ("The ***big *red* fee*** now", "red", "low", "The ***big *low* fee*** now"),
+        ("Pay (~~in May~~).", "in May", "", "Pay ()."),
+        ("Pay (~~**in May**~~).", "in May", "", "Pay ()."),
+        ("Pay ~~in May~~ now", "in ", "", "Pay ~~May~~ now"),
+        ("Pay ~~in May~~ now", "~~in May~~", "in June", "Pay in June now"),
+        ("Pay ~~in\nMay~~ now", "Pay ~~in May~~ now", "Pay in May now", "Pay in\nMay now"),
+        ("Pay ~~in\nMay~~ now", "Pay ~~in May~~ now", "Ship ~~in May~~ now", "Ship ~~in\nMay~~ now"),
+        ("Pay ~5 or ~6 now", "5 or", "", "Pay ~ ~6 now"),
         ("**A** and **B** pay", "A and B", "Both", "**Both** pay"),
         ("See [the DPA](old.md) too", "the DPA", "[the DPA](new.md)", "See [the DPA](new.md) too"),
         ("See [the DPA](old.md) too", "See the DPA too", "See too", "See too"),
@@ -165,6 +172,14 @@ fn only_prose_takes_the_documents_quotation_marks() {
         assert_eq!(new, text.replace("TBD", &format!("“it” and {code} and Acme’s")));
     }
     assert_eq!(replaced(text, "TBD", "\"a@b.com\""), text.replace("TBD", "“a@b.com”"));
+    for (sent, wanted) in [
+        ("a 5' 10\" pipe", "a 5' 10\" pipe"),
+        ("\"Phase 2\", 6'2\" and 'Lot 3'", "“Phase 2”, 6'2\" and ‘Lot 3’"),
+        ("'Acme's Lot 3' of the 1990's", "‘Acme’s Lot 3’ of the 1990’s"),
+    ] {
+        assert_eq!(replaced(text, "TBD", sent), text.replace("TBD", wanted));
+    }
+    assert_eq!(replaced("The “Fee” for “Phase TBD today.", "TBD", "2\""), "The “Fee” for “Phase 2” today.");
     for around in ["The “Fee” is `f(TBD)`.", "The “Fee”:\n\n```\nx = TBD\n```\n"] {
         assert_eq!(replaced(around, "TBD", "\"a\""), around.replace("TBD", "\"a\""));
     }

@@ -40,9 +40,11 @@ pub(super) fn with_line_ends<'a>(new: &'a str, samples: &[&str]) -> Cow<'a, str>
 /// The opening and closing marks of each style. Straight ones come first.
 const DOUBLE: [[char; 2]; 3] = [['"', '"'], ['“', '”'], ['„', '“']];
 const SINGLE: [[char; 2]; 2] = [['\'', '\''], ['‘', '’']];
+/// In characters. An opening mark is looked for only so far back.
+const LONGEST_QUOTATION: usize = 300;
 
 /// `new`, which is to stand between `before` and `after`, with the quotation marks of the first of `samples` that has
-/// any. Code and addresses keep theirs.
+/// any. Code, addresses, feet and inches keep theirs.
 pub(super) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str]) -> String {
     let is_mark = |c: char| matches!(plain(c), '"' | '\'');
     if !new.contains(is_mark) {
@@ -66,8 +68,20 @@ pub(super) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str
         }
         let marks = if plain(c) == '"' { double } else { single };
         styled += &new[copied..at];
-        styled.push(if c.is_ascii() || marks[0].is_ascii() { marks[usize::from(!opens)] } else { c });
         copied = at + c.len_utf8();
+        let is_unit = styled.ends_with(char::is_numeric)
+            && !new[copied..].starts_with(char::is_alphabetic)
+            && !is_in_quotation([before, &styled], marks);
+        styled.push(if c.is_ascii() && !is_unit || marks[0].is_ascii() { marks[usize::from(!opens)] } else { c });
     }
     styled + &new[copied..]
+}
+
+/// Whether a text, in two parts, ends inside a quotation that began on its last line.
+fn is_in_quotation(parts: [&str; 2], [opening, closing]: [char; 2]) -> bool {
+    let line = parts.iter().rev().flat_map(|part| part.chars().rev()).take_while(|&c| !is_line_end(c));
+    let mut next = ' ';
+    // A closing mark before a letter is an apostrophe.
+    let is_mark = |&c: &char| c == opening || !std::mem::replace(&mut next, c).is_alphabetic() && c == closing;
+    line.take(LONGEST_QUOTATION).find(is_mark) == Some(opening)
 }
