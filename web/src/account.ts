@@ -3,16 +3,16 @@
 import { signal } from "@preact/signals";
 import { Client, messageOf } from "./api/client";
 import type { ClusterStatus, Me } from "./api/types";
-import { endedByHearsay, endEra, type Era, isPresent, presentEra } from "./era";
-import { forgetExpired, forgetIfRefused, noteReader } from "./readers";
+import { endEra, type Era, isPresent, presentEra } from "./era";
+import { forget, forgetExpired, forgetStrangers, isReader, noteReader, seeOff, tidyUp } from "./readers";
 import { local, perTab, type Store } from "./storage";
 import { Courier, type Ending } from "./sync/courier";
-import { Shelf } from "./sync/shelf";
 import { clearNotices, warn } from "./ui/notices";
 
 const KEY = "retract.account.v1";
 const SPARE_PEERS = 3;
 const WATCH_MS = 1000;
+const TIDY_MS = 15_000;
 
 interface Stored extends Era {
   token: string;
@@ -38,6 +38,7 @@ function read(storage: Store): Stored | undefined {
   const stored = storage.read<Stored>(KEY);
   if (stored && isPresent(stored)) return stored;
   storage.remove(KEY);
+  if (stored) void seeOff(stored);
 }
 
 function stored(): Stored | undefined {
@@ -54,8 +55,11 @@ function enter({ token, me, peers }: Stored): void {
       for (const storage of stores) if (read(storage)?.token === token) store(storage, known);
     },
     refused(reason) {
+      const isCurrent = account.value?.client === client;
+      // First, since other tabs look at that when they see the account go.
+      if (isCurrent) void forget(me.author);
       for (const storage of stores) if (read(storage)?.token === token) storage.remove(KEY);
-      if (account.value?.client === client) leave("left", reason);
+      if (isCurrent) leave("left", reason);
     },
   });
   for (const storage of stores) store(storage, peers);
@@ -63,11 +67,15 @@ function enter({ token, me, peers }: Stored): void {
   if (client.peers.length < 2)
     void client.get<ClusterStatus>("/cluster").then((all) => learnPeers(client, all), String);
   noteReader(me);
-  let expired = false;
+  let [expired, tidyAt] = [false, 0];
   // No peer can say so to a tab that is offline or idle. One that can be reached decides, since this clock may be wrong.
   watch = setInterval(() => {
     if (!isPresent(era)) return signedOut();
     forgetExpired(me.author);
+    if (performance.now() >= tidyAt) {
+      tidyAt = Infinity;
+      void tidyUp(me.author, client).finally(() => (tidyAt = performance.now() + TIDY_MS));
+    }
     if (expired || Date.now() < (me.expires_ms ?? Infinity)) return;
     expired = true;
     client.get("/me").catch(() => client.hooks.refused!("Your token has expired."));
@@ -84,7 +92,11 @@ export function learnPeers(client: Client, { peers }: ClusterStatus): void {
 /** Unsaved typing stays in storage, and is sent when its author signs in again. */
 function leave(ending: Ending, reason = ""): void {
   clearInterval(watch);
-  void account.value?.courier.stop(ending);
+  if (account.value) {
+    const { me, client, courier } = account.value;
+    const stopping = courier.stop(ending);
+    if (ending === "displaced") void stopping.then(() => seeOff({ token: client.token, me, peers: client.peers }));
+  }
   if (ending !== "renewing") {
     account.value?.client.close();
     clearNotices();
@@ -93,16 +105,10 @@ function leave(ending: Ending, reason = ""): void {
   account.value = undefined;
 }
 
-/** For when nobody is signed in. */
-function dropLeftTexts(): void {
-  void (endedByHearsay() ? Shelf.dropSpareCopies() : Shelf.dropCopies());
-  forgetExpired();
-}
-
 export function resume(): void {
   const last = stored();
   if (last) enter(last);
-  else dropLeftTexts();
+  else void forgetStrangers();
 }
 
 async function identify(token: string): Promise<Me> {
@@ -112,14 +118,11 @@ async function identify(token: string): Promise<Me> {
 
 /** A token that does not work changes nothing for whoever is signed in. */
 export async function signIn(token: string): Promise<void> {
-  const hadAccount = stores.some((storage) => storage.text(KEY));
   const accounts = stores.flatMap((storage) => read(storage) ?? []);
   if (accounts[0]?.token === token) return account.value ? undefined : resume();
-  // It was signed out at another address, while no tab was open at this one.
-  if (hadAccount && !accounts.length) dropLeftTexts();
   try {
     const me = await identify(token);
-    for (const other of accounts) if (other.me.author !== me.author) void forgetIfRefused(other.token, other.me);
+    for (const other of accounts) if (other.me.author !== me.author) void (noteReader(other.me), seeOff(other));
     enter({ token, me, peers: [] });
   } catch (error) {
     if (!account.value && stored()) resume();
@@ -129,17 +132,17 @@ export async function signIn(token: string): Promise<void> {
   }
 }
 
-/** Someone has signed out in another tab. An account that is stored now was signed in since. */
+/** Someone has signed out in another tab, or been refused there. If that was this author, at this address, it is noted. */
 function signedOut(): void {
-  leave(endedByHearsay() ? "displaced" : "left");
-  if (!stored()) dropLeftTexts();
+  leave(isReader(account.value!.me.author) ? "displaced" : "left");
+  stores.forEach(read);
 }
 
 /** Signs out every tab of this browser. */
 export function signOut(): void {
+  if (account.value) void forget(account.value.me.author);
   for (const storage of stores) storage.remove(KEY);
   leave("left");
-  void Shelf.dropCopies();
   // Last, since storage that was full has room by now.
   endEra();
 }
@@ -150,5 +153,5 @@ addEventListener("storage", ({ key, oldValue, newValue }) => {
   const wasRemoved = key === KEY && !newValue && oldValue?.includes(token);
   if (wasRemoved) perTab.remove(KEY);
   // A tab that could not store its account has not been signed out for that.
-  if (wasRemoved || (perTab.text(KEY) && !read(perTab))) leave(endedByHearsay() ? "displaced" : "left");
+  if (wasRemoved || (perTab.text(KEY) && !read(perTab))) signedOut();
 });

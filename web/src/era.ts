@@ -7,7 +7,6 @@ import { randomId } from "./api/client";
 import { local } from "./storage";
 
 const KEY = "retract.era.v1";
-const HEARSAY = "retract.hearsay.v1";
 /** Browsers keep no cookie for longer. */
 const MAX_AGE_S = 400 * 86_400;
 
@@ -29,21 +28,12 @@ export function presentEra(): Era {
 
 /** A cookie that has gone is no sign-out. */
 export function isPresent({ era, sharedEras = [] }: Era): boolean {
-  if ((era ?? undefined) !== local.text(KEY)) return false;
-  const isKnown = shared().every((cookie) => sharedEras.includes(cookie));
-  if (!isKnown) local.write(HEARSAY, "true");
-  return isKnown;
-}
-
-/** Since the last sign-out at this address, an account here has ended on nothing but a cookie's word. */
-export function endedByHearsay(): boolean {
-  return local.text(HEARSAY) !== undefined;
+  return (era ?? undefined) === local.text(KEY) && shared().every((cookie) => sharedEras.includes(cookie));
 }
 
 export function endEra(): void {
   const [name, labels] = [randomId(), location.hostname.split(".")];
   local.write(KEY, name);
-  local.remove(HEARSAY);
   // The browser takes the host and the domains above it that one owner has, and refuses the rest.
   for (const domain of labels.map((_, from) => labels.slice(from).join(".")))
     document.cookie = `${KEY}=${name}; domain=${domain}; path=/; max-age=${MAX_AGE_S}; samesite=strict`;

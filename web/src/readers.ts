@@ -1,33 +1,56 @@
 // Whose texts this browser may hold, and until when. It outlasts their accounts, which the next sign-in replaces.
+//
+// All of an author's texts go when they sign out here, or their token ends. On anyone else's act, only those go that the
+// cluster is known to have.
 
-import { Client, ApiError } from "./api/client";
+import { Client } from "./api/client";
 import type { Me } from "./api/types";
 import { local } from "./storage";
+import { dropSpare } from "./sync/leftovers";
 import { Shelf } from "./sync/shelf";
 
 const KEY = "retract.reader.v1:";
 
-export function noteReader({ author, expires_ms }: Me): void {
-  const known = local.read<number>(KEY + author) ?? 0;
-  local.write(KEY + author, String(Math.max(known, expires_ms ?? Number.MAX_SAFE_INTEGER)));
+function accessUntil(author: string): number {
+  return local.read<number>(KEY + author) ?? 0;
 }
 
-async function forget(author: string): Promise<void> {
+export function noteReader({ author, expires_ms }: Me): void {
+  local.write(KEY + author, String(Math.max(accessUntil(author), expires_ms ?? Number.MAX_SAFE_INTEGER)));
+}
+
+export function isReader(author: string): boolean {
+  return Date.now() < accessUntil(author);
+}
+
+/** The note goes last, so that the next page finishes what this one could not. */
+export async function forget(author: string): Promise<void> {
+  local.write(KEY + author, "0");
   await Shelf.dropCopies(author);
-  local.remove(KEY + author);
+  if (!accessUntil(author)) local.remove(KEY + author);
 }
 
 /** Drops the texts of all but `me` whose tokens have expired. */
 export function forgetExpired(me?: string): void {
-  for (const key of local.keys(KEY)) {
-    const author = key.slice(KEY.length);
-    if (author !== me && Date.now() >= (local.read<number>(key) ?? 0)) void forget(author);
-  }
+  for (const author of local.keys(KEY).map((key) => key.slice(KEY.length)))
+    if (author !== me && !isReader(author)) void forget(author);
 }
 
-/** For an account that someone else's is about to replace. It is the last chance to learn of a revocation. */
-export async function forgetIfRefused(token: string, me: Me): Promise<void> {
-  noteReader(me);
-  const refusal = await new Client(token, [location.origin]).get("/me").catch((error: unknown) => error);
-  if (refusal instanceof ApiError && refusal.code === "unauthorized") await forget(me.author);
+/** For when nobody is signed in. */
+export async function forgetStrangers(): Promise<void> {
+  forgetExpired();
+  for (const author of await Shelf.readers()) if (!isReader(author)) await forget(author);
+}
+
+/** The last use of a token whose account has ended without its author's word. */
+export async function seeOff({ token, me, peers }: { token: string; me: Me; peers: string[] }): Promise<void> {
+  const client = new Client(token, [...new Set([location.origin, ...peers])], {
+    refused: () => void forget(me.author),
+  });
+  await Promise.all([client.get("/me").catch(String), dropSpare(me.author, client, true)]);
+}
+
+/** Asks about the texts that others have left. */
+export async function tidyUp(me: string, client: Client): Promise<void> {
+  for (const author of await Shelf.readers()) if (author !== me) await dropSpare(author, client, false);
 }

@@ -244,9 +244,16 @@ export class Tab {
     await this.press("Enter");
   }
 
-  async signOut(): Promise<void> {
+  async askToSignOut(): Promise<void> {
     await this.button(/^Account/).click();
     await this.button("Sign out").click();
+  }
+
+  /** Also if the browser may have the last copy of a text. */
+  async signOut(): Promise<void> {
+    await this.askToSignOut();
+    await this.shows(/Sign in to Retract|Delete and sign out/);
+    if (await this.button("Delete and sign out").count()) await this.button("Delete and sign out").click();
   }
 }
 

@@ -224,8 +224,5 @@ test("editor-25: the text of a user goes when her token is revoked after the nex
   await revoke(token);
   await ben.page.reload();
   await ben.shows("No documents yet");
-  // Several rounds of the page's watch over accounts.
-  await ben.page.waitForTimeout(3000);
-  const stored = await ben.storage();
-  stillFails(() => expect(stored).not.toMatch(/secret/i));
+  await expect.poll(() => ben.storage()).not.toMatch(/secret/i);
 });

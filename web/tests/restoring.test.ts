@@ -139,3 +139,87 @@ test("editor-27: someone else's link in the same tab leaves the kept version for
   await ana.shows(BEHIND, "main");
   expect(await ana.download("Download my version")).toBe(typed);
 });
+
+const address = (peer: number, author?: string) =>
+  `${world.cluster.peers[peer]!.url}/${author ? `#token=${world.cluster.token(author)}` : ""}`;
+
+/** Ana comes back to her document, which the cluster has only as it was at the backup. */
+async function findsHerVersion(tab: Tab, doc: string, typed: string): Promise<void> {
+  await tab.page.goto(`${address(0, "Ana")}&doc=${doc}`);
+  await tab.shows(BEHIND, "main");
+  expect(await tab.download("Download my version")).toBe(typed);
+}
+
+test.for(["goes home", "opens a link that fails", "is signed out at another address"])(
+  "the text that is stored during an outage stays if its author %s",
+  async (how) => {
+    const { doc, ana, typed } = await typeAndLose();
+    if (how === "goes home") await ana.page.getByRole("link", { name: "All documents" }).click();
+    else if (how === "opens a link that fails") {
+      await ana.page.goto(address(0, "Ben"));
+      await ana.shows("did not work", ".notices");
+    } else {
+      await ana.page.evaluate(() => (document.cookie = "retract.era.v1=elsewhere"));
+      await ana.shows("Sign in to Retract");
+    }
+    await ana.page.reload();
+    await ana.shows(/Documents|Sign in to Retract/);
+    await world.cluster.restore();
+    await findsHerVersion(ana, doc, typed);
+  },
+);
+
+test.for(["signs out", "is replaced by a third", "is revoked"])(
+  "the text of a tab that was closed during an outage stays if the next user %s",
+  async (how) => {
+    const { doc, ana, typed } = await typeAndLose();
+    const ben = await ana.sibling("about:blank");
+    await ana.page.close();
+    await world.cluster.restore();
+    const token = world.cluster.token("Ben");
+    await ben.page.goto(`${address(0)}#token=${token}`);
+    await ben.shows("Hire");
+    if (how === "signs out") await ben.signOut();
+    else if (how === "is revoked") await world.cluster.author("Olga", "admin").client.post("/tokens/revoke", { token });
+    else await ben.page.goto(address(0, "Cyd"));
+    await (how === "is replaced by a third" ? ben.button("Account: Cyd").waitFor() : ben.shows("Sign in to Retract"));
+    await ben.page.reload();
+    await ben.shows(/Hire|Sign in to Retract/);
+    expect(await ben.page.content()).not.toContain("in writing");
+    await findsHerVersion(ben, doc, typed);
+  },
+);
+
+test("Sign out during an outage offers the text that may be the last copy, and then stores nothing", async () => {
+  const { ana, typed } = await typeAndLose();
+  await ana.askToSignOut();
+  await ana.shows("may have the last copy", "dialog");
+  expect(await ana.download("Download “Hire”")).toBe(typed);
+  await ana.button("Delete and sign out").click();
+  await ana.shows("Sign in to Retract");
+  await expect.poll(() => ana.storage()).not.toMatch(/writing|Hire/);
+});
+
+test("on a slow line, a sign-out at another peer leaves only the text that the cluster has lost", async () => {
+  const [doc, spare] = [await create(), await world.cluster.author("Ines").create("Other", "Nothing new here.")];
+  const [ana] = await world.openAfar("Ana", { roundTripMs: 300 }, { doc });
+  const other = await ana.sibling(`${address(0)}#doc=${spare}`);
+  const elsewhere = await ana.sibling(address(1, "Ana"));
+  await Promise.all([other.saved(), elsewhere.shows("Hire")]);
+  await world.agreeOn("Nothing new here.", spare, [other]);
+  await world.agreeOn(await ana.text(), doc, []);
+  world.cluster.backUp();
+  await ana.place("notice.");
+  await ana.type(" Do so in writing.");
+  const typed = await ana.text();
+  await world.agreeOn(typed, doc, []);
+  await ana.saved();
+  await world.cluster.loseDisks();
+  for (const tab of [ana, other]) await tab.shows("Offline", ".save-state");
+  await elsewhere.signOut();
+  for (const tab of [ana, other]) await tab.shows("Sign in to Retract");
+  await world.cluster.restore();
+  await other.signIn(world.cluster.token("Ben"));
+  await expect.poll(() => other.records()).not.toContainEqual(expect.stringMatching(`^copies .*${spare}`));
+  await findsHerVersion(ana, doc, typed);
+});

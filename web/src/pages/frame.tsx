@@ -1,12 +1,14 @@
 // The top bar and the account menu.
 
-import { effect, signal } from "@preact/signals";
+import { effect, signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import { type Account, signOut } from "../account";
 import { href, route } from "../route";
 import { local } from "../storage";
-import { Avatar, Menu, Switch } from "../ui/parts";
+import type { OwnVersion } from "../sync/ahead";
+import { Avatar, Dialog, Menu, Switch } from "../ui/parts";
+import { download } from "./files";
 
 const THEMES = { system: "Auto", light: "Light", dark: "Dark" };
 const THEME_KEY = "retract.theme.v1";
@@ -21,15 +23,46 @@ export function useTitle(title: string): void {
   useEffect(() => void (document.title = title ? `${title} · Retract` : "Retract"), [title]);
 }
 
-export function AccountMenu({ account: { me } }: { account: Account }) {
+function LastCopies({ copies, onClose }: { copies: OwnVersion[]; onClose: () => void }) {
   return (
-    <Menu label={`Account: ${me.author}`} face={<Avatar {...me} />}>
+    <Dialog
+      title="You are still signed in"
+      action="Delete and sign out"
+      submit={() => Promise.resolve(signOut())}
+      onClose={onClose}
+    >
       <p>
-        Signed in as <strong>{me.author}</strong>
+        This browser may have the last copy of some text, since no peer has said that it still has it. Signing out
+        deletes that copy. Unsaved edits stay.
       </p>
-      <Switch label="Theme" options={THEMES} value={theme.value} onChange={(value) => (theme.value = value)} />
-      <button onClick={() => signOut()}>Sign out</button>
-    </Menu>
+      <div class="stack">
+        {copies.map(({ title, text }) => (
+          <button type="button" onClick={() => download(title, text)}>
+            Download “{title}”
+          </button>
+        ))}
+      </div>
+    </Dialog>
+  );
+}
+
+export function AccountMenu({ account: { me, courier } }: { account: Account }) {
+  const copies = useSignal<OwnVersion[]>([]);
+  const leave = async () => {
+    copies.value = await courier.lastCopies();
+    if (!copies.value.length) signOut();
+  };
+  return (
+    <>
+      <Menu label={`Account: ${me.author}`} face={<Avatar {...me} />}>
+        <p>
+          Signed in as <strong>{me.author}</strong>
+        </p>
+        <Switch label="Theme" options={THEMES} value={theme.value} onChange={(value) => (theme.value = value)} />
+        <button onClick={() => void leave()}>Sign out</button>
+      </Menu>
+      {copies.value.length > 0 && <LastCopies copies={copies.value} onClose={() => (copies.value = [])} />}
+    </>
   );
 }
 

@@ -23,6 +23,18 @@ interface Entry extends OwnVersion {
   lacking?: true;
 }
 
+/** Whether the cluster has a version of a document, or else the code of its refusal, if a peer answered. */
+export function askFor(client: Client, doc: string, version: string): Promise<string | undefined> {
+  return client.get(path`/docs/${doc}`, { brief: true, after: version, wait_ms: WAIT_MS }).then(
+    () => "held",
+    (error: unknown) => (error instanceof ApiError ? error.code : undefined),
+  );
+}
+
+export async function dropVersion(key: string): Promise<void> {
+  await transact("readwrite", ({ versions }) => [versions.delete(key)]).catch(String);
+}
+
 export class Ahead {
   /** The versions that the cluster is behind, by their keys in storage. */
   readonly versions = signal<[string, OwnVersion][]>([]);
@@ -53,19 +65,19 @@ export class Ahead {
   }
 
   /**
-   * Resolves once it is stored, or the browser has refused. A text that is kept already keeps its first version, since
-   * a later one may be the restored cluster's own.
+   * Resolves to whether the browser has stored it. A text that is kept already keeps its first version, since a later
+   * one may be the restored cluster's own.
    */
-  async keep(own: OwnVersion): Promise<void> {
+  async keep(own: OwnVersion): Promise<boolean> {
     const [key, entry] = [this.prefix + digestOf(own.text), { ...own, stored: false }];
-    if (this.entries.has(key)) return;
+    if (this.entries.has(key)) return this.entries.get(key)!.stored;
     this.entries.set(key, entry);
     const storing = transact("readwrite", ({ versions }) => [versions.add(own, key)]).then(
       () => (entry.stored = true),
       (error: Error) => error.name === "ConstraintError" && this.entries.delete(key),
     );
     this.asking = this.asking.then(async () => void (await storing));
-    await storing;
+    return storing;
   }
 
   /** Asks whether the cluster has each version, those of other tabs too, and goes on asking while it lacks any. */
@@ -93,18 +105,13 @@ export class Ahead {
   }
 
   private async ask(key: string, entry: Entry): Promise<void> {
-    try {
-      await this.client.get(path`/docs/${this.doc}`, { brief: true, after: entry.version, wait_ms: WAIT_MS });
-    } catch (error) {
-      const code = error instanceof ApiError && error.code;
-      if (code === "missing_changes" || code === "not_found") entry.lacking = true;
-      if (code !== "forbidden") return;
-    }
-    await this.discard(key);
+    const answer = await askFor(this.client, this.doc, entry.version);
+    if (answer === "missing_changes" || answer === "not_found") entry.lacking = true;
+    if (answer === "held" || answer === "forbidden") await this.discard(key);
   }
 
   async discard(key: string): Promise<void> {
-    await transact("readwrite", ({ versions }) => [versions.delete(key)]).catch(String);
+    await dropVersion(key);
     this.entries.delete(key);
     this.publish();
   }

@@ -3,8 +3,9 @@
 import { signal } from "@preact/signals";
 import type { Client } from "../api/client";
 import { perTab } from "../storage";
-import { Ahead } from "./ahead";
+import { Ahead, type OwnVersion } from "./ahead";
 import { LiveDocument } from "./document";
+import { type Leftover, leftoversOf } from "./leftovers";
 import { type Head, Shelf } from "./shelf";
 
 /** The shelf that this tab last showed, for each document. */
@@ -17,7 +18,7 @@ const SETTLED_MS = 2000;
 /** Peers that refused typing will mostly do so again. */
 const REFUSED_MS = 30_000;
 
-/** The author is only changing tokens, has been displaced by someone's link or another site's word, or has left. */
+/** The author is only changing tokens, has been displaced by someone else's act or another site's word, or has left. */
 export type Ending = "renewing" | "displaced" | "left";
 
 export class Courier {
@@ -55,16 +56,19 @@ export class Courier {
     }
   }
 
-  /**
-   * Closes every document, and forgets their texts unless the author is only changing tokens. Unsaved keys stay for
-   * the next sign-in, and so do a displaced author's versions that the cluster has lost.
-   */
+  /** The texts of which this browser may have the last copy. */
+  async lastCopies(): Promise<OwnVersion[]> {
+    const shown = [...this.documents].flatMap((doc) => doc.lastCopies);
+    const stored = (await leftoversOf(this.author)).filter((left): left is Leftover & OwnVersion => !!left.version);
+    return [...new Map([...shown, ...stored].map((own) => [own.text, own])).values()];
+  }
+
+  /** Closes every document, and forgets the texts of an author who has left. Unsaved keys stay for the next sign-in. */
   async stop(ending: Ending): Promise<void> {
     this.stopped = ending;
     clearInterval(this.watch);
-    await Promise.all([...this.documents].map((doc) => (ending === "renewing" || doc.conceal(), doc.close())));
+    await Promise.all([...this.documents].map((doc) => (ending === "left" && doc.conceal(), doc.close())));
     if (ending === "left") await Shelf.dropCopies(this.author);
-    if (ending === "displaced") await Shelf.dropSpareCopies();
   }
 
   closed(doc: LiveDocument): void {
@@ -115,8 +119,8 @@ export class Courier {
     if (!shelf.outbox.isEmpty) return this.start(doc, shelf).leave();
     // The text was stored because the cluster had gone, and it may have come back with less.
     const [{ copy, outbox }, ahead] = [shelf, new Ahead(this.client, doc, this.author)];
-    if (copy && outbox.confirmed && !this.stopped)
-      await ahead.keep({ title: copy.title, text: copy.text, version: outbox.confirmed });
+    const own = copy && outbox.confirmed && { title: copy.title, text: copy.text, version: outbox.confirmed };
+    if (own && (this.stopped || !(await ahead.keep(own)))) return shelf.putBack();
     await shelf.close(true);
     void ahead.check().then(() => ahead.stop());
   }

@@ -56,6 +56,10 @@ export function prefixOf(...parts: string[]): string {
   return parts.map((part) => `${encodeURIComponent(part)}:`).join("");
 }
 
+export function partsOf(key: string): string[] {
+  return key.split(":").map(decodeURIComponent);
+}
+
 /** The keys that start so. */
 export function startingWith(prefix: string): IDBKeyRange {
   return IDBKeyRange.bound(prefix, `${prefix}\uffff`);

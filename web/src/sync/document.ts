@@ -5,7 +5,7 @@ import { batch, signal } from "@preact/signals";
 import { type Client, messageOf, path } from "../api/client";
 import { digestOf, type PeerMessage } from "../api/live";
 import type { Doc } from "../api/types";
-import { Ahead } from "./ahead";
+import { Ahead, type OwnVersion } from "./ahead";
 import type { Courier } from "./courier";
 import { Currency } from "./currency";
 import { Link } from "./link";
@@ -41,6 +41,7 @@ export class LiveDocument {
   /** Set once nobody is looking: the document closes itself when all is saved. */
   private leaving = false;
   private closing?: Promise<void>;
+  private closedOnline = false;
   private steadying?: ReturnType<typeof setTimeout>;
   private overdue?: ReturnType<typeof setTimeout>;
   private readonly unsubscribe: () => void;
@@ -89,6 +90,18 @@ export class LiveDocument {
     return this.shelf.name;
   }
 
+  /** The texts that the cluster lacks, or may come back without. */
+  get lastCopies(): OwnVersion[] {
+    const { text, outbox } = this.session;
+    const shown = this.isCutOff && text && outbox.confirmed;
+    const lacking = this.ahead.versions.peek().map(([, own]) => own);
+    return shown ? [{ title: this.title.peek(), text: text.toString(), version: shown }, ...lacking] : lacking;
+  }
+
+  private get isCutOff(): boolean {
+    return !this.session.online && !this.session.obstacle && !this.closedOnline;
+  }
+
   private hear(message: PeerMessage): void {
     const { welcome } = message;
     const attributes = welcome ?? message.attributes;
@@ -108,8 +121,8 @@ export class LiveDocument {
 
   /** The text can be large, so it is stored only when the connection or the page goes. */
   private copy(going: boolean) {
-    const { online, outbox, sent: text, obstacle } = this.session;
-    const wanted = outbox.isEmpty ? !online && !obstacle && !this.leaving : !online || going;
+    const { online, outbox, sent: text } = this.session;
+    const wanted = outbox.isEmpty ? this.isCutOff : !online || going;
     return wanted && text ? { title: this.title.peek(), text } : undefined;
   }
 
@@ -207,6 +220,7 @@ export class LiveDocument {
   /** `forget` drops whatever is unsaved. */
   close(forget = false): Promise<void> {
     if (this.closing) return this.closing;
+    this.closedOnline = this.session.online;
     this.safety.lost();
     this.session.close();
     this.safety.stop();

@@ -8,7 +8,7 @@ import type { Text } from "@codemirror/state";
 import { signal } from "@preact/signals";
 import { randomId } from "../api/client";
 import { local } from "../storage";
-import { prefixOf, startingWith, transact } from "./database";
+import { partsOf, prefixOf, startingWith, transact } from "./database";
 import { lock } from "./lock";
 import { type Keys, Outbox } from "./outbox";
 
@@ -55,16 +55,9 @@ function removeParting(name: string): void {
   for (const prefix of [OUTBOX, COPY]) local.remove(prefix + name);
 }
 
-async function dropTexts(prefix: string, from: ("copies" | "versions")[]): Promise<void> {
-  for (const key of local.keys(COPY + prefix)) local.remove(key);
-  await transact("readwrite", (tables) => from.map((table) => tables[table].delete(startingWith(prefix)))).catch(
-    String,
-  );
-}
-
 function headOf(name: string, outbox: Outbox, serial: number, written: number, spent = false): Head {
   const { unsaved, unanswered } = outbox;
-  return { name, doc: decodeURIComponent(name.split(":")[1]!), serial, written, unsaved, unanswered, spent };
+  return { name, doc: partsOf(name)[1]!, serial, written, unsaved, unanswered, spent };
 }
 
 export class Shelf {
@@ -94,7 +87,7 @@ export class Shelf {
   ) {}
 
   get author(): string {
-    return decodeURIComponent(this.name.split(":")[0]!);
+    return partsOf(this.name)[0]!;
   }
 
   static async fresh(author: string, doc: string): Promise<Shelf> {
@@ -133,14 +126,19 @@ export class Shelf {
     return unlock && Shelf.read(name, unlock).catch(() => void unlock());
   }
 
-  private static async read(name: string, unlock: () => void): Promise<Shelf> {
+  /** What is stored, whichever tab holds it. */
+  static async peek(name: string): Promise<Pick<Shelf, "outbox" | "copy"> | undefined> {
+    return Shelf.read(name).catch(() => undefined);
+  }
+
+  private static async read(name: string, unlock?: () => void): Promise<Shelf> {
     const [parting, partingCopy] = [local.read<Parting>(OUTBOX + name), local.read<Copy>(COPY + name)];
     const [head, stored, storedCopy] = await transact<[Head?, unknown?, Copy?]>("readonly", (tables) =>
       [tables.heads, tables.outboxes, tables.copies].map((table) => table.get(name)),
     ).catch((error: unknown) => {
       if (!parting) throw error;
       // Where IndexedDB is switched off, typing still outlives a reload. Nothing could outrank this entry later.
-      removeParting(name);
+      if (unlock) removeParting(name);
       return [];
     });
     const serial = Math.max(head?.serial ?? 0, parting ? (parting.serial ?? 1) : 0);
@@ -148,19 +146,28 @@ export class Shelf {
     const outbox = json ? Outbox.fromJSON(json) : new Outbox();
     const copy = json ? [storedCopy, partingCopy].find((copy) => copy?.epoch === outbox.epoch) : undefined;
     if (copy?.inverses) outbox.inverses = copy.inverses;
-    const shelf = new Shelf(name, outbox, unlock, serial, true, parting !== undefined, copy);
+    const shelf = new Shelf(name, outbox, unlock ?? (() => {}), serial, true, parting !== undefined, copy);
     if (copy === storedCopy) shelf.copyEpoch = copy?.epoch;
     return shelf;
   }
 
-  /** Forgets the texts of one author's document, or all texts. Unsaved keys stay. */
-  static async dropCopies(...whose: [author: string, doc: string] | [author: string] | []): Promise<void> {
-    await dropTexts(prefixOf(...whose), ["copies", "versions"]);
+  /** Forgets an author's texts, or those of one document. Unsaved keys stay. */
+  static async dropCopies(...whose: [author: string, doc: string] | [author: string]): Promise<void> {
+    const prefix = prefixOf(...whose);
+    for (const key of local.keys(COPY + prefix)) local.remove(key);
+    await transact("readwrite", ({ copies, versions }) =>
+      [copies, versions].map((table) => table.delete(startingWith(prefix))),
+    ).catch(String);
   }
 
-  /** Forgets all texts but the versions that a cluster has lost. */
-  static async dropSpareCopies(): Promise<void> {
-    await dropTexts("", ["copies"]);
+  /** The authors of whom any text is stored. */
+  static async readers(): Promise<Set<string>> {
+    const reading = transact<string[][]>("readonly", ({ copies, versions }) => [
+      copies.getAllKeys(),
+      versions.getAllKeys(),
+    ]);
+    const parted = local.keys(COPY).map((key) => key.slice(COPY.length));
+    return new Set([...(await reading.catch(() => [])).flat(), ...parted].map((name) => partsOf(name)[0]!));
   }
 
   /** The outbox has changed. */
@@ -181,18 +188,14 @@ export class Shelf {
 
   private async store(): Promise<void> {
     const succeeds = (work: Promise<void>) => work.then(() => true).catch(() => false);
-    const failed = !(await succeeds(this.write(this.outbox, this.source()))) && !(await succeeds(this.makeRoom()));
+    const failed =
+      !(await succeeds(this.write(this.outbox, this.source()))) && !(await succeeds(this.write(this.outbox)));
     // An older record may hold as a draft what is about to be sent, and replaying that would double it.
     const outranked = !failed || (await succeeds(this.write(new Outbox())));
     if (!outranked && !this.closed && local.text(OUTBOX + this.name)) this.leaveParting(new Outbox());
     if (failed === this.failed) return;
     this.failed = failed;
     this.onFailure();
-  }
-
-  private async makeRoom(): Promise<void> {
-    await Shelf.dropSpareCopies();
-    await this.write(this.outbox);
   }
 
   private async write(outbox: Outbox, source?: Omit<Copy<Text>, "epoch">): Promise<void> {
@@ -227,6 +230,12 @@ export class Shelf {
   private leaveParting(outbox: Outbox): boolean {
     const parting: Parting = { serial: ++this.serial, written: Date.now(), outbox: outbox.toStore() };
     return local.write(OUTBOX + this.name, JSON.stringify(parting));
+  }
+
+  /** Lets another tab have a shelf that has not changed, with its text. */
+  putBack(): void {
+    this.closed = true;
+    this.unlock();
   }
 
   /** Stores the outbox, or with `forget` drops it, and lets another tab have the shelf. */
