@@ -17,3 +17,16 @@ leaves such a version in storage. A text that is stored during an outage, and no
 
 A working link of another author, opened in the same tab, dropped the version too, as when an admin looks at the cluster after the
 restore. It now stays as well. Test: "someone else's link in the same tab".
+
+**Third try.** The text that is stored during an outage becomes a kept version only once its author's tab reaches a peer. Until then it
+counted as spare, and went in five ways: anyone's sign-out, someone else's link, a page that found no account, another tab that needed
+room, and leaving the document, which any link does, also one that fails.
+
+No stored text counts as spare now until a peer says that it has the version that it builds on (`sync/leftovers.ts`). The departing
+token asks once, and whoever is signed in later asks every 15 s. Only the author's own sign-out at that address, or the end of their
+access, drops a text unasked, and the sign-out first offers a download. The note of each reader tells other tabs whose sign-out it was,
+so the note of hearsay is gone.
+
+Tests: the last eight of web/tests/restoring.test.ts. Cost: Sign out takes a second click while a document is offline. After a sign-out
+at another address during an outage, the text stays in storage until someone can ask, or the token expires. A full storage no longer
+makes room by dropping other documents' texts.
