@@ -1,7 +1,5 @@
 """The comparison of a whole text matches words across clauses, so taking back one clause also changes others."""
 
-# open: user-4
-
 from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()

@@ -6,7 +6,7 @@
 //! There are no sockets, clocks or threads here. A [`Host`] lends them, so the simulator runs the same handlers.
 
 pub mod access;
-mod clause_cuts;
+mod clause_passages;
 mod cluster;
 mod core;
 mod docs;

@@ -9,7 +9,6 @@ use retract_api::{Code, Edit, Move, Quote, Rewrite};
 use retract_prose::{Difference, Excerpt, QuoteError, RewriteError, Span, Splice, Styles};
 use retract_text::{Step, Unit};
 
-use super::clause_cuts::cut_at_clauses;
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
 use super::views::Text;
@@ -122,8 +121,6 @@ impl Resolver {
             };
             let (differences, named) =
                 placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
-            let is_compared = matches!(edit, Edit::Quote(_) | Edit::Rewrite(_));
-            let differences = if is_compared { cut_at_clauses(text, differences) } else { differences };
             named.iter().for_each(|(naming, span)| self.resolved.rely_on(index, *naming, span));
             self.done += 1;
             if self.done < edits.len() {

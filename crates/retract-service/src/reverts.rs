@@ -1,21 +1,17 @@
 //! Reverts, their previews and undos, and the reports on them.
 
-use retract_api::{
-    Choice, Code, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert,
-};
+use retract_api::{Choice, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
 use retract_sync::{AuthorWork, Need, Node, Outcome, RevertScope, companions, lifted_by};
-use retract_text::{
-    ChangeId, Choices, Clauses, Document, Hunk, Key, Passage, Preview, RunId, Selection, Size, Unit, Version,
-};
+use retract_text::{ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Size, Unit, Version};
 
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
 };
 use super::failure::{Failure, Result};
 use super::handle::Handle;
-use super::reading::{Outlined, find_clause_to_write};
+use super::reading::Outlined;
 use super::views::{self, Side, Text};
-use super::{rights, runs};
+use super::{clause_passages, rights, runs};
 
 pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
     check_name("reason", &request.reason)?;
@@ -163,35 +159,7 @@ async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<
     let unit = handle.unit;
     let redline = move |document: &mut Document| Ok(document.redline(run)?);
     Outlined::review(handle, run, redline, move |Outlined { text, outline, .. }, passages| {
-        let clauses = Clauses::new(&text.string, &outline, &passages);
-        let find = |outline| find_clause_to_write(&text.string, outline, &clause, unit);
-        let (span, present) = match find(&outline) {
-            Ok(found) => (clauses.widen(found), Some(&found.span.chars)),
-            // One that the run deleted goes by its old number.
-            Err(failure) if failure.code() == Code::NotFound => {
-                (find(clauses.outline()).map_err(|_| failure)?.span.chars.clone(), None)
-            }
-            Err(failure) => return Err(failure),
-        };
-        // With the hidden clauses put back, a doubled number can make the next clause read as part of this one.
-        let shows_outside = |passage: &Passage| {
-            let Some(clause) = present.filter(|_| passage.moved_from.is_none()) else { return false };
-            let mut chars = passage.present.chars().zip(passage.at.chars as usize..);
-            chars.any(|(c, at)| !c.is_whitespace() && !clause.contains(&at))
-        };
-        let sticks_out = |index| clauses.sticks_out(index, &span) || shows_outside(&passages[index]);
-        if (0..passages.len()).any(|index| clauses.is_in(index, &span) && sticks_out(index)) {
-            let message = "one edit of the run changed both this clause and text outside it, so the clause cannot be taken \
-                back alone; choose among the run's passages instead";
-            return Err(Failure::new(Code::Conflict, message));
-        }
-        let inside = passages.into_iter().enumerate().filter(|&(index, _)| clauses.is_in(index, &span));
-        let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
-        if ids.is_empty() {
-            Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause"))
-        } else {
-            Ok(ids)
-        }
+        clause_passages::select(&text.string, &outline, passages, &clause, unit)
     })
     .await
 }

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::align::Point;
 use super::matching::matches;
 use super::style::{line_ends, plain, with_line_ends};
 use super::tokens::{Kind, Token, Tokens};
@@ -29,10 +30,14 @@ pub(super) enum OnStyle {
     SpliceButForLineEnds,
 }
 
-pub(super) fn between<'a>(old: &'a Tokens, new: &'a Tokens, on_style: OnStyle) -> Vec<Hunk> {
+/// The last line of a stretch that `goes_on` is not whole.
+pub(super) fn between<'a>(old: &'a Tokens, new: &'a Tokens, on_style: OnStyle, goes_on: bool) -> Vec<Hunk> {
     let mut hunks = Hunks { on_style, old: old.text, new: new.text, done: (0, 0), found: Vec::new() };
-    let mut from = (0, 0);
-    for (x, y) in matches(old, new).into_iter().chain([(old.all().end, new.all().end)]) {
+    let (mut from, (matched, cuts)) = ((0, 0), matches(old, new, goes_on));
+    let mut cuts = &cuts[..];
+    for (x, y) in matched.into_iter().chain([(old.all().end, new.all().end)]) {
+        let passed;
+        (passed, cuts) = cuts.split_at(cuts.iter().take_while(|cut| cut.0 <= x && cut.1 <= y).count());
         let keys = |text: &'a Tokens, tokens: Range<usize>| text.tokens[tokens].iter().map(|token| token.key);
         if keys(old, from.0..x).eq(keys(new, from.1..y)) {
             for (x, y) in (from.0..x).zip(from.1..y) {
@@ -41,7 +46,7 @@ pub(super) fn between<'a>(old: &'a Tokens, new: &'a Tokens, on_style: OnStyle) -
             }
             hunks.gaps(old.gap(x), new.gap(y));
         } else {
-            hunks.settle(&Part::new(old, from.0..x), &Part::new(new, from.1..y), Grain::Line);
+            hunks.settle_apart(Part::new(old, from.0..x), Part::new(new, from.1..y), passed);
         }
         hunks.tokens(old.bytes(x), new.bytes(y));
         from = (x + 1, y + 1);
@@ -87,6 +92,16 @@ impl<'a> Part<'a> {
         Self { text: self.text, tokens: token..self.tokens.end, bytes: self.gap(token).end..self.bytes.end }
     }
 
+    /// Takes off the lines before a token that opens one. Their last line ends stay if they `lead`.
+    fn take_until(&mut self, token: usize, lead: bool) -> Self {
+        let gap = self.gap(token);
+        let ends = line_ends(&self.text.text[gap.clone()]).next_back().filter(|_| !lead);
+        let cut = gap.start + ends.unwrap_or(0);
+        let taken = Self { text: self.text, tokens: self.tokens.start..token, bytes: self.bytes.start..cut };
+        (self.tokens.start, self.bytes.start) = (token, cut);
+        taken
+    }
+
     /// Whether its last `trail` tokens are only the marks that end a sentence, and more than that sentence lies between
     /// them and the first `lead`. Such a full stop has no counterpart: kept, it would end a sentence that it never did.
     fn ends_several_sentences(&self, lead: usize, trail: usize) -> bool {
@@ -114,6 +129,25 @@ struct Hunks<'a> {
 }
 
 impl Hunks<'_> {
+    /// Where lines take the place of others, no hunk spans one of the `cuts`.
+    fn settle_apart(&mut self, mut old: Part, mut new: Part, cuts: &[Point]) {
+        let has_lines = |part: &Part| part.breaks(Grain::Line).is_some_and(|(first, last)| first < last);
+        if has_lines(&old) && has_lines(&new) {
+            // Where the text ends with no line end, the last lines that only come or go take the one before them.
+            let is_open = |part: &Part| {
+                part.tokens.end == part.text.all().end
+                    && !part.text.text[part.gap(part.tokens.end)].contains(is_line_end)
+            };
+            let paired = cuts.windows(2).rposition(|it| it[0].0 < it[1].0 && it[0].1 < it[1].1).map_or(0, |at| at + 1);
+            let leading = if is_open(&old) || is_open(&new) { paired } else { cuts.len() };
+            for (index, &(x, y)) in cuts.iter().enumerate() {
+                self.settle(&old.take_until(x, index >= leading), &new.take_until(y, index >= leading), Grain::Line);
+                self.keep(old.bytes.start..old.bytes.start, new.bytes.start..new.bytes.start);
+            }
+        }
+        self.settle(&old, &new, Grain::Line);
+    }
+
     fn settle(&mut self, old: &Part, new: &Part, grain: Grain) {
         let finer = match grain {
             Grain::Line => Grain::Sentence,

@@ -1,4 +1,4 @@
-//! Decides which tokens of two texts are the same ones: by line, then by sentence, then by value.
+//! Decides which tokens of two texts are the same ones: by line, then within a clause by sentence, then by value.
 //!
 //! In changed sentences only values are matched. Punctuation and clause numbers repeat too often to line texts up, and
 //! are left to [`super::hunks`], which knows the structure around them.
@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use super::align::{Point, align, longest_rising, pair};
+use super::clauses;
 use super::tokens::Tokens;
 use crate::Grain;
 
@@ -16,19 +17,36 @@ const REWRITE: usize = 3;
 /// How many matched words it is worth to keep a sentence in one piece.
 const WHOLENESS: usize = 2;
 
-type Ranges = (Range<usize>, Range<usize>);
+pub(super) type Ranges = (Range<usize>, Range<usize>);
 
-/// The pairs of tokens that stay, in order.
-pub(super) fn matches(old: &Tokens, new: &Tokens) -> Vec<Point> {
-    let mut matcher = Matcher { old, new, found: Vec::new() };
+/// The pairs of tokens that stay, and the pairs of line starts that no change may span, both in order. The last line
+/// of a stretch that `goes_on` is not whole.
+pub(super) fn matches(old: &Tokens, new: &Tokens, goes_on: bool) -> (Vec<Point>, Vec<Point>) {
+    let mut matcher = Matcher { old, new, goes_on, found: Vec::new(), cuts: Vec::new() };
     matcher.by((old.all(), new.all()), Grain::Line);
-    matcher.found
+    (matcher.found, matcher.cuts)
+}
+
+/// For each two units that hold some of the `matched` tokens, how many. All are in order.
+pub(super) fn links(matched: &[Point], old: &[Range<usize>], new: &[Range<usize>]) -> Vec<(Point, usize)> {
+    let (mut x, mut y, mut links) = (0, 0, Vec::<(Point, usize)>::new());
+    for point in matched {
+        x += old[x..].iter().take_while(|unit| unit.end <= point.0).count();
+        y += new[y..].iter().take_while(|unit| unit.end <= point.1).count();
+        match links.last_mut() {
+            Some((units, count)) if *units == (x, y) => *count += 1,
+            _ => links.push(((x, y), 1)),
+        }
+    }
+    links
 }
 
 struct Matcher<'a> {
     old: &'a Tokens<'a>,
     new: &'a Tokens<'a>,
+    goes_on: bool,
     found: Vec<Point>,
+    cuts: Vec<Point>,
 }
 
 impl Matcher<'_> {
@@ -36,22 +54,39 @@ impl Matcher<'_> {
         if within.0.is_empty() || within.1.is_empty() {
             return;
         }
-        let finer = match grain {
-            Grain::Line => Grain::Sentence,
-            Grain::Sentence => Grain::Word,
-            Grain::Word => return self.by_value(within),
-        };
+        let finer = if grain == Grain::Line { Self::by_clause } else { Self::by_value };
         let (old, new) = (self.old.units(within.0.clone(), grain), self.new.units(within.1.clone(), grain));
         let mut from = (within.0.start, within.1.start);
         for (x, y) in longest_rising(&pair(&self.old.keys(&old), &self.new.keys(&new))) {
-            self.by((from.0..old[x].start, from.1..new[y].start), finer);
+            finer(self, (from.0..old[x].start, from.1..new[y].start));
             self.found.extend(old[x].clone().zip(new[y].clone()));
             from = (old[x].end, new[y].end);
         }
-        self.by((from.0..within.0.end, from.1..within.1.end), finer);
+        finer(self, (from.0..within.0.end, from.1..within.1.end));
+    }
+
+    fn by_clause(&mut self, within: Ranges) {
+        if within.0.is_empty() || within.1.is_empty() {
+            return;
+        }
+        let from = self.found.len();
+        self.by(within.clone(), Grain::Sentence);
+        let ends_alike = self.goes_on && within.0.end == self.old.all().end;
+        let parts = clauses::parts(self.old, self.new, &within, &self.found[from..], ends_alike);
+        self.cuts.extend(parts.iter().map(|(old, new)| (old.end, new.end)));
+        let crosses = |&(x, y): &Point| {
+            parts.get(parts.partition_point(|(old, _)| old.end <= x)).is_some_and(|(_, new)| !new.contains(&y))
+        };
+        if self.found[from..].iter().any(crosses) {
+            self.found.truncate(from);
+            parts.into_iter().for_each(|part| self.by(part, Grain::Sentence));
+        }
     }
 
     fn by_value(&mut self, within: Ranges) {
+        if within.0.is_empty() || within.1.is_empty() {
+            return;
+        }
         let matched = self.gather(self.shared_values(&within), &within);
         let kept = self.without_coincidences(&matched, &within);
         self.found.extend(kept.into_iter().flatten());
@@ -74,15 +109,7 @@ impl Matcher<'_> {
     fn gather(&self, matched: Vec<Point>, within: &Ranges) -> Vec<Point> {
         let old = self.old.units(within.0.clone(), Grain::Sentence);
         let new = self.new.units(within.1.clone(), Grain::Sentence);
-        let (mut x, mut y, mut links) = (0, 0, Vec::<(Point, usize)>::new());
-        for point in &matched {
-            x += old[x..].iter().take_while(|sentence| sentence.end <= point.0).count();
-            y += new[y..].iter().take_while(|sentence| sentence.end <= point.1).count();
-            match links.last_mut() {
-                Some((sentences, words)) if *sentences == (x, y) => *words += 1,
-                _ => links.push(((x, y), 1)),
-            }
-        }
+        let links = links(&matched, &old, &new);
         // Links that share a sentence are neighbours. The last of the strongest ones wins, so winners share none.
         let (mut gathered, mut done, mut end) = (Vec::with_capacity(matched.len()), 0, 0);
         for (index, &((x, y), words)) in links.iter().enumerate() {

@@ -1,6 +1,7 @@
 //! The difference between two texts, as passages that a lawyer would want to read.
 
 mod align;
+mod clauses;
 mod hunks;
 mod matching;
 mod moves;
@@ -88,7 +89,11 @@ fn keep_inside(text: &str, span: &Span, steps: &mut [Difference]) {
     let is_clause = first.is_some_and(|line| {
         line.heading.is_some() || line.marker.is_some_and(|own| own.has_word() || is_like_next(&own))
     });
-    if let Some(lines) = insert.strip_suffix(ends).filter(|_| !is_clause) {
+    let are_ends_kept = match earlier.last() {
+        Some(Difference::Splice(last)) => last.at + last.insert.chars().count() + ends.chars().count() <= *at,
+        _ => true,
+    };
+    if let Some(lines) = insert.strip_suffix(ends).filter(|_| !is_clause && are_ends_kept) {
         (*at, *insert) = (*at - ends.chars().count(), format!("{ends}{lines}"));
     }
 }
@@ -103,7 +108,7 @@ pub(crate) fn hunks(old: &str, new: &str) -> Vec<Hunk> {
     let (lead, trail) = shared_lines(old, new);
     let tokens = |text| Tokens::new(middle(text, lead, trail));
     let shift = |bytes: Range<usize>| lead + bytes.start..lead + bytes.end;
-    let hunks = hunks::between(&tokens(old), &tokens(new), OnStyle::Splice).into_iter();
+    let hunks = hunks::between(&tokens(old), &tokens(new), OnStyle::Splice, trail == 0).into_iter();
     hunks.map(|hunk| Hunk { old: shift(hunk.old), new: shift(hunk.new), ..hunk }).collect()
 }
 
@@ -201,7 +206,7 @@ impl<'a> Passage<'a> {
                 Difference::Move { at: from, to, .. } => (*from, *to) = (*from + at, *to + at),
             }
         }
-        steps.extend(in_characters(hunks::between(&old, &new, on_style), old.text, new.text, at));
+        steps.extend(in_characters(hunks::between(&old, &new, on_style, partial[1]), old.text, new.text, at));
         steps
     }
 }

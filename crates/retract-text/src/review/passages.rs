@@ -25,10 +25,10 @@ pub(super) struct Group {
     pub edits: SmallVec<[Ops; 1]>,
 }
 
-/// Whether a text that starts a line starts a clause.
-fn starts_clause(text: impl Iterator<Item = char>) -> bool {
+/// The number of the clause that a text starts, if it does so. That of a plain heading is empty.
+fn clause_start(text: impl Iterator<Item = char>) -> Option<Vec<char>> {
     let line: Vec<char> = text.skip_while(|c| c.is_whitespace()).take(NUMBER_REACH).collect();
-    line.first() == Some(&'#') || clause_number(&line).is_some()
+    clause_number(&line).map(|number| line[number].to_vec()).or((line.first() == Some(&'#')).then(Vec::new))
 }
 
 impl Scene<'_> {
@@ -131,14 +131,17 @@ impl Scene<'_> {
             return false;
         }
         let (left, right) = (&self.touched[index], &self.touched[index + 1]);
-        if gap > 0 || left.wrote != right.wrote {
-            return gap > 0 || left.wrote;
+        if gap > 0 || (left.wrote && !right.wrote) {
+            return true;
         }
         let adjacent = |&part: &usize| self.touched[part].at.chars == self.touched[part - 1].end() || part == index + 1;
         let row: Vec<usize> = (index + 1..self.touched.len()).take_while(adjacent).take(2 * NUMBER_REACH).collect();
         let alike =
             |part: &&usize| self.touched[**part].wrote == right.wrote && !(right.wrote && self.touched[**part].deleted);
         let rest = self.view.chars_from(self.touched[row[row.len() - 1]].end(), true);
-        starts_clause(row.iter().filter(alike).flat_map(|&part| self.chars(part)).chain(rest))
+        let next = clause_start(row.iter().filter(alike).flat_map(|&part| self.chars(part)).chain(rest));
+        // A clause that is written in place of one with its number replaces it.
+        let deleted = (first..=index).filter(|&part| !self.touched[part].wrote).flat_map(|part| self.chars(part));
+        next.is_some() && (left.wrote == right.wrote || next != clause_start(deleted))
     }
 }

@@ -1,0 +1,138 @@
+//! Which of a run's passages a revert by clause takes back.
+
+use retract_api::Code;
+use retract_prose::Clause;
+use retract_text::{Clauses, Passage, Unit};
+
+use super::failure::{Failure, Result};
+use super::reading::find_clause_to_write;
+
+/// The names of the passages of a redline that are in a clause.
+pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &str, unit: Unit) -> Result<Vec<String>> {
+    let clauses = Clauses::new(text, outline, &passages);
+    let find = |outline| find_clause_to_write(text, outline, clause, unit);
+    let (span, present) = match find(outline) {
+        Ok(found) => (clauses.widen(found), Some(&found.span.chars)),
+        // One that the run deleted goes by its old number.
+        Err(failure) if failure.code() == Code::NotFound => {
+            (find(clauses.outline()).map_err(|_| failure)?.span.chars.clone(), None)
+        }
+        Err(failure) => return Err(failure),
+    };
+    // With the hidden clauses put back, a doubled number can make the next clause read as part of this one.
+    let shows_outside = |passage: &Passage| {
+        let Some(clause) = present.filter(|_| passage.moved_from.is_none()) else { return false };
+        let mut chars = passage.present.chars().zip(passage.at.chars as usize..);
+        chars.any(|(c, at)| !c.is_whitespace() && !clause.contains(&at))
+    };
+    let sticks_out = |index| clauses.sticks_out(index, &span) || shows_outside(&passages[index]);
+    if (0..passages.len()).any(|index| clauses.is_in(index, &span) && sticks_out(index)) {
+        let message = "one edit of the run changed both this clause and text outside it, so the clause cannot be taken \
+                back alone; choose among the run's passages instead";
+        return Err(Failure::new(Code::Conflict, message));
+    }
+    let inside = passages.into_iter().enumerate().filter(|&(index, _)| clauses.is_in(index, &span));
+    let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
+    if ids.is_empty() { Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause")) } else { Ok(ids) }
+}
+
+#[cfg(test)]
+mod tests {
+    use retract_api::{Edit, Rewrite};
+    use retract_text::{AuthorKind, Document, Selection, Signature};
+
+    use super::*;
+    use crate::resolve::Resolver;
+
+    /// They share many words, as the sentences of a contract do.
+    const SENTENCES: [&str; 20] = [
+        "Third Party Platforms are not part of the Cloud Service.",
+        "Neither is liable at its own expense.",
+        "The indemnified party may take part at its own expense.",
+        "Either party may update its address with notice to the other party.",
+        "Provider may also send operational notices through the Cloud Service.",
+        "Customer will comply with the Documentation in using the Cloud Service.",
+        "If no term is in effect, either party may terminate this Agreement with notice to the other party.",
+        "Fees and expenses are exclusive of Taxes.",
+        "Customer will pay the fees described in the Order within 30 days.",
+        "Late payments bear a charge of 1.5% per month or the most that the law allows.",
+        "Provider will give Support for the Cloud Service as described in the Order.",
+        "Neither party may assign this Agreement without the prior consent of the other party.",
+        "Each party will protect the Confidential Information of the other party.",
+        "Provider may use the feedback without restriction or obligation.",
+        "Any amendments to this Agreement must be in writing.",
+        "Ohio law applies.",
+        "Customer is responsible for the acts of its Users under this Agreement.",
+        "Provider will delete Customer Data within 60 days of a request.",
+        "The parties are independent contractors, not agents or partners.",
+        "Customer may export its Customer Data from the Cloud Service at any time.",
+    ];
+
+    /// The text after an agent has made `old` into `new` with one whole text, and one clause is taken back.
+    fn taken_back(old: &str, new: &str, clause: &str) -> Result<String> {
+        let by = |kind, nonce| {
+            let (author, label, origin) = (format!("{kind:?}"), String::new(), String::new());
+            Signature { author, kind, label, origin, time_ms: 0, nonce, automatic: false }
+        };
+        let (mut document, unit) = (Document::new(), Unit::Scalar);
+        document.create(&by(AuthorKind::Person, 1), old, &[], None)?;
+        let run = document.open_run(&by(AuthorKind::Agent, 2), None)?.id.run;
+        let edits = [Edit::Rewrite(Rewrite { text: new.into(), clause: None })];
+        let resolved = Resolver::new(old.into(), unit).go_on(&edits, usize::MAX)?.resolved;
+        document.edit(&retract_text::Edit { run, base: None, steps: &resolved.steps(), unit, key: None })?;
+        assert_eq!(document.text(), new);
+        let ids = select(new, &retract_prose::outline(new), document.redline(run)?, clause, unit)?;
+        document.revert(&Selection::Passages { run, ids }, &by(AuthorKind::Person, 3), None)?;
+        Ok(document.text())
+    }
+
+    /// Clauses before and after a whole text, which leaves, rewrites, extends, deletes or adds each but the first.
+    fn story(seed: u64) -> Vec<[String; 2]> {
+        let (mut rng, mut sentences) = (fastrand::Rng::with_seed(seed), SENTENCES.to_vec());
+        rng.shuffle(&mut sentences);
+        let (end, is_headed, is_closed) = (["\n", "\n\n"][rng.usize(..2)], rng.bool(), rng.bool());
+        let clause = |number: usize| {
+            let mut next = || sentences.pop().unwrap();
+            let head = if is_headed { format!("## {number}. Part {number}{end}") } else { format!("{number}. ") };
+            let (body, other) = (next(), next());
+            let old = format!("{head}{body}{end}");
+            let new = match rng.usize(..if number == 1 || (number == 5 && is_closed) { 1 } else { 7 }) {
+                0 => old.clone(),
+                1 | 2 => format!("{head}{other}{end}"),
+                3 => format!("{old}{other}{end}"),
+                4 => format!("{head}{body} {other}{end}"),
+                5 => String::new(),
+                _ => return [String::new(), old],
+            };
+            if rng.usize(..4) == 0 && !new.is_empty() { [new, old] } else { [old, new] }
+        };
+        (1..=5).map(clause).collect()
+    }
+
+    #[test]
+    fn taking_back_one_clause_of_a_whole_text_leaves_the_others() {
+        for seed in 0..1_500 {
+            let clauses = story(seed);
+            let text = |is_old: &dyn Fn(usize) -> bool| -> String {
+                let all = clauses.iter().enumerate().map(|(index, it)| &it[usize::from(!is_old(index))][..]);
+                if seed % 3 == 0 { String::from_iter(all).trim_end().into() } else { all.collect() }
+            };
+            let (old, new) = (text(&|_| true), text(&|_| false));
+            for index in (0..clauses.len()).filter(|&index| clauses[index][0] != clauses[index][1]) {
+                let got = taken_back(&old, &new, &(index + 1).to_string()).map_err(|it| it.0.message);
+                assert_eq!(got, Ok(text(&|it| it == index)), "seed {seed}, clause {}: {old:?} to {new:?}", index + 1);
+            }
+        }
+    }
+
+    #[test]
+    fn a_clause_that_is_renumbered_and_changed_or_split_keeps_its_words() {
+        let old = "1. Fees are due monthly in arrears.\n2. Ohio law applies.\n";
+        let shifted = "1. We host it.\n2. Charges fall due monthly, by wire.\n3. Ohio law applies.\n";
+        let back = "1. We host it.\n1. Fees are due monthly in arrears.\n3. Ohio law applies.\n";
+        assert_eq!(taken_back(old, shifted, "2").unwrap(), back);
+        let split = "1. Fees are:\n(a) due monthly; and\n(b) in arrears.\n2. Ohio law applies.\n";
+        let deletes = |it: &_| matches!(it, retract_prose::Difference::Splice(it) if it.delete > 1);
+        assert!(!retract_prose::compare(old, split, retract_prose::Styles::Keep).iter().any(deletes));
+    }
+}
