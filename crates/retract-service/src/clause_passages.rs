@@ -72,7 +72,7 @@ mod tests {
     fn taken_back(old: &str, new: &str, clause: &str) -> Result<String> {
         let by = |kind, nonce| {
             let (author, label, origin) = (format!("{kind:?}"), String::new(), String::new());
-            Signature { author, kind, label, origin, time_ms: 0, nonce, automatic: false }
+            Signature { author, kind, label, origin, time_ms: 0, nonce, automatic: false, token: None }
         };
         let (mut document, unit) = (Document::new(), Unit::Scalar);
         document.create(&by(AuthorKind::Person, 1), old, &[], None)?;

@@ -104,8 +104,16 @@ mod tests {
     #[test]
     fn a_kept_text_is_the_documents_own_now_and_at_earlier_versions() {
         let (author, label, origin) = ("ada".to_owned(), String::new(), String::new());
-        let signature =
-            Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 1, nonce: 1, automatic: false };
+        let signature = Signature {
+            author,
+            kind: AuthorKind::Person,
+            label,
+            origin,
+            time_ms: 1,
+            nonce: 1,
+            automatic: false,
+            token: None,
+        };
         let (mut document, texts, doc) = (Document::new(), Texts::default(), DocId([0; 16]));
         let run = document.create(&signature, "start \u{1f600} end", &[], None).unwrap().id.run;
         let mut earlier = document.version();

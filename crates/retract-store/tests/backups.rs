@@ -13,7 +13,16 @@ const DOC: DocKey = [7; 16];
 
 fn signature(author: &str, nonce: u64) -> Signature {
     let (label, origin) = ("work".into(), "peer".into());
-    Signature { author: author.into(), kind: AuthorKind::Agent, label, origin, time_ms: nonce, nonce, automatic: false }
+    Signature {
+        author: author.into(),
+        kind: AuthorKind::Agent,
+        label,
+        origin,
+        time_ms: nonce,
+        nonce,
+        automatic: false,
+        token: None,
+    }
 }
 
 /// One document and the store that it is written to.

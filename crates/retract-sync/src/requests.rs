@@ -295,6 +295,7 @@ impl Node {
             time_ms: 0,
             nonce: doc.scrambled(),
             automatic: false,
+            token: None,
         };
         let (replicas, access) = (new.replicas.to_string(), new.access.join("\n"));
         let attributes =

@@ -18,6 +18,7 @@ impl Node {
             time_ms: now.unix_ms,
             nonce: self.random(),
             automatic: false,
+            token: None,
         }
     }
 

@@ -11,6 +11,7 @@
 //!     time_ms: 0,
 //!     nonce,
 //!     automatic: false,
+//!     token: None,
 //! };
 //! let (mut here, mut there) = (Document::new(), Document::new());
 //! here.create(&by("ann", 1), "Pay within 30 days.", &[], None)?;
@@ -57,6 +58,7 @@ mod selection;
 mod snapshot;
 mod snug;
 mod steps;
+mod stints;
 #[cfg(test)]
 mod tests;
 mod views;
@@ -70,4 +72,5 @@ pub use ids::{ChangeId, Hash, Head, RunId, Version};
 pub use pool::{Errand, Spare};
 pub use requests::*;
 pub use review::{Clauses, Patience, Plan, Refusal, WordSearch};
+pub use stints::{LAPSE, Lapse, Revoked, Seen, Stint};
 pub use views::*;

@@ -27,6 +27,15 @@ pub struct Signature {
     pub nonce: u64,
     /// The peer grouped these edits itself, and ends the run after a pause.
     pub automatic: bool,
+    /// The token that the request came with. An import names none.
+    pub token: Option<TokenId>,
+}
+
+/// As much of a token as tells whether a revocation covers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TokenId {
+    pub id: u64,
+    pub issued_ms: u64,
 }
 
 /// Makes a write take effect once. It is stored in the change, so it outlives restarts and reaches every replica.

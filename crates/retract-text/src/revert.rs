@@ -220,7 +220,7 @@ impl Document {
 
 fn previewer() -> Signature {
     let (author, label, origin) = ("the reviewer".into(), String::new(), String::new());
-    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 0, nonce: 0, automatic: false }
+    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
 }
 
 /// Puts a preview's spots where they are in the text before its hunks.

@@ -81,6 +81,7 @@ pub enum Why {
     Term,
     Markup,
     Merged,
+    Unauthorized,
 }
 
 /// Text that someone should read.

@@ -9,7 +9,7 @@ const HAS_EFFECTS: u8 = 32;
 
 fn by(author: &str) -> Signature {
     let (author, label, origin) = (author.to_owned(), String::new(), String::new());
-    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 1, nonce: 0, automatic: false }
+    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 1, nonce: 0, automatic: false, token: None }
 }
 
 fn type_at(document: &mut Document, run: retract_text::RunId, at: usize, insert: &str) -> Change {

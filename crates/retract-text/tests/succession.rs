@@ -7,7 +7,7 @@ const BACKLOG: usize = 31_000;
 
 fn by(author: &str) -> Signature {
     let (author, label, origin) = (author.to_owned(), String::new(), String::new());
-    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 1, nonce: 0, automatic: false }
+    Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 1, nonce: 0, automatic: false, token: None }
 }
 
 fn insert(document: &mut Document, run: RunId, base: &Version, at: usize, insert: &str) -> Result<Written, Error> {

@@ -29,5 +29,5 @@ use retract_text::{AuthorKind, Signature};
 /// A signature without a clock or chance, so that the same history gets the same names every time.
 pub fn signature(author: &str, kind: AuthorKind, nonce: u64) -> Signature {
     let (label, origin) = (String::new(), String::new());
-    Signature { author: author.to_owned(), kind, label, origin, time_ms: nonce, nonce, automatic: false }
+    Signature { author: author.to_owned(), kind, label, origin, time_ms: nonce, nonce, automatic: false, token: None }
 }

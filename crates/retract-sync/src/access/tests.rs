@@ -13,7 +13,16 @@ fn signed(author: &str, nonce: u64) -> Signature {
     let (label, origin) = Default::default();
     // The clock runs backwards.
     let time_ms = 1_000_000 - nonce;
-    Signature { author: author.into(), kind: AuthorKind::Person, label, origin, time_ms, nonce, automatic: false }
+    Signature {
+        author: author.into(),
+        kind: AuthorKind::Person,
+        label,
+        origin,
+        time_ms,
+        nonce,
+        automatic: false,
+        token: None,
+    }
 }
 
 fn document(list: &str) -> Document {

@@ -1,12 +1,14 @@
 //! What the first change of a run says about it.
 
-use super::{FORMAT, NOT_CANONICAL, read_run};
+use super::{FORMAT, NOT_CANONICAL, flag, read_run};
 use crate::codec::{Reader, Sink};
-use crate::{AuthorKind, Error, RunId, Signature};
+use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 
 /// Numbers the rules by which a request becomes operations: `rules/`, and all that it and the peer use of
 /// `retract_prose`. Raise it whenever one request could give another change than before.
 pub(crate) const RULES: u32 = 3;
+
+const HAS_TOKEN: u8 = 64;
 
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +45,7 @@ impl Opening {
     }
 
     pub fn write(&self, out: &mut impl Sink) {
-        let Signature { author, kind, label, origin, time_ms, nonce, automatic } = &self.signature;
+        let Signature { author, kind, label, origin, time_ms, nonce, automatic, token } = &self.signature;
         let role = match self.role {
             Role::Import => 0,
             Role::Edits => 1,
@@ -52,7 +54,7 @@ impl Opening {
             Role::Attributes => 4,
             Role::Settle => 5,
         };
-        out.byte(role | (*kind as u8) << 3 | u8::from(*automatic) << 5);
+        out.byte(role | (*kind as u8) << 3 | u8::from(*automatic) << 5 | flag(token.is_some(), HAS_TOKEN));
         if let Role::Undo(undone) = self.role {
             out.raw(&undone.0.to_be_bytes());
         }
@@ -61,6 +63,10 @@ impl Opening {
         }
         out.varint(*time_ms);
         out.varint(*nonce);
+        if let Some(TokenId { id, issued_ms }) = token {
+            out.raw(&id.to_be_bytes());
+            out.varint(*issued_ms);
+        }
         if self.format > 1 {
             out.varint(self.rules.into());
         }
@@ -78,7 +84,8 @@ impl Opening {
             5 if format > 1 => Role::Settle,
             _ => return Err(unknown()),
         };
-        let kind = match flags >> 3 & !4 {
+        let has_token = format > 1 && flags & HAS_TOKEN != 0;
+        let kind = match (flags ^ flag(has_token, HAS_TOKEN)) >> 3 & !4 {
             0 => AuthorKind::Person,
             1 => AuthorKind::Agent,
             2 => AuthorKind::Admin,
@@ -86,7 +93,10 @@ impl Opening {
         };
         let (author, label, origin) = (reader.text()?.into(), reader.text()?.into(), reader.text()?.into());
         let (time_ms, nonce) = (reader.varint()?, reader.varint()?);
-        let signature = Signature { author, kind, label, origin, time_ms, nonce, automatic: flags & 32 != 0 };
+        let mut token =
+            || Ok::<_, Error>(TokenId { id: u64::from_be_bytes(reader.array()?), issued_ms: reader.varint()? });
+        let token = has_token.then(&mut token).transpose()?;
+        let signature = Signature { author, kind, label, origin, time_ms, nonce, automatic: flags & 32 != 0, token };
         Ok(Self { role, signature, format, rules: if format > 1 { reader.u32()? } else { 1 } })
     }
 }

@@ -309,7 +309,7 @@ impl Document {
         let parents = (!operations.is_empty()).then(|| self.history.latest(basis))?;
         let Signature { author, kind, time_ms, .. } = self.history.run_of(about.chain).opening.signature.clone();
         let (label, origin) = Default::default();
-        let signature = Signature { author, kind, label, origin, time_ms, nonce: 0, automatic: false };
+        let signature = Signature { author, kind, label, origin, time_ms, nonce: 0, automatic: false, token: None };
         let written = self.open_on(Role::Attributes, &signature, operations, None, parents);
         written.ok().filter(|written| written.change.is_some())
     }

@@ -34,6 +34,7 @@ mod scene;
 mod sparing;
 mod spots;
 mod survey;
+mod unauthorized;
 mod window;
 
 pub use clauses::Clauses;

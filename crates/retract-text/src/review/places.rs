@@ -178,7 +178,8 @@ impl<'v> View<'v> {
 
     /// The marks that belong to no revert.
     fn loose_marks(self, merged: Vec<Mark>) -> Vec<Named<Mark>> {
-        let marks = merged.into_iter().chain(self.crossed_moves()).chain(self.stranded_by_moves());
+        let marks =
+            merged.into_iter().chain(self.crossed_moves()).chain(self.stranded_by_moves()).chain(self.unauthorized());
         marks.map(|mark| self.name_mark(mark)).collect()
     }
 

@@ -6,7 +6,16 @@ use crate::{AuthorKind, Change, Document, Edit, RunId, Selection, Signature, Spl
 
 pub fn signed(author: &str, nonce: u64) -> Signature {
     let (author, kind) = (author.into(), AuthorKind::Person);
-    Signature { author, kind, label: String::new(), origin: String::new(), time_ms: 0, nonce, automatic: false }
+    Signature {
+        author,
+        kind,
+        label: String::new(),
+        origin: String::new(),
+        time_ms: 0,
+        nonce,
+        automatic: false,
+        token: None,
+    }
 }
 
 /// With a nonce that no other has.
