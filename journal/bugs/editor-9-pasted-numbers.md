@@ -1,7 +1,5 @@
 # editor-9: a paste from a web page changed numbers
 
-Open. Struck text and footnote marks are fixed, and a part of a list is not.
-
 Struck words now arrive as `~~30~~`, and raised or lowered ones as `500¹` or `500^a^`.
 
 For items 3 and 4 of a list Chromium puts `<ol><li>…</li><li>…</li></ol>` on the clipboard, byte for byte as for a whole list of two, and
@@ -11,3 +9,8 @@ of every whole list. The editor counts from the list's start, and when a paste b
 Tests: the two `editor-9` in web/tests/writing.test.ts.
 
 **Second try.** Items 3 and 4 still arrive as 1 and 2. The test "the last items of a numbered list" is marked as expected to fail.
+
+**Third try.** In Chromium 156 both flavours on the clipboard are still equal for items 3 and 4 and for a whole list of two, so only the user
+can know. Such a paste now writes nothing until a dialog has been given the first number of each list that it begins in. The notice is gone.
+The marked test asked for 3 and 4 unaided, which no editor can give. It and the notice's test are replaced by two that answer the dialog.
+Cost: one more key, also for a whole list that is copied with nothing before it.

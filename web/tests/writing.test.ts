@@ -1,7 +1,7 @@
 // What a lawyer expects of any word processor.
 
 import { expect, test } from "vitest";
-import { type Content, stillFails, type Tab, World } from "./browser";
+import { type Content, type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 
@@ -69,18 +69,23 @@ test("a cut and a paste each go out as one splice of their own, also offline in 
   expect(inserts).toEqual([[""], ["a"], ["b"], ["First.\r\n"], ["c"]]);
 });
 
-/** Copies a web page with the keyboard, and pastes it over the whole document. */
-/** Copies a whole page, or with `from` only that element and what follows it. */
-async function pasteFrom(html: string, tab: Tab, from?: string): Promise<string> {
+/** Copies a web page with the keyboard, or with `from` only that element and what follows it. */
+async function copyFrom(html: string, tab: Tab, from?: string): Promise<void> {
   const source = await tab.page.context().newPage();
   await source.setContent(html);
   await source.keyboard.press("Control+a");
   if (from) await source.locator(from).evaluate((first) => getSelection()!.getRangeAt(0).setStart(first, 0));
   await source.keyboard.press("Control+c");
   await source.close();
+}
+
+/** Pastes a whole page over the whole document. */
+async function pasteFrom(html: string, tab: Tab): Promise<string> {
+  await copyFrom(html, tab);
   const before = await tab.text();
   await tab.content.evaluate(({ cmTile }: Content) => cmTile.view.focus());
   for (const keys of ["Control+a", "Control+v"]) await tab.press(keys);
+  if (html.startsWith("<ol")) await tab.button("Paste").click();
   await expect.poll(() => tab.text()).not.toBe(before);
   return (await tab.text()).trimEnd();
 }
@@ -112,19 +117,40 @@ test("editor-9: struck words and footnote marks in a paste do not join the numbe
   for (const [html, markdown] of Object.entries(pages)) expect.soft(await pasteFrom(html, ana)).toBe(markdown);
 });
 
-test("editor-9: a paste that begins inside a numbered list says that its numbers may differ", async () => {
-  const { ana } = await opened("");
-  await pasteFrom("<p>Terms</p><ol><li>Pay<li>Keep</ol>", ana);
-  expect(await ana.page.locator(".notices").innerText()).toBe("");
-  await pasteFrom("<ol><li>Pay<li>Keep</ol>", ana);
-  await ana.shows("Check the numbers", ".notices");
+test("editor-9: the last items of a numbered list get the numbers that they had, and none is guessed", async () => {
+  const doc = await world.cluster.author("Ines").create("Terms", "Start.\nEnd.");
+  const [[ana], ben] = [
+    await world.openAfar("Ana", { roundTripMs: 300 }, { doc }),
+    await world.open("Ben", 1, { doc }),
+  ];
+  await copyFrom("<ol><li>Hire<li>Use<li id=third>Pay<li>Keep</ol>", ana, "#third");
+  await ana.place("Start.\n");
+  await ana.press("Control+v");
+  await ana.shows("1. Pay", "dialog");
+  await ben.place("Start");
+  await ben.type(" here");
+  await world.agreeOn("Start here.\nEnd.", doc, [ana, ben]);
+  await ana.type("3");
+  await ana.shows("3. Pay", "dialog");
+  await ana.press("Enter");
+  await expect.poll(() => ana.page.locator("dialog").count()).toBe(0);
+  await ana.type(" it. ");
+  await world.agreeOn("Start here.\n3. Pay\n4. Keep it. End.", doc, [ana, ben]);
 });
 
-test("editor-9: the last items of a numbered list keep their numbers in a paste", async () => {
-  const { ana } = await opened("");
-  const pasted = await pasteFrom("<ol><li>Hire<li>Use<li id=third>Pay<li>Keep</ol>", ana, "#third");
-  expect(pasted).toMatch(/^\d\. Pay\n\d\. Keep$/);
-  stillFails(() => expect(pasted).toBe("3. Pay\n4. Keep"));
+test("editor-9: a paste that begins inside an inner list asks about each, and can be cancelled", async () => {
+  const { ana } = await opened("End.");
+  await copyFrom("<ol><li>Hire<li>Use<ol type=a><li>Here<li id=from>There</ol><li>Pay</ol>", ana, "#from");
+  await ana.place("End.", "select");
+  await ana.press("Control+v");
+  await ana.button("Cancel").click();
+  await expect.poll(() => ana.page.locator("dialog").count()).toBe(0);
+  expect(await ana.text()).toBe("End.");
+  await ana.press("Control+v");
+  await ana.shows("inside it", "dialog");
+  for (const field of await ana.page.getByLabel("First number").all()) await field.fill("2");
+  await ana.button("Paste").click();
+  await expect.poll(async () => (await ana.text()).trimEnd()).toBe("2. b. There\n3. Pay");
 });
 
 test("editor-10: a line that is cut with no selection is pasted as a line, in a Windows file", async () => {

@@ -2,7 +2,7 @@
 // contract needs, so those are read from its HTML and written as Markdown. Nothing of the HTML ever reaches the page.
 
 import { EditorView } from "@codemirror/view";
-import { warn } from "../ui/notices";
+import { signal } from "@preact/signals";
 
 const BLOCKS =
   /^(address|article|aside|blockquote|d[dlt]|div|figcaption|figure|footer|h[1-6r]|header|li|main|nav|[ou]l|p|pre|section|table|tr)$/;
@@ -10,8 +10,6 @@ const UNSEEN = /^(head|script|style|template|title|noscript)$/;
 const ROMAN = { m: 1000, cm: 900, d: 500, cd: 400, c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 };
 const LIST_TYPES: Record<string, string> = { a: "lower-alpha", A: "upper-alpha", i: "lower-roman", I: "upper-roman" };
 const DIGITS = { super: "⁰¹²³⁴⁵⁶⁷⁸⁹", sub: "₀₁₂₃₄₅₆₇₈₉" };
-const UNSURE_START =
-  "Check the numbers of the list that you pasted. Browsers count from the first item that is copied, whichever number it had.";
 
 interface Look {
   bold: boolean;
@@ -76,13 +74,16 @@ class Writer {
   marked = false;
   /** Without some of that, the plain text would say something else. */
   essential = false;
-  /** It begins inside a numbered list, which may have had items before. */
-  unsureStart = false;
+  /** The numbered lists inside which it begins, the outermost first, each with the number that it got. */
+  readonly starts: number[] = [];
   /** Owed before the next word: line ends, then what begins the line, or else spaces. */
   private breaks = 0;
   private lead = "";
   private spaces = "";
   private markers = "";
+
+  /** `given` are the numbers at which those lists are known to start. */
+  constructor(private readonly given: number[]) {}
 
   /** Markers close before spaces and line ends, and open after them. */
   private word(word: string, { bold, italic, struck, script, heading, indent }: Look): void {
@@ -133,8 +134,10 @@ class Writer {
       const style = (element: Element) =>
         styleOf(element, "list-style-type") ?? LIST_TYPES[element.getAttribute("type") ?? ""];
       const type = style(child) ?? style(list) ?? "";
-      const marker = type.includes("none") ? "" : list.localName === "ol" ? `${numeral(n, type)}. ` : "- ";
-      this.unsureStart ||= !this.text && /^\w/.test(marker) && !child.hasAttribute("value");
+      const isNumbered = list.localName === "ol" && !type.includes("none");
+      if (isNumbered && !this.text && child === items[0] && !child.hasAttribute("value"))
+        this.starts.push((n = this.given[this.starts.length] ?? n));
+      const marker = isNumbered ? `${numeral(n, type)}. ` : type.includes("none") ? "" : "- ";
       n += step;
       this.endLine(1);
       this.lead = (this.lead || look.indent) + marker;
@@ -173,8 +176,8 @@ function holdsAll(rich: string, plain: string): boolean {
 }
 
 /** Nothing if the plain text is as good, or has words that the HTML lacks. */
-function markdownOf(html: string, plain: string): { text: string; unsureStart: boolean } | undefined {
-  const writer = new Writer();
+function markdownOf(html: string, plain: string, given: number[] = []): { text: string; starts: number[] } | undefined {
+  const writer = new Writer(given);
   const look = { bold: false, italic: false, struck: false, verbatim: false, heading: false, indent: "" };
   writer.node(new DOMParser().parseFromString(html, "text/html").body, look);
   writer.close();
@@ -182,7 +185,20 @@ function markdownOf(html: string, plain: string): { text: string; unsureStart: b
   const wanted = writer.essential || (writer.marked && !/\*\*\S|^#{1,6} /m.test(plain));
   if (!wanted || !holdsAll(writer.text, plain)) return undefined;
   const lead = /^[^\S\n]*/.exec(plain.includes("\n") ? "" : plain)![0];
-  return { text: lead + writer.text + plain.slice(plain.trimEnd().length), unsureStart: writer.unsureStart };
+  return { text: lead + writer.text + plain.slice(plain.trimEnd().length), starts: writer.starts };
+}
+
+/** A paste that begins inside a numbered list. Browsers do not say how many items came before, so it waits to be told. */
+export interface ListPaste {
+  view: EditorView;
+  starts: number[];
+  textFrom: (starts: number[]) => string;
+}
+
+export const listPaste = signal<ListPaste | undefined>(undefined);
+
+export function insertPaste(view: EditorView, text: string): void {
+  view.dispatch(view.state.replaceSelection(text), { userEvent: "input.paste", scrollIntoView: true });
 }
 
 export const richPaste = EditorView.domEventHandlers({
@@ -190,8 +206,9 @@ export const richPaste = EditorView.domEventHandlers({
     const [html, plain] = ["text/html", "text/plain"].map((type) => clipboardData?.getData(type) ?? "");
     const rich = html && !view.state.readOnly ? markdownOf(html, plain!) : undefined;
     if (!rich) return false;
-    view.dispatch(view.state.replaceSelection(rich.text), { userEvent: "input.paste", scrollIntoView: true });
-    if (rich.unsureStart) warn(UNSURE_START);
+    const textFrom = (starts: number[]) => markdownOf(html!, plain!, starts)?.text ?? plain!;
+    if (rich.starts.length) listPaste.value = { view, starts: rich.starts, textFrom };
+    else insertPaste(view, rich.text);
     return true;
   },
 });

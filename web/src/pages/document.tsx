@@ -5,12 +5,14 @@ import { useSignal, useSignalEffect } from "@preact/signals";
 import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Account } from "../account";
 import { pastView, reveal } from "../editor/view";
+import { listPaste } from "../editor/paste";
 import { ReviewPanel } from "../review/panel";
 import { replace, route } from "../route";
 import type { LiveDocument } from "../sync/document";
 import { count, hueOf } from "../ui/format";
 import { attempt } from "../ui/notices";
 import { useTitle } from "./frame";
+import { ListStart } from "./listPaste";
 import { Outline } from "./outline";
 import { Obstacles } from "./saving";
 import { Toolbar } from "./toolbar";
@@ -77,6 +79,7 @@ function Page({ space }: { space: Workspace }) {
         )}
       </div>
       {past.value && <Past space={space} />}
+      {listPaste.value && <ListStart {...listPaste.value} />}
     </main>
   );
 }
