@@ -20,3 +20,19 @@ It is a copy. The three doublings in 1,500 histories with three movers were all 
 
 **It can fail CI.** `prose_stays_right_through_a_split_a_pause_and_a_kill` failed 1 run of 24 on a busy machine. Two people had cut one line 20 ms apart, and one's text had a
 correction that the other's lacked, so a paste became a copy and its words went to the paster. That is the open case above.
+
+**Third try: fixed.** Any other cut of the text now yields, whether or not it raced, unless it has enough left to be pasted by itself.
+
+| The other cut also holds | The paste |
+| --- | --- |
+| Words inside this one, or beside it and new to it | Brings them along, as it does any change that raced the cut |
+| Scraps that the paster had and left, such as a clause number | Deletes them again until that cut is pasted or undone. They used to be blanks only, and went for good. |
+
+With all three writers of `tests/letters.rs` moving lines, three more ways to a copy showed. A line was cut again after a paste had overruled the first cut. A cut spanned text that others had
+since parted: each piece is now fetched from where it is. And a line typed at the cut's start was taken for the start of the hole after a move had taken it away.
+After that, no paste in 15,000 histories without reverts was written as a copy.
+
+Tests: `a_line_that_one_of_two_cutters_had_corrected_shows_once` and `a_sentence_shows_once_when_one_of_two_cutters_takes_its_number_too`.
+The judge of `letters.rs` changed in two ways. All of a deleted line may come back with another's paste of it, since a deletion cannot be told from a cut. A few words that end no line count as typed again.
+
+Cost: someone who corrects a line and then deletes it sees the correction come back with a colleague's paste of that line. A revert of only the overruled cut, and not of its run, leaves its scraps deleted.

@@ -1,5 +1,4 @@
 """Lee corrects a line and cuts it, while Kim cuts it as it was. Kim pastes first and then Lee, and it shows twice."""
-# open: known-2
 
 from _engine import Doc
 from _peers import verdict

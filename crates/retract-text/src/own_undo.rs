@@ -3,6 +3,7 @@
 use crate::checkout::{Standing, View};
 use crate::edit::Footing;
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
+use crate::rules::scraps_back;
 use crate::{ChangeId, Document, Error, OwnUndo, Version, Written};
 
 const NOT_IN_BASE: Error = Error::BadSelection("the edits to undo must be in the base version");
@@ -50,7 +51,9 @@ impl Document {
                 operation.effects.push(Effect::Target(Link::Withdraw, target));
             }
             operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
-            let repairs = document.repairs_of_own_undo(&footing, &operation, target);
+            let scraps = scraps_back(base, &base.history.targets[target as usize]).filter(|_| !undo.redo);
+            let mut repairs = document.repairs_of_own_undo(&footing, &operation, target);
+            repairs.extend(scraps);
             document.write_all(&footing, &[vec![operation], repairs].concat(), undo.key, allowed)
         })
     }

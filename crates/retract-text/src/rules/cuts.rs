@@ -28,6 +28,11 @@ pub(super) fn can_move(text: &str) -> bool {
     text.len() > 3 && text.contains(may_end) && (is_caption() || holds_sentence(&text.chars().collect::<Vec<_>>()))
 }
 
+/// Whether what is left of a cut of some length is too little to stand for it.
+pub(super) fn is_scrap(left: &str, len: u32) -> bool {
+    !can_move(left) && 2 * left.chars().count() < len as usize
+}
+
 /// Writes a splice as a move, if it is the second half of one. Only with `may_adjust` can that give another text.
 pub(super) fn complete(draft: &mut Draft, splice: &Splice, deleted: &str, may_adjust: bool) -> bool {
     let Splice { at, delete, insert } = *splice;

@@ -12,6 +12,7 @@ mod cuts;
 mod earlier;
 pub(crate) mod gaps;
 mod halves;
+mod holes;
 mod judging;
 mod keystroke;
 mod leans;
@@ -34,6 +35,7 @@ mod walk;
 mod window;
 
 pub(crate) use keystroke::plain_keystroke;
+pub(crate) use rivals::scraps_back;
 pub(crate) use steady::pin_gaps;
 
 use attempt::Wanted;

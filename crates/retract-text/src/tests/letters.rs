@@ -8,7 +8,7 @@ use fastrand::Rng;
 
 use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
-use crate::{Choice, Choices, Document, Edit, RunId, Selection, Splice, Unit};
+use crate::{Choice, Choices, Document, Edit, RunId, Selection, Splice, Step, Unit};
 
 /// The second half of a move, which a writer does at their next turn.
 enum Pending {
@@ -31,6 +31,8 @@ struct World {
     deleted: BTreeSet<char>,
     moved: BTreeSet<char>,
     repeated: BTreeSet<char>,
+    /// Nobody can tell these from cuts, so another's paste of one brings back all of it.
+    deleted_lines: Vec<String>,
     log: Vec<String>,
 }
 
@@ -85,6 +87,16 @@ impl World {
         self.splice(who, range, insert);
     }
 
+    fn drag(&mut self, who: usize, line: Range<usize>, text: &[char]) {
+        let to = self.rng.choice(units(text, &['\n'])).map_or(0, |line| line.start);
+        let (steps, writer) = ([Step::Move { at: line.start, len: line.len(), to }], &mut self.writers[who]);
+        writer
+            .document
+            .edit(&Edit { run: writer.run, base: None, steps: &steps, unit: Unit::Scalar, key: None })
+            .unwrap();
+        self.log.push(format!("{who}: drags {line:?} to {to} = {:?}", writer.document.text()));
+    }
+
     fn finish_move(&mut self, who: usize) {
         let text: Vec<char> = self.writers[who].document.text().chars().collect();
         let lines = units(&text, &['\n']);
@@ -104,7 +116,7 @@ impl World {
         }
     }
 
-    fn edit(&mut self, who: usize, moves: bool) {
+    fn edit(&mut self, who: usize) {
         let text: Vec<char> = self.writers[who].document.text().chars().collect();
         let (lines, words) = (units(&text, &['\n']), units(&text, &[' ', '.', '\n']));
         let words = words.into_iter().map(|word| word.start..word.end - 1).filter(|word| !word.is_empty());
@@ -112,10 +124,13 @@ impl World {
             return;
         };
         let (new, spelt) = (self.word(), String::from_iter(&text[line.clone()]));
-        match self.rng.u8(..if moves { 11 } else { 7 }) {
+        match self.rng.u8(..12) {
             0 => self.delete(who, &text, word, &new),
             1 => word.rev().for_each(|at| self.delete(who, &text, at..at + 1, "")),
-            2 => self.delete(who, &text, line, ""),
+            2 => {
+                self.deleted_lines.push(spelt);
+                self.delete(who, &text, line, "");
+            }
             3 => {
                 let new = self.line();
                 self.splice(who, line.start..line.start, &new);
@@ -131,10 +146,12 @@ impl World {
                 self.splice(who, at..at, &text[at].to_string());
             }
             7..10 => {
-                self.moved.extend(spelt.chars());
+                // A few words that end no line are pasted as new text.
+                (if spelt.ends_with('\n') { &mut self.moved } else { &mut self.repeated }).extend(spelt.chars());
                 self.splice(who, line, "");
                 self.writers[who].pending = Some(Pending::Paste(spelt));
             }
+            10 => self.drag(who, line, &text),
             _ => {
                 self.repeated.extend(spelt.chars());
                 self.splice(who, text.len()..text.len(), &spelt);
@@ -178,8 +195,7 @@ impl World {
                 (who, _) if self.writers[who].pending.is_some() => self.finish_move(who),
                 (who, 4) if reverts => self.review(who),
                 (who, 5) => self.begin_run(who),
-                // Two cuts that differ in their words are both pasted.
-                (who, _) => self.edit(who, reverts || who == 0),
+                (who, _) => self.edit(who),
             }
         }
         (0..3).for_each(|who| self.finish_move(who));
@@ -199,10 +215,12 @@ impl World {
 
     fn follow_letters(&self, text: &str) {
         let written: BTreeSet<char> = self.log.iter().flat_map(|line| line.chars()).filter(is_letter).collect();
+        let is_moved = |line: &&String| line.chars().filter(is_letter).any(|letter| self.moved.contains(&letter));
+        let pasted = self.deleted_lines.iter().filter(is_moved).flat_map(|line| line.chars());
+        let moved: BTreeSet<char> = pasted.chain(self.moved.iter().copied()).collect();
         for letter in written {
             let shows = text.matches(letter).count();
-            let [deleted, moved, repeated] =
-                [&self.deleted, &self.moved, &self.repeated].map(|all| all.contains(&letter));
+            let [deleted, moved, repeated] = [&self.deleted, &moved, &self.repeated].map(|all| all.contains(&letter));
             let most = if repeated { usize::MAX } else { usize::from(moved || !deleted) };
             let allowed = usize::from(!deleted)..=most;
             assert!(allowed.contains(&shows), "{letter} shows {shows} times");
@@ -214,7 +232,7 @@ fn play_seeds(reverts: bool) {
     let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
     let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
     let fails = |&seed: &u64| {
-        let (writers, runs, deleted, moved, repeated, log) = Default::default();
+        let (writers, runs, deleted, moved, repeated, deleted_lines, log) = Default::default();
         let mut world = World {
             rng: Rng::with_seed(seed),
             writers,
@@ -223,6 +241,7 @@ fn play_seeds(reverts: bool) {
             deleted,
             moved,
             repeated,
+            deleted_lines,
             log,
         };
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| world.play(reverts)));

@@ -5,7 +5,7 @@ use fastrand::Rng;
 use super::oracle::Oracle;
 use super::replica::{created, fresh};
 use super::splices::{exactly, rewrite, type_keys};
-use crate::{AuthorKind, Document, Edit, RunId, Signature, Splice, Step, Unit};
+use crate::{AuthorKind, Document, Edit, OwnUndo, RunId, Signature, Splice, Step, Unit};
 
 const FEES: &str = "Fees. Pay in 30 days.\n";
 const DATA: &str = "Data. Keep backups.\n";
@@ -259,21 +259,70 @@ fn a_line_shows_once_when_two_cuts_that_differ_are_both_pasted() {
     }
 }
 
+/// Lee and Kim each cut, and then follow a plan. A capital hears of all that the other has done. A small letter pastes.
+fn paste_both([mut lee, mut kim]: [Document; 2], runs: [RunId; 2], cuts: [&str; 2], plan: &str) -> Document {
+    rewrite(&mut lee, runs[0], &format!("[{}|]", cuts[0]));
+    rewrite(&mut kim, runs[1], &format!("[{}|]", cuts[1]));
+    for step in plan.chars() {
+        match step {
+            'L' => lee.pull(&kim),
+            'K' => kim.pull(&lee),
+            'l' => _ = lee.splice(runs[0], lee.text().find("Law.").unwrap(), 0, cuts[0]),
+            _ => _ = kim.splice(runs[1], kim.text().len(), 0, cuts[1]),
+        }
+    }
+    merged(lee, &kim)
+}
+
+const PLANS: [&str; 9] = ["lk", "Llk", "lKk", "Kkl", "LKlk", "LlKk", "KkLl", "kLl", "KLlKk"];
+
 #[test]
 fn a_line_that_one_of_two_cutters_had_corrected_shows_once() {
-    let (text, line) = ([FEES, DATA, LAW].concat(), FEES.replace("30", "45"));
-    let mut lee = created(&text);
-    let mut kim = lee.clone();
-    let runs = [lee.start("lee"), kim.start("kim")];
-    rewrite(&mut lee, runs[0], "[30|45]");
-    rewrite(&mut lee, runs[0], &format!("[{line}|]"));
-    rewrite(&mut kim, runs[1], &format!("[{FEES}|]"));
-    lee.pull(&kim);
-    rewrite(&mut lee, runs[0], &format!("[|{line}]Law."));
+    let text = [FEES, DATA, LAW].concat();
+    for (correction, line) in [
+        ("[30|45]", "Fees. Pay in 45 days.\n"),
+        ("[Fees|Charges]", "Charges. Pay in 30 days.\n"),
+        ("[|Late ]Fees", "Late Fees. Pay in 30 days.\n"),
+        ("Pay[| in full]", "Fees. Pay in full in 30 days.\n"),
+        ("[ in 30 days|]", "Fees. Pay.\n"),
+    ] {
+        for plan in PLANS {
+            let mut lee = created(&text);
+            let mut kim = lee.clone();
+            let runs = [lee.start("lee"), kim.start("kim")];
+            rewrite(&mut lee, runs[0], correction);
+            let mut both = paste_both([lee, kim], runs, [line, FEES], plan);
+            assert_eq!(both.text().replacen(line, "", 1), [DATA, LAW].concat(), "{correction} {plan}");
+            runs.into_iter().for_each(|run| _ = both.take_back(run));
+            assert_eq!(both.text(), text, "{correction} {plan}");
+        }
+    }
+}
+
+#[test]
+fn a_sentence_shows_once_when_one_of_two_cutters_takes_its_number_too() {
+    let (sentence, line) = ("Pay in 30 days.", "(a) Pay in 30 days.\n");
+    let text = [line, DATA, LAW].concat();
+    let start = || {
+        let mut lee = created(&text);
+        let mut kim = lee.clone();
+        let runs = [lee.start("lee"), kim.start("kim")];
+        ([lee, kim], runs)
+    };
+    let sorted = |text: &str| text.chars().filter(|&c| c != ' ').collect::<std::collections::BinaryHeap<_>>();
+    for plan in PLANS {
+        let (documents, runs) = start();
+        let mut both = paste_both(documents, runs, [line, sentence], plan);
+        assert!(both.text().contains(sentence), "{plan}: {:?}", both.text());
+        assert_eq!(sorted(&both.text()).into_sorted_vec(), sorted(&text).into_sorted_vec(), "{plan}");
+        runs.into_iter().for_each(|run| _ = both.take_back(run));
+        assert_eq!(both.text(), text, "{plan}");
+    }
+    let ([mut lee, mut kim], runs) = start();
+    let cut = rewrite(&mut lee, runs[0], &format!("[{line}|]")).id;
+    rewrite(&mut kim, runs[1], &format!("[{sentence}|]"));
     kim.pull(&lee);
-    kim.splice(runs[1], kim.text().len(), 0, FEES);
-    let mut both = merged(lee, &kim);
-    assert_eq!(both.text(), [DATA, LAW, &line].concat());
-    runs.into_iter().for_each(|run| _ = both.take_back(run));
-    assert_eq!(both.text(), text);
+    paste_at_end(&mut kim, runs[1], sentence);
+    kim.undo_own(&OwnUndo { run: runs[0], base: None, first: cut, last: cut, redo: false, key: None }).unwrap();
+    assert_eq!(kim.text(), ["(a) \n", DATA, LAW, sentence].concat(), "Ctrl-Z gives back what was not pasted");
 }
