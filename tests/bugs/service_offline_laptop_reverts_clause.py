@@ -1,6 +1,7 @@
 """An offline laptop refuses to take back a clause of a run that was written and closed on a server."""
 
 import subprocess
+import time
 
 from _check import until
 from _peers import R, call, new, ok, token, verdict
@@ -25,6 +26,8 @@ ok(peers[0], agent, f"{doc}/runs/{whole}/close", {})
 partial = ok(peers[0], ada, doc + "/runs", {"label": "Partial"})["run"]
 edit(peers[0], ada, partial, "post", "fax")
 until(lambda: "fax" in text(own, ada, doc), "the laptop to catch up")
+# It trusts a close once it has heard from the homes after getting it.
+time.sleep(10)
 ok(own, ada, doc + "/edits", {"edits": [{"find": "Fees", "replace": "Price"}]})
 own["child"].terminate()
 own["child"].wait()

@@ -94,11 +94,14 @@ pub enum SweptState {
 #[serde(deny_unknown_fields)]
 pub struct SweepStep {
     pub action: SweepAction,
-    /// What existed here when the sweep began, as a time, a list or both. With neither, the replica looks that up.
+    /// What existed here when the sweep began, as a time, a list, both, or a `cut`. With none, the replica looks that up.
     #[serde(default, skip_serializing_if = "is_default")]
     pub until_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub only: Option<Vec<String>>,
+    /// Made by the peer that takes the sweep, where clocks disagree.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub cut: Option<String>,
     pub wait_ms: Option<u64>,
 }
 

@@ -1,12 +1,15 @@
 //! Making, listing, reading and renaming documents.
 
+mod cursor;
+
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, Query, SURVEY_PAGE,
-    Survey, Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
+    SURVEY_PAGE, Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
+use self::cursor::Cursor;
 use super::cluster::{peer_names, survey};
 use super::extract::{Body, Caller, Params, Reply, check_name, page_size, parse_version, wait_ms};
 use super::failure::{Failure, Result};
@@ -108,22 +111,18 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
     let limit = page_size(query.limit)?;
     let title = query.q.unwrap_or_default();
     check_name("q", &title)?;
-    let (before, as_of_ms) = query.cursor.as_deref().map(parse_cursor).transpose()?.unzip();
+    let cursor = query.cursor.as_deref().map(Cursor::parse).transpose()?;
     let filter = Filter {
         title,
         id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
-        before,
-        as_of_ms,
+        before: cursor.as_ref().map(|cursor| cursor.before),
+        as_of_ms: cursor.as_ref().map(|cursor| cursor.as_of_ms),
         limit: limit as u32 + 1,
         ..Filter::default()
     };
     let Found { docs: mut found, resume, unreachable, may_hide, slowest_clock_ms, .. } =
         find(&api, &caller, filter).await?;
-    let more = found.len() > limit;
-    found.truncate(limit);
-    let last = found.last().filter(|_| more).map(|(doc, listing)| (listing.rank_ms, *doc));
-    let next =
-        last.or(resume).map(|(rank_ms, doc)| format!("{rank_ms}-{doc}-{}", as_of_ms.unwrap_or(slowest_clock_ms)));
+    let next = Cursor::end_page(cursor, &mut found, (limit, resume), slowest_clock_ms).map(|next| next.to_string());
     let view = |(doc, listing): (DocId, Listing)| DocSummary {
         id: doc.to_string(),
         restricted: listing.restricted,
@@ -144,13 +143,15 @@ pub struct Found {
     may_hide: bool,
     pub clock_ms: u64,
     pub slowest_clock_ms: u64,
+    pub slow_clocks: Vec<(PeerId, u64)>,
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
-    let Survey { documents: mut docs, resume, mut silent, mut may_hide, clock_ms, slowest_clock_ms, .. } =
-        survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
+    let Survey {
+        documents: mut docs, resume, mut silent, mut may_hide, clock_ms, slowest_clock_ms, slow_clocks, ..
+    } = survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
         api.core.peek(|node| {
@@ -161,7 +162,7 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
             may_hide = true;
         });
     }
-    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), may_hide, clock_ms, slowest_clock_ms })
+    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), may_hide, clock_ms, slowest_clock_ms, slow_clocks })
 }
 
 /// Every document that passes the filter, fetched a page at a time. The clocks are read with the first.
@@ -180,16 +181,6 @@ pub(super) async fn find_all(api: &Api, caller: &Caller, filter: Filter) -> Resu
     all.unreachable.sort();
     all.unreachable.dedup();
     Ok(all)
-}
-
-/// Where the last page ended, and when the first was read.
-fn parse_cursor(cursor: &str) -> Result<((u64, DocId), u64)> {
-    let parse = || {
-        let (rank_ms, (doc, as_of_ms)) =
-            cursor.split_once('-').and_then(|(a, rest)| Some((a, rest.split_once('-')?)))?;
-        Some(((rank_ms.parse().ok()?, doc.parse().ok()?), as_of_ms.parse().ok()?))
-    };
-    parse().ok_or_else(|| Failure::bad("`cursor` must be the `next` of an earlier page"))
 }
 
 pub async fn rename(handle: Handle, Body(request): Body<Rename>) -> Result<Reply<Receipt>> {

@@ -14,6 +14,7 @@ use crate::knowledge::{Condition, CopyState};
 use crate::placement::Peers;
 use crate::replica::{Context, Replica};
 use crate::roster::Roster;
+use crate::summary::Earlier;
 use crate::wire::DocMessage;
 use crate::{DocId, Holder, MIN_REPLICAS, MemberState, Node, PeerId, Route, Summary};
 
@@ -42,6 +43,8 @@ struct Postscript {
     weight: usize,
     /// This laptop's pin is among the unsaved changes.
     has_unsaved_pin: bool,
+    /// The summary's.
+    earlier: Option<Box<Earlier>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +155,8 @@ impl Replica {
             cx.agenda.resuming.contains(cx.doc) || self.loaded().is_some_and(|it| it.activity.has_automatic_run());
         let unsaved_changes = self.unsaved().map_or(0, |(_, count)| count);
         let note = Note { summary: Cow::Borrowed(summary), unsaved_changes, open_runs };
-        let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin() };
+        let earlier = summary.earlier.clone();
+        let postscript = Postscript { weight: self.weight(cx), has_unsaved_pin: self.is_saving_its_pin(), earlier };
         postcard::to_extend(&(note, postscript), vec![NOTE_FORMAT]).expect("a vector takes any length")
     }
 
@@ -238,7 +242,7 @@ impl Node {
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let (doc, listed) = (DocId(listed.doc), self.recover_damage(listed));
         let (note, rest) = listed.summary.as_deref().and_then(take_note).unzip();
-        let Postscript { weight, has_unsaved_pin } =
+        let Postscript { weight, has_unsaved_pin, earlier } =
             rest.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
         self.agenda.residency.room.note_weight(doc, weight);
         let partial = listed.damaged || listed.summary.as_deref() == Some(PARTIAL_SUMMARY);
@@ -246,6 +250,7 @@ impl Node {
         let Note { summary, unsaved_changes, open_runs } = note.unwrap_or_default();
         let mut replica = Replica::empty();
         (replica.summary, replica.summary_is_old) = (summary.into_owned(), summary_is_old);
+        replica.summary.earlier = earlier;
         replica.state = CopyState::new(match partial {
             true if listed.damaged => Condition::Damaged,
             true => Condition::Arriving,

@@ -25,8 +25,6 @@ const CHECKS_PER_TICK: usize = 500;
 /// few it has, but gets round to the same one no sooner than the second figure.
 const SCRUB_GAP_MS: u64 = 1_000;
 const SHORTEST_SCRUB_MS: u64 = 10_000;
-/// Up to this many servers, every one must have answered before a document is denied.
-const SMALL_CLUSTER: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CatchUp {
@@ -259,7 +257,7 @@ impl Node {
     /// What is saved is on two machines, so one silent machine hides a document only if another has lost its disk
     /// and neither is among its likely holders. Only a cluster so large that some machine is often out runs that risk.
     fn may_hide_a_document(&self, silent: &BTreeSet<PeerId>) -> bool {
-        if self.members().filter(|member| !member.is_laptop()).count() <= SMALL_CLUSTER {
+        if self.members().filter(|member| !member.is_laptop()).count() <= self.tuning.small_cluster {
             return !silent.is_empty();
         }
         let not_given_up = silent.iter().map(|peer| self.member(*peer)).filter(|it| it.is_none_or(|it| !it.down));

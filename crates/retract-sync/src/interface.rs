@@ -233,6 +233,8 @@ pub struct Listing {
     pub restricted: bool,
     /// When the filter's `author` last began a run or a revert.
     pub author_ms: u64,
+    /// With an `author`: all that the copies held.
+    pub seen: Version,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -251,6 +253,8 @@ pub struct Survey {
     pub clock_ms: u64,
     /// The lowest reading among them. Each was taken after the survey began.
     pub slowest_clock_ms: u64,
+    /// The readings of the few that are furthest behind the median, if that is by more than answers take.
+    pub slow_clocks: Vec<(PeerId, u64)>,
     /// The servers that did not answer, those of `doubts`, and for a search by author any laptop that
     /// [is awaited](Status::awaited). Without any, nothing that was saved is left out.
     pub silent: Vec<PeerId>,

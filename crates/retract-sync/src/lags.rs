@@ -126,9 +126,9 @@ impl Lags {
     }
 
     /// The first lag that stands in a line after this place.
-    fn first_in_line_after(&self, place: Place) -> Option<(Rank, Key)> {
+    fn first_in_line_after(&self, place: Place) -> Option<(Rank, u64, Key)> {
         match self.places.range((Excluded((place, FIRST_KEY)), Unbounded)).next()? {
-            (Place::InLine(rank, ..), key) => Some((*rank, *key)),
+            (Place::InLine(rank, _, number), key) => Some((*rank, *number, *key)),
             (Place::Resting(_), _) => None,
         }
     }
@@ -168,12 +168,13 @@ impl Node {
             }
         }
         let mut passed = Place::Resting(u64::MAX);
-        while let Some((rank, (doc, peer))) = self.agenda.lags.first_in_line_after(passed) {
+        while let Some((rank, number, (doc, peer))) = self.agenda.lags.first_in_line_after(passed) {
             if !self.has_room_to_pull(rank, peer) {
                 passed = Place::InLine(rank, peer, u64::MAX);
             } else if self.needs_pull((doc, peer)) {
                 if !self.admit(Errand::Fetching, doc, peer) {
-                    passed = Place::InLine(rank, peer, u64::MAX);
+                    let number = if self.is_outsize(doc) { number + 1 } else { u64::MAX };
+                    passed = Place::InLine(rank, peer, number);
                     continue;
                 }
                 self.pull(doc, peer, 0);

@@ -10,7 +10,7 @@ use crate::anti_entropy::Digests;
 use crate::bulk::Subject;
 use crate::contacts::Contacts;
 use crate::gossip::Gossip;
-use crate::knowledge::{self, Knowledge, Order};
+use crate::knowledge::{Knowledge, Order};
 use crate::links::Links;
 use crate::provenance::{self, Keeping, Notary};
 use crate::replica::{Clock, Context, DiskState, Loaded, Pushed, Replica};
@@ -93,7 +93,7 @@ impl Node {
             docs: BTreeMap::new(),
             twins: Twins::default(),
             digests: Digests::default(),
-            knowledge: Knowledge::recover(recovered.blobs.get(knowledge::BLOB).map(Vec::as_slice)),
+            knowledge: Knowledge::recover(&recovered.blobs),
             requests: Requests::default(),
             surveys: Surveys::default(),
             bearers: Names::new(),

@@ -22,8 +22,8 @@ const SHORT_CUTS: u64 = 2;
 const OFFICE_WINDOW: usize = 24;
 /// Up to this many servers, a search for a document simply asks them all.
 const ASK_ALL: usize = 12;
-/// Up to this many, a join or a drain can move the points so far that any server may have been a document's home.
-const SUSPECT_ALL: usize = 2 * SMOOTHING as usize;
+/// The usual [`crate::Tuning::small_cluster`].
+pub(crate) const SUSPECT_ALL: usize = 2 * SMOOTHING as usize;
 const FORMAT: u8 = 1;
 
 pub type Peers = SmallVec<[PeerId; 4]>;
@@ -49,8 +49,11 @@ pub struct Ring {
     points: Points,
     several_offices: bool,
     has_down_seats: bool,
-    /// The servers that a neighbour cannot reach. They are no part of the epoch.
-    silent: BTreeSet<PeerId>,
+    /// See [`crate::Tuning::small_cluster`]. It moves no document.
+    small_cluster: usize,
+    /// The servers that a neighbour cannot reach, and those that were so and still owe their word. They are no part of
+    /// the epoch.
+    pub(crate) silent: BTreeSet<PeerId>,
     /// Digests the servers that have left.
     departed: u64,
     /// Digests all that decides the points, now or at any time before.
@@ -128,7 +131,14 @@ impl Ring {
         let layout = digest(places.chain([departed]));
         let epoch = Epoch(digest(seats.iter().flat_map(|seat| [seat.incarnation, seat.down.into()]).chain([layout])));
         let has_down_seats = seats.iter().any(|seat| seat.down);
-        Self { seats, points, several_offices, has_down_seats, silent: BTreeSet::new(), departed, layout, epoch }
+        let (silent, small_cluster) = (BTreeSet::new(), SUSPECT_ALL);
+        Self { seats, points, several_offices, has_down_seats, small_cluster, silent, departed, layout, epoch }
+    }
+
+    /// For the ring that takes the place of `old` in a peer.
+    pub(crate) fn after(mut self, old: &mut Ring, small_cluster: usize) -> Self {
+        self.silent.append(&mut old.silent);
+        Self { small_cluster, ..self }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -151,17 +161,12 @@ impl Ring {
 
     /// Every server is linked to every other.
     pub(crate) fn is_small(&self) -> bool {
-        self.seats.len() <= ASK_ALL
+        self.seats.len() <= ASK_ALL.min(self.small_cluster)
     }
 
     /// It has too many servers to suspect them all of having been a document's home.
     pub(crate) fn is_large(&self) -> bool {
-        self.seats.len() > SUSPECT_ALL
-    }
-
-    /// Says whether that is news.
-    pub(crate) fn note_silence(&mut self, member: &Member) -> bool {
-        if member.is_silent() { self.silent.insert(member.id()) } else { self.silent.remove(&member.id()) }
+        self.seats.len() > self.small_cluster
     }
 
     /// Each with whether it is down.
@@ -256,6 +261,21 @@ impl Ring {
         self.homes_at_since(settled, peer, doc.scrambled(), count)
     }
 
+    /// Whether [`Self::homes_since`] can leave out a former home of the document, or with `None` of any, that is not
+    /// known to be silent.
+    pub(crate) fn may_overlook(&self, settled: Option<&Ring>, peer: PeerId, doc: Option<(DocId, usize)>) -> bool {
+        let has_stayed = |settled: &Ring, (doc, count): (DocId, usize)| {
+            settled.homes(doc, count).contains(&peer) && !self.has_moved_since(settled, doc.scrambled())
+        };
+        let is_known =
+            |settled: &Ring| settled.layout == self.layout || doc.is_some_and(|doc| has_stayed(settled, doc));
+        self.is_large() && !settled.is_some_and(is_known)
+    }
+
+    fn has_moved_since(&self, settled: &Ring, point: u64) -> bool {
+        settled.layout != self.layout && settled.homes_at(point, MAX_REPLICAS) != self.homes_at(point, MAX_REPLICAS)
+    }
+
     fn homes_at_since(&self, settled: Option<&Ring>, peer: PeerId, point: u64, count: usize) -> Vec<PeerId> {
         let is_tight = !self.is_large();
         let silent = || self.silent.iter().filter_map(|peer| self.seat(*peer));
@@ -264,8 +284,7 @@ impl Ring {
         let Some(settled) = known.filter(|settled| settled.layout == self.layout || !is_tight) else {
             return BTreeSet::from_iter(likely().chain(silent()).map(|seat| seat.peer)).into_iter().collect();
         };
-        let moved = settled.layout != self.layout
-            && settled.homes_at(point, MAX_REPLICAS) != self.homes_at(point, MAX_REPLICAS);
+        let moved = self.has_moved_since(settled, point);
         let window = if moved { MAX_REPLICAS } else { count };
         // Any of the servers whose entries have changed may have been passed over for a while, and any may not.
         let is_steady = |seat: &Seat| settled.seat(seat.peer) == Some(seat);

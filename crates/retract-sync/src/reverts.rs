@@ -112,23 +112,23 @@ impl Node {
     }
 
     /// A close proves nothing here, since a peer that lacks the run's last edits can have written it. A saved edit is on
-    /// two machines, so one may be silent. A laptop must work offline, so it goes by the run's end, unless it may have
-    /// written that itself into a run from elsewhere.
+    /// two machines, so one may be silent. A laptop must work offline, so it needs no answers for its own
+    /// runs, or for one whose close it has checked.
     pub(crate) fn step_redline(&mut self, doc: DocId, request: &Request, run: RunId) -> Step {
         require!(self.step_run(doc, request, run));
         require!(self.step_run_end(doc, request, run));
-        let (replica, document) = (&self.docs[&doc], &self.docs[&doc].in_memory().document);
+        let document = &self.docs[&doc].in_memory().document;
         let origin = document.signature(run).and_then(|begun| begun.origin.parse().ok());
-        let unsaved = replica.unsaved().map_or(0, |(_, count)| count as usize);
+        let is_open = || document.check_open(run).is_ok();
         let knows_end =
-            self.own_entry().is_laptop() && (origin == Some(self.me) || !document.was_closed_within(run, unsaved));
+            self.own_entry().is_laptop() && (origin == Some(self.me) || is_open() || self.has_checked_close(doc, run));
         let poll = self.poll_replicas(doc, request);
         let is_late = poll.waiting && !self.is_overdue(request);
         let mut silent = self.holders_to_ask(doc);
         silent.retain(|&peer| {
             peer != self.me && !matches!(self.consult(doc, peer, request.asked), Consulted::Answered(_))
         });
-        if !is_late && (knows_end || self.count_machines(&silent) <= 1) {
+        if !is_late && (knows_end || (self.count_machines(&silent) <= 1 && !self.may_overlook_a_holder(doc))) {
             return READY;
         }
         self.missing(request, || {

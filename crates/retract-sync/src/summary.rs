@@ -24,6 +24,10 @@ pub const MIN_REPLICAS: usize = 3;
 /// Of homes and pins together.
 pub const MAX_REPLICAS: usize = 7;
 
+/// How far back, and over how many runs, a list's later pages can tell where its first had the document.
+const EARLIER_MS: u64 = 3_600_000;
+const MOST_EARLIER: usize = 512;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub title: String,
@@ -40,7 +44,14 @@ pub struct Summary {
     pub changed_ms: u64,
     /// Everyone who began a run or a revert, in name order, with when they last did.
     pub authors: Vec<(String, u64)>,
+    /// Stored apart from the rest.
+    #[serde(skip)]
+    pub(crate) earlier: Option<Box<Earlier>>,
 }
+
+/// The latest times that later ones have replaced in [`Summary::authors`], in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Earlier(Vec<u64>);
 
 impl Summary {
     pub fn may_read(&self, author: &str) -> bool {
@@ -103,8 +114,41 @@ impl Summary {
 
     pub(crate) fn note_author(&mut self, author: &str, time_ms: u64) {
         match self.authors.binary_search_by(|(name, _)| name.as_str().cmp(author)) {
-            Ok(at) => self.authors[at].1 = self.authors[at].1.max(time_ms),
+            Ok(at) if self.authors[at].1 == time_ms => {}
+            Ok(at) => {
+                let known_ms = self.authors[at].1;
+                self.authors[at].1 = known_ms.max(time_ms);
+                self.note_earlier(known_ms.min(time_ms));
+            }
             Err(at) => self.authors.insert(at, (author.to_owned(), time_ms)),
         }
+    }
+
+    pub(crate) fn note_authors_of(&mut self, other: &Self) {
+        other.authors.iter().for_each(|(author, time_ms)| self.note_author(author, *time_ms));
+        other.earlier_ms().for_each(|time_ms| self.note_earlier(*time_ms));
+    }
+
+    fn earlier_ms(&self) -> impl Iterator<Item = &u64> {
+        self.earlier.iter().flat_map(|earlier| &earlier.0)
+    }
+
+    fn note_earlier(&mut self, time_ms: u64) {
+        let times = &mut self.earlier.get_or_insert_default().0;
+        if let Err(at) = times.binary_search(&time_ms) {
+            times.insert(at, time_ms);
+        }
+        // The last one before the period is the answer for its start.
+        let too_old = times.partition_point(|earlier| times[times.len() - 1] - earlier > EARLIER_MS).saturating_sub(1);
+        times.drain(..too_old.max(times.len().saturating_sub(MOST_EARLIER)));
+    }
+
+    /// What `changed_ms` was without the runs and reverts that are dated after this time.
+    pub(crate) fn changed_as_of(&self, as_of_ms: u64) -> u64 {
+        if self.changed_ms <= as_of_ms {
+            return self.changed_ms;
+        }
+        let times = self.authors.iter().map(|(_, time_ms)| time_ms).chain(self.earlier_ms()).chain([&self.created_ms]);
+        times.copied().filter(|time_ms| *time_ms <= as_of_ms).max().unwrap_or(0)
     }
 }

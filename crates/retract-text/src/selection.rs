@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use crate::checkout::Standing;
 use crate::history::cut_of;
 use crate::local::{Effect, Link, Lv, Op, Ops, RunIx, Target};
-use crate::{AuthorKind, ChangeId, Document, Error, RunId, Selection};
+use crate::{AuthorKind, ChangeId, Document, Error, RunId, Selection, Version};
 
 impl Target {
     pub(crate) fn whole(run: RunIx) -> Self {
@@ -98,13 +98,22 @@ impl Document {
         kept
     }
 
-    /// Whether one of the last `changes` that this replica took closes a run.
-    pub fn was_closed_within(&self, run: RunId, changes: usize) -> bool {
-        let (history, graph) = (&self.history, &self.history.graph);
-        let ends = std::iter::successors(graph.len.checked_sub(1), |&end| graph.change_of(end).start.checked_sub(1));
-        ends.take(changes)
-            .map(|end| graph.op(end))
-            .any(|op| history.run_of(op.chain).id == run && matches!(history.effects(op), [Effect::Close { .. }]))
+    /// Whether a version that this replica holds includes the first change of a run or a revert.
+    pub fn has_begun_in(&self, version: &Version, run: RunId) -> Result<bool, Error> {
+        let (history, heads) = (&self.history, self.history.find_version(version)?);
+        Ok(history.graph.reaches(&heads, history.lv(history.opening(history.find_run(run)?))))
+    }
+
+    /// Whether a version that this replica holds includes a close of a run. Costs in proportion to the run.
+    pub fn has_closed_in(&self, version: &Version, run: RunId) -> Result<bool, Error> {
+        let (history, heads, mut closes) = (&self.history, self.history.find_version(version)?, Vec::new());
+        for &chain in &history.run(history.find_run(run)?).chains {
+            let held = history.chain(chain);
+            held.each_effect(held.numbers::<true>(), |seq, effect| {
+                closes.extend(matches!(effect, Effect::Close { .. }).then_some(Op { chain, seq }));
+            });
+        }
+        Ok(closes.into_iter().any(|close| history.graph.reaches(&heads, history.lv(close))))
     }
 
     /// `Error::Missing` if a passage's name stands for edits that have not arrived.

@@ -6,7 +6,7 @@ use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
 use retract_sync::{AuthorWork, DocId, InForce, RevertScope, lifted_by};
 use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, Unit, Version};
 
-use super::plan::{Bound, Plan};
+use super::plan::{Bound, Cut, Plan};
 use crate::extract::{Body, Name, Reply, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
@@ -24,11 +24,12 @@ pub fn failed(doc: SweptDoc, failure: Failure) -> SweptDoc {
 
 pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) -> Result<Reply<SweptDoc>> {
     let plan = Plan::parse(&name.0)?;
-    let bound = match (request.only, request.until_ms) {
-        (Some(ids), Some(until_ms)) => Bound::UntilAnd(until_ms, ids),
-        (Some(only), None) => Bound::Only(only),
-        (None, Some(until_ms)) => Bound::Until(until_ms),
-        (None, None) => plan.scope(&handle.api).await?.bound(handle.doc).unwrap_or(Bound::Only(Vec::new())),
+    let bound = match (request.cut, request.only, request.until_ms) {
+        (Some(cut), ..) => Bound::Cut(Cut::parse(&cut)?),
+        (None, Some(ids), Some(until_ms)) => Bound::UntilAnd(until_ms, ids),
+        (None, Some(only), None) => Bound::Only(only),
+        (None, None, Some(until_ms)) => Bound::Until(until_ms),
+        (None, None, None) => plan.scope(&handle.api).await?.bound(handle.doc).unwrap_or(Bound::Only(Vec::new())),
     };
     let swept = visit(&handle, &plan, &bound, request.action, wait_ms(request.wait_ms)).await?;
     Reply::written(swept.saved || swept.revert.is_none(), swept)
@@ -52,6 +53,9 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
             Ok([early.runs(document), early.lifts(document), gone].concat())
         };
         only.extend(handle.read(unlisted).await?);
+    }
+    if let Bound::Cut(cut) = bound {
+        work.only = Some(handle.read(|document| Ok(cut.select(document, &plan.author))).await?);
     }
     let mut swept = visit_this_copy(handle, plan, work.clone(), action, wait).await?;
     let why = match action {

@@ -21,7 +21,6 @@ use retract_sync::{DocId, Filter, Listing};
 pub use self::document::step;
 use self::document::{failed, pending};
 use self::plan::{Bound, Plan, Scope};
-use crate::cluster::peer_names;
 use crate::docs::{Found, find_all};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};
 use crate::failure::{Failure, Result};
@@ -56,7 +55,7 @@ pub(super) async fn start(
     let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
-    let mut found = sweeper.find().await?;
+    let found = sweeper.find().await?;
     let Sweeper { api, caller, plan, .. } = &sweeper;
     if found.docs.is_empty() {
         // Otherwise a name in the wrong case would give a complete sweep of nothing.
@@ -67,10 +66,7 @@ pub(super) async fn start(
         let Reply(status, sweep) = sweeper.run(found, previewed.unwrap_or(Scope::until(u64::MAX)), None).await?;
         return Ok(Reply(status, Sweep { sweep: None, preview: Some(Scope::preview(&author, &sweep.docs)), ..sweep }));
     }
-    let scope = match previewed {
-        Some(scope) => scope,
-        None => sweeper.work_so_far(&mut found).await,
-    };
+    let scope = previewed.unwrap_or_else(|| Scope::so_far(&found));
     let (Sweeper { api, caller, plan, .. }, wait) = (&mut sweeper, wait_ms(request.wait_ms));
     let (scope, record) = plan.settle(api, caller, scope, [stored_key, first_releases_key], wait).await?;
     let record_saved = record.map(|change| saved(api, plan.record(), change, wait));
@@ -135,33 +131,6 @@ impl Sweeper {
         find_all(&self.api, &self.caller, Filter { author, ..Filter::default() }).await
     }
 
-    /// Where work is dated ahead, its runs are looked up. If that fails, leaving some behind would be the worse mistake.
-    /// The date then stays the bound, which later work can fall within, so those replicas count as out of reach.
-    async fn work_so_far(&self, found: &mut Found) -> Scope {
-        let mut scope = Scope::so_far(found);
-        let ahead = if found.unreachable.is_empty() { scope.ahead() } else { Vec::new() };
-        let look = |(doc, bound)| async move { (doc, self.visit(doc, bound, SweepAction::Look).await) };
-        let mut looks = futures_util::stream::iter(ahead).map(look).buffer_unordered(AT_ONCE);
-        while let Some((doc, seen)) = looks.next().await {
-            match seen {
-                Ok(seen) if seen.error.is_none() => scope.narrow(doc, seen),
-                Err(failure) if failure.code() == Code::Forbidden => {}
-                _ => found.unreachable.extend(self.suspects(doc)),
-            }
-        }
-        found.unreachable.sort();
-        found.unreachable.dedup();
-        scope
-    }
-
-    /// The replicas of a document that are out of reach, or all of them if this peer cannot tell which.
-    fn suspects(&self, doc: DocId) -> Vec<String> {
-        let holders = self.api.core.peek(|node| node.placement(doc));
-        let can_tell = holders.iter().any(|holder| !holder.in_touch);
-        let suspects = holders.iter().filter(|holder| !can_tell || !holder.in_touch).map(|holder| holder.peer);
-        peer_names(&self.api, &suspects.collect::<Vec<_>>())
-    }
-
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
         let scope = match self.plan.scope(&self.api).await {
             // An undo finds the sweep's reverts by their key, so it must not depend on a record that may be lost.
@@ -224,12 +193,13 @@ impl Sweeper {
         let request = Request::post(format!("/v1/docs/{doc}/sweeps/{}", self.plan.name()));
         let request = request.header(header::AUTHORIZATION, &self.headers[header::AUTHORIZATION]).body(());
         let (parts, ()) = request.expect("names are URL-safe").into_parts();
-        let (until_ms, only) = match bound.clone() {
-            Bound::Until(time_ms) => (Some(time_ms), None),
-            Bound::Only(ids) => (None, Some(ids)),
-            Bound::UntilAnd(time_ms, ids) => (Some(time_ms), Some(ids)),
+        let (until_ms, only, cut) = match bound.clone() {
+            Bound::Until(time_ms) => (Some(time_ms), None, None),
+            Bound::Only(ids) => (None, Some(ids), None),
+            Bound::UntilAnd(time_ms, ids) => (Some(time_ms), Some(ids), None),
+            Bound::Cut(cut) => (None, None, Some(cut.pack())),
         };
-        let body = to_json(&SweepStep { action, until_ms, only, wait_ms: None }).into();
+        let body = to_json(&SweepStep { action, until_ms, only, cut, wait_ms: None }).into();
         let Some(response) = relay::pass_on(&self.api, &parts, &body).await? else {
             let handle = Handle::open(self.api.clone(), self.caller.clone(), doc, &Read::default()).await?;
             return document::visit(&handle, &self.plan, &bound, action, wait_ms(None)).await;

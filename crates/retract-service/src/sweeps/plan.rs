@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use retract_api::{Code, SweptDoc};
-use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, Need, NewDocument, attribute};
-use retract_text::{ChangeId, Document, Key};
+use retract_sync::{AuthorWork, DocId, MIN_REPLICAS, Need, NewDocument, PeerId, attribute};
+use retract_text::{ChangeId, Document, Key, RunId, Signature, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,9 @@ use crate::handle::written;
 
 /// Each starts a kind of packed text, and carries its format's version.
 const NAME: &str = "s1";
-const SCOPE: &str = "r1";
+const SCOPE: &str = "r2";
+const SCOPE_WITHOUT_CLOCKS: &str = "r1";
+const CUT: &str = "c1";
 const PREVIEW: &str = "p1";
 
 /// The attribute of a sweep's record that holds its scope.
@@ -38,8 +40,48 @@ pub enum Bound {
     Until(u64),
     /// The runs and reverts that a preview listed.
     Only(Vec<String>),
-    /// Both. A slow clock could date later work before some of those listed.
+    /// Both. Only an earlier release's records have it.
     UntilAnd(u64, Vec<String>),
+    Cut(Cut),
+}
+
+/// A bound for clocks that disagree, so that later work can be dated before earlier work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cut {
+    /// What a peer dated up to this time is within the bound, unless its own clock read less.
+    until_ms: u64,
+    slow_clocks: Vec<(PeerId, u64)>,
+    /// So is all that the copies held.
+    seen: Version,
+    /// Nothing within the bound is dated later.
+    latest_ms: u64,
+}
+
+impl Cut {
+    fn at(time_ms: u64) -> Self {
+        Self { until_ms: time_ms, slow_clocks: Vec::new(), seen: Version::default(), latest_ms: time_ms }
+    }
+
+    pub fn pack(&self) -> String {
+        pack(CUT, self)
+    }
+
+    pub fn parse(cut: &str) -> Result<Self> {
+        unpack(CUT, cut).ok_or_else(|| Failure::bad("`cut` must be one that a peer made"))
+    }
+
+    /// An author's runs and reverts that are within the bound. A copy that lacks some of `seen` cannot tell for those
+    /// that are dated ahead, and leaving some behind would be the worse mistake.
+    pub fn select(&self, document: &Document, author: &str) -> BTreeSet<RunId> {
+        let is_within = |(run, begun): &(RunId, &Signature)| {
+            let slow = self.slow_clocks.iter().find(|(peer, _)| begun.origin.parse() == Ok(*peer));
+            begun.time_ms <= slow.map_or(self.until_ms, |(_, read_ms)| *read_ms)
+                || (begun.time_ms <= self.latest_ms && document.has_begun_in(&self.seen, *run) != Ok(false))
+        };
+        let reverts = document.reverts().filter_map(|revert| Some((revert, document.signature(revert)?)));
+        let theirs = document.runs().chain(reverts).filter(|(_, begun)| begun.author == author);
+        theirs.filter(is_within).map(|(run, _)| run).collect()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,38 +89,38 @@ pub struct Scope {
     docs: BTreeMap<DocId, Bound>,
     /// The bound in every other document. `None` leaves them alone.
     elsewhere_ms: Option<u64>,
+    /// Those of every [`Cut`], which are recorded once.
+    #[serde(skip)]
+    slow_clocks: Vec<(PeerId, u64)>,
 }
 
 impl Scope {
     pub fn until(time_ms: u64) -> Self {
-        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms) }
+        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms), slow_clocks: Vec::new() }
     }
 
     /// All that the author has done so far, whatever the clocks say. Nothing begun from now on is stamped before the
-    /// slowest of them, and work that a faster one has stamped later than that shows in its document's summary.
+    /// slowest of them, and work that a faster one has stamped later than that is in the versions that were listed.
     pub fn so_far(found: &Found) -> Self {
-        // Where peers are silent, so are their summaries, and leaving work behind would be the worse mistake.
-        let floor_ms = if found.unreachable.is_empty() { found.slowest_clock_ms } else { found.clock_ms };
-        let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > floor_ms);
-        let later = later.map(|(doc, listing)| (*doc, Bound::Until(listing.author_ms)));
-        Self { docs: later.collect(), elsewhere_ms: Some(floor_ms) }
-    }
-
-    /// The documents in which [`Self::so_far`] found work that is dated ahead.
-    pub fn ahead(&self) -> Vec<(DocId, Bound)> {
-        self.docs.iter().map(|(doc, bound)| (*doc, bound.clone())).collect()
-    }
-
-    /// Names that work in one of them, in place of its latest date.
-    pub fn narrow(&mut self, doc: DocId, seen: SweptDoc) {
-        let bound = self.elsewhere_ms.map(|floor_ms| Bound::UntilAnd(floor_ms, [seen.runs, seen.lifts].concat()));
-        self.docs.extend(bound.map(|bound| (doc, bound)));
+        // Where peers are silent, so are their versions, and leaving work behind would be the worse mistake.
+        let (floor_ms, slow_clocks) = if found.unreachable.is_empty() {
+            (found.slowest_clock_ms, Vec::new())
+        } else {
+            (found.clock_ms, found.slow_clocks.clone())
+        };
+        let earliest_ms = slow_clocks.iter().map(|(_, read_ms)| *read_ms).fold(floor_ms, u64::min);
+        let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > earliest_ms).map(|(doc, listing)| {
+            let (seen, latest_ms) = (listing.seen.clone(), listing.author_ms.max(floor_ms));
+            (*doc, Bound::Cut(Cut { seen, latest_ms, ..Cut::at(floor_ms) }))
+        });
+        Self { docs: later.collect(), elsewhere_ms: Some(floor_ms), slow_clocks }
     }
 
     /// What a dry run hands out, for [`Scope::previewed`].
     pub fn preview(author: &str, docs: &[SweptDoc]) -> String {
         let listed = |it: &SweptDoc| Some((parse_doc(&it.doc).ok()?, Bound::Only([&it.runs[..], &it.lifts].concat())));
-        pack(PREVIEW, &(author, Self { docs: docs.iter().filter_map(listed).collect(), elsewhere_ms: None }))
+        let docs = docs.iter().filter_map(listed).collect();
+        pack(PREVIEW, &(author, Self { docs, elsewhere_ms: None, slow_clocks: Vec::new() }))
     }
 
     pub fn previewed(author: &str, preview: &str) -> Result<Self> {
@@ -88,12 +130,17 @@ impl Scope {
     }
 
     pub fn bound(&self, doc: DocId) -> Option<Bound> {
-        self.docs.get(&doc).cloned().or(self.elsewhere_ms.map(Bound::Until))
+        let slow_clocks = self.slow_clocks.clone();
+        Some(match self.docs.get(&doc).cloned().or(self.elsewhere_ms.map(Bound::Until))? {
+            Bound::Cut(cut) => Bound::Cut(Cut { slow_clocks, ..cut }),
+            Bound::Until(time_ms) if !slow_clocks.is_empty() => Bound::Cut(Cut { slow_clocks, ..Cut::at(time_ms) }),
+            bound => bound,
+        })
     }
 
     /// The one time that says it all, if there is one.
     fn as_time(&self) -> Option<u64> {
-        self.elsewhere_ms.filter(|_| self.docs.is_empty())
+        self.elsewhere_ms.filter(|_| self.docs.is_empty() && self.slow_clocks.is_empty())
     }
 }
 
@@ -133,10 +180,11 @@ impl Plan {
         DocId::for_key("", &URL_SAFE_NO_PAD.encode(self.nonce))
     }
 
-    /// For [`Bound::UntilAnd`], only what it lists.
+    /// For [`Bound::UntilAnd`], only what it lists. For a [`Cut`], all that it might select.
     pub fn work(&self, bound: &Bound) -> Result<AuthorWork> {
         let (until_ms, only) = match bound {
             Bound::Until(time_ms) => (self.until_ms.min(*time_ms), None),
+            Bound::Cut(cut) => (self.until_ms.min(cut.latest_ms), None),
             Bound::Only(ids) | Bound::UntilAnd(_, ids) => {
                 (self.until_ms, Some(ids.iter().map(|id| parse_run(id)).collect::<Result<BTreeSet<_>>>()?))
             }
@@ -177,7 +225,7 @@ impl Plan {
             created => drop(created?),
         }
         // The scope is a change of its own, since two tries must build the same first change.
-        let (stored, once) = (pack(SCOPE, &scope), Some(Key::new("", RECORDED_SCOPE, &[])));
+        let (stored, once) = (pack(SCOPE, &(&scope, &scope.slow_clocks)), Some(Key::new("", RECORDED_SCOPE, &[])));
         let (change, scope) = api.core.with(|node, now| {
             let signature = node.sign(now, &caller.writer(), "");
             let write = |record: &mut Document| record.set_attributes(&[(RECORDED_SCOPE, &stored)], &signature, once);
@@ -201,7 +249,9 @@ impl Plan {
 }
 
 fn recorded(record: &Document) -> Result<Scope> {
-    record.attribute(RECORDED_SCOPE).and_then(|stored| unpack(SCOPE, stored)).ok_or_else(unrecorded)
+    let stored = record.attribute(RECORDED_SCOPE).ok_or_else(unrecorded)?;
+    let scope = unpack(SCOPE, stored).map(|(scope, slow_clocks): (Scope, _)| Scope { slow_clocks, ..scope });
+    scope.or_else(|| unpack(SCOPE_WITHOUT_CLOCKS, stored)).ok_or_else(unrecorded)
 }
 
 fn unrecorded() -> Failure {

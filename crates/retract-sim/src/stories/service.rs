@@ -3,9 +3,11 @@
 use retract_api::{Code, DocList, EditReply, Sweep};
 use retract_check::Outcome;
 use retract_service::access::{Claims, Kind};
+use retract_store::Options;
+use retract_sync::Tuning;
 use serde_json::{Value, json};
 
-use super::{TERMS, create, pass, play, terms, texts};
+use super::{TERMS, create, pass, play, play_on, setup, terms, texts};
 use crate::calls::{Client, Request};
 use crate::host::EPOCH_MS;
 use crate::live::Editor;
@@ -249,43 +251,66 @@ fn a_list_carries_no_access_lists_between_peers() {
     });
 }
 
-#[test]
-fn a_sweep_that_cannot_look_up_work_dated_ahead_names_a_peer_as_unreachable() {
-    play(async |sim, ada| {
-        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
-        sim.world().peers[2].set_skew(HOUR_MS);
-        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "30", "replace": "60"}]}));
-        agent.require::<EditReply>(2, &edit).await.unwrap();
+/// The agent writes on the third peer. A sweep is begun while `cut` is blocked, the agent writes again on the second
+/// peer, and the sweep is resumed.
+fn assert_that_a_resumed_sweep_leaves_a_later_run(skews_ms: [i64; 3], cut: &'static [(usize, usize)]) {
+    play_on(4, setup(Tuning::default(), Options::default()), async move |sim, ada| {
+        let (doc, _) = create(ada, json!({"title": "Terms", "text": TERMS, "replicas": 4})).await;
+        let agent = Client::new(sim, "agent", Kind::Agent);
+        let quote =
+            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+        (0..3).for_each(|peer| sim.world().peers[peer].set_skew(skews_ms[peer]));
+        let earlier = agent.require::<EditReply>(2, &quote("30", "60")).await.unwrap().run;
         pass(sim, 3).await;
-        // The question for the list still gets there, by way of the third.
-        sim.world().block(&[(0, 2), (2, 0)], 1);
+        sim.world().block(cut, 1);
         pass(sim, 10).await;
         let sweep = ada.require::<Sweep>(0, &Request::post("/v1/sweeps", json!({"author": "agent"}))).await.unwrap();
-        assert_eq!((sweep.complete, sweep.unreachable.len()), (false, 1));
+        assert!(!sweep.complete);
+        sim.world().block(cut, -1);
+        pass(sim, 10).await;
+        agent.require::<EditReply>(1, &quote("days", "weeks")).await.unwrap();
+        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
+        let resumed = ada.require::<Sweep>(0, &resume).await.unwrap();
+        assert_eq!((resumed.complete, &resumed.docs[0].runs), (true, &vec![earlier]));
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
 }
 
-/// A known fault. The test states what is right, and loses its mark with the fault.
+const THIRD_CUT_OFF: [(usize, usize); 6] = [(0, 2), (2, 0), (1, 2), (2, 1), (3, 2), (2, 3)];
+
 #[test]
-#[should_panic = "load-9"]
 fn a_sweep_that_cannot_look_up_work_dated_ahead_leaves_a_later_run_alone() {
+    // The question for the list still gets there, by way of the others.
+    assert_that_a_resumed_sweep_leaves_a_later_run([0, 0, HOUR_MS], &[(0, 2), (2, 0)]);
+    assert_that_a_resumed_sweep_leaves_a_later_run([0, 0, HOUR_MS], &THIRD_CUT_OFF);
+}
+
+#[test]
+fn a_sweep_that_missed_a_server_leaves_a_later_run_on_a_slow_clock_alone() {
+    assert_that_a_resumed_sweep_leaves_a_later_run([0, -HOUR_MS, 0], &THIRD_CUT_OFF);
+}
+
+#[test]
+fn documents_that_are_dated_after_the_slowest_clock_come_once() {
     play(async |sim, ada| {
-        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
-        let quote =
-            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
-        sim.world().peers[2].set_skew(HOUR_MS);
-        agent.require::<EditReply>(2, &quote("30", "60")).await.unwrap();
-        pass(sim, 3).await;
-        sim.world().block(&[(0, 2), (2, 0)], 1);
-        pass(sim, 10).await;
-        let sweep = ada.require::<Sweep>(0, &Request::post("/v1/sweeps", json!({"author": "agent"}))).await.unwrap();
-        sim.world().block(&[(0, 2), (2, 0)], -1);
-        pass(sim, 10).await;
-        let later = agent.require::<EditReply>(1, &quote("days", "weeks")).await.unwrap().run;
-        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
-        let resumed = ada.require::<Sweep>(0, &resume).await.unwrap();
-        assert!(resumed.complete && !resumed.docs[0].runs.is_empty());
-        assert!(!resumed.docs[0].runs.contains(&later), "load-9");
+        sim.world().peers[2].set_skew(-HOUR_MS);
+        let mut docs = Vec::new();
+        for _ in 0..230 {
+            docs.push(create(ada, json!({"title": "Terms", "text": TERMS})).await.0.to_string());
+        }
+        docs.sort();
+        for limit in [7, 220, 1_000] {
+            let (mut seen, mut cursor) = (Vec::new(), Some(String::new()));
+            while let Some(query) = cursor {
+                let page: DocList =
+                    ada.require(1, &Request::get(&format!("/v1/docs?limit={limit}{query}"))).await.unwrap();
+                seen.extend(page.docs.into_iter().map(|doc| doc.id));
+                cursor = page.next.map(|next| format!("&cursor={next}"));
+            }
+            seen.sort();
+            assert_eq!(seen, docs);
+        }
     });
 }
 

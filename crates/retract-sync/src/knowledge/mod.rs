@@ -8,12 +8,14 @@
 //! | `copy` | Whether a copy is whole, and has caught up | Per copy |
 //! | `returning` | Whether it has heard the others since a sleep or a partition | Per copy in memory |
 //! | `losses` | Who may hold the only copy of what a server has lost | In the roster |
+//! | `ends` | On a laptop, which closed runs it has all of | On disk, as a version of each document |
 //! | `roll_call` | The same from the holder's side, at once and on disk | Per link |
 //!
 //! journal/evidence.md has the argument.
 
 mod copy;
 mod dues;
+mod ends;
 mod losses;
 mod returning;
 mod roll_call;
@@ -26,8 +28,8 @@ use retract_text::Version;
 pub(crate) use self::copy::{Condition, CopyState};
 pub(crate) use self::dues::Order;
 use self::dues::{Due, Ledger};
+use self::ends::Ends;
 pub(crate) use self::roll_call::{Calls, Lack};
-pub(crate) use self::settling::BLOB;
 use self::settling::Settling;
 use crate::catalog::CopyRole;
 use crate::contacts::Reach;
@@ -63,6 +65,7 @@ pub(crate) struct Knowledge {
     pub losses: losses::Losses,
     words: BTreeMap<PeerId, Word>,
     dues: Ledger,
+    ends: Ends,
     /// On a laptop: pinned documents that a home may not know to be pinned, so that its word leaves them out. Each has
     /// the time after which a comparison must have begun to show otherwise.
     pub unshared: BTreeMap<(DocId, PeerId), Stamp>,
@@ -86,8 +89,9 @@ pub(crate) struct Knowledge {
 }
 
 impl Knowledge {
-    pub fn recover(stored: Option<&[u8]>) -> Self {
-        Self { settling: Settling::recover(stored), ..Self::default() }
+    pub fn recover(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
+        let settling = Settling::recover(blobs.get(settling::BLOB).map(Vec::as_slice));
+        Self { settling, ends: Ends::recover(blobs.get(ends::BLOB)), ..Self::default() }
     }
 
     /// A clock that is set forward looks the same, and costs a moment's doubt.
@@ -179,6 +183,7 @@ impl Node {
         self.knowledge.unshared.retain(|(doc, _), _| self.docs.contains_key(doc));
         self.knowledge.refusals.retain(|(doc, _)| self.docs.contains_key(doc));
         self.review_settling();
+        self.review_ends();
         self.gather_unchecked();
     }
 
@@ -240,16 +245,12 @@ impl Node {
     /// The servers that may hold a saved change of the document: its other homes first, and then any former ones.
     pub(crate) fn possible_holders(&self, doc: DocId) -> Vec<PeerId> {
         let replica = &self.docs[&doc];
-        let has_heard = |home: &PeerId| {
-            let beat = self.links.open.get(home).map(|link| link.last_beat);
-            beat.is_some_and(|beat| beat.has_heard_former_homes && beat.vouch.epoch == self.ring.epoch())
-        };
         let ever = || self.ring.homes_since(None, self.me, doc, self.home_count(doc));
         let mut others = match replica.role {
             _ if !replica.state.is_whole() => self.ring.likely_holders(doc),
             CopyRole::Home => self.former_homes(doc),
             // It takes over that home's doubt.
-            _ if replica.homes().iter().any(has_heard) => {
+            _ if self.some_home_has_heard_former_homes(doc) => {
                 let ever = self.ring.has_down_servers().then(ever);
                 ever.into_iter().flatten().filter(|peer| self.is_down(*peer)).collect()
             }
@@ -258,6 +259,20 @@ impl Node {
         others.retain(|peer| *peer != self.me && !replica.homes().contains(peer));
         others.splice(..0, replica.homes().iter().copied());
         others
+    }
+
+    fn some_home_has_heard_former_homes(&self, doc: DocId) -> bool {
+        let mut beats = self.docs[&doc].homes().iter().filter_map(|home| Some(self.links.open.get(home)?.last_beat));
+        beats.any(|beat| beat.has_heard_former_homes && beat.vouch.epoch == self.ring.epoch())
+    }
+
+    /// A server that is not among the [possible holders](Self::possible_holders) may have a saved change.
+    pub(crate) fn may_overlook_a_holder(&self, doc: DocId) -> bool {
+        self.docs.get(&doc).is_some_and(|replica| {
+            self.may_overlook_former_homes(Some(doc))
+                && !self.is_recent(replica.state.made_ms)
+                && (replica.role == CopyRole::Home || !self.some_home_has_heard_former_homes(doc))
+        })
     }
 
     /// Other servers in reach that have more of the document, or guests' copies that they have yet to list. The ring
@@ -337,7 +352,8 @@ impl Node {
         for pin in holders.iter_mut().filter(|holder| holder.pinned && holder.peer != self.me) {
             pin.in_touch &= !self.is_awaited(pin.peer);
         }
-        if !self.has_found_its_cluster() || !self.knows_all_seeds() || !self.roster.is_founded {
+        let knows_cluster = self.has_found_its_cluster() && self.knows_all_seeds() && self.roster.is_founded;
+        if !knows_cluster || self.may_overlook_a_holder(doc) {
             // It cannot name those that it is out of touch with.
             holders.iter_mut().for_each(|holder| holder.in_touch = false);
         }
@@ -360,7 +376,8 @@ impl Node {
     pub fn unheard(&self, doc: DocId, since: Moment) -> Vec<PeerId> {
         let has_answered = |peer: &PeerId| self.answer_of(doc, *peer).is_some_and(|answer| answer.stamp > since.0);
         let mut peers = if self.docs.contains_key(&doc) { self.holders_to_ask(doc) } else { Vec::new() };
-        peers.retain(|peer| !has_answered(peer));
+        let may_overlook = self.may_overlook_a_holder(doc);
+        peers.retain(|peer| may_overlook || !has_answered(peer));
         peers
     }
 

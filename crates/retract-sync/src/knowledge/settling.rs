@@ -16,12 +16,12 @@ use crate::placement::Epoch;
 use crate::wire::RosterTrust;
 use crate::{Action, DocId, MIN_REPLICAS, Node, PeerId, Ring};
 
-pub(crate) const BLOB: &str = "settled";
+pub(super) const BLOB: &str = "settled";
 
 /// While the ring keeps changing, a word is void as soon as it is given, so nobody is dialled for one.
 const CALM_MS: u64 = 300;
 /// A large ring settles no sooner than this, by when the roster tells of a server that fell silent before it was made.
-const SILENCE_KNOWN_MS: u64 = 5_000;
+const SILENCE_KNOWN_MS: u64 = 4_000;
 
 #[derive(Default)]
 pub(crate) struct Settling {
@@ -70,7 +70,18 @@ impl Node {
     /// This peer has what all former homes had, but for those that are marked down, which any peer can name.
     pub(crate) fn has_heard_former_homes(&self) -> bool {
         let awaited = self.knowledge.settling.awaited.as_ref().filter(|(epoch, _)| *epoch == self.ring.epoch());
-        self.is_settled() || awaited.is_some_and(|(_, peers)| peers.iter().all(|peer| self.is_down(*peer)))
+        let has_heard = awaited.is_some_and(|(_, peers)| peers.iter().all(|peer| self.is_down(*peer)));
+        self.is_settled() || (has_heard && !self.may_overlook_former_homes(None))
+    }
+
+    /// On a large ring that is new, a former home may have neither offered its copy nor been marked as silent yet.
+    pub(super) fn may_overlook_former_homes(&self, doc: Option<DocId>) -> bool {
+        let (settled, doc) = (self.knowledge.settling.settled.as_ref(), doc.map(|doc| (doc, self.home_count(doc))));
+        !self.is_silence_known() && self.ring.may_overlook(settled, self.me, doc)
+    }
+
+    fn is_silence_known(&self) -> bool {
+        !self.ring.is_large() || self.now.steady_ms - self.knowledge.epoch_ms >= SILENCE_KNOWN_MS
     }
 
     /// For a document of which this peer is a home. It can include the present homes.
@@ -91,12 +102,21 @@ impl Node {
         self.summary(doc).map_or(MIN_REPLICAS, |summary| summary.replicas.into())
     }
 
+    /// A server that is back may not have offered its copies yet.
+    fn forget_ended_silences(&mut self, awaited: &BTreeSet<PeerId>) {
+        let is_silent = |peer: &PeerId| self.roster.get(*peer).is_some_and(|member| member.is_silent());
+        self.ring.silent.retain(|peer| awaited.contains(peer) || is_silent(peer));
+    }
+
     pub(super) fn review_settling(&mut self) {
         self.review_doubts();
         // In a large cluster the former homes have to be dialled, which a peer without documents has no use for.
         let has_use = self.ring.is_small() || !self.docs.is_empty();
         let is_calm = self.ring.is_small() || self.now.steady_ms - self.knowledge.epoch_ms >= CALM_MS;
-        if self.is_settled() || !has_use || !is_calm || !self.has_found_its_cluster() || self.own_entry().is_laptop() {
+        if self.is_settled() {
+            return self.forget_ended_silences(&BTreeSet::new());
+        }
+        if !has_use || !is_calm || !self.has_found_its_cluster() || self.own_entry().is_laptop() {
             return;
         }
         let (epoch, settling) = (self.ring.epoch(), &mut self.knowledge.settling);
@@ -107,12 +127,12 @@ impl Node {
         let owed: BTreeSet<PeerId> = self.unmet_dues().map(|(_, peer, _)| peer).collect();
         awaited.retain(|peer| owed.contains(peer) || !self.knowledge.has_word_on_this_ring(*peer));
         awaited.iter().for_each(|peer| self.want(*peer));
-        let settling = &mut self.knowledge.settling;
+        self.forget_ended_silences(&awaited);
+        let (is_due, settling) = (self.is_silence_known(), &mut self.knowledge.settling);
         if awaited.is_empty() && settling.durable_at.is_none_or(|(known, _)| known != epoch) {
             settling.durable_at = Some((epoch, self.disk.appended));
         }
         settling.awaited = Some((epoch, awaited));
-        let is_due = !self.ring.is_large() || self.now.steady_ms - self.knowledge.epoch_ms >= SILENCE_KNOWN_MS;
         if is_due && settling.durable_at.is_some_and(|(known, ticket)| known == epoch && ticket <= self.disk.durable) {
             let bytes = self.ring.encode();
             settling.settled = Ring::decode(&bytes);

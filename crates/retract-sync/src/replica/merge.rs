@@ -119,7 +119,7 @@ impl Replica {
         loaded.document = document;
 
         (self.altered, loaded.summary_is_stored, loaded.touched_ms) = (cx.clock.stamp(), false, cx.now.steady_ms);
-        summary.authors.iter().for_each(|(author, time_ms)| self.summary.note_author(author, *time_ms));
+        self.summary.note_authors_of(&summary);
         for &run in gained.last_by_run.keys() {
             loaded.activity.note(run, None, cx.me, &loaded.document, cx.now);
         }

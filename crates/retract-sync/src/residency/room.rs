@@ -1,5 +1,6 @@
 //! The memory that work for no client may take: documents that are loaded to be sent or brought up to date, and the
-//! copies that workers save or merge. Each kind has its share of the budget. One document always fits, however large.
+//! copies that workers save or merge. Each kind has its share of the budget. One document that is larger than
+//! the share fits beside it, however large, so that it holds up no other while it travels to a slow peer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -36,6 +37,17 @@ struct Lane {
 impl Lane {
     fn insert(&mut self, doc: DocId, peer: PeerId, bytes: usize) {
         self.bytes = self.bytes + bytes - self.docs.insert(doc, (peer, bytes)).map_or(0, |(_, old)| old);
+    }
+
+    fn has_room(&self, peer: PeerId, bytes: usize, share: usize) -> bool {
+        if self.bytes + bytes <= share {
+            return true;
+        }
+        let outsize = self.docs.values().map(|(_, bytes)| *bytes).max().filter(|largest| *largest > share);
+        let shared = self.bytes - outsize.unwrap_or(0) + bytes;
+        // A slow peer must not hold up all the others.
+        let is_first = || self.docs.values().all(|(other, _)| *other != peer);
+        if bytes > share { outsize.is_none() } else { shared <= share || (shared <= 2 * share && is_first()) }
     }
 }
 
@@ -107,6 +119,13 @@ impl Replica {
 }
 
 impl Node {
+    /// Such a document waits only for another like it, so those behind it may go first. A guess does not count,
+    /// since it is the same for all of them.
+    pub(crate) fn is_outsize(&mut self, doc: DocId) -> bool {
+        let share = share_bytes(&self.tuning);
+        self.with(doc, |replica, cx| replica.weight(cx) > share) == Some(true)
+    }
+
     /// Says whether the document may be loaded for an errand with `peer`, and if so counts it.
     pub(crate) fn admit(&mut self, errand: Errand, doc: DocId, peer: PeerId) -> bool {
         if self.loaded(doc).is_some() {
@@ -118,10 +137,7 @@ impl Node {
             self.end_errands(errand, true);
         }
         let lane = &mut self.agenda.residency.room.lanes[errand as usize];
-        // A slow peer must not hold up all the others.
-        let is_first = || lane.docs.values().all(|(other, _)| *other != peer);
-        let fits =
-            lane.docs.is_empty() || lane.bytes + bytes <= share || (lane.bytes + bytes <= 2 * share && is_first());
+        let fits = lane.has_room(peer, bytes, share);
         if fits {
             lane.insert(doc, peer, bytes);
         }
@@ -164,7 +180,7 @@ impl Node {
             if !refused.contains(&peer) && self.admit(Errand::Serving, doc, peer) {
                 self.ensure_loaded(doc);
             } else {
-                refused.extend((!refused.contains(&peer)).then_some(peer));
+                refused.extend((!refused.contains(&peer) && !self.is_outsize(doc)).then_some(peer));
                 self.agenda.residency.room.waiting.push_back((doc, peer));
             }
         }

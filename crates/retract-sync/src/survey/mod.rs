@@ -27,6 +27,10 @@ const STRAGGLER_MS: u64 = 100;
 /// A list is asked for again while copies disagree about it. After so many rounds, the page ends where they do.
 const MOST_ROUNDS: u8 = 5;
 
+/// A clock that is further behind the median is named in the result, up to this many.
+const SLOW_CLOCK_MS: u64 = 250;
+const MOST_SLOW_CLOCKS: usize = 64;
+
 /// How long a search for a document waits for answers, and how long its result is of use.
 const SEARCH_MS: u64 = 5_000;
 const FOUND_MS: u64 = 1_000;
@@ -86,8 +90,8 @@ struct Inquiry {
     statuses: BTreeMap<PeerId, Status>,
     documents: Gathered,
     authors: Names,
-    /// How far each peer's clock is ahead of this one's.
-    leads_ms: BTreeMap<PeerId, i64>,
+    /// How far each peer's clock is ahead of this one's, and what it read.
+    clocks: BTreeMap<PeerId, (i64, u64)>,
     slowest_clock_ms: u64,
     found: Found,
 }
@@ -170,7 +174,7 @@ impl Node {
             statuses: BTreeMap::new(),
             documents: Gathered::default(),
             authors: Names::new(),
-            leads_ms: BTreeMap::new(),
+            clocks: BTreeMap::new(),
             slowest_clock_ms: u64::MAX,
             found: Found { asked: self.stamp(), ..Found::default() },
         };
@@ -245,7 +249,7 @@ impl Node {
         let roster_trust = if inquiry.working.len() < 2 { roster_trust } else { RosterTrust::Remembered };
         inquiry.found.roster_trust = inquiry.found.roster_trust.max(roster_trust);
         inquiry.statuses.extend(report.status.map(|status| (from, status)));
-        inquiry.leads_ms.insert(from, report.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed());
+        inquiry.clocks.insert(from, (report.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed(), report.unix_ms));
         inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.unix_ms);
         for (name, issued_ms) in report.authors {
             let latest = inquiry.authors.entry(name).or_default();
@@ -290,8 +294,10 @@ impl Node {
         if let Question::List(wanted) = &mut inquiry.question {
             (documents, resume) = inquiry.documents.into_page(wanted);
         }
-        let mut leads_ms: Vec<i64> = inquiry.leads_ms.into_values().collect();
-        leads_ms.sort_unstable();
+        let mut clocks = Vec::from_iter(inquiry.clocks.into_iter().map(|(peer, (lead, read))| (lead, peer, read)));
+        clocks.sort_unstable();
+        let median_lead_ms = clocks.get(clocks.len() / 2).map_or(0, |(lead_ms, ..)| *lead_ms);
+        let slow = clocks.iter().take_while(|(lead_ms, ..)| lead_ms.abs_diff(median_lead_ms) > SLOW_CLOCK_MS);
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_loss();
@@ -303,7 +309,8 @@ impl Node {
             resume,
             authors: inquiry.authors,
             holders: inquiry.found.holders,
-            clock_ms: self.now.unix_ms.saturating_add_signed(leads_ms.get(leads_ms.len() / 2).copied().unwrap_or(0)),
+            clock_ms: self.now.unix_ms.saturating_add_signed(median_lead_ms),
+            slow_clocks: slow.take(MOST_SLOW_CLOCKS).map(|(_, peer, read_ms)| (*peer, *read_ms)).collect(),
             slowest_clock_ms: inquiry.slowest_clock_ms,
             silent: inquiry.unheard.into_iter().collect(),
             doubts,

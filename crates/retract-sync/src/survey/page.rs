@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use retract_prose::title_key;
+use retract_text::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{DocId, Filter, Listing, Summary};
@@ -51,6 +52,10 @@ pub(crate) struct Offer {
 /// A document's place in a list. The greatest come first.
 type Place = (u64, DocId);
 
+fn union(one: &Version, other: &Version) -> Version {
+    one.heads().iter().chain(other.heads()).copied().collect()
+}
+
 /// Keeps those that make the page, in order.
 fn cut<T>(documents: &mut Vec<(DocId, T)>, limit: usize, rank_ms: impl Fn(&T) -> u64) {
     let order = |(doc, it): &(DocId, T)| std::cmp::Reverse((rank_ms(it), *doc));
@@ -76,11 +81,8 @@ impl Filter {
     fn rank_ms(&self, summary: &Summary) -> u64 {
         match self.as_of_ms {
             _ if self.by_id => 0,
-            Some(as_of_ms) if summary.changed_ms > as_of_ms => {
-                let times = summary.authors.iter().map(|(_, time_ms)| *time_ms).chain([summary.created_ms]);
-                times.filter(|time_ms| *time_ms <= as_of_ms).max().unwrap_or(0)
-            }
-            _ => summary.changed_ms,
+            Some(as_of_ms) => summary.changed_as_of(as_of_ms),
+            None => summary.changed_ms,
         }
     }
 
@@ -104,6 +106,7 @@ impl Filter {
             rank_ms: self.rank_ms(summary),
             restricted,
             author_ms: self.author_ms(summary).unwrap_or(0),
+            seen: if self.author.is_some() { summary.version.clone() } else { Version::default() },
         }
     }
 
@@ -153,8 +156,8 @@ impl Wanted {
 /// What a peer on the way back has passed on, so that it passes on only what can still make the page.
 pub(super) struct Sieve {
     limit: usize,
-    /// The latest of each document's three times, of which its rank is the first, and the best standing.
-    best: BTreeMap<DocId, [u64; 4]>,
+    /// The latest of each document's three times, of which its rank is the first, the best standing, and all heads.
+    best: BTreeMap<DocId, ([u64; 4], Version)>,
     places: BTreeSet<Place>,
     sifted: u32,
 }
@@ -168,11 +171,13 @@ impl Sieve {
     pub fn sift(&mut self, offer: &mut Offer) -> u32 {
         offer.listed.retain(|(doc, listing, standing)| {
             let news = [listing.rank_ms, listing.changed_ms, listing.author_ms, *standing as u64];
-            let passed = self.best.get(doc).copied();
-            let latest = passed.map_or(news, |passed| std::array::from_fn(|which| news[which].max(passed[which])));
-            passed.inspect(|passed| _ = self.places.remove(&(passed[0], *doc)));
-            self.places.insert((latest[0], *doc));
-            self.best.insert(*doc, latest);
+            let passed = self.best.remove(doc);
+            let latest = passed.as_ref().map_or((news, listing.seen.clone()), |(passed, seen)| {
+                (std::array::from_fn(|which| news[which].max(passed[which])), union(seen, &listing.seen))
+            });
+            passed.as_ref().inspect(|(passed, _)| _ = self.places.remove(&(passed[0], *doc)));
+            self.places.insert((latest.0[0], *doc));
+            self.best.insert(*doc, latest.clone());
             if self.places.len() > self.limit {
                 self.places.pop_first().inspect(|(_, last)| _ = self.best.remove(last));
             }
@@ -196,10 +201,11 @@ impl Gathered {
             // Where clocks disagree, the replica with the latest change need not be the one with the author's latest.
             let (known, best) = self.listed.entry(doc).or_insert_with(|| (listing.clone(), standing));
             let (author_ms, rank_ms) = (known.author_ms.max(listing.author_ms), known.rank_ms.max(listing.rank_ms));
+            let seen = union(&known.seen, &listing.seen);
             if (known.changed_ms, *best) < (listing.changed_ms, standing) {
                 *known = listing;
             }
-            (known.author_ms, known.rank_ms, *best) = (author_ms, rank_ms, standing.max(*best));
+            (known.author_ms, known.rank_ms, known.seen, *best) = (author_ms, rank_ms, seen, standing.max(*best));
         }
         for (doc, recency) in offer.objections {
             self.objections.entry(doc).or_default().push(recency);

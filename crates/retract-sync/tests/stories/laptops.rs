@@ -252,3 +252,44 @@ fn a_laptop_forgets_nobody_on_the_word_of_one_old_disk() {
     cluster.pass(10_000);
     assert_eq!(cluster.node("laptop").members().count(), 5);
 }
+
+#[test]
+fn an_offline_laptop_gives_the_passages_of_a_closed_run_only_if_it_has_every_edit() {
+    let (mut cluster, doc) = office();
+    let passages = |cluster: &mut Cluster, run| {
+        let now = cluster.now();
+        let ticket = cluster.node("laptop").request_on(now, Need::Passages { doc, run }, 3_000, true);
+        cluster.pass(4_000);
+        cluster.result("laptop", ticket).unwrap()
+    };
+    let [whole, partial] = ["agent", "other"].map(|author| cluster.open_run("ada", doc, author));
+    cluster.append("ada", doc, "agent", Some(whole), " One.");
+    cluster.append("ada", doc, "other", Some(partial), " Two.");
+    cluster.read("cyd", doc).unwrap();
+    let now = cluster.now();
+    cluster.node("ada").close_run(now, doc, &writer("agent"), whole).unwrap();
+    cluster.pass(5_000);
+    for (one, other) in [("ada", "cyd"), ("ben", "cyd"), ("ada", "laptop"), ("ben", "laptop")] {
+        cluster.cut(one, other);
+    }
+    let last = cluster.append("ada", doc, "other", Some(partial), " Three.");
+    assert!(cluster.is_saved("ada", doc, last));
+    let now = cluster.now();
+    cluster.node("cyd").close_run(now, doc, &writer("other"), partial).unwrap();
+    cluster.pass(10_000);
+    cluster.isolate("laptop");
+    for _ in 0..2 {
+        assert_eq!(cluster.own_text("laptop", doc), "Pay. One. Two.");
+        assert_eq!(passages(&mut cluster, whole), Ok(Outcome::Ready));
+        let refused = passages(&mut cluster, partial);
+        assert!(matches!(refused, Err(Error::MissingChanges(_))), "{refused:?}");
+        cluster.power_off("laptop");
+        cluster.start("laptop");
+    }
+    cluster.heal();
+    cluster.pass(8_000);
+    cluster.isolate("laptop");
+    cluster.pass(3_000);
+    assert_eq!(cluster.own_text("laptop", doc), "Pay. One. Two. Three.");
+    assert_eq!(passages(&mut cluster, partial), Ok(Outcome::Ready));
+}

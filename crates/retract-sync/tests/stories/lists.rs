@@ -96,7 +96,6 @@ fn answers_that_were_sifted_against_a_lost_one_do_not_count() {
 }
 
 #[test]
-#[should_panic(expected = "open: service-8")]
 fn a_document_that_is_edited_again_by_its_last_author_comes_once() {
     let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
     let docs: Vec<DocId> = (0..7).map(|_| cluster.create("ada", "Pay.")).collect();
@@ -106,8 +105,12 @@ fn a_document_that_is_edited_again_by_its_last_author_comes_once() {
     let seen = page_through(&mut cluster, "ben", 2, |cluster| {
         let run = cluster.open_run("ada", docs[0], "lawyer");
         cluster.append("ada", docs[0], "lawyer", Some(run), " More.");
-        cluster.pass(500);
+        // Long enough for the document to leave memory, so that a start goes by the stored summary.
+        cluster.pass(200_000);
+        cluster.power_off("cyd");
+        cluster.start("cyd");
+        cluster.pass(3_000);
     });
     assert!(docs.iter().all(|doc| seen.contains(doc)));
-    assert_eq!(seen.len(), docs.len(), "open: service-8");
+    assert_eq!(seen.len(), docs.len());
 }

@@ -69,9 +69,8 @@ fn every_document_opens_after_two_machines_died_at_once_whatever_restarts_or_is_
     }
 }
 
-#[test]
-#[should_panic(expected = "open: known-6")]
-fn in_a_large_cluster_a_former_home_is_named_from_the_moment_that_it_falls_silent() {
+/// Seven homes, of which only Fay and Gus have the last edits. Those two are off, and 65 servers have just joined.
+fn outrun() -> (Cluster, Vec<DocId>) {
     let old = ["ada", "ben", "cyd", "dot", "eve", "fay", "gus"];
     let mut cluster = Cluster::of(&old);
     let docs = Vec::from_iter((0..30).map(|_| cluster.node("ada").new_doc_id()));
@@ -87,12 +86,42 @@ fn in_a_large_cluster_a_former_home_is_named_from_the_moment_that_it_falls_silen
     old[5..].iter().for_each(|name| cluster.power_off(name));
     old[..5].iter().for_each(|name| cluster.start(name));
     (0..65).for_each(|number| cluster.add(format!("n{number}").leak(), |_| {}));
-    for _ in 0..50 {
+    (cluster, docs)
+}
+
+/// Says how many of the documents were in touch at the end.
+fn assert_old_text_is_doubted(cluster: &mut Cluster, docs: &[DocId], for_ms: u64) -> usize {
+    let mut in_touch = 0;
+    for _ in 0..for_ms / 100 {
         cluster.pass(100);
+        in_touch = 0;
         for (doc, name) in Vec::from_iter(docs.iter().flat_map(|doc| Some(*doc).zip(cluster.holders(*doc).pop()))) {
             let now = cluster.now();
-            let replicas = cluster.node(name).replicas(now, doc);
-            assert!(replicas.iter().any(|it| !it.in_touch), "open: known-6");
+            if cluster.node(name).replicas(now, doc).iter().all(|it| it.in_touch) {
+                assert_eq!(cluster.node(name).summary(doc).unwrap().chars as usize, "Old and new".len());
+                in_touch += 1;
+            }
         }
     }
+    in_touch
+}
+
+#[test]
+fn in_a_large_cluster_a_former_home_is_named_from_the_moment_that_it_falls_silent() {
+    let (mut cluster, docs) = outrun();
+    assert_eq!(assert_old_text_is_doubted(&mut cluster, &docs, 8_000), 0);
+}
+
+#[test]
+fn in_a_large_cluster_a_former_home_that_is_back_is_named_until_it_reaches_the_new_ones() {
+    let (mut cluster, docs) = outrun();
+    cluster.pass(8_000);
+    let cuts = Vec::from_iter(docs.iter().take(3).flat_map(|doc| cluster.holders(*doc)));
+    for name in ["fay", "gus"] {
+        cuts.iter().for_each(|home| cluster.cut(name, home));
+        cluster.start(name);
+    }
+    assert_old_text_is_doubted(&mut cluster, &docs, 8_000);
+    cluster.heal();
+    assert_eq!(assert_old_text_is_doubted(&mut cluster, &docs, 8_000), docs.len());
 }

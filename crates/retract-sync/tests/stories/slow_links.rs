@@ -194,3 +194,28 @@ fn a_stream_of_large_edits_does_not_keep_another_home_from_asking() {
     }
     assert_eq!(cluster.result("b1", asked.unwrap()), Some(Ok(Outcome::Ready)));
 }
+
+#[test]
+fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_peers_repairs() {
+    let tuning = Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
+    let large = [0, 1].map(|seed| cluster.create("ada", &noise(seed, 1_500_000)));
+    let small = Vec::from_iter((0..20).map(|_| cluster.create("ada", "Pay.")));
+    cluster.pass(2_000);
+    cluster.isolate("cyd");
+    cluster.append_saved("ada", large[0], &noise(2, 4 << 20));
+    cluster.pass(70_000);
+    cluster.isolate("ben");
+    // The second large one has to wait for room, and those behind it do not.
+    [large[1]].iter().chain(&small).for_each(|doc| _ = cluster.append("ada", *doc, "agent", None, " More."));
+    cluster.pass(70_000);
+    assert_eq!(cluster.node("ada").status().loaded, 0);
+    cluster.slow_down("ada", "cyd", THIN);
+    cluster.mend("ada", "cyd");
+    cluster.pass(8_000);
+    cluster.mend("ada", "ben");
+    assert!(pass_until_caught_up(&mut cluster, "ben", &small, 3_000).is_some());
+    assert!(pass_until_caught_up(&mut cluster, "cyd", &large[..1], 100).is_none());
+    assert!(pass_until_caught_up(&mut cluster, "cyd", &large, 60_000).is_some());
+    assert!(pass_until_caught_up(&mut cluster, "ben", &large, 5_000).is_some());
+}
