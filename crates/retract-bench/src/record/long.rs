@@ -72,7 +72,8 @@ fn keystroke(padding: &mut String, stroke: usize) -> Splice {
         padding.pop();
         return Splice { at: end - 1, delete: 1, insert: String::new() };
     }
-    let key = if fastrand::u8(..6) == 0 { ' ' } else { fastrand::lowercase() };
+    // With an `x`, the padding could spell a word that stands for a mark.
+    let key = if fastrand::u8(..6) == 0 { ' ' } else { fastrand::char('a'..='w') };
     padding.push(key);
     Splice { at: end, delete: 0, insert: key.into() }
 }
