@@ -30,3 +30,12 @@ Tests: `whatever_wipes_out_a_stretch_of_the_log_every_document_that_lost_an_appe
 Real peers were tried with zeroed, noisy, cut and unreadable sectors on one to three disks. The simulator's operator accepted any alarm of a damaged peer;
 it now wants proof, and also accepts while the copies come to rest. The witness costs a write with no fsync for each commit, and 53 bytes a record.
 It is not synced, so damage to what was written just before a power loss is judged as before. Of an append with concurrent changes only the last is named.
+
+**Third try.** Both gaps are closed. A commit now syncs the log, then the witness, and only then confirms. One fsync cannot do: its writes land in any order,
+so "torn, never confirmed" and "confirmed, then damaged" leave the same bytes, and only a write that is ordered after the record's tells them apart.
+A start lists the records that it accepts without entries, since the peer goes on to confirm those. The store names every head of an append itself, so
+the appends of a restore are named too. A witness that cannot be written now fails the store like the log.
+Tests: `whatever_a_power_loss_leaves_is_no_alarm_and_is_one_if_it_is_then_damaged`, `nor_for_one_that_was_stored_together_with_an_edit_that_had_not_seen_it`, and
+the earlier ones, which no longer wait for the system to write the witness back.
+Costs: two fsyncs in a row for each commit, so about twice its time, and one more hash of each change. On a machine at load 90 a start with a full log took 0.28 s,
+against 0.17 s. No quiet machine was to be had. What remains needs the log and its witness both damaged, on every disk.

@@ -1,7 +1,5 @@
 //! Changes on their way to the log, packed as it stores them, so that none costs an allocation.
 
-use retract_text::Head;
-
 use crate::record;
 use crate::{DocKey, Ticket};
 
@@ -17,14 +15,13 @@ pub(crate) struct Row {
     pub doc: DocKey,
     /// That of its last change.
     pub ticket: Ticket,
-    pub last: Option<Head>,
     len: usize,
 }
 
 impl Appends {
     /// One append.
     pub fn of(doc: DocKey, changes: impl IntoIterator<Item = impl AsRef<[u8]>>, ticket: Ticket) -> Self {
-        let mut appends = Self { bodies: Vec::new(), rows: vec![Row { doc, ticket, last: None, len: 0 }] };
+        let mut appends = Self { bodies: Vec::new(), rows: vec![Row { doc, ticket, len: 0 }] };
         changes.into_iter().for_each(|change| appends.push(doc, change.as_ref(), ticket));
         appends
     }
@@ -36,14 +33,9 @@ impl Appends {
         record::put_change(&mut self.bodies, change);
         let len = self.bodies.len() - start;
         match self.rows.last_mut() {
-            Some(row) if row.doc == doc => (row.ticket, row.last, row.len) = (ticket, None, row.len + len),
-            _ => self.rows.push(Row { doc, ticket, last: None, len }),
+            Some(row) if row.doc == doc => (row.ticket, row.len) = (ticket, row.len + len),
+            _ => self.rows.push(Row { doc, ticket, len }),
         }
-    }
-
-    /// Names the change that was pushed last, so that a start can say what is [lost](crate::Stored::lost) with it.
-    pub fn name_last(&mut self, change: Head) {
-        self.rows.last_mut().into_iter().for_each(|row| row.last = Some(change));
     }
 
     /// Hands over a copy of just the right size, and keeps the room for the next ones, up to `kept_bytes`.

@@ -23,7 +23,7 @@ pub(crate) struct Entry {
     /// The appends after the snapshot, oldest first.
     pub tail: Vec<Appended>,
     pub damaged: bool,
-    /// The count and the last change of appends that a start found damaged.
+    /// The count and each newest change of appends that a start found damaged.
     pub lost: Vec<(u64, Head)>,
     /// The generations of the snapshots that are on their way to disk.
     pub writing: Vec<u64>,

@@ -1,7 +1,7 @@
 //! A peer's durable state. No threads or clocks: the caller runs two lanes.
 //!
 //! The *commit lane* owns the [`Store`]. It calls [`Store::submit`] for every waiting [`Request`] and
-//! [`Store::finish`] for every [`Finished`] job, then [`Store::commit`], which makes them durable with one fsync.
+//! [`Store::finish`] for every [`Finished`] job, then [`Store::commit`], which makes them durable together.
 //! It passes what [`Store::poll_job`] gives to the *bulk lane*, which calls [`Job::attempt`] **one at a time, in order**
 //! and sends each result back. Snapshots are read and written there, so that they never hold up a commit.
 

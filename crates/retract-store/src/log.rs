@@ -2,13 +2,11 @@
 
 use std::io;
 
-use retract_text::Head;
-
 use crate::files::{self, Name};
 use crate::reading::patiently;
 use crate::record::{self, Header, Kind, Place};
 use crate::recovery::End;
-use crate::witness::{Witness, Witnessed};
+use crate::witness::{self, Witness, Witnessed};
 use crate::{Disk, DiskFile, DocKey, job};
 
 /// Room for an ordinary commit. The buffer gives back whatever a larger one took.
@@ -27,7 +25,13 @@ pub(crate) struct Log<F> {
 
 impl<F: DiskFile> Log<F> {
     /// Makes what a replay accepted durable, and removes the rest. Safe to interrupt anywhere.
-    pub fn recover(disk: &impl Disk<File = F>, names: &[Name], end: End, segment_bytes: u64) -> io::Result<Self> {
+    pub fn recover(
+        disk: &impl Disk<File = F>,
+        names: &[Name],
+        end: End,
+        unlisted: &[Witnessed],
+        segment_bytes: u64,
+    ) -> io::Result<Self> {
         let segments = || names.iter().filter_map(Name::segment);
         let active = match end {
             End::Nowhere => 0,
@@ -39,14 +43,15 @@ impl<F: DiskFile> Log<F> {
         }
         let previous_end = match end {
             End::Nowhere => 0,
-            End::Commit(start, end) => return Self::resume(disk, start, end),
+            End::Commit(start, end) => return Self::resume(disk, start, end, unlisted, segment_bytes),
             End::Damaged(offset) => {
                 segments().try_for_each(|number| disk.open(&Name::Segment(number).to_string())?.sync())?;
                 offset
             }
         };
+        witness::complete(disk, unlisted, segment_bytes)?;
         files::write_segment(disk, active + 1, segment_bytes)?;
-        let mut log = Self::begin(disk, active + 1, previous_end)?;
+        let mut log = Self::begin(disk, active + 1, previous_end, segment_bytes)?;
         log.put_begin();
         log.commit().map(|()| log)
     }
@@ -58,7 +63,13 @@ impl<F: DiskFile> Log<F> {
     /// already reads as zeros is erased too.
     ///
     /// The header takes this release's version, which shuts earlier ones out before anything is stored in a new format.
-    fn resume(disk: &impl Disk<File = F>, last_commit: Place, end: Place) -> io::Result<Self> {
+    fn resume(
+        disk: &impl Disk<File = F>,
+        last_commit: Place,
+        end: Place,
+        unlisted: &[Witnessed],
+        segment_bytes: u64,
+    ) -> io::Result<Self> {
         let file = disk.open(&Name::Segment(end.segment).to_string())?;
         let mut commit = vec![0; (end.offset - last_commit.offset) as usize];
         patiently(|| file.read(last_commit.offset, &mut commit))?;
@@ -66,25 +77,23 @@ impl<F: DiskFile> Log<F> {
         file.write(last_commit.offset, &commit)?;
         files::write_zeros(&file, end.offset..file.size()?)?;
         file.sync()?;
-        Ok(Log { file, witness: Witness::open(disk, end.segment), durable: end, buffer: Vec::new(), begin: None })
+        witness::complete(disk, unlisted, segment_bytes)?;
+        let witness = Witness::open(disk, end.segment, segment_bytes)?;
+        Ok(Log { file, witness, durable: end, buffer: Vec::new(), begin: None })
     }
 
     /// Starts on an empty segment, after one that ended at `previous_end`.
-    pub fn begin(disk: &impl Disk<File = F>, segment: u64, previous_end: u64) -> io::Result<Self> {
+    pub fn begin(disk: &impl Disk<File = F>, segment: u64, previous_end: u64, segment_bytes: u64) -> io::Result<Self> {
         let file = disk.open(&Name::Segment(segment).to_string())?;
         let durable = Place { segment, offset: files::HEADER_BYTES as u64 };
-        Ok(Log { file, witness: Witness::open(disk, segment), durable, buffer: Vec::new(), begin: Some(previous_end) })
+        let witness = Witness::open(disk, segment, segment_bytes)?;
+        Ok(Log { file, witness, durable, buffer: Vec::new(), begin: Some(previous_end) })
     }
 
     /// Adds a record to the commit, and returns its place and size.
     pub fn put(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
         self.put_begin();
-        self.put_record(kind, doc, count, None, body)
-    }
-
-    pub fn put_changes(&mut self, doc: DocKey, count: u64, last: Option<Head>, body: &[u8]) -> (Place, u32) {
-        self.put_begin();
-        self.put_record(Kind::Changes, doc, count, last, |out| out.extend_from_slice(body))
+        self.put_record(kind, doc, count, body)
     }
 
     pub fn is_unused(&self) -> bool {
@@ -93,22 +102,16 @@ impl<F: DiskFile> Log<F> {
 
     fn put_begin(&mut self) {
         if let Some(previous_end) = self.begin.take() {
-            self.put_record(Kind::Begin, DocKey::default(), previous_end, None, |_| {});
+            self.put_record(Kind::Begin, DocKey::default(), previous_end, |_| {});
         }
     }
 
-    fn put_record(
-        &mut self,
-        kind: Kind,
-        doc: DocKey,
-        count: u64,
-        last: Option<Head>,
-        body: impl FnOnce(&mut Vec<u8>),
-    ) -> (Place, u32) {
+    fn put_record(&mut self, kind: Kind, doc: DocKey, count: u64, body: impl FnOnce(&mut Vec<u8>)) -> (Place, u32) {
         let place = Place { offset: self.durable.offset + self.buffer.len() as u64, ..self.durable };
         let header = Header { kind, starts_commit: self.buffer.is_empty(), doc, count };
         let size = record::put(&mut self.buffer, place, header, body);
-        self.witness.gather(Witnessed { place, size, kind, doc, last });
+        let body = &self.buffer[self.buffer.len() + record::HEADER_BYTES - size as usize..];
+        self.witness.gather(Witnessed::of(place, header, body));
         (place, size)
     }
 
@@ -116,7 +119,7 @@ impl<F: DiskFile> Log<F> {
         if !self.buffer.is_empty() {
             self.file.write(self.durable.offset, &self.buffer)?;
             self.file.sync()?;
-            self.witness.write();
+            self.witness.commit()?;
             self.durable.offset += self.buffer.len() as u64;
             self.buffer.clear();
             self.buffer.shrink_to(BUFFER_BYTES);

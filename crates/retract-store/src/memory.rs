@@ -116,14 +116,6 @@ impl MemoryDisk {
         self.0.borrow_mut().lacks_links = true;
     }
 
-    /// Makes all that was written durable, as the system does by itself within a minute.
-    pub fn write_back(&self) {
-        for name in self.list().expect("a disk in memory can be listed") {
-            _ = self.open(&name).and_then(|file| file.sync());
-        }
-        _ = self.sync_names();
-    }
-
     /// Changes a file behind its owner's back, as a bad medium does.
     pub fn tamper(&self, name: &str, change: impl Fn(&mut Vec<u8>)) {
         if let Some(file) = self.0.borrow().names.get(name) {

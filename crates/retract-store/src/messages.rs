@@ -87,7 +87,7 @@ pub struct Stored {
     /// How many of the missing appends came after the newest summary, so that nothing says what they held. A missing
     /// snapshot without a summary counts as one.
     pub missing: u64,
-    /// The last change of each of those appends, where that is known, and the newest of a missing snapshot that a restore made.
+    /// The newest changes of each of those appends, where those are known, and the newest of a missing snapshot that a restore made.
     pub lost: Box<[Head]>,
     /// The disk refused to read some of it, and those bytes may be whole.
     pub unreadable: bool,

@@ -19,8 +19,6 @@
 
 use std::collections::BTreeSet;
 
-use retract_text::Head;
-
 use crate::files::{self, Name};
 use crate::index::{Appended, Index, Note};
 use crate::reading::Readable;
@@ -39,6 +37,8 @@ pub(crate) struct Replayed {
     pub damage: Vec<String>,
     /// The segments that have some of it.
     pub damaged_segments: BTreeSet<Name>,
+    /// What the witnesses lack about the records that were accepted.
+    pub unlisted: Vec<Witnessed>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +52,7 @@ pub(crate) enum End {
 }
 
 enum Found {
-    Record { place: Place, size: u32, header: Header, note: Option<Note> },
+    Record { place: Place, size: u32, header: Header, note: Option<Note>, unlisted: Vec<Witnessed> },
     Unreadable { place: Place, size: u64, owner: Owner, witnessed: Vec<Witnessed> },
 }
 
@@ -76,6 +76,7 @@ pub(crate) struct Replay {
     damage: Vec<String>,
     damaged_segments: BTreeSet<Name>,
     unreported: usize,
+    unlisted: Vec<Witnessed>,
 }
 
 impl Replay {
@@ -107,7 +108,8 @@ impl Replay {
             if let Some((header, Some(body))) = parsed {
                 let size = record::HEADER_BYTES + body.len();
                 let note = if header.kind == Kind::Note { Note::parse(body, header.count) } else { None };
-                self.undecided.push(Found::Record { place: place(at), size: size as u32, header, note });
+                let unlisted = testimony.lacks(place(at), header, body);
+                self.undecided.push(Found::Record { place: place(at), size: size as u32, header, note, unlisted });
                 at += size;
             } else {
                 let next = (at + 1..used).find(|&at| record::parse(from(at), place(at)).is_some());
@@ -142,7 +144,8 @@ impl Replay {
         if self.unreported > 0 {
             self.damage.push(format!("and {} more", self.unreported));
         }
-        Replayed { index: self.index, end, torn_bytes, damage: self.damage, damaged_segments: self.damaged_segments }
+        let Self { index, damage, damaged_segments, unlisted, .. } = self;
+        Replayed { index, end, torn_bytes, damage, damaged_segments, unlisted }
     }
 
     fn cut_torn_tail(&mut self) -> (End, u64) {
@@ -169,7 +172,10 @@ impl Replay {
     fn settle(&mut self) {
         for found in std::mem::take(&mut self.undecided) {
             match found {
-                Found::Record { place, size, header, note } => self.apply(place, size, header, note),
+                Found::Record { place, size, header, note, unlisted } => {
+                    self.apply(place, size, header, note);
+                    self.unlisted.extend(unlisted);
+                }
                 Found::Unreadable { place, size, owner, witnessed } => {
                     let file = Name::Segment(place.segment);
                     self.report(format!("{size} bytes of {file} are damaged, from byte {}", place.offset));
@@ -178,11 +184,12 @@ impl Replay {
                     if witnessed.first().is_none_or(|first| first.place != place)
                         && let Some(doc) = self.identify(owner)
                     {
-                        self.count_lost_append(doc, None);
+                        self.count_lost_append(doc, &[]);
                     }
-                    for Witnessed { kind, doc, last, .. } in witnessed {
+                    for entries in witnessed.chunk_by(|a, b| a.place == b.place) {
+                        let Witnessed { kind, doc, .. } = entries[0];
                         match kind {
-                            Kind::Changes => self.count_lost_append(doc, last),
+                            Kind::Changes => self.count_lost_append(doc, entries),
                             Kind::Drop => _ = self.index.remove(&doc),
                             Kind::Begin | Kind::Note => {}
                         }
@@ -193,10 +200,10 @@ impl Replay {
     }
 
     /// That leaves a gap, which lasts until a snapshot replaces it.
-    fn count_lost_append(&mut self, doc: DocKey, last: Option<Head>) {
+    fn count_lost_append(&mut self, doc: DocKey, entries: &[Witnessed]) {
         let entry = self.index.entry(doc).or_default();
         entry.count += 1;
-        entry.lost.extend(last.map(|last| (entry.count, last)));
+        entry.lost.extend(entries.iter().filter_map(|it| Some((entry.count, it.head?))));
     }
 
     fn identify(&self, owner: Owner) -> Option<DocKey> {

@@ -76,7 +76,7 @@ impl<D: Disk> Store<D> {
     /// Reads the log, cuts a torn tail, and clears away what a crash left behind. All that it reports is durable.
     pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
         let names = files::list(&disk)?;
-        let Replayed { index, end, torn_bytes, damage, damaged_segments } = replay(&disk, &names)?;
+        let Replayed { index, end, torn_bytes, damage, damaged_segments, unlisted } = replay(&disk, &names)?;
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
         let mut recovered = Recovered { docs, torn_bytes, damage, ..Recovered::default() };
         let damaged_blobs = files::read_blobs(&disk, &names, &mut recovered)?;
@@ -87,7 +87,7 @@ impl<D: Disk> Store<D> {
             files::set_aside(&disk, damaged_segments.iter().chain(doubtful))?;
         }
 
-        let log = Log::recover(&disk, &names, end, options.segment_bytes)?;
+        let log = Log::recover(&disk, &names, end, &unlisted, options.segment_bytes)?;
         // Only now is the note that replaced a snapshot sure to be durable.
         litter.into_iter().try_for_each(|name| job::remove(&disk, name))?;
         damaged_blobs.iter().try_for_each(|blob| files::move_aside(&disk, blob))?;
@@ -177,7 +177,7 @@ impl<D: Disk> Store<D> {
         }
     }
 
-    /// Writes all that was submitted, with one fsync. Does no I/O if there is nothing to write.
+    /// Writes all that was submitted, with one fsync of the log and one of its witness. Does no I/O if there is nothing to write.
     pub fn commit(&mut self) -> Vec<Completion> {
         if self.failure.is_none()
             && let Err(error) = self.try_commit()
@@ -238,7 +238,7 @@ impl<D: Disk> Store<D> {
                 self.next_segment = NextSegment::Writing;
             }
             NextSegment::Ready if end.offset >= self.options.segment_bytes && !self.log.is_unused() => {
-                self.log = match Log::begin(&self.disk, end.segment + 1, end.offset) {
+                self.log = match Log::begin(&self.disk, end.segment + 1, end.offset, self.options.segment_bytes) {
                     Err(error) if is_obstacle(&error) => return Ok(()),
                     begun => begun?,
                 };
@@ -256,12 +256,12 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    fn append(&mut self, &Row { doc, ticket, last, .. }: &Row, body: &[u8]) {
+    fn append(&mut self, &Row { doc, ticket, .. }: &Row, body: &[u8]) {
         (self.ticket, self.last_ticket) = (Some(ticket), ticket);
         if !body.is_empty() {
             let entry = self.index.entry(doc).or_default();
             entry.count += 1;
-            let (place, size) = self.log.put_changes(doc, entry.count, last, body);
+            let (place, size) = self.log.put(Kind::Changes, doc, entry.count, |out| out.extend_from_slice(body));
             entry.tail.push(Appended { place, size, count: entry.count, ticket });
         }
     }

@@ -86,7 +86,9 @@ fn a_torn_commit_is_cut_from_its_first_bad_record() {
     for part in [BODY, HEADER] {
         let mut peer = Peer::new();
         peer.commit(&[(A, "one")]);
+        let listed = contents(&peer.disk, WITNESS);
         peer.commit(&[(A, "two"), (A, "three"), (A, "four")]);
+        peer.disk.tamper(WITNESS, |bytes| bytes.clone_from(&listed));
         peer.flip("three", part);
         let mut peer = peer.restart();
         assert!(peer.found.torn_bytes > 0 && peer.found.damage.is_empty());
@@ -300,7 +302,6 @@ fn whatever_wipes_out_a_stretch_of_the_log_every_document_that_lost_an_append_is
         peer.commit(&[(docs[doc], &format!("edit{number}"))]);
     }
     let whole = docs.map(|doc| peer.read(doc));
-    peer.disk.write_back();
     let segments = peer.disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
     for (name, at) in segments.flat_map(|name| (0..450).step_by(7).map(move |at| (name.clone(), at))) {
         for way in 0..5 {
@@ -325,10 +326,32 @@ fn whatever_wipes_out_a_stretch_of_the_log_every_document_that_lost_an_append_is
 }
 
 #[test]
+fn whatever_a_power_loss_leaves_is_no_alarm_and_is_one_if_it_is_then_damaged() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for (earlier, operations) in (0..12).flat_map(|earlier| (0..8).map(move |operations| (earlier, operations))) {
+        let mut peer = Peer::new();
+        (0..earlier).for_each(|_| _ = peer.commit(&[(B, "other")]));
+        peer.disk.fail_after(Some(operations));
+        let answers = peer.commit(&[(A, "last"), (B, "other")]);
+        let is_confirmed = answers.iter().any(|answer| matches!(answer, Completion::Durable { .. }));
+        for _ in 0..8 {
+            let crashed = Peer { disk: peer.disk.after_power_loss(&mut rng), ..Peer::new() };
+            let mut after = crashed.restart();
+            assert!(after.found.damage.is_empty());
+            let is_reported = after.read(A) == "last";
+            assert!(is_reported || !is_confirmed);
+            for (peer, is_relied_on) in [(crashed, is_confirmed), (after, is_reported)] {
+                peer.flip("last", HEADER);
+                assert!(!is_relied_on || peer.restart().read(A) == "!", "{earlier} commits, {operations} operations");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_damaged_witness_takes_nothing_and_raises_no_alarm() {
     let mut peer = Peer::new();
     _ = (peer.commit(&[(A, "one")]), peer.commit(&[(A, "two")]));
-    peer.disk.write_back();
     for at in 0..contents(&peer.disk, WITNESS).len() {
         let disk = peer.disk.durable_copy();
         disk.tamper(WITNESS, |bytes| if at % 2 == 0 { bytes[at] ^= 0x10 } else { bytes.truncate(at) });

@@ -21,7 +21,6 @@ pub(crate) struct Actions {
 impl Actions {
     pub fn append(&mut self, doc: DocId, change: &Change, ticket: Ticket) {
         self.appends.push(doc.0, change.bytes(), ticket);
-        self.appends.name_last(change.id().head());
     }
 
     pub fn push_back(&mut self, action: Action) {

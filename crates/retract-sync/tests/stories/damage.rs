@@ -177,9 +177,8 @@ fn offline_edits_come_back_after(unreadable: &str) {
     assert_eq!(cluster.node("laptop").status().damaged, 0);
 }
 
-/// Zeroes the log from some way before the word to its end, a while after the peer has stopped.
+/// Zeroes the log from some way before the word to its end, after a power loss.
 fn wipe_from(cluster: &mut Cluster, name: Name, word: &str) {
-    cluster.peer(name).disk.write_back();
     cluster.power_off(name);
     cluster.peer(name).disk.tamper("log-0000000001", |bytes| {
         let at = bytes.windows(word.len()).position(|window| window == word.as_bytes()).unwrap();
@@ -211,7 +210,6 @@ fn the_edits_of_others_do_not_make_up_for_a_lost_offline_edit() {
     cluster.append_saved("ada", doc, " and a good deal more than was lost");
     cluster.append("laptop", doc, "lou", None, " first");
     cluster.pass(10);
-    cluster.peer("laptop").disk.write_back();
     cluster.power_off("laptop");
     spoil(&mut cluster, "laptop", "first");
     cluster.heal();
@@ -231,4 +229,28 @@ fn a_laptop_cannot_accept_a_servers_loss() {
     cluster.pass(3_000);
     cluster.survey("laptop", Query::AcceptLoss(doc));
     assert!(TRIO.iter().all(|name| cluster.node(name).has_lost_changes(doc)));
+}
+
+#[test]
+fn nor_for_one_that_was_stored_together_with_an_edit_that_had_not_seen_it() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", &"Pay".repeat(50));
+    cluster.pass(3_000);
+    cluster.cut("ben", "cyd");
+    // The two arrive in the same millisecond.
+    cluster.peer("ada").receives_late_ms = 1;
+    let first = cluster.append("ben", doc, "bea", None, " first");
+    cluster.append("cyd", doc, "cat", None, " second");
+    cluster.peer("ada").receives_late_ms = 0;
+    assert!(cluster.is_saved("ben", doc, first));
+    cluster.isolate("ada");
+    cluster.append("cyd", doc, "cat", None, " and a good deal more than was lost");
+    cluster.append("cyd", doc, "cal", None, " and more again");
+    wipe_from(&mut cluster, "ada", "first");
+    cluster.restart_with("ben", retract_store::MemoryDisk::default());
+    cluster.heal();
+    cluster.start("ada");
+    cluster.pass(10_000);
+    assert!(!cluster.read("ada", doc).unwrap().contains("first"));
+    assert!(cluster.node("ada").has_lost_changes(doc));
 }
