@@ -228,7 +228,15 @@ impl<'v> View<'v> {
     /// The fragments of a range of the text, cut to it, with all the hidden ones in it and at its ends. Absent ones too.
     pub(crate) fn fragments_in(self, text: Range<u32>) -> impl Iterator<Item = (Cursor, Fragment)> + 'v {
         let before = text.start.checked_sub(1).map(|offset| self.slot_at(offset).1);
-        let (mut point, mut left) = (before.map(|it| Point { n: it.n + 1, ..it }).or(self.start()), text.len() as u32);
+        self.fragments_from(before.map(|it| Point { n: it.n + 1, ..it }).or(self.start()), text.len() as u32)
+    }
+
+    /// The same from a place on, for as many characters as are `left`.
+    pub(crate) fn fragments_from(
+        self,
+        mut point: Option<Point>,
+        mut left: u32,
+    ) -> impl Iterator<Item = (Cursor, Fragment)> + 'v {
         std::iter::from_fn(move || {
             loop {
                 let Point { at, n } = point?;

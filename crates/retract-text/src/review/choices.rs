@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use super::lens::{When, holds};
-use super::meter::is_spent;
 use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone, without};
 use super::survey::{Survey, Traced};
@@ -86,26 +85,29 @@ impl View<'_> {
         let unseen_edits = Ops::normalize(unseen.iter().flatten().map(beyond));
         let is_open = |target: &&Target| if is_anew { !self.sparers(target).is_empty() } else { is_raised(target) };
         let open = targets.iter().filter(is_open).cloned().collect();
-        let survey = Survey::noisy(Scene::new(self, open, Some(Standing::InEffect)), |_, _: &Zone| !named.is_empty())
-            .complete()?;
-        let mut reopened = Vec::new();
-        for passage in survey.passages.iter().take_while(|_| !is_spent()) {
+        let (scene, mut reopened, mut is_too_long) =
+            (Scene::new(self, open, Some(Standing::InEffect)), Vec::new(), false);
+        let survey = Survey::each(scene, |_, _: &Zone| !named.is_empty(), &mut |survey, passage, skimmed| {
             let choice_of = |ops: &Ops| {
                 let next = named.get(named.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start)));
                 next.filter(|(it, _)| it.overlap(*ops) > 0).map(|(_, choice)| *choice)
             };
             let contested = !passage.rivals.iter().all(|&op| is_unseen(op));
             let for_all = Some(choices.contested).filter(|&choice| contested && choice != Choice::Exact);
-            let Some(choice) = passage.edits.iter().find_map(choice_of).or(for_all) else { continue };
+            let Some(choice) = passage.edits.iter().find_map(choice_of).or(for_all) else { return };
             let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, target)| !is_raised(target));
             if let Some((edits, _)) = kept {
                 // A `keep` that this reviewer had not seen beats their choice.
                 if choice == Choice::Keep || self.sparers(&edits).into_iter().any(is_unseen) {
-                    continue;
+                    return;
                 }
                 reopened.extend(edits.edits);
             }
             match choice {
+                Choice::Keep if skimmed.is_some() => {
+                    decisions.extend(survey.keeping(&without(&passage.edits, &unseen_edits)))
+                }
+                Choice::Original if skimmed.is_some() => is_too_long |= contested,
                 Choice::Keep => {
                     decisions.extend(survey.keeping_passage(passage, &without(&passage.edits, &unseen_edits)));
                     survey.drop_spaces(passage, repairs);
@@ -118,6 +120,9 @@ impl View<'_> {
                 }
                 _ => {}
             }
+        })?;
+        if is_too_long {
+            return Err(Error::TooLarge("`original` cannot be chosen for one passage of over 4 million characters"));
         }
         for (edits, target) in survey.edits_by_target(&Ops::normalize(reopened)) {
             decisions.extend(self.ending_keeps(&edits, Vec::new(), target));

@@ -4,7 +4,6 @@ use smallvec::SmallVec;
 
 use super::choices::overlaps;
 use super::lens::{Supposal, When};
-use super::meter::is_spent;
 use super::rewrite::Rewrite;
 use super::scene::Scene;
 use super::survey::{Survey, Traced};
@@ -30,23 +29,26 @@ impl Document {
         let mut moves: Vec<_> =
             self.history.target_ops(&whole).into_iter().flat_map(|ops| view.moves_of(ops)).collect();
         moves.sort_by(|a, b| self.history.by_age(&a.op, &b.op));
-        let survey = Survey::whole(Scene::new(view, vec![whole], None)).complete()?;
-        let passages = survey
-            .passages
-            .iter()
-            .take_while(|_| !is_spent())
-            .map(|traced| (survey.with_readings(traced, &Repaired::default()), &traced.edits[..]));
-        Ok(view.with_moves(passages.collect(), moves))
+        let (mut passages, mut edits) = (Vec::new(), Vec::new());
+        Survey::each(Scene::new(view, vec![whole], None), |_, _| true, &mut |survey, traced, skimmed| {
+            passages.push(skimmed.unwrap_or_else(|| survey.with_readings(traced, &Repaired::default())));
+            edits.push(traced.edits.clone());
+        })?;
+        Ok(view.with_moves(passages.into_iter().zip(edits.iter().map(|it| &it[..])).collect(), moves))
     }
 }
 
 impl View<'_> {
     /// The contested passages that a revert of some targets would take back. It writes some `repairs`.
     pub(crate) fn contested(self, targets: &[Target], repairs: &[Operation]) -> Vec<Passage> {
-        let survey = Survey::noisy(Scene::new(self, targets.to_vec(), Some(Standing::InEffect)), |_, _| false);
-        let contested = survey.passages.iter().filter(|traced| !traced.rivals.is_empty() && !is_spent());
-        let repaired = Repaired::by(repairs);
-        contested.map(|traced| survey.with_readings(traced, &repaired)).collect()
+        let (scene, repaired) = (Scene::new(self, targets.to_vec(), Some(Standing::InEffect)), Repaired::by(repairs));
+        let mut contested = Vec::new();
+        // What has no readings leaves nothing to choose between.
+        _ = Survey::each(scene, |_, _| false, &mut |survey, traced, skimmed| {
+            let is_listed = !traced.rivals.is_empty() && skimmed.is_none();
+            contested.extend(is_listed.then(|| survey.with_readings(traced, &repaired)));
+        });
+        contested
     }
 }
 
@@ -75,10 +77,14 @@ impl Repaired {
 
 impl Survey<'_> {
     pub fn passage(&self, traced: &Traced) -> Passage {
-        let (view, id) = (self.scene.view, self.scene.view.history.passage_id(&traced.edits));
+        self.describe(traced, self.name(traced), &traced.core, &traced.reach)
+    }
+
+    /// A passage's ID, and whether all its edits stand taken back.
+    pub fn name(&self, traced: &Traced) -> (String, bool) {
+        let view = self.scene.view;
         let mut standings = traced.edits.iter().flat_map(|&ops| view.standings_of(ops));
-        let reverted = standings.all(|(standing, _)| standing != Standing::InEffect);
-        self.describe(traced, (id, reverted), &traced.core, &traced.reach)
+        (view.history.passage_id(&traced.edits), standings.all(|(standing, _)| standing != Standing::InEffect))
     }
 
     /// The part of a long passage at some cells, with a few words on each side.

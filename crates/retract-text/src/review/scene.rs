@@ -11,7 +11,7 @@ use super::lens::{Edits, Lens, Past, When};
 use super::meter::{affords, spend};
 use crate::Size;
 use crate::checkout::{Form, Fragment, Mark, MarkKind, MarkList, OpSet, Standing, Stretch, View};
-use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slots, Span, Target};
+use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots, Span, Target};
 
 /// A line is followed this far from an edit, in characters.
 const LINE_REACH: u32 = 2_048;
@@ -257,6 +257,23 @@ pub(super) struct Zone {
     pub touched: Range<usize>,
     /// Offsets of the present text. The hidden text at both ends belongs to it.
     pub text: Range<u32>,
+    /// Hidden slots at those ends that it lies between, if it is only a part of its lines.
+    pub between: [Option<Slot>; 2],
+}
+
+impl Zone {
+    pub fn fragments(&self, view: View) -> impl Iterator<Item = Fragment> {
+        let [after, before] = self.between;
+        let all = after.is_none().then(|| view.fragments_in(self.text.clone())).into_iter().flatten();
+        let rest = view.fragments_from(after.map(|slot| view.point_after(slot)), self.text.len() as u32);
+        let mut is_over = false;
+        let cut = all.chain(rest).map_while(move |(_, mut fragment)| {
+            let end = before.filter(|&slot| fragment.holds(slot));
+            fragment.slots.end = end.map_or(fragment.slots.end, |slot| slot.n);
+            (!std::mem::replace(&mut is_over, end.is_some())).then_some(fragment)
+        });
+        cut.filter(|fragment| !fragment.slots.is_empty())
+    }
 }
 
 pub(super) struct Scene<'v> {
@@ -387,7 +404,7 @@ impl<'v> Scene<'v> {
     /// Whether anyone else has come near. It goes by whole fragments and runs, and reads no character.
     pub fn is_noisy(&self, zone: &Zone) -> bool {
         let mut quiet = [ChainIx::MAX; 2];
-        let mut chains = self.view.fragments_in(zone.text.clone()).flat_map(|(_, fragment)| {
+        let mut chains = zone.fragments(self.view).flat_map(|fragment| {
             self.view.marks().iter(fragment.marks()).map(|mark| mark.chain).chain([fragment.slots.chain])
         });
         chains.any(|chain| {
@@ -415,7 +432,7 @@ impl<'v> Scene<'v> {
                 }
             }
             let start = start.unwrap_or_else(|| self.line_edge(one.at.chars, false));
-            zones.push(Zone { touched: index..index + 1, text: start..one.end() });
+            zones.push(Zone { touched: index..index + 1, text: start..one.end(), between: [None; 2] });
         }
         if let Some(last) = zones.last_mut() {
             last.text.end = self.line_edge(last.text.end, true);
@@ -441,7 +458,7 @@ impl<'v> Scene<'v> {
     }
 
     /// The offset past the nearest line end, other than those directly at `from`.
-    fn line_edge(&self, from: u32, forward: bool) -> u32 {
+    pub fn line_edge(&self, from: u32, forward: bool) -> u32 {
         let (mut passed, mut begun) = (0, false);
         for c in self.view.chars_from(from, forward).take(LINE_REACH as usize) {
             passed += 1;

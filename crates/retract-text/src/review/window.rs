@@ -77,7 +77,7 @@ impl Window {
             let idle = Slots { start, ..fragment.slots };
             (if touched.others(idle).next() == Some(idle) { start } else { idle.end })..idle.end
         };
-        let mut window = Self::new(scene.view, zone.text.clone(), most, left_out)?;
+        let mut window = Self::of(scene.view, zone.text.clone(), zone.fragments(scene.view), most, left_out)?;
         let mut parts = zone.touched.clone().peekable();
         for cell in &mut window.cells {
             let Some(&part) = parts.peek() else { break };
@@ -93,10 +93,21 @@ impl Window {
     /// `left_out` gives the numbers of some slots of a hidden fragment. `None` if it would have more than the `most` cells,
     /// or the review is given up.
     pub fn new(view: View, text: Range<u32>, most: usize, left_out: impl Fn(&Fragment) -> Range<u32>) -> Option<Self> {
+        Self::of(view, text.clone(), view.fragments_in(text).map(|(_, fragment)| fragment), most, left_out)
+    }
+
+    /// The same for only some `fragments` in a row, which show that text.
+    pub fn of(
+        view: View,
+        text: Range<u32>,
+        fragments: impl Iterator<Item = Fragment>,
+        most: usize,
+        left_out: impl Fn(&Fragment) -> Range<u32>,
+    ) -> Option<Self> {
         let (mut cells, mut at) = (Vec::with_capacity(text.len().min(most)), size_at(view, text.start));
         let (mut markers, before) = (Vec::new(), view.chars_from(text.start, false).next());
         let mut idle_until = None;
-        for (_, fragment) in view.fragments_in(text) {
+        for fragment in fragments {
             let all = fragment.slots;
             let is_hidden = !fragment.visible() && fragment.form() != Form::Marker;
             let mut gap = if is_hidden { left_out(&fragment) } else { all.end..all.end };

@@ -148,23 +148,65 @@ fn a_review_that_runs_out_of_steps_ends_soon_and_leaves_the_document_as_it_was()
 }
 
 #[test]
-fn a_run_with_too_much_text_to_list_can_be_taken_back_and_its_lines_are_marked() {
-    let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|60]"], &[]);
-    let draft = "The fee is due. ".repeat(10_000);
-    for number in 0..5 {
-        let draft = draft.replace("due", &format!("{number:03}"));
-        let splices = [Splice { at: 5, delete: 0, insert: &draft }, Splice { at: 5, delete: draft.len(), insert: "" }];
-        splices.into_iter().for_each(|splice| _ = document.splices(agent, None, &[splice]));
-    }
-    document.change(lawyer, "60[| business]");
-    let (run, choices) = (Selection::Runs(vec![agent]), Choices { contested: Choice::Keep, ..Choices::default() });
-    assert!(matches!(document.redline(agent), Err(Error::TooLarge(_))));
+fn a_passage_that_is_too_long_for_a_window_is_listed_and_can_be_kept_and_its_lines_are_marked() {
+    let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &[], &[]);
+    let draft = "The fee is due. ".repeat(30_000);
+    document.splices(agent, None, &[Splice { at: 5, delete: 4, insert: &draft }]);
+    document.splice(lawyer, 5 + draft.len() / 2, 0, "Tax is extra. ");
+    let (run, text) = (Selection::Runs(vec![agent]), document.text());
+    let [passage] = &document.redline(agent).unwrap()[..] else { panic!() };
+    assert!(passage.original == "Pay " && passage.written == draft && passage.contested);
+    assert!(text == format!("One.\n{}within 30 days.\nTwo.\n", passage.present));
+    assert_eq!(passage.own.iter().map(|(_, len)| len.chars as usize).sum::<usize>(), draft.len());
+    let choices = Choices { contested: Choice::Original, ..Choices::default() };
     assert!(matches!(document.revert_with(&run, &choices, &fresh("reviewer"), None), Err(Error::TooLarge(_))));
+    let mut kept = document.clone();
+    kept.choose(agent, Choice::Keep);
+    assert!(kept.text() == text);
     document.take_back(agent);
-    assert_eq!(document.text(), "One.\nPay within 30 business days.\nTwo.\n");
+    assert_eq!(document.text(), "One.\nPay Tax is extra. within 30 days.\nTwo.\n");
     let steps = work(|| {
         let [mark] = &document.places().check[..] else { panic!() };
-        assert!(mark.why == Why::Unread && mark.text.contains("Pay within 30 business days."));
+        assert!(mark.why == Why::Unread && mark.text.contains("Pay Tax is extra. within 30 days."));
     });
-    assert!(steps < 2 * 5 * draft.len() as u64, "{steps}");
+    assert!(steps < 2 * draft.len() as u64, "{steps}");
+}
+
+#[test]
+fn a_run_across_more_text_than_a_window_holds_has_its_redline_choices_and_spots() {
+    const LINES: usize = 3_000;
+    for (end, deletes) in [("\n", false), (" ", false), ("\n", true)] {
+        let line = |party: &str| format!("1. The {party}{} pay.{end}", " shall deliver the goods and".repeat(7));
+        let (old, len) = (line("Company").repeat(LINES), line("Company").len());
+        let (mut document, agent, lawyer) = story(&old, &[], &[]);
+        let splice = |n: usize| match deletes {
+            true => Splice { at: n * len, delete: len, insert: "" },
+            false => Splice { at: n * len + 7, delete: 7, insert: "Issuers" },
+        };
+        document.splices(agent, None, &(0..LINES).rev().map(splice).collect::<Vec<_>>());
+        let redline = document.redline(agent).unwrap();
+        let sides = if deletes { (line("Company"), "") } else { ("Company".into(), "Issuers") };
+        assert!(redline.len() == LINES && redline.iter().all(|it| (it.original.clone(), &it.written[..]) == sides));
+        if deletes {
+            continue;
+        }
+        let corrected = (0..LINES).step_by(LINES / 3);
+        corrected.clone().for_each(|n| _ = document.splice(lawyer, n * len + 7, 7, "Lenders"));
+        assert_eq!(document.preview(&Selection::Runs(vec![agent])).unwrap().contested.len(), 3);
+        let mut chosen = document.clone();
+        chosen.choose(agent, Choice::Original);
+        assert!(chosen.text() == old);
+        document.take_back(agent);
+        let spots = document.places().spots.into_iter().map(|it| (it.at.chars as usize, it.text)).collect::<Vec<_>>();
+        assert_eq!(spots, corrected.map(|n| (n * len + 7, "Lenders".to_owned())).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_run_of_too_many_lines_has_no_redline_and_can_be_taken_back() {
+    let (mut document, agent, _) = story("One.\n", &[], &[]);
+    document.splice(agent, 0, 0, &"Fee.\n".repeat(110_000));
+    assert!(matches!(document.redline(agent), Err(Error::TooLarge(_))));
+    document.take_back(agent);
+    assert_eq!(document.text(), "One.\n");
 }

@@ -1,5 +1,7 @@
 //! Traces passages in their windows: the words that their edits changed, and how far others' corrections reach.
 
+mod pieces;
+
 use std::cell::LazyCell;
 use std::ops::Range;
 
@@ -14,9 +16,9 @@ use super::rehearsal::Rehearsal;
 use super::scene::{STRETCH_STEPS, Scene, Touched, Zone};
 use super::sparing::Unplaced;
 use super::window::{Cell, Cells, MOST_CELLS, Reading, Window, whole_values};
-use crate::Error;
 use crate::checkout::{MarkKind, Standing};
 use crate::local::{Op, Ops};
+use crate::{Error, Passage};
 
 /// How much of the present text is read on each side of a passage: enough for a word, or for others' corrections.
 const WORD_MARGIN: u32 = 48;
@@ -39,7 +41,18 @@ pub(super) struct Traced {
     pub rivals: Vec<Op>,
 }
 
+/// What [`Survey::each`] calls.
+pub(super) type Visit<'a> = &'a mut dyn FnMut(&Survey, &Traced, Option<Passage>);
+
 impl Traced {
+    /// With no cells yet.
+    pub fn of(Group { parts, edits }: Group) -> Self {
+        let chains = || edits.chunk_by(|a, b| a.chain == b.chain);
+        let first = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[0].start }).collect();
+        let last = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[ops.len() - 1].end - 1 }).collect();
+        Self { window: 0, parts, edits, first, last, core: 0..0, reach: 0..0, margin: 0..0, rivals: Vec::new() }
+    }
+
     /// A longer one is not quoted whole at each of its places.
     pub fn is_short(&self) -> bool {
         self.reach.len() <= 1_200
@@ -94,17 +107,17 @@ pub(super) struct Survey<'v> {
 }
 
 impl<'v> Survey<'v> {
-    /// Every passage.
-    pub fn whole(scene: Scene<'v>) -> Self {
-        Self::new(scene, |_, _| true)
-    }
-
     /// The passages in the zones that others have come near, or that are `wanted`.
     pub fn noisy(scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool) -> Self {
-        if scene.zones(|_| false).iter().any(|zone| wanted(&scene, zone) || scene.is_noisy(zone)) {
-            return Self::new(scene, wanted);
-        }
-        Self::empty(scene)
+        Self::new(scene, wanted, None)
+    }
+
+    /// Visits the same passages with one window at a time, so that there may be any number. One that is too long for a
+    /// window has no cells, and comes with all that is known of it.
+    pub fn each(scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool, visit: Visit) -> Result<Self, Error> {
+        const TOO_LARGE: &str = "these edits wrote or deleted over a million lines, which is too many to list as \
+            passages; they can still be taken back whole, with no choices";
+        Some(Self::new(scene, wanted, Some(visit))).filter(|it| it.unread.is_empty()).ok_or(Error::TooLarge(TOO_LARGE))
     }
 
     fn empty(scene: Scene<'v>) -> Self {
@@ -112,23 +125,21 @@ impl<'v> Survey<'v> {
         Self { scene, windows, passages, unplaced, rehearsal, unread }
     }
 
-    /// Refuses where passages are missing.
-    pub fn complete(self) -> Result<Self, Error> {
-        const TOO_LARGE: &str = "these edits and the lines around them hold over 4 million characters, counting hidden \
-            ones, which is too much to list as passages; they can still be taken back whole, with no choices";
-        if self.unread.is_empty() { Ok(self) } else { Err(Error::TooLarge(TOO_LARGE)) }
-    }
-
-    fn new(mut scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool) -> Self {
+    fn new(mut scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool, mut visit: Option<Visit>) -> Self {
+        let is_read = |scene: &Scene, zone: &Zone| wanted(scene, zone) || scene.is_noisy(zone);
+        if !scene.zones(|_| false).iter().any(|zone| is_read(&scene, zone)) {
+            return Self::empty(scene);
+        }
         let chars: usize = scene.touched.iter().map(|one| one.stretch.slots.len() as usize).sum();
-        if !affords(chars + STRETCH_STEPS * scene.touched.len()) || chars > MOST_CELLS {
-            let zones = scene.zones(|_| false).into_iter().filter(|zone| wanted(&scene, zone) || scene.is_noisy(zone));
+        if !affords(chars + STRETCH_STEPS * scene.touched.len()) || (chars > MOST_CELLS && scene.has_too_many_lines()) {
+            let zones = scene.zones(|_| false).into_iter().filter(|zone| is_read(&scene, zone));
             return Self { unread: zones.map(|zone| zone.text).collect(), ..Self::empty(scene) };
         }
         let (groups, joined) = scene.group();
         let unplaced = Unplaced::of(&scene, groups.iter().flat_map(|it| &it.edits).copied());
-        let (zones, mut groups) = (scene.zones(|part| joined[part]), groups.into_iter().peekable());
-        let (mut survey, mut room) = (Self { unplaced, ..Self::empty(scene) }, MOST_CELLS);
+        let zones = scene.in_pieces(scene.zones(|part| joined[part]), &groups);
+        let (mut survey, mut room, mut groups) =
+            (Self { unplaced, ..Self::empty(scene) }, MOST_CELLS, groups.into_iter().peekable());
         for zone in zones.into_iter().take_while(|_| !is_spent()) {
             let groups: Vec<Group> =
                 std::iter::from_fn(|| groups.next_if(|it| it.parts.end <= zone.touched.end)).collect();
@@ -136,12 +147,26 @@ impl<'v> Survey<'v> {
             if !noisy && !wanted(&survey.scene, &zone) {
                 continue;
             }
-            match Window::of_zone(&survey.scene, &zone, room) {
-                Some(window) => {
+            let fits = survey.scene.size_of(&zone) <= room;
+            match (fits.then(|| Window::of_zone(&survey.scene, &zone, room)).flatten(), &mut visit) {
+                (Some(window), None) => {
                     room -= window.cells.len();
                     survey.add(window, groups, noisy);
                 }
-                None => survey.unread.push(zone.text),
+                (Some(window), Some(visit)) => {
+                    survey.add(window, groups, noisy);
+                    survey.passages.iter().take_while(|_| !is_spent()).for_each(|it| visit(&survey, it, None));
+                    (survey.windows, survey.passages) = Default::default();
+                }
+                (None, None) => match survey.unread.last_mut().filter(|last| zone.text.start <= last.end) {
+                    Some(last) => last.end = zone.text.end,
+                    None => survey.unread.push(zone.text),
+                },
+                (None, Some(visit)) => {
+                    for (traced, passage) in groups.into_iter().filter_map(|group| survey.skim(group)) {
+                        visit(&survey, &traced, Some(passage));
+                    }
+                }
             }
         }
         if is_spent() { Self::empty(survey.scene) } else { survey }
@@ -158,15 +183,11 @@ impl<'v> Survey<'v> {
         }
         let (index, from, mut free) = (self.windows.len(), self.passages.len(), 0);
         self.windows.push((window, from..from + groups.len()));
-        for (number, Group { parts, edits }) in groups.into_iter().enumerate().take_while(|_| !is_spent()) {
+        for (number, group) in groups.into_iter().enumerate().take_while(|_| !is_spent()) {
             let (window, core) = (&self.windows[index].0, cores[number].clone());
             let room = free..cores.get(number + 1).map_or(window.cells.len(), |next| next.start);
-            let chains = || edits.chunk_by(|a, b| a.chain == b.chain);
-            let first = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[0].start }).collect();
-            let last = chains().map(|ops| Op { chain: ops[0].chain, seq: ops[ops.len() - 1].end - 1 }).collect();
             let (margin, reach) = (window.around(&core, WORD_MARGIN, &room), core.clone());
-            let mut traced =
-                Traced { window: index, parts, edits, first, last, core, reach, margin, rivals: Vec::new() };
+            let mut traced = Traced { window: index, core, reach, margin, ..Traced::of(group) };
             let [before, after] = self.ends(&traced, &traced.margin);
             traced.core = whole_values(traced.core, &[&before, &after]);
             traced.reach = traced.core.clone();
@@ -203,6 +224,12 @@ impl<'v> Survey<'v> {
     /// Whether someone else wrote an operation that a passage's first edit had not seen.
     pub fn is_later(&self, passage: &Traced, op: Op) -> bool {
         !self.scene.scope.owns(op) && !passage.first.iter().all(|&first| self.scene.past.saw(first, op))
+    }
+
+    /// Whether an operation on a passage's text contests it.
+    pub fn is_rival(&self, passage: &Traced, op: Op) -> bool {
+        let view = self.scene.view;
+        self.is_later(passage, op) && view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text
     }
 
     pub fn sides(&self, passage: &Traced) -> Sides {
@@ -253,9 +280,8 @@ impl<'v> Survey<'v> {
             let mattered = base.has(index) || self.touched(cell).is_some_and(|it| it.wrote && !it.deleted);
             let deleters = view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete).filter(|_| mattered);
             let writer = (with.has(index) || without.has(index)).then_some(cell.writer);
-            let acts = |&op: &Op| view.standing(op) == Standing::InEffect && view.history.chain(op.chain).edits_text;
             for op in deleters.chain(writer) {
-                if passage.rivals.last() != Some(&op) && self.is_later(passage, op) && acts(&op) {
+                if passage.rivals.last() != Some(&op) && self.is_rival(passage, op) {
                     passage.rivals.push(op);
                 }
             }
