@@ -1,7 +1,5 @@
 """Over the live socket, Ctrl-Z leaves a word of its author that nobody changed, and its answer does not say so."""
 
-# open: load-4
-
 from _peers import new, ok, token, up, verdict
 from _service import Live, fail, text
 

@@ -1,7 +1,5 @@
 """A spot in a long passage has no outcomes, so nothing names the lawyer's words that `restore` deletes."""
 
-# open: editor-12
-
 from _peers import ok
 from _user import Cases, Firm, quote
 

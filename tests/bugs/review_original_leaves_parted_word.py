@@ -1,7 +1,5 @@
 """`original` does not bring back a word that has someone's whole sentence inside it."""
 
-# open: revert-2
-
 from _user import Cases, Firm, quote
 
 firm, cases = Firm(), Cases()

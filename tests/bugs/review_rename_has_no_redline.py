@@ -1,6 +1,5 @@
 """A run that renames a party throughout a text of 6 million characters gets 413 for its redline."""
 
-# open: service-13
 # needs: release
 
 from _peers import call

@@ -1,7 +1,5 @@
 """Two reviewers settle one place at once with `remove` and `keep`, and the text ends as neither chose."""
 
-# open: editor-17
-
 from _known import cluster, cut, heal, text
 from _peers import new, ok, token, verdict
 

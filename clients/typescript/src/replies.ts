@@ -704,7 +704,8 @@ export interface Spot {
    */
   original: string;
   /**
-   * What each of those would make of `present`. Empty in a long passage.
+   * What each of those would make of `present`. In a long passage `keep` has none, and `restore` also changes the
+   * rest of that passage. If it deletes many words there, only the passage's first spot offers it.
    */
   outcomes: Outcome[];
   /**
@@ -722,9 +723,17 @@ export interface Spot {
 export interface Outcome {
   action: Settlement;
   /**
-   * Others' words that it deletes.
+   * The words that it deletes.
    */
   removes: Removal[];
+  /**
+   * The same directly after it.
+   */
+  spaces_after: number;
+  /**
+   * How many spaces directly before `present` go too, since they would be left doubled or loose.
+   */
+  spaces_before: number;
   text: string;
 }
 /**

@@ -221,6 +221,9 @@ pub struct Change {
     /// their changes. So the edits that build on it fail with `conflict`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub adjusted: bool,
+    /// Only with `n`: the words that a Ctrl-Z left, since someone else has changed the value that they are part of.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub kept: Vec<String>,
     /// The peer's version with this change applied. Absent where a `sparse` connection skips it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub version: String,

@@ -332,7 +332,8 @@ pub struct Spot {
     pub revert: Option<String>,
     /// The ways to settle it that would change the text. `leave` is always possible.
     pub actions: Vec<Settlement>,
-    /// What each of those would make of `present`. Empty in a long passage.
+    /// What each of those would make of `present`. In a long passage `keep` has none, and `restore` also changes the
+    /// rest of that passage. If it deletes many words there, only the passage's first spot offers it.
     pub outcomes: Vec<Outcome>,
     /// The name of the innermost clause that holds it. Given in the list of places, and for a dry run.
     #[schema(required = true)]
@@ -343,8 +344,16 @@ pub struct Spot {
 pub struct Outcome {
     pub action: Settlement,
     pub text: String,
-    /// Others' words that it deletes.
+    /// The words that it deletes.
     pub removes: Vec<Removal>,
+    /// How many spaces directly before `present` go too, since they would be left doubled or loose.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub spaces_before: u32,
+    /// The same directly after it.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub spaces_after: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

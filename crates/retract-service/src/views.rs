@@ -196,6 +196,8 @@ pub fn spots(spots: Vec<Spot>, outline: &[Clause], unit: Unit) -> Vec<api::Spot>
             action: settlement(it.action),
             text: it.text,
             removes: removals(it.removes),
+            spaces_before: it.spaces[0],
+            spaces_after: it.spaces[1],
         };
         let (passage, original, written) =
             Option::map_or_else(passage, Default::default, |it: Passage| (Some(it.id), it.original, it.written));

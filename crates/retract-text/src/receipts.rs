@@ -38,7 +38,7 @@ impl Document {
                 Effect::Target(Link::Spares, edits) => {
                     Some((op, Choice::Keep, &history.targets[edits as usize].edits[..]))
                 }
-                Effect::Target(Link::Original, edits) => {
+                Effect::Target(Link::Original, edits) if !history.is_removal(op) => {
                     Some((op, Choice::Original, &history.targets[edits as usize].edits[..]))
                 }
                 _ => None,

@@ -81,33 +81,40 @@ impl Document {
     /// Undoes a revert, a settlement or an undo, by writing its levels plus one.
     pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
-            let run = document.view().find_revert(revert)?;
-            let mut levels = document.view().selected_levels(run);
-            let twins: Vec<_> =
-                levels.iter().flat_map(|&(target, level)| document.view().twins(run, target, level)).collect();
-            levels.extend(twins);
-            let is_lifted = |(target, _): &(u32, u32)| document.history.targets[*target as usize].own;
-            levels.extend(document.view().levels_written(run).into_iter().filter(is_lifted));
-            if document.history.run(run).opening.role == Role::Settle {
-                levels.push((document.history.intern(Target::whole(run)), 0));
-            }
-            levels.iter_mut().for_each(|(_, level)| *level = level.saturating_add(1));
-            let flipped = |to_odd: bool| {
-                let flips = |&&(target, level): &&(u32, u32)| {
-                    let now = document.present.level(target);
-                    level > now && level % 2 != now % 2 && (level % 2 == 1) == to_odd
-                };
-                let targets =
-                    levels.iter().filter(flips).map(|&(target, _)| document.history.targets[target as usize].clone());
-                targets.collect::<Vec<_>>()
-            };
-            let (held, lifted) = (flipped(true), flipped(false));
-            let needs_none = document.view().leads_back(run, &levels);
-            let repairs = if needs_none { Vec::new() } else { document.repairs_at(&levels, &held, &lifted) };
-            let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
-            let operations: Vec<Operation> = [Operation::with(effects)].into_iter().chain(repairs).collect();
+            let operations = document.undoing(revert)?;
             document.open(Role::Undo(revert), signature, &operations, key)
         })
+    }
+
+    /// As [`Self::try_planning`], for an undo.
+    pub fn try_undoing(&mut self, revert: RunId) -> Result<(), Error> {
+        self.undoing(revert).map(drop)
+    }
+
+    fn undoing(&mut self, revert: RunId) -> Result<Vec<Operation<'static>>, Error> {
+        let run = self.view().find_revert(revert)?;
+        let mut levels = self.view().selected_levels(run);
+        let twins: Vec<_> = levels.iter().flat_map(|&(target, level)| self.view().twins(run, target, level)).collect();
+        levels.extend(twins);
+        let is_lifted = |(target, _): &(u32, u32)| self.history.targets[*target as usize].own;
+        levels.extend(self.view().levels_written(run).into_iter().filter(is_lifted));
+        if self.history.run(run).opening.role == Role::Settle {
+            levels.push((self.history.intern(Target::whole(run)), 0));
+        }
+        levels.iter_mut().for_each(|(_, level)| *level = level.saturating_add(1));
+        let flipped = |to_odd: bool| {
+            let flips = |&&(target, level): &&(u32, u32)| {
+                let now = self.present.level(target);
+                level > now && level % 2 != now % 2 && (level % 2 == 1) == to_odd
+            };
+            let targets = levels.iter().filter(flips).map(|&(target, _)| self.history.targets[target as usize].clone());
+            targets.collect::<Vec<_>>()
+        };
+        let (held, lifted) = (flipped(true), flipped(false));
+        let needs_none = self.view().leads_back(run, &levels);
+        let repairs = if needs_none { Vec::new() } else { self.repairs_at(&levels, &held, &lifted) };
+        let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
+        Ok([Operation::with(effects)].into_iter().chain(repairs).collect())
     }
 
     fn odd_ones(&self, targets: &[u32]) -> Vec<Target> {
@@ -244,7 +251,7 @@ fn to_older_text(spots: &mut [Spot], hunks: &[Hunk]) {
     };
     for spot in spots {
         // In a long passage a spot is only its own words, and otherwise it takes in what goes at its ends.
-        let is_tight = spot.outcomes.is_empty() && spot.len.chars > 0;
+        let is_tight = spot.outcomes.len() < spot.actions.len().max(1) && spot.len.chars > 0;
         let (start, end) = (older(spot.at, is_tight), older(spot.at + spot.len, !is_tight));
         (spot.at, spot.len, spot.revert) = (start, end.max(start) - start, None);
     }

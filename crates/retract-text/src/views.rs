@@ -123,7 +123,7 @@ pub struct Spot {
     pub revert: Option<RunId>,
     /// Those that would change the text.
     pub actions: Vec<Action>,
-    /// What each would make of `text`. Empty in a long passage.
+    /// What each would make of `text`. In a long passage `keep` has none, and `restore` also changes the rest of it.
     pub outcomes: Vec<Outcome>,
 }
 
@@ -131,8 +131,10 @@ pub struct Spot {
 pub struct Outcome {
     pub action: Action,
     pub text: String,
-    /// Others' words that it deletes, each after its author.
+    /// All the words that it deletes, each after its author.
     pub removes: Vec<(String, String)>,
+    /// How many spaces directly before the spot, and after it, go too, since they would be left loose.
+    pub spaces: [u32; 2],
 }
 
 /// A reviewer's choice that lost to a concurrent one.

@@ -423,6 +423,8 @@ class Outcome:
     action: Settlement
     text: str
     removes: list[Removal]
+    spaces_before: int
+    spaces_after: int
 
 
 @dataclass(frozen=True)

@@ -68,8 +68,8 @@ impl Client {
                 Answer::Saved { n } => self.outbox.saved(n),
                 Answer::Change(asked) => {
                     let (mut own, mut rest) = (String::new(), Vec::new());
-                    lines::own_fields(&mut own, asked, true);
                     let rest = lines::change_fields(&mut rest, asked.id.run, self.caller.author(), &[], self.dialect);
+                    lines::own_fields(&mut own, asked, true);
                     let version = if self.write_only { "" } else { version };
                     self.outbox.change(Urgency::Answer, &[lines::CHANGE, &own, version, rest]);
                 }

@@ -13,11 +13,12 @@ const VERSION_OPENS: &str = r#""version":""#;
 const VERSION_ENDS: &str = r#"","#;
 
 /// What only its writer is told of a change.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Own {
     pub n: u64,
     pub id: ChangeId,
     pub adjusted: bool,
+    pub kept: Vec<String>,
 }
 
 /// How a client wants its patches.
@@ -32,7 +33,7 @@ pub fn line(message: &PeerMessage) -> String {
 }
 
 /// Replaces what `out` held.
-pub fn own_fields(out: &mut String, Own { n, id, adjusted }: Own, repeated: bool) {
+pub fn own_fields(out: &mut String, Own { n, id, adjusted, kept }: Own, repeated: bool) {
     out.clear();
     write!(out, r#""n":{n},"id":"{id}","#).expect("a string takes any length");
     if repeated {
@@ -40,6 +41,9 @@ pub fn own_fields(out: &mut String, Own { n, id, adjusted }: Own, repeated: bool
     }
     if adjusted {
         out.push_str(r#""adjusted":true,"#);
+    }
+    if !kept.is_empty() {
+        write!(out, r#""kept":{},"#, serde_json::Value::from(kept)).expect("a string takes any length");
     }
 }
 
@@ -135,7 +139,7 @@ mod tests {
         let (mut buffer, mut own, mut digest) = (Vec::new(), String::new(), String::new());
         let fields =
             change_fields(&mut buffer, id.run, "o\"neil", &patches, Dialect { unit: Unit::Utf16, moves: true });
-        own_fields(&mut own, Own { n: 5, id, adjusted: true }, true);
+        own_fields(&mut own, Own { n: 5, id, adjusted: true, kept: vec!["\"a".into()] }, true);
         digest_field(&mut digest, r#""version":"foobar","#);
         let version = version_field(&mut String::new(), &id.into());
         let expected = PeerMessage::Change(live::Change {
@@ -143,6 +147,7 @@ mod tests {
             id: Some(id.to_string()),
             repeated: true,
             adjusted: true,
+            kept: vec!["\"a".into()],
             version: Version::from(id).to_string(),
             digest: Some(0xbf9c_f968),
             run: id.run.to_string(),

@@ -286,7 +286,7 @@ fn announce(document: &Document, changed: &Changed, room: &mut Room, scratch: &m
             lines::digest_field(digest, &version);
         }
         let own = client.answers.iter().enumerate().find_map(|(index, answer)| match answer {
-            Answer::Change(asked) if asked.id == *id => Some((index, *asked)),
+            Answer::Change(asked) if asked.id == *id => Some((index, asked.clone())),
             _ => None,
         });
         match own {

@@ -230,7 +230,7 @@ impl Session {
         let draft = write::draft(&self.handle, &request).await?;
         let make =
             |node: &mut Node, now, writer: &Writer| write::commit(node, now, doc, writer, &request, draft.as_deref());
-        self.write(edit.n, run, &base, builds_on, make).await
+        self.write(edit.n, (run, &base), builds_on, None, make).await
     }
 
     async fn undo(&mut self, undo: &LiveUndo) -> Result<()> {
@@ -240,8 +240,8 @@ impl Session {
         self.handle.bring_near(&base).await?;
         let (doc, request) =
             (self.handle.doc, OwnUndo { run, base: Some(&base), first, last, redo: undo.redo, key: None });
-        self.write(undo.n, run, &base, None, |node, now, writer| edits::apply_undo(node, now, doc, writer, &request))
-            .await
+        let make = |node: &mut Node, now, writer: &Writer| edits::apply_undo(node, now, doc, writer, &request);
+        self.write(undo.n, (run, &base), None, Some([first, last]), make).await
     }
 
     /// The run and the base of a request, from what it names and what came before it.
@@ -271,19 +271,23 @@ impl Session {
         Ok((run, base))
     }
 
+    /// `undone` has the ends of what a Ctrl-Z or a redo names.
     async fn write(
         &mut self,
         n: u64,
-        run: RunId,
-        base: &Version,
+        (run, base): (RunId, &Version),
         builds_on: Option<ChangeId>,
+        undone: Option<[ChangeId; 2]>,
         make: impl Fn(&mut Node, Time, &Writer) -> Result<ChangeId>,
     ) -> Result<()> {
         let (handle, writer, outbox) = (&self.handle, &self.writer, &self.outbox);
         let make = |node: &mut Node, now| {
             let id = make(node, now, writer)?;
-            let adjusted = node.read(now, handle.doc, |document| document.is_adjusted(&id))?;
-            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(lines::Own { n, id, adjusted }));
+            let (adjusted, kept) = node.read(now, handle.doc, |document| {
+                let kept = undone.and_then(|[first, last]| document.left_by_undo(&first, &last).ok());
+                (document.is_adjusted(&id), kept.unwrap_or_default())
+            })?;
+            handle.api.core.rooms().answer(handle.doc, outbox, Answer::Change(lines::Own { n, id, adjusted, kept }));
             Ok((id, adjusted))
         };
         let (change, adjusted) = handle.write((Some(run), Some(base)), wait_ms(None), make).await?;

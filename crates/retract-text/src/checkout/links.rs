@@ -24,6 +24,14 @@ pub(super) fn holds_others(effect: &Effect) -> bool {
     matches!(effect, Effect::Op(Link::Release, _) | Effect::Target(Link::Withdraw | Link::Restates | Link::Spares, _))
 }
 
+impl History {
+    /// Whether a choice is part of a settlement `remove`.
+    pub(crate) fn is_removal(&self, choice: Op) -> bool {
+        let is_remove = |effect: &Effect| matches!(*effect, Effect::Settles(index) if &*self.attributes[index as usize].1 == "remove");
+        self.effects(Op { seq: 0, ..choice }).first().is_some_and(is_remove)
+    }
+}
+
 impl Checkout {
     /// Brings an operation's conditions and links up to date, and lists whatever changes its standing by that.
     /// Returns the target that it began or ceased to spare.
@@ -80,7 +88,7 @@ impl Checkout {
     }
 
     /// The concurrent decision that beats the choice `original` for some edits: a `keep` of one of them, or a standing
-    /// revert of one that did not choose `original` there too. Of several, the oldest.
+    /// revert of one that did not choose `original` there too. Only a `keep` beats a removal. Of several, the oldest.
     pub fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
         let edits = &history.targets[edits as usize];
         let chooses = |op: Op, wanted: Link| {
@@ -96,8 +104,9 @@ impl Checkout {
             |target: &&u32| self.level(**target) % 2 == 1 && overlap(&history.targets[**target as usize], edits);
         let writes =
             history.run(edits.run).targets.iter().filter(stands).flat_map(|&target| &history.uses(target).levels);
-        let reverts =
-            writes.filter(|&&(op, level)| level % 2 == 1 && self.standing(op) != Standing::Absent && races(op));
+        let reverts = writes
+            .filter(|_| !history.is_removal(choice))
+            .filter(|&&(op, level)| level % 2 == 1 && self.standing(op) != Standing::Absent && races(op));
         let agrees = |revert: &Op| racing().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
         keeps.chain(reverts.map(|&(op, _)| op).filter(|revert| !agrees(revert))).min_by(|a, b| history.by_age(a, b))
     }

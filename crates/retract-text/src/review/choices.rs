@@ -115,7 +115,7 @@ impl View<'_> {
                 }
                 Choice::Original if contested => {
                     let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell| is_unseen(cell.writer));
-                    decisions.extend(survey.writing(passage, &rewrite, true));
+                    decisions.extend(survey.writing(passage, &rewrite));
                     survey.drop_repairs(passage, repairs);
                 }
                 _ => {}
@@ -200,8 +200,8 @@ impl Survey<'_> {
             .collect()
     }
 
-    /// The operations of a rewrite. As the choice `original`, it yields to concurrent reviewers who chose otherwise.
-    pub fn writing(&self, passage: &Traced, rewrite: &Rewrite, is_original: bool) -> Vec<Decision> {
+    /// The operations of a rewrite. They yield to concurrent reviewers who chose otherwise.
+    pub fn writing(&self, passage: &Traced, rewrite: &Rewrite) -> Vec<Decision> {
         let (view, cells) = (self.scene.view, &self.window(passage).cells);
         let mut effects: Vec<Effect> = Vec::new();
         for cell in rewrite.hides.iter().chain(&rewrite.blanks).map(|&cell| &cells[cell]) {
@@ -224,11 +224,20 @@ impl Survey<'_> {
             effects.push(Effect::Keep(Slots { chain: slot.chain, start: slot.n, end: slot.n + row.len() as u32 }));
             effects.extend(hiders.into_iter().map(Effect::Excuse));
         }
-        let space = |&cell: &usize| Operation::soft_space(origins_after(view, Some(cells[cell].slot), false));
+        let after = |cell: usize| origins_after(view, Some(cells[cell].slot), false);
+        let spaces = rewrite.spaces.iter().filter(|&&cell| rewrite.anew_at(cell).is_none());
+        // Two operations at one place would have no sure order, so a value brings its own space.
+        let values = rewrite.anew.iter().map(|(cell, value)| {
+            let space = rewrite.spaces.contains(cell).then_some(Effect::Number(Link::Soft, 2));
+            let text = value.chars().chain(space.map(|_| ' ')).collect::<String>().into();
+            Operation { text, origins: after(*cell), ..Operation::with(space) }
+        });
         let Some((edits, target)) = self.edits_by_target(&passage.edits).into_iter().next() else { return Vec::new() };
-        let links: Vec<_> =
-            is_original.then_some((Link::Original, edits)).into_iter().chain([(Link::While, target.clone())]).collect();
-        let operations = [Operation::with(effects)].into_iter().chain(rewrite.spaces.iter().map(space));
+        let links = vec![(Link::Original, edits), (Link::While, target.clone())];
+        let operations = [Operation::with(effects)]
+            .into_iter()
+            .chain(spaces.map(|&cell| Operation::soft_space(after(cell))))
+            .chain(values);
         operations.map(|operation| Decision { operation, links: links.clone() }).collect()
     }
 }

@@ -11,7 +11,7 @@ use super::merged::{Sieve, WordSearch};
 use super::meter::{is_spent, spend};
 use super::report::{Findings, Named};
 use super::rewrite::Rewrite;
-use super::survey::Traced;
+use super::survey::{Sides, Traced};
 use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{OpSet, Standing, View};
@@ -271,12 +271,12 @@ impl Findings<'_> {
             Action::Keep => self.keeping(passage),
             Action::Restore => {
                 let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));
-                survey.writing(passage, &rewrite, true)
+                survey.writing(passage, &rewrite)
             }
             Action::Remove | Action::Leave => {
                 let places: Vec<_> = self.kept.iter().filter(|it| plan.places.contains(&it.id)).collect();
-                let rewrite = self.removal(passage, &places, &left);
-                if rewrite.is_empty() { Vec::new() } else { survey.writing(passage, &rewrite, false) }
+                let rewrite = self.removal(passage, &survey.sides(passage), &places, &left);
+                if rewrite.is_empty() { Vec::new() } else { survey.writing(passage, &rewrite) }
             }
         };
         Ok(())
@@ -293,7 +293,7 @@ impl Findings<'_> {
     }
 
     /// Deletes what shows at some places. For one whose text is hidden, that is what others wrote in its stead.
-    pub fn removal(&self, passage: &Traced, places: &[&Named<Entry>], left: &OpSet) -> Rewrite {
+    pub fn removal(&self, passage: &Traced, sides: &Sides, places: &[&Named<Entry>], left: &OpSet) -> Rewrite {
         let (survey, window, mut cursor) = (&self.survey, self.survey.window(passage), (usize::MAX, 0));
         let (mut shown, mut near) = (Vec::new(), Vec::new());
         for Named { mark, .. } in places {
@@ -313,7 +313,6 @@ impl Findings<'_> {
         }
         let all =
             shown.iter().chain(&near).cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0);
-        let sides = std::cell::LazyCell::new(|| survey.sides(passage));
         let is_correction = |cell| {
             near.iter().any(|it| it.contains(&cell)) && !sides.spares(cell) && !left.wrote(window.cells[cell].slot)
         };

@@ -63,8 +63,11 @@ fn spell_between(view: View, other: View, (window, cells): (&Window, &Cells), re
         cells.sort_unstable();
         cells
     };
-    let Rewrite { hides, shows, blanks, spaces, .. } = rewrite;
+    let Rewrite { hides, shows, blanks, spaces, anew, .. } = rewrite;
+    let mut anew: Vec<_> =
+        anew.iter().filter_map(|(cell, value)| Some((moved(&[*cell]).pop()?, value.clone()))).collect();
+    anew.sort_unstable();
     let [hides, shows, blanks, spaces] = [hides, shows, blanks, spaces].map(|cells| moved(cells));
-    let (rewrite, past) = (Rewrite { hides, shows, blanks, spaces, ..Rewrite::default() }, Past::new(other));
+    let (rewrite, past) = (Rewrite { hides, shows, blanks, spaces, anew, ..Rewrite::default() }, Past::new(other));
     Some(rewrite.over(&there, &there.all(), &Lens::new(&past, When::Standing)).spell(&there.cells_at(start..end)))
 }

@@ -279,7 +279,8 @@ impl Survey<'_> {
         edits.sort_unstable();
         let mut restored = FxHashMap::default();
         for choice in choices {
-            let Some((Link::Original, target)) = chosen_edits(history, choice) else { continue };
+            let chosen = chosen_edits(history, choice).filter(|_| !history.is_removal(choice));
+            let Some((Link::Original, target)) = chosen else { continue };
             for ops in &history.targets[target as usize].edits {
                 let from = edits.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start));
                 restored.extend(

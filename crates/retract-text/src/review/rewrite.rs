@@ -17,10 +17,12 @@ use crate::checkout::Standing;
 pub(super) struct Rewrite {
     pub hides: Vec<usize>,
     pub shows: Vec<usize>,
-    /// Spaces that go too, since they would be left doubled or loose. They are nobody's words.
+    /// Spaces that go too, since they would be left doubled or loose, and letters of values written `anew`. No word is lost.
     pub blanks: Vec<usize>,
     /// The cells after which a soft space must go, in order.
     pub spaces: Vec<usize>,
+    /// Values that are written again, each after the cell of its last letter, which stands for it in the result.
+    pub anew: Vec<(usize, String)>,
     /// How it then reads, but for those spaces.
     pub result: Reading,
 }
@@ -45,7 +47,11 @@ impl Rewrite {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.hides.is_empty() && self.shows.is_empty()
+        self.hides.is_empty() && self.shows.is_empty() && self.anew.is_empty()
+    }
+
+    pub fn anew_at(&self, cell: usize) -> Option<&str> {
+        self.anew.binary_search_by_key(&cell, |it| it.0).ok().map(|index| &self.anew[index].1[..])
     }
 
     /// `shown` says how the cells show without it, as for [`Window::read_if`].
@@ -53,6 +59,7 @@ impl Rewrite {
         let stays = |index| [&self.hides, &self.blanks].iter().all(|hidden| hidden.binary_search(&index).is_err());
         window.read_if(cells, |index, cell| match self.shows.binary_search(&index) {
             Ok(_) => Some(true),
+            Err(_) if self.anew_at(index).is_some() => Some(true),
             Err(_) => shown(index, cell).filter(|_| stays(index)),
         })
     }
@@ -102,6 +109,15 @@ impl Rewrite {
             .fold(cells, |cells, cell| cells.start.min(cell)..cells.end.max(cell + 1))
     }
 
+    /// How many loose spaces go directly before some cells, and directly after.
+    pub fn blanks_beside(&self, window: &Window, cells: &Cells) -> [u32; 2] {
+        let goes = |&cell: &usize| self.blanks.contains(&cell) && window.cells[cell].char.is_whitespace();
+        let count = |outwards: &mut dyn Iterator<Item = usize>| {
+            outwards.filter(|&cell| window.cells[cell].visible).take_while(goes).count() as u32
+        };
+        [count(&mut (0..cells.start).rev()), count(&mut (cells.end..window.cells.len()))]
+    }
+
     fn is_spaced(&self, at: usize) -> bool {
         self.spaces.binary_search(&(self.result.cells[at] as usize)).is_ok()
     }
@@ -121,7 +137,10 @@ impl Rewrite {
         let (chars, mut text) = (self.result.chars_in(cells), String::new());
         text.extend(chars.start.checked_sub(1).filter(|&before| self.is_spaced(before)).map(|_| ' '));
         for at in chars {
-            text.push(self.result.chars[at]);
+            match self.anew_at(self.result.cells[at] as usize) {
+                Some(value) => text.push_str(value),
+                None => text.push(self.result.chars[at]),
+            }
             text.extend(self.is_spaced(at).then_some(' '));
         }
         text
@@ -130,16 +149,20 @@ impl Rewrite {
 
 impl Survey<'_> {
     /// Makes a passage read as it did before its edits, but for others' whole sentences and the cells to `leave`. Edits
-    /// made away from it stay, as far as they leave whole values. A value that cannot come back whole, since something
-    /// that stays is inside it, is left as it is.
+    /// made away from it stay, as far as they leave whole values. A value with such a sentence inside it is written again
+    /// after that. One that cannot come back whole for another reason is left as it is.
     pub fn restoring(&self, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Rewrite {
         let (window, Sides { base, with, without, .. }) = (self.window(passage), sides);
         let (mut apart, mut frozen) = (self.apart(passage, base), FxHashSet::default());
+        let parted = parted_values(window, passage, sides, leave);
+        parted.iter().flat_map(|value| base.cells_of(value)).for_each(|cell| _ = apart.remove(&cell));
         loop {
-            let (rewrite, mut is_done) = (self.restoring_around(passage, sides, leave, (&apart, &frozen)), true);
+            let (rewrite, mut is_done) =
+                (self.restoring_around(passage, sides, leave, (&apart, &frozen, &parted)), true);
             for value in rewrite.values().into_iter().take_while(|_| affords(1)) {
                 let (cells, chars) = (rewrite.result.cells_of(&value), &rewrite.result.cells[value]);
-                if [base, with, without].iter().any(|it| it.has_value(chars)) {
+                let is_anew = matches!(*chars, [last] if rewrite.anew_at(last as usize).is_some());
+                if is_anew || [base, with, without].iter().any(|it| it.has_value(chars)) {
                     continue;
                 }
                 let knot = whole_values(cells, &[base, with, without]);
@@ -170,14 +193,17 @@ impl Survey<'_> {
         passage: &Traced,
         sides: &Sides,
         leave: &dyn Fn(&Cell) -> bool,
-        (apart, frozen): (&FxHashMap<usize, Apart>, &FxHashSet<usize>),
+        (apart, frozen, parted): (&FxHashMap<usize, Apart>, &FxHashSet<usize>, &[Range<usize>]),
     ) -> Rewrite {
         let (window, Sides { base, with, .. }) = (self.window(passage), sides);
         let lens = self.scene.lens(When::Without(&self.scene.scope));
         // A settlement adds to the choices that stand, and must read the same if they are undone.
         let standing =
             self.scene.lens(if self.scene.taken { When::Standing } else { When::Without(&self.scene.scope) });
-        let (mut hides, mut shows) = (Vec::new(), Vec::new());
+        let (mut hides, mut shows, mut blanks) = (Vec::new(), Vec::new(), Vec::new());
+        let parted = parted.iter().filter(|value| !base.cells_of(value).any(|cell| frozen.contains(&cell)));
+        let letters: FxHashSet<u32> = parted.clone().flat_map(|value| &base.cells[value.clone()]).copied().collect();
+        let anew = parted.map(|it| (base.cells_of(it).end - 1, base.chars[it.clone()].iter().collect())).collect();
         let is_left = |index: usize| sides.spares(index) || leave(&window.cells[index]);
         for index in passage.reach.clone().filter(|index| !frozen.contains(index)) {
             let cell = &window.cells[index];
@@ -192,6 +218,7 @@ impl Survey<'_> {
                 joins(&base.chars[..at], &base.chars[at..])
             };
             match (base.has(index), shown) {
+                (true, _) if letters.contains(&(index as u32)) => blanks.push(index),
                 (true, [true, true]) | (false, [false, false]) => {}
                 // What its own author has withdrawn since is not the reviewer's to bring back.
                 (true, _) => shows.extend((lens.standing(cell.writer) != Standing::Withdrawn).then_some(index)),
@@ -201,7 +228,11 @@ impl Survey<'_> {
         }
         let shown = |_, cell: &Cell| standing.shows(cell).then(|| !cell.soft || standing.keeps(cell));
         let is_apart = |cell: &u32| apart.contains_key(&(*cell as usize));
+        let then = self.scene.lens(When::Base(passage.first.clone(), &self.scene.scope));
         let stood = |pair: &[u32]| {
+            // Old text that a later move has brought together never touched.
+            let is_as_arranged =
+                || !window.moves_in(&(pair[0] as usize..pair[1] as usize + 1)).any(|op| then.differs_on(op));
             // An edit made away from the passage meets the old text as its author left it.
             let as_edited = || {
                 pair.iter().all(|cell| base.has(*cell as usize) || is_apart(cell))
@@ -212,11 +243,10 @@ impl Survey<'_> {
             is_beyond
                 || is_frozen
                 || !window.takes_space([pair[0], pair[1]])
-                || base.has_pair(pair)
                 || with.has_pair(pair)
-                || as_edited()
+                || ((base.has_pair(pair) || as_edited()) && is_as_arranged())
         };
-        Rewrite { hides, shows, ..Rewrite::default() }.finish(window, &passage.margin, shown, stood)
+        Rewrite { hides, shows, blanks, anew, ..Rewrite::default() }.finish(window, &passage.margin, shown, stood)
     }
 
     /// Deletes what shows of some cells, as whole values, unless the text had it before the passage's edits.
@@ -256,6 +286,17 @@ impl Survey<'_> {
         let blanks = loose_blanks(window, &rewrite.read(window, &margin, shown), &rewrite.hides);
         Rewrite { blanks, ..rewrite }.finish(window, &margin, shown, |pair| now.has_pair(pair))
     }
+}
+
+/// The characters of each of a passage's old values that has someone's whole sentence inside it, and no cell to `leave`.
+fn parted_values(window: &Window, passage: &Traced, sides: &Sides, leave: &dyn Fn(&Cell) -> bool) -> Vec<Range<usize>> {
+    let is_parted = |value: &Range<usize>| {
+        let cells = sides.base.cells_of(value);
+        passage.reach.contains(&cells.start)
+            && cells.clone().any(|cell| sides.spares(cell))
+            && !window.cells[cells].iter().any(leave)
+    };
+    if sides.spared.is_empty() { Vec::new() } else { sides.base.values().filter(is_parted).collect() }
 }
 
 /// The spaces beside some `hidden` cells that a reading has next to another space, a line's end or a tight mark.

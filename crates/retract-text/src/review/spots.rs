@@ -1,6 +1,9 @@
 //! Gathers marks into what a reviewer decides at once, and ranks that by what is at stake.
 
+use std::ops::Range;
+
 use retract_prose::{holds_sentence, is_letter, values};
+use rustc_hash::FxHashMap;
 
 use super::check::Mark;
 use super::kept::Entry;
@@ -8,7 +11,7 @@ use super::lens::{Supposal, When};
 use super::meter::is_spent;
 use super::report::{Findings, LONGEST_QUOTE, Named};
 use super::rewrite::Rewrite;
-use super::survey::Traced;
+use super::survey::{Sides, Traced};
 use super::window::Cells;
 use crate::checkout::{OpSet, View};
 use crate::local::Op;
@@ -18,6 +21,9 @@ use crate::{Action, Outcome, RunId, Size, Spot, Stake, Why};
 const JUDGED: usize = 1_200;
 /// In a long passage, a spot does not grow past this many cells.
 const LONGEST_SPOT: usize = 240;
+
+/// Where `restore` deletes more bytes than this from a long passage, only its first spot offers that and lists them.
+const MOST_REPEATED: usize = 1_200;
 
 /// An outcome is compared with the present text this far beyond the spot, in characters.
 const CONTEXT: u32 = 80;
@@ -36,6 +42,15 @@ struct Gathered<'a> {
     /// Where its marks are in the present text.
     start: Size,
     end: Size,
+}
+
+/// What the spots of a long passage share.
+struct Long {
+    id: String,
+    /// `None` unless the passage stands taken back.
+    sides: Option<Sides>,
+    /// What `restore` does, and the words that it deletes, while spots offer it.
+    restoring: Option<(Rewrite, Vec<(String, String)>)>,
 }
 
 fn stake(text: &str) -> Stake {
@@ -130,7 +145,7 @@ impl Findings<'_> {
                 lone.push(view.lone_spot(named, self.revert));
             }
         }
-        let (mut long, left) = (None, self.left());
+        let (mut long, left) = (FxHashMap::default(), self.left());
         gathered
             .into_iter()
             .take_while(|_| !is_spent())
@@ -160,11 +175,12 @@ impl Findings<'_> {
         found.filter(|_| matches!(mark.why, Why::Unread | Why::Beside))
     }
 
-    /// `long` remembers the last long passage's name, which all its spots share.
-    fn spot(&self, spot: Gathered, left: &OpSet, long: &mut Option<(usize, String)>) -> Spot {
+    /// `long` has what is known of the long passages so far.
+    fn spot(&self, spot: Gathered, left: &OpSet, long: &mut FxHashMap<usize, Long>) -> Spot {
         let (survey, view) = (&self.survey, self.survey.scene.view);
         let Gathered { places, passage: index, cells, ids, by, mut stake, mut start, mut end } = spot;
-        let (traced, mut outcomes, mut actions) = (&survey.passages[index], Vec::new(), Vec::new());
+        let (traced, mut actions) = (&survey.passages[index], Vec::new());
+        let outcomes;
         let passage = if traced.is_short() {
             let (passage, window) = (survey.passage(traced), survey.window(traced));
             let marked = if places.is_empty() { window.cells_at(start.chars..end.chars) } else { cells };
@@ -178,17 +194,51 @@ impl Findings<'_> {
             actions.extend(outcomes.iter().map(|outcome| outcome.action));
             passage
         } else {
-            if long.as_ref().is_none_or(|(known, _)| *known != index) {
-                *long = Some((index, view.history.passage_id(&traced.edits)));
-            }
-            let id = long.as_ref().map_or_else(String::new, |(_, id)| id.clone());
-            let removes = places.iter().any(|it| it.mark.len.chars > 0).then_some(Action::Remove);
-            actions.extend(removes.into_iter().chain([Action::Restore, Action::Keep]).filter(|_| survey.scene.taken));
-            survey.excerpt(traced, id, &(cells.start..cells.end.min(cells.start + LONGEST_SPOT)))
+            let long = long.entry(index).or_insert_with(|| self.long(traced, left));
+            outcomes = self.outcomes_in_long(traced, long, &places, left, start.chars..end.chars);
+            actions.extend(outcomes.iter().map(|it| it.action).chain(survey.scene.taken.then_some(Action::Keep)));
+            survey.excerpt(traced, long.id.clone(), &(cells.start..cells.end.min(cells.start + LONGEST_SPOT)))
         };
         let text = view.slice(start.chars as usize..end.chars.min(start.chars + 2 * LONGEST_QUOTE) as usize);
         let (by, passage, revert) = (view.authors(by), Some(passage), self.revert);
         Spot { ids, stake, at: start, len: end - start, by, passage, text, revert, actions, outcomes }
+    }
+
+    fn long(&self, traced: &Traced, left: &OpSet) -> Long {
+        let survey = &self.survey;
+        let sides = survey.scene.taken.then(|| survey.sides(traced));
+        let restoring = sides.as_ref().map(|sides| {
+            let rewrite = survey.restoring(traced, sides, &|cell| left.wrote(cell.slot));
+            let removes = survey.removals(traced, &rewrite);
+            (rewrite, removes)
+        });
+        Long { id: survey.scene.view.history.passage_id(&traced.edits), sides, restoring }
+    }
+
+    /// How some `text` in a long passage would read after each settlement that deletes words, with all those words.
+    fn outcomes_in_long(
+        &self,
+        traced: &Traced,
+        long: &mut Long,
+        places: &[&Named<Entry>],
+        left: &OpSet,
+        text: Range<u32>,
+    ) -> Vec<Outcome> {
+        let (survey, window) = (&self.survey, self.survey.window(traced));
+        let cells = window.cells_at(text);
+        let removal = long.sides.as_ref().filter(|_| places.iter().any(|it| it.mark.len.chars > 0)).map(|sides| {
+            let rewrite = self.removal(traced, sides, places, left);
+            let (removes, spaces) = (survey.removals(traced, &rewrite), rewrite.blanks_beside(window, &cells));
+            Outcome { action: Action::Remove, text: rewrite.spell(&cells), removes, spaces }
+        });
+        let restoring = long.restoring.as_ref().map(|(rewrite, removes)| Outcome {
+            action: Action::Restore,
+            text: rewrite.spell(&cells),
+            removes: removes.clone(),
+            spaces: [0; 2],
+        });
+        long.restoring.take_if(|(_, removes)| removes.iter().map(|(_, it)| it.len()).sum::<usize>() > MOST_REPEATED);
+        removal.into_iter().chain(restoring).collect()
     }
 
     /// How some cells, which hold a short passage, would read after each settlement that changes them. They are widened
@@ -211,7 +261,7 @@ impl Findings<'_> {
                 break (context, kept, now);
             }
         };
-        let removal = (!places.is_empty()).then(|| self.removal(traced, places, left));
+        let removal = (!places.is_empty()).then(|| self.removal(traced, &sides, places, left));
         let restoring = survey.restoring(traced, &sides, &|cell| left.wrote(cell.slot));
         let rewrites = removal.map(|it| (Action::Remove, it)).into_iter().chain([(Action::Restore, restoring)]);
         let rewrites = rewrites.map(|(action, it)| (action, it.over(window, &context, &standing)));
@@ -224,6 +274,7 @@ impl Findings<'_> {
                 .flatten()
                 .unwrap_or_else(|| rewrite.spell(&cells)),
             removes: survey.removals(traced, rewrite),
+            spaces: rewrite.blanks_beside(window, &cells),
         };
         let present = now.spell(&cells);
         let outcomes = results.iter().map(outcome).filter(|outcome| outcome.text != present).collect();

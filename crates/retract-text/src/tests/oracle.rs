@@ -45,6 +45,7 @@ struct Effects {
     withdraws: BTreeSet<usize>,
     /// Its withdrawals outlast a revert of it.
     restates: bool,
+    removes: bool,
     needs: Vec<usize>,
     unless: BTreeSet<usize>,
     vetoes: BTreeSet<usize>,
@@ -196,6 +197,7 @@ impl Oracle {
                 WireEffect::Number(Link::Lean, number) => lean = *number,
                 WireEffect::Number(Link::Soft, edges) => soft_edges = *edges,
                 WireEffect::Number(Link::Marker, _) => marker = true,
+                WireEffect::Settles(_, action) => effects.removes = *action == "remove",
                 _ => {}
             }
         }
@@ -279,6 +281,7 @@ impl Oracle {
         let (edits, change) = (&self.effects[choice].original, |op: usize| self.numbered[OPS][op].change);
         let saw = |a: usize, b: usize| self.changes[change(a)].past.contains(&change(b));
         let ops = || 0..self.effects.len();
+        let is_removal = || ops().any(|op| change(op) == change(choice) && self.effects[op].removes);
         let beats = |rival: usize| {
             let its = &self.effects[rival];
             let reverts = |(target, level): &(Target, u32)| {
@@ -288,7 +291,7 @@ impl Oracle {
             let agrees =
                 || ops().any(|op| change(op) == change(rival) && !self.effects[op].original.is_disjoint(edits));
             (!its.spares.is_disjoint(edits) && self.standing(rival) == Standing::InEffect)
-                || (its.levels.iter().any(reverts) && !agrees())
+                || (its.levels.iter().any(reverts) && !agrees() && !is_removal())
         };
         !edits.is_empty() && ops().any(|rival| !saw(rival, choice) && !saw(choice, rival) && beats(rival))
     }

@@ -243,14 +243,14 @@ fn each_outcome_of_a_spot_is_what_settling_it_gives_in_tangled_stories() {
             for spot in document.places().spots {
                 for outcome in &spot.outcomes {
                     let (start, end) = (spot.at.chars as usize, (spot.at + spot.len).chars as usize);
-                    let shown = [&text[..start], &outcome.text, &text[end..]].concat();
+                    let shown = [
+                        &text[..start - outcome.spaces[0] as usize],
+                        &outcome.text,
+                        &text[end + outcome.spaces[1] as usize..],
+                    ]
+                    .concat();
                     let given = settled(&document, &spot.ids[0], outcome.action).text();
-                    // `remove` also deletes a space beside the spot that it would leave doubled or loose.
-                    let beside = [start.wrapping_sub(1), start + outcome.text.len()].into_iter();
-                    let mut tidied = beside.filter(|&at| {
-                        outcome.action == Action::Remove && shown.get(at..).is_some_and(|it| it.starts_with(' '))
-                    });
-                    if given != shown && !tidied.any(|at| given == [&shown[..at], &shown[at + 1..]].concat()) {
+                    if given != shown {
                         return Err(format!(
                             "{choice:?} {text:?}, {:?}\nshows {shown:?}\ngives {given:?}",
                             outcome.action
@@ -316,6 +316,74 @@ fn original_and_restore_bring_back_whole_words_and_all_of_one_cut() {
         exact.take_back(agent);
         let spot = exact.places().spots.remove(0);
         assert_eq!(settled(&exact, &spot.ids[0], Action::Restore).text(), wanted);
+    }
+}
+
+#[test]
+fn original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it() {
+    let typed = "Suppl[|y ends.\nTax is extra.\nA carr]";
+    for cuts in [&["[The Supply ends.\n|]", "[A carrier shares all costs.\n|]"][..], &["[shares|bears]"]] {
+        let (mut chosen, agent, _) =
+            story("The Supplier pays all costs.\n", &["[pays|shares]"], &[&[typed], cuts].concat());
+        let (mut exact, before) = (chosen.clone(), chosen.text());
+        let passage = chosen.preview(&Selection::Runs(vec![agent])).unwrap().contested.remove(0);
+        let (start, end) = (passage.at.chars as usize, (passage.at + passage.len).chars as usize);
+        let revert = chosen.choose(agent, Choice::Original);
+        let wanted = chosen.text();
+        assert_eq!(wanted, [&before[..start], &passage.readings.unwrap().original, &before[end..]].concat());
+        if cuts.len() > 1 {
+            assert_eq!(wanted, "Tax is extra.\nSupplier pays all costs.\n");
+        }
+        assert!(values(&wanted).is_subset(&values(&format!("The Supplier pays all costs. {before}"))), "{wanted}");
+        let mut other = Document::new();
+        other.pull(&chosen);
+        assert_eq!(other.text(), wanted);
+        chosen.bring_back(revert);
+        assert_eq!(chosen.text(), before);
+        exact.take_back(agent);
+        let spot = exact.places().spots.remove(0);
+        assert_eq!(settled(&exact, &spot.ids[0], Action::Restore).text(), wanted);
+    }
+}
+
+#[test]
+fn remove_yields_to_a_concurrent_keep_and_not_to_a_concurrent_revert() {
+    let (mut document, agent, _) = story("The cap is $250,000 per year.", &["[$250,000|$1,000]"], &["1,000[|,000]"]);
+    let (mut repeated, before) = (document.clone(), document.text());
+    repeated.take_back(agent);
+    document.take_back(agent);
+    let place = document.places().spots.remove(0).ids.remove(0);
+    let mut removed = document.clone();
+    let removal = removed.settle(document.plan(&place, Action::Remove, true).unwrap(), &fresh("ann"), None).unwrap();
+    removed.pull(&repeated);
+    assert_eq!(removed.text(), "The cap is per year.");
+    let mut kept = settled(&document, &place, Action::Keep);
+    kept.pull(&removed);
+    removed.pull(&kept);
+    assert_eq!([removed.text(), kept.text()], [before.clone(), before]);
+    assert_eq!(removed.report(removal.id.run).unwrap().outvoted[0].stands, Choice::Keep);
+}
+
+#[test]
+fn each_spot_of_a_long_passage_names_the_words_that_its_actions_delete() {
+    for (corrections, offers) in [(2, 2), (400, 1)] {
+        let terms: String = (0..400).map(|n| format!(" Invoice {n} is payable on receipt.")).collect();
+        let typed: Vec<String> = (0..corrections).map(|n| format!("Invoice {n} is[| promptly{n}]")).collect();
+        let (mut document, agent, _) = story(
+            "Fees are due.\n",
+            &[&format!("due.[|{terms}]")],
+            &typed.iter().map(|it| &it[..]).collect::<Vec<_>>(),
+        );
+        document.take_back(agent);
+        let (spots, before) = (document.places().spots, values(&document.text()));
+        assert_eq!(spots.iter().filter(|it| it.actions.contains(&Action::Restore)).count(), offers);
+        for spot in &spots[..2] {
+            for &action in spot.actions.iter().filter(|&&action| action != Action::Keep) {
+                let outcome = spot.outcomes.iter().find(|it| it.action == action).unwrap();
+                let named: BTreeSet<String> = outcome.removes.iter().flat_map(|(_, words)| values(words)).collect();
+                assert_eq!(named, &before - &values(&settled(&document, &spot.ids[0], action).text()));
+            }
+        }
     }
 }
 
@@ -441,9 +509,7 @@ fn outcomes_are_true_after_moves_in_tangled_stories() {
     each_tangle(1_000, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(false));
 }
 
-/// Open: revert-2.
 #[test]
-#[should_panic(expected = "1 fail\nseed 814:")]
 fn restore_forms_no_word_with_a_moved_sentence_in_tangled_stories() {
     each_tangle(1_000, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(true));
 }
