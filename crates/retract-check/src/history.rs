@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::prose::Layout;
 pub(crate) use crate::words::marks_of;
 use crate::words::spelt;
-use crate::{Action, Call, Edit, Event, Listing, Note, Outcome, Promise, Read, Report, Revert, Verdict, is_mark};
+use crate::{
+    Action, Call, Edit, Event, Listing, Note, Outcome, Promise, Read, Report, Revert, Splice, Verdict, is_mark,
+};
 
 pub(crate) trait Attempt {
     fn parts(&self) -> (&Call, &str, &Outcome);
@@ -169,6 +171,18 @@ impl<'a> History<'a> {
         Ok(())
     }
 
+    /// The mark whose place a splice's text shares: the first that it replaces, or else the one before it. Those can be
+    /// of different lines, since words that raced a cut show in its hole. The keys of a word go with its first.
+    pub fn host(&self, edit: usize, splice: &Splice) -> Option<char> {
+        let earlier_key = || {
+            let &index = self.edit_by_key.get(self.edit(edit).follows.as_deref()?).filter(|&&index| index < edit)?;
+            let [key] = &self.edit(index).splices[..] else { return None };
+            let is_begun = !key.inserted.is_empty() && marks_of(&key.inserted).next().is_none();
+            (is_begun && splice.inserted.starts_with(&key.inserted)).then(|| self.host(index, key))?
+        };
+        marks_of(&splice.deleted).next().or_else(earlier_key).or(splice.left)
+    }
+
     fn trace_marks(&mut self) -> Result<(), String> {
         let splices = || self.edits.iter().flat_map(|edit| &edit.request().splices);
         let deleted: BTreeSet<char> = splices().flat_map(|splice| marks_of(&splice.deleted)).collect();
@@ -179,7 +193,7 @@ impl<'a> History<'a> {
         }
         for (index, edit) in self.edits.iter().enumerate() {
             for splice in &edit.request().splices {
-                let stretch = splice.left.and_then(|left| self.marks.get(&left)).map_or(0, |left| left.stretch);
+                let stretch = self.host(index, splice).and_then(|it| self.marks.get(&it)).map_or(0, |it| it.stretch);
                 for mark in marks_of(&splice.inserted) {
                     if self.marks.insert(mark, Mark { writer: Some(index), deleters: Vec::new(), stretch }).is_some() {
                         return Err(format!("{} was written twice", self.name(mark)));

@@ -232,6 +232,15 @@ fn a_move_that_leaves_a_word_behind_or_splits_a_line_is_caught() {
 }
 
 #[test]
+fn a_replacement_belongs_to_the_line_of_what_it_replaces() {
+    // While its line was cut, Z showed after the other line's last word.
+    let replaced =
+        |text| ending(text).with(edit("l4", 13, Some(('L', "Z", "~")))).with(edit("l5", 14, Some(('L', "", "~M"))));
+    replaced("E M G.\nA B C D L.\n").passes();
+    replaced("E G.\nA B C D L M.\n").breaks(Promise::Move);
+}
+
+#[test]
 fn a_cut_line_may_be_away_only_if_its_paste_may_not_have_landed() {
     let cut = || {
         let cut = gesture("l4", Gesture::Cut { text: words("E Z G.\n") });

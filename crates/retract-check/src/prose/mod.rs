@@ -40,12 +40,12 @@ impl<'a> Layout<'a> {
         for (number, line) in history.first_text.lines().enumerate() {
             this.lines.extend(marks_of(line).map(|mark| (mark, number)));
         }
-        for edit in history.edits.iter().map(|edit| edit.request()) {
+        for (index, edit) in history.edits.iter().map(|edit| edit.request()).enumerate() {
             for splice in &edit.splices {
-                let Some(left) = splice.left else { continue };
-                let line = this.lines.get(&left).copied().unwrap_or_default();
+                let Some(host) = history.host(index, splice) else { continue };
+                let line = this.lines.get(&host).copied().unwrap_or_default();
                 this.lines.extend(marks_of(&splice.inserted).map(|mark| (mark, line)));
-                this.touch(history, &edit.run, marks_of(&splice.deleted).chain([left]));
+                this.touch(history, &edit.run, marks_of(&splice.deleted).chain([host]));
             }
         }
         for note in &history.notes {
