@@ -59,10 +59,14 @@ impl World {
         }
         let (Revoked { unconfirmed, .. }, bar) = (exchange.reply(), Bar::Token(token.into()));
         let is_confirmed = |peer: &Peer| {
-            let is_known = self.peers[exchange.by].peek(|node| node.members().any(|it| it.id() == peer.id()));
+            // A twin that was taken for the member can have left the name of its own machine in the roster.
+            let machine = |node: &retract_sync::Node| {
+                node.members().find(|it| it.id() == peer.id()).map(|member| member.profile.machine.clone())
+            };
+            let Some(machine) = self.peers[exchange.by].peek(machine).flatten() else { return false };
             // A later process may have been given an old disk.
             let is_same = peer.process.as_ref().is_some_and(|process| process.started_us + SECOND < exchange.sent_us);
-            is_known == Some(true) && is_same && !unconfirmed.contains(&peer.config.me.machine)
+            is_same && !unconfirmed.contains(&peer.config.me.machine) && !unconfirmed.contains(&machine)
         };
         let is_ignorant = |&peer: &usize| is_confirmed(&self.peers[peer]) && !self.knows_of(peer, &bar);
         let ignorant = self.evidence.founders.iter().copied().find(is_ignorant).filter(|_| !self.has_twin());

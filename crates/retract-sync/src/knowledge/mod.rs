@@ -261,9 +261,10 @@ impl Node {
         others
     }
 
+    /// One whose disk has failed takes nothing that they hand on.
     fn some_home_has_heard_former_homes(&self, doc: DocId) -> bool {
         let mut beats = self.docs[&doc].homes().iter().filter_map(|home| Some(self.links.open.get(home)?.last_beat));
-        beats.any(|beat| beat.has_heard_former_homes && beat.vouch.epoch == self.ring.epoch())
+        beats.any(|beat| beat.has_heard_former_homes && !beat.disk_failed && beat.vouch.epoch == self.ring.epoch())
     }
 
     /// A server that is not among the [possible holders](Self::possible_holders) may have a saved change.

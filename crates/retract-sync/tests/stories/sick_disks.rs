@@ -90,3 +90,30 @@ fn a_history_whose_snapshot_is_too_large_reaches_a_new_disk_as_changes() {
     cluster.pass(4_000);
     assert_eq!((cluster.own_text("cyd", doc).as_str(), cluster.node("cyd").counters().transfers), ("Pay now", 0));
 }
+
+#[test]
+fn a_guest_that_reaches_only_homes_with_full_disks_asks_the_other_servers() {
+    let names = ["ada", "ben", "cyd", "dan", "eve"];
+    let mut cluster = Cluster::of(&names);
+    let doc = cluster.create("ada", "Pay");
+    cluster.pass(15_000);
+    let homes = cluster.holders(doc);
+    let guests = Vec::from_iter(names.into_iter().filter(|name| !homes.contains(name)));
+    for home in &homes[1..] {
+        cluster.read(home, doc).unwrap();
+        cluster.peer(home).disk.set_full(true);
+    }
+    cluster.read(guests[0], doc).unwrap();
+    cluster.append(guests[0], doc, "lawyer", None, &" now".repeat(100_000));
+    cluster.pass(1_000);
+    assert!(homes[1..].iter().all(|home| cluster.node(home).hindrance() == Some(Hindrance::DiskFailed)));
+    cluster.read(guests[1], doc).unwrap();
+    // Such as a removal, which only a guest and the third home get.
+    cluster.append(guests[0], doc, "lawyer", None, " please");
+    cluster.pass(1_000);
+    cluster.power_off(homes[0]);
+    cluster.power_off(guests[1]);
+    cluster.start(guests[1]);
+    cluster.pass(3_000);
+    assert!(cluster.read(guests[1], doc).unwrap().ends_with(" please"));
+}
