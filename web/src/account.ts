@@ -66,7 +66,7 @@ function enter({ token, me, peers }: Stored): void {
   account.value = { me, client, courier: new Courier(client, me.author) };
   if (client.peers.length < 2)
     void client.get<ClusterStatus>("/cluster").then((all) => learnPeers(client, all), String);
-  noteReader(me);
+  noteReader(me, token);
   let [expired, tidyAt] = [false, 0];
   // No peer can say so to a tab that is offline or idle. One that can be reached decides, since this clock may be wrong.
   watch = setInterval(() => {
@@ -122,7 +122,7 @@ export async function signIn(token: string): Promise<void> {
   if (accounts[0]?.token === token) return account.value ? undefined : resume();
   try {
     const me = await identify(token);
-    for (const other of accounts) if (other.me.author !== me.author) void (noteReader(other.me), seeOff(other));
+    for (const other of accounts) if (other.me.author !== me.author) void (noteReader(other.me, other.token), seeOff(other));
     enter({ token, me, peers: [] });
   } catch (error) {
     if (!account.value && stored()) resume();

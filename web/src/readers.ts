@@ -4,18 +4,21 @@
 // cluster is known to have.
 
 import { Client } from "./api/client";
-import type { Me } from "./api/types";
+import type { Me, TokenChecked } from "./api/types";
 import { local } from "./storage";
 import { dropSpare } from "./sync/leftovers";
 import { Shelf } from "./sync/shelf";
 
 const KEY = "retract.reader.v1:";
+/** An author's latest token without its signature. That lets nobody in, and is enough to ask whether it is revoked. */
+const CLAIMS = "retract.claims.v1:";
 
 function accessUntil(author: string): number {
   return local.read<number>(KEY + author) ?? 0;
 }
 
-export function noteReader({ author, expires_ms }: Me): void {
+export function noteReader({ author, expires_ms }: Me, token: string): void {
+  local.write(CLAIMS + author, token.slice(0, token.lastIndexOf(".")));
   local.write(KEY + author, String(Math.max(accessUntil(author), expires_ms ?? Number.MAX_SAFE_INTEGER)));
 }
 
@@ -27,7 +30,7 @@ export function isReader(author: string): boolean {
 export async function forget(author: string): Promise<void> {
   local.write(KEY + author, "0");
   await Shelf.dropCopies(author);
-  if (!accessUntil(author)) local.remove(KEY + author);
+  if (!accessUntil(author)) for (const prefix of [KEY, CLAIMS]) local.remove(prefix + author);
 }
 
 /** Drops the texts of all but `me` whose tokens have expired. */
@@ -52,5 +55,12 @@ export async function seeOff({ token, me, peers }: { token: string; me: Me; peer
 
 /** Asks about the texts that others have left. */
 export async function tidyUp(me: string, client: Client): Promise<void> {
-  for (const author of await Shelf.readers()) if (author !== me) await dropSpare(author, client, false);
+  for (const author of await Shelf.readers()) {
+    if (author === me) continue;
+    const claims = local.text(CLAIMS + author);
+    const answer = claims && (await client.get<TokenChecked>("/tokens/check", { claims }).catch(() => undefined));
+    // They may have signed in anew meanwhile.
+    if (answer && answer.revoked && claims === local.text(CLAIMS + author)) await forget(author);
+    else await dropSpare(author, client, false);
+  }
 }

@@ -223,3 +223,16 @@ test("on a slow line, a sign-out at another peer leaves only the text that the c
   await expect.poll(() => other.records()).not.toContainEqual(expect.stringMatching(`^copies .*${spare}`));
   await findsHerVersion(ana, doc, typed);
 });
+
+test("editor-25: a text that the cluster has lost goes when its author is revoked after the next user's link", async () => {
+  const { ana } = await typeAndLose();
+  await world.cluster.restore();
+  await ana.shows(BEHIND, "main");
+  await ana.page.goto(address(0, "Ben"));
+  await ana.shows("Hire");
+  await ana.page.reload();
+  await ana.shows("Hire");
+  expect(await ana.storage()).toContain("in writing");
+  await world.cluster.author("Olga", "admin").client.post("/tokens/revoke", { author: "Ana" });
+  await expect.poll(() => ana.storage(), { timeout: 60_000 }).not.toContain("in writing");
+});

@@ -1,7 +1,7 @@
 //! The caller, the cluster, and what an operator does to it.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::AuthorKind;
 
@@ -199,6 +199,20 @@ pub struct Draining {
     #[serde(default)]
     #[schema(required = true)]
     pub given_up: bool,
+}
+
+/// Asks about someone else's token without showing it, as the editor does for the texts that an earlier user has left.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CheckToken {
+    /// The token up to its last dot, which lets nobody in.
+    pub claims: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TokenChecked {
+    /// As far as this peer has heard.
+    pub revoked: bool,
 }
 
 /// Stops one token or laptop credential from working on any peer, open live connections included.

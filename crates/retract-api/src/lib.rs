@@ -50,6 +50,7 @@
 //! | `GET /v1/cluster` | | [`ClusterStatus`] |
 //! | `POST /v1/cluster/drain` (admin) | [`Drain`] | [`Draining`] |
 //! | `POST /v1/cluster/losses/accept` (admin) | [`AcceptLoss`] | [`LossAccepted`] |
+//! | `GET /v1/tokens/check` | [`CheckToken`] | [`TokenChecked`] |
 //! | `POST /v1/tokens/revoke` (admin) | [`Revoke`] | [`Revoked`] |
 
 mod access;

@@ -118,6 +118,8 @@ fn operating(table: &mut Table) {
         .about("Move every document off a machine, or call that off").body::<Drain>().reply::<Draining>();
     table.call("POST /v1/cluster/losses/accept", "acceptLoss", operating::accept_loss)
         .about("End the alarm over a document's lost changes").body::<AcceptLoss>().reply::<LossAccepted>();
+    table.call("GET /v1/tokens/check", "checkToken", tokens::check)
+        .about("Whether a token has been revoked").query::<CheckToken>().reply::<TokenChecked>();
     table.call("POST /v1/tokens/revoke", "revoke", tokens::revoke)
         .about("Revoke a token, or all of an author's").body::<Revoke>().saves::<Revoked>(200);
     table.call("GET /v1/pins", "listPins", cluster::pins)

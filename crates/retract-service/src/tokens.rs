@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use retract_api::{Revoke, Revoked};
+use retract_api::{CheckToken, Revoke, Revoked, TokenChecked};
 use retract_sync::{Error, Member, Node, PeerId, Query};
 
 use crate::Api;
-use crate::access::Revocation;
+use crate::access::{Claims, Denied, Revocation};
 use crate::cluster::survey;
-use crate::extract::{Body, Caller, Reply, wait_ms};
+use crate::extract::{Body, Caller, Params, Reply, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::sharing::check_author;
 
@@ -21,6 +21,13 @@ const STORE_WITHIN: Duration = Duration::from_secs(5);
 const STRAGGLERS: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+pub(super) async fn check(api: Api, _: Caller, Params(query): Params<CheckToken>) -> Result<Reply<TokenChecked>> {
+    let claims = Claims::from_signed_part(&query.claims);
+    let claims = claims.map_err(|_| Failure::bad("`claims` must be a token up to its last dot"))?;
+    let revoked = api.core.gate().recheck(&claims, api.core.now().unix_ms) == Err(Denied::Revoked);
+    Reply::ok(TokenChecked { revoked })
+}
 
 pub(super) async fn revoke(api: Api, caller: Caller, Body(request): Body<Revoke>) -> Result<Reply<Revoked>> {
     caller.require_admin()?;

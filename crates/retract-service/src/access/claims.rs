@@ -80,7 +80,7 @@ impl Claims {
         Self::from_signed_part(split(token)?.0)
     }
 
-    pub(super) fn from_signed_part(signed: &str) -> Result<Self, Denied> {
+    pub(crate) fn from_signed_part(signed: &str) -> Result<Self, Denied> {
         let json = signed.strip_prefix(PREFIX).and_then(|body| URL_SAFE_NO_PAD.decode(body).ok());
         json.and_then(|json| serde_json::from_slice(&json).ok()).ok_or(Denied::Malformed)
     }
