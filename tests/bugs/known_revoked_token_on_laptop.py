@@ -2,8 +2,6 @@
 know both take its edits unmarked.
 """
 
-# open: known-10
-
 import subprocess
 import time
 

@@ -2,8 +2,6 @@
 unmarked.
 """
 
-# open: known-10
-
 import time
 
 from _known import ADMIN, cluster, cut, give_up, heal, settle, text

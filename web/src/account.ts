@@ -122,7 +122,8 @@ export async function signIn(token: string): Promise<void> {
   if (accounts[0]?.token === token) return account.value ? undefined : resume();
   try {
     const me = await identify(token);
-    for (const other of accounts) if (other.me.author !== me.author) void (noteReader(other.me, other.token), seeOff(other));
+    for (const other of accounts)
+      if (other.me.author !== me.author) void (noteReader(other.me, other.token), seeOff(other));
     enter({ token, me, peers: [] });
   } catch (error) {
     if (!account.value && stored()) resume();

@@ -35,7 +35,8 @@ export type Reply =
   | Shared
   | Spec
   | Sweep
-  | SweptDoc;
+  | SweptDoc
+  | TokenChecked;
 export type AccessAction = "restrict" | "amend" | "open";
 /**
  * What kind of author a token stands for.
@@ -67,7 +68,8 @@ export type NotReady = "joining" | "cut_off" | "disk_failed" | "draining" | "lef
 /**
  * Why some text should be read.
  */
-export type Why = "unread" | "beside" | "copied" | "numbering" | "reference" | "term" | "markup" | "merged";
+export type Why =
+  "unread" | "beside" | "copied" | "numbering" | "reference" | "term" | "markup" | "merged" | "unauthorized";
 export type Place = Kept & {
   passage: Passage | null;
   revert: string;
@@ -1026,4 +1028,10 @@ export interface SweptDoc {
   spots: Spot[];
   state: SweptState;
   title: string;
+}
+export interface TokenChecked {
+  /**
+   * As far as this peer has heard.
+   */
+  revoked: boolean;
 }

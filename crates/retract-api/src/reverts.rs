@@ -279,6 +279,8 @@ pub enum Why {
     Markup,
     /// A word or number that two concurrent edits formed, and nobody wrote.
     Merged,
+    /// It was changed by someone whose removal or revocation had not reached their peer. An empty mark is a deletion.
+    Unauthorized,
 }
 
 /// Text that someone should read. It is settled with `leave`.

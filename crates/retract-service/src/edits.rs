@@ -102,7 +102,7 @@ pub fn apply_undo(node: &mut Node, now: Time, doc: DocId, writer: &Writer, undo:
     for run in [undo.run, undo.first.run] {
         node.check_author(now, doc, writer, run)?;
     }
-    let written = node.write(now, doc, |document| document.undo_own(undo));
+    let written = node.write_in_run(now, doc, writer, |document| document.undo_own(undo));
     written.map_err(|error| taken_back::explain_on(node, now, doc, error))
 }
 

@@ -68,7 +68,7 @@ impl Caller {
     }
 
     pub fn writer(&self) -> Writer {
-        Writer { author: self.0.author.clone(), kind: self.0.kind.into() }
+        Writer { author: self.0.author.clone(), kind: self.0.kind.into(), token: self.0.token_id() }
     }
 
     /// Whether the token's own list of documents, if it has one, names this one.

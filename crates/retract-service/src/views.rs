@@ -177,7 +177,7 @@ pub fn check(Check { id, why, at, len, text, by, settled_by }: Check, unit: Unit
         Why::Term => api::Why::Term,
         Why::Markup => api::Why::Markup,
         Why::Merged => api::Why::Merged,
-        Why::Unauthorized => api::Why::Unread,
+        Why::Unauthorized => api::Why::Unauthorized,
     };
     api::Check { id, why, at: at.get(unit), len: len.get(unit), text, by: responsible(by), settled_by }
 }

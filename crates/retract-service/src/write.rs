@@ -201,19 +201,25 @@ pub fn commit(
         return Ok(first);
     }
     let written = match draft {
-        Some(draft) => adopt(node, now, doc, draft),
+        Some(draft) => adopt(node, now, doc, writer, draft),
         None => node.edit(now, doc, writer, edit),
     };
     written.map_err(|error| taken_back::explain_on(node, now, doc, error))
 }
 
 /// Meanwhile a copy of the request may have got here, or the draft's run may have ended.
-fn adopt(node: &mut Node, now: Time, doc: DocId, draft: &Draft) -> Result<ChangeId, retract_sync::Error> {
+fn adopt(
+    node: &mut Node,
+    now: Time,
+    doc: DocId,
+    writer: &Writer,
+    draft: &Draft,
+) -> Result<ChangeId, retract_sync::Error> {
     let (Draft { opening, change }, id) = (draft, draft.change.id());
     if let Some(opening) = opening {
         node.begin_automatic_run(now, doc, opening)?;
     }
-    node.write(now, doc, |document| {
+    node.write_in_run(now, doc, writer, |document| {
         if !document.holds(&id.into()) {
             document.check_open(id.run)?;
         }

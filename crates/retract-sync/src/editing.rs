@@ -45,6 +45,27 @@ impl Node {
         Ok(id)
     }
 
+    /// The same for a change in a run that has begun, perhaps with another token or in an earlier spell of access.
+    pub fn write_in_run(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        writer: &Writer,
+        make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+    ) -> Result<ChangeId, Error> {
+        let mut begins_stint = false;
+        let id = self.write(now, doc, |document| {
+            let written = make(document)?;
+            begins_stint = written.change.is_some() && document.needs_handover(written.id, writer.token);
+            Ok(written)
+        })?;
+        if begins_stint {
+            let signature = self.sign(now, writer, "");
+            self.write_after(doc, |document| document.hand_over(id, &signature));
+        }
+        Ok(id)
+    }
+
     /// Logs and pushes the changes that a copy of the document has just made: all of them, or none.
     pub(crate) fn write_drafted(&mut self, doc: DocId, changes: impl Iterator<Item = Change>) -> Result<(), Error> {
         self.check_writable()?;
@@ -66,9 +87,18 @@ impl Node {
         run: RunId,
         make: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error>,
     ) -> Option<ChangeId> {
-        let Signature { author, kind, .. } = self.document(doc).ok()?.signature(run)?.clone();
-        let signature = self.sign(self.now, &Writer { author, kind }, "");
-        let written = self.work_on(doc, |document| make(document, &signature)).ok()?.ok()?;
+        let Signature { author, kind, token, .. } = self.document(doc).ok()?.signature(run)?.clone();
+        let signature = self.sign(self.now, &Writer { author, kind, token }, "");
+        self.write_after(doc, |document| make(document, &signature))
+    }
+
+    /// Writes a change that belongs with one just written, and so is not refused for a busy disk.
+    fn write_after(
+        &mut self,
+        doc: DocId,
+        make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+    ) -> Option<ChangeId> {
+        let written = self.work_on(doc, make).ok()?.ok()?;
         self.with(doc, |replica, cx| replica.publish(cx, written))
     }
 

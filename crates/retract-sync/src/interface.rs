@@ -100,6 +100,7 @@ pub enum Outcome {
 pub struct Writer {
     pub author: String,
     pub kind: AuthorKind,
+    pub token: Option<retract_text::TokenId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@
 //! | --- | --- | --- |
 //! | Who is in the cluster, and where a document lives | | `roster`, `gossip`, `identity`, `drain`, `placement`, `catalog` |
 //! | Links | | `contacts`, `links`, `bulk`, `wire`, `laptops`, `provenance` |
-//! | Who may open a document, and which authors exist | | `access`, `revocations`, `names` |
+//! | Who may open a document, and which authors exist | `lapses` | `access`, `revocations`, `endings`, `names` |
 //! | A change's way in, and the saved rule | `apply`, `orphans`, `saving`, `runs` | `editing`, `push`, `saving`, `runs` |
 //! | Finding what is missing | | `anti_entropy`, `lags`, `catch_up`, `handoff` |
 //! | Fetching it | `pull`, `transfer`, `merge`, `serve` | `exchanges` |
@@ -36,6 +36,7 @@ mod containment;
 mod disk_health;
 mod drain;
 mod editing;
+mod endings;
 mod exchanges;
 mod gossip;
 mod handoff;
@@ -73,6 +74,7 @@ pub use companions::{companions, lifted_by, undone_with, without_copies};
 pub use config::{Config, Tuning};
 pub use containment::{contain, contained_panics, is_containing};
 pub use drain::Hindrance;
+pub use endings::{Revocation, name_digest};
 pub use identity::Claim;
 pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;

@@ -9,6 +9,7 @@ use crate::agenda::{Agenda, Index};
 use crate::anti_entropy::Digests;
 use crate::bulk::Subject;
 use crate::contacts::Contacts;
+use crate::endings::Endings;
 use crate::gossip::Gossip;
 use crate::knowledge::{Knowledge, Order};
 use crate::links::Links;
@@ -65,6 +66,7 @@ pub struct Node {
     /// A server has the one, and a laptop uses the other.
     pub(crate) notary: Option<Notary>,
     pub(crate) keeping: Keeping,
+    pub(crate) endings: Endings,
 }
 
 impl Node {
@@ -99,6 +101,7 @@ impl Node {
             bearers: Names::new(),
             tokens: BTreeMap::new(),
             notary: None,
+            endings: Endings::default(),
             keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
@@ -107,6 +110,7 @@ impl Node {
         node.roster.is_founded |= founds;
         node.recover_doubts(&recovered.blobs);
         node.start_membership(me, key_mark, join, &recovered.blobs);
+        node.roster.revoked().iter().for_each(|credential| _ = node.endings.hear(credential, node.now.unix_ms));
         node.examine_some();
         node
     }
@@ -175,6 +179,7 @@ impl Node {
             ring: &self.ring,
             notary: self.notary.as_ref(),
             keeping: &self.keeping,
+            endings: &self.endings,
             links: &mut self.links,
             disk: &mut self.disk,
             actions: &mut self.actions,

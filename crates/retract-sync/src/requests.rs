@@ -331,7 +331,7 @@ impl Node {
         if pinned && usize::from(summary.replicas) + others >= MAX_REPLICAS {
             return Err(Error::Refused("the document already has 7 copies, counting homes and pins"));
         }
-        let signature = self.sign(self.now, &Writer { author: owner, kind: AuthorKind::Person }, "");
+        let signature = self.sign(self.now, &Writer { author: owner, kind: AuthorKind::Person, token: None }, "");
         let (name, value) = (format!("{}{}", attribute::PIN, self.me), if pinned { "1" } else { "" });
         let change =
             self.write(self.now, doc, |document| document.set_attributes(&[(&name, value)], &signature, None))?;

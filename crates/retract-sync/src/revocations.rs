@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::contacts::{DIALLED_MS, Reach};
+use crate::endings::Endings;
 use crate::roster::{self, Roster};
 use crate::wire::{Message, Stamp};
 use crate::{Action, Credential, Error, Member, Node, PeerId, Time};
@@ -61,10 +62,11 @@ impl Node {
         if credential.len() > MAX_REVOCATION_BYTES {
             return Err(Error::Refused("a credential's name has at most 200 bytes"));
         }
-        if self.roster.revoked().len() >= MAX_REVOCATIONS {
+        if self.roster.revoked().len() - self.endings.len() >= MAX_REVOCATIONS {
             return Err(Error::Refused("200,000 credentials have been revoked; make a new cluster key"));
         }
-        self.merge_revocations(vec![credential.to_owned()]);
+        let date = Endings::date(credential, now.unix_ms).filter(|_| !self.is_revoked(credential));
+        self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
         self.follow_roster();
         Ok(())
     }
@@ -94,6 +96,7 @@ impl Node {
         if revoked.is_empty() {
             return;
         }
+        revoked.iter().for_each(|credential| _ = self.endings.hear(credential, self.now.unix_ms));
         self.gossip.revocations.unstored.extend(revoked.iter().cloned());
         self.gossip.revocations.news.extend(revoked);
         self.gossip.hasten_store();

@@ -18,7 +18,7 @@ impl Node {
             time_ms: now.unix_ms,
             nonce: self.random(),
             automatic: false,
-            token: None,
+            token: writer.token,
         }
     }
 
@@ -102,7 +102,7 @@ impl Node {
                 None => self.automatic_run_for(now, doc, writer, |document| document.check_edit(base, steps, unit))?,
             },
         };
-        self.write(now, doc, |document| document.edit(&Edit { run, base, steps, unit, key }))
+        self.write_in_run(now, doc, writer, |document| document.edit(&Edit { run, base, steps, unit, key }))
     }
 
     /// The machine has slept for longer than the pause that ends a run, or its clock was set forward.

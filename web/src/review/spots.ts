@@ -81,6 +81,10 @@ function keptReasons({ kept, present }: Card): Reason[] {
 }
 
 const CHECKS: Record<Why, [label: string, words: (entries: Check[]) => string]> = {
+  unauthorized: [
+    "Access had ended",
+    (entries) => `${who(entries)} changed the text here on a peer that had not yet heard that their access had ended.`,
+  ],
   merged: ["Merged edits", (entries) => `Two edits made at the same time formed ${what(entries)}, which nobody wrote.`],
   numbering: ["Numbering", (entries) => `The number ${what(entries)} is doubled or out of sequence.`],
   reference: ["Cross-reference", (entries) => `${what(entries)} cites a clause whose number has changed or gone.`],

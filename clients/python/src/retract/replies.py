@@ -38,7 +38,7 @@ Settlement = Literal["leave", "remove", "restore", "keep"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
 SweptState = Literal["pending", "reverted", "restored", "failed"] | str
-Why = Literal["unread", "beside", "copied", "numbering", "reference", "term", "markup", "merged"] | str
+Why = Literal["unread", "beside", "copied", "numbering", "reference", "term", "markup", "merged", "unauthorized"] | str
 
 
 @dataclass(frozen=True)
@@ -660,3 +660,8 @@ class Sweep:
     docs: list[SweptDoc]
     unreachable: list[str]
     preview: str | None
+
+
+@dataclass(frozen=True)
+class TokenChecked:
+    revoked: bool

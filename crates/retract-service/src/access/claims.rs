@@ -1,11 +1,8 @@
 //! What a token says about its bearer.
 
-use std::fmt;
-use std::str::FromStr;
-
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use retract_text::AuthorKind;
+use retract_text::{AuthorKind, TokenId};
 use serde::{Deserialize, Serialize};
 
 use super::Denied;
@@ -70,6 +67,11 @@ impl Claims {
         }
     }
 
+    /// What a run says of the token.
+    pub fn token_id(&self) -> Option<TokenId> {
+        Some(TokenId { id: u64::from_str_radix(&self.id, 16).ok()?, issued_ms: self.issued_ms })
+    }
+
     /// Whether the token's own list of documents lets this one through. The document may still be restricted.
     pub fn covers(&self, doc: &str) -> bool {
         self.docs.as_ref().is_none_or(|docs| docs.iter().any(|listed| listed == doc))
@@ -100,56 +102,4 @@ pub(super) fn sign(signed: &str, key: &ring::signature::Ed25519KeyPair) -> Strin
 pub(super) fn split(token: &str) -> Result<(&str, Vec<u8>), Denied> {
     let (signed, signature) = token.rsplit_once('.').filter(|_| token.starts_with(PREFIX)).ok_or(Denied::Malformed)?;
     Ok((signed, URL_SAFE_NO_PAD.decode(signature).map_err(|_| Denied::Malformed)?))
-}
-
-/// Withdraws tokens and laptop credentials for good. Peers spread and store it in its printed form.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Revocation {
-    /// The one with this [`Claims::id`].
-    Id(String),
-    /// All of an author's that were issued up to a time, for when nobody knows their IDs. The digest is of the name
-    /// in any case and spacing, and is as short for a long name.
-    Name { digest: String, until_ms: u64 },
-    /// The same by the exact name, as earlier releases stored it.
-    Author { author: String, until_ms: u64 },
-}
-
-impl Revocation {
-    pub fn of_name(author: &str, until_ms: u64) -> Self {
-        Self::Name { digest: name_digest(author), until_ms }
-    }
-}
-
-pub(super) fn name_digest(author: &str) -> String {
-    blake3::hash(retract_sync::fold_name(author).as_bytes()).to_hex()[..32].to_owned()
-}
-
-impl fmt::Display for Revocation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Id(id) => write!(f, "id:{id}"),
-            Self::Name { digest, until_ms } => write!(f, "name:{until_ms}:{digest}"),
-            Self::Author { author, until_ms } => write!(f, "author:{until_ms}:{author}"),
-        }
-    }
-}
-
-impl FromStr for Revocation {
-    type Err = Denied;
-
-    fn from_str(text: &str) -> Result<Self, Denied> {
-        let parse = || match text.split_once(':')? {
-            ("id", id) => Some(Self::Id(id.to_owned())),
-            ("name", rest) => {
-                let (until_ms, digest) = rest.split_once(':')?;
-                Some(Self::Name { digest: digest.to_owned(), until_ms: until_ms.parse().ok()? })
-            }
-            ("author", rest) => {
-                let (until_ms, author) = rest.split_once(':')?;
-                Some(Self::Author { author: author.to_owned(), until_ms: until_ms.parse().ok()? })
-            }
-            _ => None,
-        };
-        parse().ok_or(Denied::Malformed)
-    }
 }

@@ -3,9 +3,10 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use retract_sync::name_digest;
 use ring::signature::{ED25519, UnparsedPublicKey};
 
-use super::claims::{name_digest, split};
+use super::claims::split;
 use super::{Claims, Revocation};
 
 /// Above the number of authors that one peer serves. A full cache is emptied, which costs each a new check.

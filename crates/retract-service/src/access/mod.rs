@@ -4,7 +4,8 @@ mod claims;
 mod gate;
 mod proof;
 
-pub use claims::{Claims, Kind, Revocation};
+pub use claims::{Claims, Kind};
 pub use gate::{Denied, Gate};
 pub use proof::notary;
 pub(crate) use proof::proof_of;
+pub use retract_sync::Revocation;

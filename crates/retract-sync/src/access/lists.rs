@@ -46,6 +46,13 @@ impl<'a> Lists<'a> {
         changes
     }
 
+    /// The write behind one of [`Self::changes`].
+    pub fn write_of(&self, change: EntryId) -> Option<ChangeId> {
+        let id =
+            |at: usize, (write, list): &(ChangeId, &str)| if at == 0 { id_of(list) } else { id_of(&write.to_string()) };
+        self.written.iter().enumerate().find(|(at, it)| id(*at, it) == change).map(|(_, (write, _))| *write)
+    }
+
     /// Where among [`Self::changes`] the list is that a change names by its content, as the second release did.
     pub fn seen_by(&self, change: EntryId, content: EntryId) -> Option<usize> {
         let writer = self.document.attribute_writer(&attribute_name(change)).filter(|_| self.written.len() > 1)?;

@@ -188,6 +188,25 @@ impl Access {
         Some(additions.into_keys().map(str::to_owned).collect())
     }
 
+    /// For an author who is shut out: the document's changes because of which they are.
+    pub fn removals_of(&self, document: &Document, author: &String) -> Vec<ChangeId> {
+        let (all, void) = (|| 0..self.changes.len(), rights::void_grants(&self.changes, &self.order));
+        let grants: Vec<usize> = all().filter(|&at| !void[at] && self.changes[at].admits(author)).collect();
+        let stands = |&at: &usize| !grants.iter().any(|&grant| self.order.saw(grant, at));
+        let mut removals: Vec<usize> = all().filter(|&at| self.changes[at].shuts_out(author)).filter(stands).collect();
+        if removals.is_empty() {
+            // They came in by an opening, which someone else's removal has undone.
+            removals.extend(all().filter(|&at| self.changes[at].narrows()).filter(stands));
+        }
+        // One that came after another had seen at least as much.
+        let is_first = |&at: &usize| !removals.iter().any(|&other| other != at && self.order.saw(at, other));
+        let write = |at: usize| match document.attribute_writer(&attribute_name(self.ids[at])) {
+            Some(writer) => document.copies_of(writer).into_iter().find(|copy| copy.run == writer),
+            None => Lists::of(document).write_of(self.ids[at]),
+        };
+        removals.iter().copied().filter(is_first).filter_map(write).collect()
+    }
+
     /// The list before the first recorded change. `None` if the document was open.
     pub fn initial(&self) -> Option<&[String]> {
         let start = self.changes.iter().find(|change| change.after.is_empty())?;

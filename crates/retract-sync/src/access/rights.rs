@@ -6,11 +6,11 @@ use super::order::Order;
 use super::{AccessAction, AccessChange};
 
 impl AccessChange {
-    fn admits(&self, name: &String) -> bool {
+    pub(super) fn admits(&self, name: &String) -> bool {
         self.action == AccessAction::Open || self.added.contains(name)
     }
 
-    fn shuts_out(&self, name: &String) -> bool {
+    pub(super) fn shuts_out(&self, name: &String) -> bool {
         self.removed.contains(name) || (self.action == AccessAction::Restrict && !self.added.contains(name))
     }
 }

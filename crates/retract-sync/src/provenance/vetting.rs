@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, Change, Head, Label, RunId, Signature, Version};
+use retract_text::{AuthorKind, Change, Head, LAPSE, Label, RunId, Signature, Version};
 use serde_bytes::Bytes;
 
 use super::{Evidence, Grant, MAX_PROOFS, Notary};
@@ -26,12 +26,14 @@ pub(crate) enum Verdict {
     Refused,
 }
 
-/// A change of access is read by what it says of its author, which must be what its signature says.
+/// A change of access is read by what it says of its author, which must be what its signature says. Only
+/// servers say whose access has ended.
 fn is_honest((name, value): &(&str, &str), by: &Signature) -> bool {
     let matches = |change: AccessChange| {
         change.author == by.author && change.by_admin == (by.kind == AuthorKind::Admin) && by.kind != AuthorKind::Agent
     };
-    !name.starts_with(attribute::ACCESS_CHANGE) || AccessChange::read(name, value).is_some_and(matches)
+    !name.starts_with(LAPSE)
+        && (!name.starts_with(attribute::ACCESS_CHANGE) || AccessChange::read(name, value).is_some_and(matches))
 }
 
 impl Context<'_> {

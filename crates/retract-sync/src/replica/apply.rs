@@ -36,7 +36,7 @@ impl Replica {
         id
     }
 
-    fn log_and_push(&mut self, cx: &mut Context, written: Written) -> ChangeId {
+    pub(super) fn log_and_push(&mut self, cx: &mut Context, written: Written) -> ChangeId {
         let Some(change) = written.change else { return written.id };
         cx.counters.changes_written += 1;
         let before = cx.clock.last();
@@ -124,12 +124,13 @@ impl Replica {
     }
 
     /// A keyed request that two peers took counts once from the moment that one replica holds both copies. A laptop may
-    /// write only in its owner's name, so it leaves that to the servers.
+    /// write only in its owner's name, so it leaves that to the servers. Edits that outlasted their access are marked too.
     #[inline]
     fn reconcile(&mut self, cx: &mut Context) {
         if self.loaded().is_some_and(|loaded| loaded.document.has_copies()) && !cx.is_on_laptop() {
             self.withdraw_second_copies(cx);
         }
+        self.mark_lapses(cx);
     }
 
     #[cold]
@@ -221,6 +222,7 @@ impl Replica {
         }
         let changed = (self.watchers > 0).then(|| Changed { doc, id, patches, version: loaded.document.version() });
         if moved {
+            loaded.vigil.note_access_changed();
             self.keep_restriction(cx);
             self.place(cx);
             self.tell_watchers_to_check(cx);

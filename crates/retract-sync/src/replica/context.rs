@@ -6,6 +6,7 @@ use retract_text::Change;
 use crate::actions::Actions;
 use crate::agenda::Agenda;
 use crate::anti_entropy::Digests;
+use crate::endings::Endings;
 use crate::jobs::Work;
 use crate::knowledge::Knowledge;
 use crate::links::Links;
@@ -81,6 +82,7 @@ pub(crate) struct Context<'a> {
     pub ring: &'a Ring,
     pub notary: Option<&'a Notary>,
     pub keeping: &'a Keeping,
+    pub endings: &'a Endings,
 
     // The outbox.
     pub links: &'a mut Links,

@@ -2,6 +2,7 @@
 
 use retract_store::Request;
 
+use super::lapses::Vigil;
 use super::snapshots::Snapshots;
 use super::{Context, Loaded, Replica};
 use crate::PeerId;
@@ -138,6 +139,7 @@ impl Replica {
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
+            vigil: Vigil::after_load(&built.document),
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,
@@ -174,9 +176,10 @@ impl Replica {
         self.count_in_digests(cx);
     }
 
-    /// The chores of a document in memory: ending runs, and storing its summary or a snapshot. `pressed` says that the
+    /// The chores of a document in memory: marking lapses, ending runs, and storing its summary or a snapshot. `pressed` says that the
     /// loaded documents take more than they should at rest.
     pub fn review_memory(&mut self, cx: &mut Context, pressed: bool) -> Option<Eviction> {
+        self.mark_lapses(cx);
         // A copy that is being mended would forget its replicas' answers.
         let (now_ms, is_settled) = (cx.now.steady_ms, self.is_sound());
         let (is_watched, is_guest) = (self.is_watched(), self.role == CopyRole::Guest);

@@ -31,6 +31,7 @@ pub(crate) struct Merged {
     document: Document,
     /// The document's version when it was copied.
     copied_at: Version,
+    copied_operations: u64,
     /// Its text then. Every version that its writers know is near that, and far from the merged one.
     before: Spare,
     summary: Summary,
@@ -45,14 +46,14 @@ struct Gained {
 
 /// The slow part. Gives the copy with its snapshot, or `None` if `theirs` is unsound.
 pub(crate) fn merge(mut document: Document, theirs: &[u8]) -> Option<(Box<Merged>, Vec<u8>)> {
-    let (copied_at, before) = (document.version(), document.spare());
+    let (copied_at, copied_operations, before) = (document.version(), document.operations(), document.spare());
     let gained = {
         let theirs = Document::load(theirs).ok()?;
         let known = document.landmarks_shared_with(&theirs);
         take_changes(&mut document, &theirs, &known).ok()?
     };
     let (summary, bytes) = (Summary::of(&document), document.save());
-    Some((Box::new(Merged { document, copied_at, before, summary, gained }), bytes))
+    Some((Box::new(Merged { document, copied_at, copied_operations, before, summary, gained }), bytes))
 }
 
 /// Applies all that `from` holds beyond `known`.
@@ -111,12 +112,13 @@ impl Replica {
 
     /// Puts the durable copy in the document's place, with the changes that the document has gained meanwhile.
     pub(super) fn adopt_merged(&mut self, cx: &mut Context, merged: Merged) -> Option<()> {
-        let Merged { mut document, copied_at, before, summary, gained } = merged;
+        let Merged { mut document, copied_at, copied_operations, before, summary, gained } = merged;
         let (doc, loaded) = (cx.doc, self.loaded.as_mut()?);
         take_changes(&mut document, &loaded.document, copied_at.heads()).ok()?;
         let patches = if self.watchers > 0 { Some(document.patches_from(&loaded.document).ok()?) } else { None };
         document.keep(before);
         loaded.document = document;
+        loaded.vigil.note_merge(copied_operations);
 
         (self.altered, loaded.summary_is_stored, loaded.touched_ms) = (cx.clock.stamp(), false, cx.now.steady_ms);
         self.summary.note_authors_of(&summary);

@@ -6,6 +6,7 @@
 mod apply;
 mod context;
 mod invariants;
+mod lapses;
 mod loading;
 mod mending;
 mod merge;
@@ -65,6 +66,7 @@ pub(crate) struct Loaded {
     pub document: Document,
     orphans: orphans::Orphans,
     pub activity: runs::Activity,
+    vigil: lapses::Vigil,
     /// The latest answer of each peer that was asked for the document.
     pub answers: BTreeMap<PeerId, Answer>,
     /// The peer's return, if any, since which the other holders have been heard.

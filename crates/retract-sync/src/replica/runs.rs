@@ -56,6 +56,11 @@ impl Activity {
         self.runs.get(&run)?.writer
     }
 
+    /// When a run that is still open was last seen to change, by the calendar.
+    pub fn changed_ms(&self, run: RunId, now: Time) -> Option<u64> {
+        now.unix_ms.checked_sub(now.steady_ms - self.runs.get(&run)?.last_ms)
+    }
+
     /// Whether an eviction would end a run early.
     pub fn has_automatic_run(&self) -> bool {
         self.runs.values().any(|recent| recent.began_ms.is_some())

@@ -54,7 +54,7 @@ pub struct Cluster {
 }
 
 pub fn writer(author: &str) -> Writer {
-    Writer { author: author.to_owned(), kind: AuthorKind::Person }
+    Writer { author: author.to_owned(), kind: AuthorKind::Person, token: None }
 }
 
 /// A sound proof is `token of NAME`.

@@ -5,6 +5,7 @@ mod claims;
 mod cluster;
 mod damage;
 mod identity;
+mod lapses;
 mod laptops;
 mod later_release;
 mod line;

@@ -48,7 +48,9 @@ impl View<'_> {
             self.chars_from(from, forward).take(REACH as usize / 2).take_while(|c| !c.is_whitespace()).count() as u32
         };
         let mark = |(start, end, by)| {
-            let [start, end] = [start - word(start, false), end + word(end, true)].map(|offset| size_at(self, offset));
+            let rest =
+                |edge, forward: bool| if start == end || word(edge, !forward) > 0 { word(edge, forward) } else { 0 };
+            let [start, end] = [start - rest(start, false), end + rest(end, true)].map(|offset| size_at(self, offset));
             Mark::new(Why::Unauthorized, (start, end - start), by)
         };
         joined.into_iter().map(mark).collect()

@@ -151,6 +151,7 @@ fn check(entry: &api::Check) -> String {
         api::Why::Term => ("term", "is now undefined, or replaced everywhere else"),
         api::Why::Markup => ("markup", "has marks that no longer pair"),
         api::Why::Merged => ("merged", "was formed by two edits made at once"),
+        api::Why::Unauthorized => ("access ended", "was changed by someone whose access had ended"),
     };
     let by = if entry.by.is_empty() { String::new() } else { format!(" ({})", names(&entry.by)) };
     format!("{} {} {why}{by}", paint(NOTICE, format_args!("{label:<15}")), quoted(&entry.text, 2 * GLIMPSE))

@@ -14,7 +14,7 @@ use super::{BUDGET, Tools, arguments, clipped};
 
 #[tool_router(router = settling, vis = "pub(super)")]
 impl Tools {
-    /// List the places that reverts have left for someone to read, the weightiest first, with how each could read.
+    /// List the places that someone should read after a revert, a race or an edit without access, the weightiest first, with how each could read.
     #[tool(annotations(read_only_hint = true))]
     async fn list_places(&self, Parameters(call): Parameters<arguments::ListPlaces>) -> CallToolResult {
         self.on_doc(&call.doc, async |doc, _| {

@@ -1,0 +1,285 @@
+//! Edits that had not seen their writer's removal, or their token's revocation, stay and are marked. No others are.
+
+use retract_sync::*;
+use retract_text::{Action, Document, RunId, Selection, Signature, Splice, Step, TokenId, Unit, Why, Written};
+
+use crate::cluster::{Cluster, Name, writer};
+use crate::laptops::office;
+
+const SERVERS: [Name; 3] = ["ada", "ben", "cyd"];
+const TEXT: &str = "Pay 100 now.\nGive notice.\nKeep records.\n";
+
+struct Story {
+    cluster: Cluster,
+    doc: DocId,
+}
+
+fn bearer(author: &str, id: u64) -> Writer {
+    Writer { token: Some(TokenId { id, issued_ms: id }), ..writer(author) }
+}
+
+fn eve() -> Writer {
+    bearer("eve", 1)
+}
+
+impl Story {
+    fn new() -> Self {
+        let mut cluster = Cluster::of(&SERVERS);
+        let doc = cluster.create("ada", TEXT);
+        Self { cluster, doc }
+    }
+
+    fn write(
+        &mut self,
+        name: Name,
+        by: &Writer,
+        make: impl FnOnce(&mut Document, &Signature) -> Result<Written, retract_text::Error>,
+    ) -> RunId {
+        self.cluster.own_text(name, self.doc);
+        let now = self.cluster.now();
+        let signature = self.cluster.node(name).sign(now, by, "");
+        let written = self.cluster.node(name).write(now, self.doc, |document| make(document, &signature));
+        self.cluster.pass(200);
+        written.unwrap().run
+    }
+
+    fn open(&mut self, name: Name, by: &Writer) -> Option<RunId> {
+        Some(self.write(name, by, |document, signature| document.open_run(signature, None)))
+    }
+
+    fn step(&mut self, name: Name, by: &Writer, run: Option<RunId>, step: Step) -> RunId {
+        let (now, edit) =
+            (self.cluster.now(), EditRequest { run, base: None, steps: &[step], unit: Unit::Scalar, key: None });
+        let change = self.cluster.node(name).edit(now, self.doc, by, &edit).unwrap();
+        self.cluster.pass(200);
+        change.run
+    }
+
+    fn replace(&mut self, name: Name, by: &Writer, run: Option<RunId>, old: &str, insert: &str) -> RunId {
+        let at = self.cluster.own_text(name, self.doc).find(old).unwrap();
+        self.step(name, by, run, Step::Typed(Splice { at, delete: old.len(), insert }))
+    }
+
+    fn share(&mut self, name: Name, by: &str, authors: Option<&[&str]>) {
+        let authors: Option<Vec<String>> = authors.map(|all| all.iter().map(|&it| it.into()).collect());
+        self.write(name, &writer(by), |document, signature| {
+            let change = Access::of(document).change_to(authors.as_deref(), signature);
+            Access::write(document, change.as_ref(), signature, None)
+        });
+    }
+
+    fn revoke(&mut self, name: Name, revocation: Revocation) {
+        let now = self.cluster.now();
+        self.cluster.node(name).revoke(now, &revocation.to_string()).unwrap();
+        self.cluster.pass(2_000);
+    }
+
+    /// Ends Eve's access in one way alone.
+    fn shut_out(&mut self, how: &str) {
+        match how {
+            "removal" => self.share("ada", "clerk", Some(&["clerk", "lou"])),
+            "token" => self.revoke("ada", Revocation::Id(format!("{:016x}", 1))),
+            _ => self.revoke("ada", Revocation::of_name(" EVE", 1)),
+        }
+    }
+
+    fn restart(&mut self, name: Name) {
+        self.cluster.power_off(name);
+        self.cluster.start(name);
+        self.cluster.pass(3_000);
+    }
+
+    /// After a heal, each mark's text and authors, on which the servers agree.
+    #[track_caller]
+    fn marks(&mut self) -> Vec<String> {
+        self.cluster.heal();
+        self.cluster.pass(8_000);
+        let [first, others @ ..] = SERVERS.map(|name| {
+            self.cluster.read(name, self.doc).unwrap();
+            let now = self.cluster.now();
+            self.cluster.node(name).read(now, self.doc, |document| document.places().check).unwrap()
+        });
+        assert!(others.iter().all(|other| *other == first), "{first:?} {others:?}");
+        let marks = first.iter().filter(|mark| mark.why == Why::Unauthorized);
+        marks
+            .map(|mark| format!("{}: {}", Vec::from_iter(mark.by.iter().map(|by| &by.0[..])).join(" "), mark.text))
+            .collect()
+    }
+}
+
+const WAYS: [&str; 3] = ["removal", "token", "name"];
+
+#[test]
+fn only_the_edits_that_a_cut_off_server_took_are_marked() {
+    for (how, in_one_run, restarts) in
+        WAYS.into_iter().flat_map(|how| [(how, true, true), (how, true, false), (how, false, true)])
+    {
+        let mut story = Story::new();
+        let run = in_one_run.then(|| story.open("cyd", &eve())).flatten();
+        story.replace("cyd", &eve(), run, "records", "books");
+        story.cluster.isolate("cyd");
+        story.shut_out(how);
+        story.replace("cyd", &eve(), run, "100", "999");
+        story.replace("cyd", &bearer("lou", 7), None, "notice", "word");
+        if restarts {
+            SERVERS.into_iter().for_each(|name| story.restart(name));
+        }
+        assert_eq!(story.marks(), ["eve: 999"], "{how} {in_one_run} {restarts}");
+        assert_eq!(story.cluster.read("ben", story.doc).unwrap(), "Pay 999 now.\nGive word.\nKeep books.\n");
+    }
+}
+
+#[test]
+fn earlier_work_is_not_marked_by_a_server_that_gets_it_late() {
+    for how in WAYS {
+        let mut story = Story::new();
+        story.cluster.power_off("cyd");
+        let run = story.open("ada", &eve());
+        story.replace("ada", &eve(), run, "100", "200");
+        story.replace("ada", &eve(), None, "notice", "word");
+        story.cluster.pass(story.cluster.tuning.run_pause_ms + 2_000);
+        story.restart("ada");
+        story.restart("ben");
+        story.shut_out(how);
+        story.cluster.start("cyd");
+        assert_eq!(story.marks(), [""; 0], "{how}");
+        story.cluster.restart_with("cyd", Default::default());
+        assert_eq!(story.marks(), [""; 0], "{how}");
+    }
+}
+
+#[test]
+fn an_edit_through_a_colleagues_offline_laptop_is_marked() {
+    for how in WAYS {
+        let (cluster, doc) = office();
+        let mut story = Story { cluster, doc };
+        story.cluster.isolate("laptop");
+        story.shut_out(how);
+        story.cluster.node("laptop").keep_proof("eve".into(), "token of eve".into());
+        story.replace("laptop", &eve(), None, "Pay", "Waive");
+        story.cluster.append("laptop", doc, "lou", None, "\nMine.");
+        assert_eq!(story.marks(), ["eve: Waive."], "{how}");
+    }
+}
+
+#[test]
+fn each_edit_of_a_run_is_judged_by_its_own_token() {
+    let (mut story, fresh) = (Story::new(), bearer("eve", 2));
+    let (old_run, new_run) = (story.open("ada", &eve()), story.open("ada", &fresh));
+    story.cluster.isolate("cyd");
+    story.shut_out("token");
+    story.replace("ada", &fresh, old_run, "records", "books");
+    story.replace("cyd", &fresh, new_run, "notice", "word");
+    story.replace("cyd", &eve(), new_run, "100", "999");
+    assert_eq!(story.marks(), ["eve: 999"]);
+    story.replace("ada", &fresh, new_run, "Keep", "Hold");
+    assert_eq!(story.marks(), ["eve: 999"]);
+}
+
+#[test]
+fn what_someone_writes_once_they_are_let_in_again_is_not_marked() {
+    let mut story = Story::new();
+    let run = story.open("cyd", &eve());
+    story.cluster.isolate("cyd");
+    story.shut_out("removal");
+    story.replace("cyd", &eve(), run, "100", "999");
+    assert_eq!(story.marks(), ["eve: 999"]);
+    story.share("ada", "clerk", None);
+    story.replace("cyd", &eve(), run, "records", "books");
+    assert_eq!(story.marks(), ["eve: 999"]);
+}
+
+#[test]
+fn the_guest_of_someone_who_was_being_removed_is_marked() {
+    for opens in [false, true] {
+        let mut story = Story::new();
+        story.share("ada", "clerk", Some(&["clerk", "eve"]));
+        story.cluster.isolate("cyd");
+        story.share("ada", "clerk", Some(&["clerk"]));
+        if opens {
+            story.share("cyd", "clerk", None);
+        } else {
+            story.share("cyd", "eve", Some(&["clerk", "eve", "max"]));
+        }
+        story.replace("cyd", &writer("max"), None, "100", "999");
+        assert_eq!(story.marks(), ["max: 999"], "{opens}");
+    }
+}
+
+#[test]
+fn a_deletion_a_move_and_a_revert_are_marked() {
+    for how in WAYS {
+        for (act, marked) in [("delete", "eve: Pay"), ("move", "eve: Keep records."), ("revert", "eve: notice.")] {
+            let mut story = Story::new();
+            let run = story.replace("ada", &writer("lou"), None, "notice", "word");
+            story.cluster.isolate("cyd");
+            story.shut_out(how);
+            let at = story.cluster.own_text("cyd", story.doc).find("Keep").unwrap();
+            match act {
+                "delete" => story.replace("cyd", &eve(), None, " 100", ""),
+                "move" => story.step("cyd", &eve(), None, Step::Move { at, len: 14, to: 0 }),
+                _ => story.write("cyd", &eve(), |document, by| document.revert(&Selection::Runs(vec![run]), by, None)),
+            };
+            assert_eq!(story.marks().concat().trim_end(), marked, "{how}");
+        }
+    }
+}
+
+#[test]
+fn a_mark_goes_when_it_is_settled_or_its_run_is_taken_back() {
+    let mut story = Story::new();
+    story.cluster.isolate("cyd");
+    story.shut_out("token");
+    story.replace("cyd", &eve(), None, "100", "999");
+    let second = story.open("cyd", &eve());
+    story.replace("cyd", &eve(), second, "records", "books");
+    assert_eq!(story.marks(), ["eve: 999", "eve: books."]);
+    story.write("ben", &writer("lou"), |document, by| {
+        let plan = document.plan(&document.places().check[0].id, Action::Leave, false).unwrap();
+        document.settle(plan, by, None)
+    });
+    assert_eq!(story.marks(), ["eve: books."]);
+    story.write("ben", &writer("lou"), |document, by| {
+        document.revert(&Selection::Runs(Vec::from_iter(second)), by, None)
+    });
+    assert_eq!(story.marks(), [""; 0]);
+}
+
+/// The marks of an edit in a run that was open when a server without a copy, and cut off, took the revocation.
+fn marks_where_no_holder_heard(restarts: bool) -> Vec<String> {
+    let mut story = Story::new();
+    story.cluster.add("dan", |_| {});
+    story.cluster.pass(20_000);
+    let holders = story.cluster.holders(story.doc);
+    let apart = story.cluster.names().into_iter().find(|name| !holders.contains(name)).unwrap();
+    let run = story.open(holders[0], &eve());
+    story.cluster.isolate(apart);
+    story.revoke(apart, Revocation::Id(format!("{:016x}", 1)));
+    story.replace(holders[0], &eve(), run, "100", "999");
+    holders.into_iter().filter(|_| restarts).for_each(|name| story.restart(name));
+    story.marks()
+}
+
+#[test]
+fn an_open_run_is_marked_if_no_holder_heard_of_the_revocation_in_time() {
+    assert_eq!(marks_where_no_holder_heard(false), ["eve: 999"]);
+}
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn a_restart_of_all_holders_hides_no_edit_of_a_revoked_token() {
+    assert_eq!(marks_where_no_holder_heard(true), ["eve: 999"], "open: known-10");
+}
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn a_slow_clock_hides_no_run_of_a_revoked_token() {
+    let mut story = Story::new();
+    story.cluster.isolate("cyd");
+    let before_ms = story.cluster.now().unix_ms - 1;
+    story.shut_out("token");
+    let run = story.open("cyd", &eve());
+    let run = story.replace("cyd", &eve(), run, "100", "999");
+    story.write("cyd", &eve(), |document, _| document.close_run(run, before_ms));
+    assert_eq!(story.marks(), ["eve: 999"], "open: known-10");
+}
