@@ -37,12 +37,14 @@ impl Document {
             if !decisions.is_empty() && !targets.iter().any(|target| document.view().is_raised(target)) {
                 return document.settle_anew(decisions, signature, key);
             }
+            let links = decisions.iter().flat_map(|decision| &decision.links);
+            let kept: Vec<Ops> = links.filter(|it| it.0 == Link::Spares).flat_map(|it| it.1.edits.clone()).collect();
             let (mut further, mut found_held) = (Vec::new(), Vec::new());
             for target in targets {
                 if is_of_author && document.held_parts(target.run).next().is_some() {
                     found_held.push(Effect::Op(Link::Judges, document.history.opening(target.run)));
                 }
-                let tied = document.tied_to(&target);
+                let tied = document.tied_to(&target, &kept);
                 let target = document.history.intern(target);
                 further.extend((!tied.is_empty()).then(|| document.tying(target, tied)));
                 levels.effects.push(Effect::Level { target, level: document.present.level(target) | 1 });
@@ -133,7 +135,7 @@ impl Document {
         // Earlier choices stand or fall with a revert, which supposing one does not follow.
         let has_choices = targets
             .iter()
-            .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target).is_empty());
+            .any(|target| !self.history.choices(target.run).is_empty() || !self.tied_to(target, &[]).is_empty());
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let repairs = self.repairs_for(&targets, &lifted);
         let contested = self.view().contested(&targets, &repairs);

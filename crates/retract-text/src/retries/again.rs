@@ -62,12 +62,39 @@ impl History {
             .then_some(found)
     }
 
-    /// How many characters at the start and at the end of two texts are the same.
-    fn shared_ends(&self, own: Slots, other: Slots) -> (u32, u32) {
+    /// The stretches that two texts share, in order: each in the first, and where it starts in the other.
+    fn shared(&self, own: Slots, other: Slots) -> Vec<(Slots, u32)> {
         let is_same = |(a, b): &(Slot, Slot)| self.char(*a) == self.char(*b);
         let start = own.each().zip(other.each()).take_while(is_same).count() as u32;
         let end = own.each().rev().zip(other.each().rev()).take_while(is_same).count() as u32;
-        (start, end.min(own.len().min(other.len()) - start))
+        let end = end.min(own.len().min(other.len()) - start);
+        let [old, new] = [own, other].map(|slots| {
+            let middle = Slots { start: slots.start + start, end: slots.end - end, ..slots };
+            String::from_iter(middle.each().map(|slot| self.char(slot)))
+        });
+        let (mut shared, mut from, mut to) = (Vec::new(), own.start, other.start);
+        for one in retract_prose::diff(&old, &new) {
+            let at = other.start + start + one.at as u32;
+            shared.push((Slots { start: from, end: from + (at - to), ..own }, to));
+            (from, to) = (from + (at - to) + one.delete as u32, at + one.insert.chars().count() as u32);
+        }
+        shared.push((Slots { start: from, ..own }, to));
+        shared.retain(|(slots, _)| !slots.is_empty());
+        shared
+    }
+
+    /// One target for each run that some operations are in, by the runs' names.
+    pub(crate) fn by_run(&self, mut all: Vec<Ops>, own: bool) -> Vec<Target> {
+        let run = |ops: &Ops| self.chain(ops.chain).run;
+        all.sort_by_key(|ops| self.chain(ops.chain).name);
+        let target = |ops: &[Ops]| Target { run: run(&ops[0]), edits: Ops::normalize(ops.iter().copied()), own };
+        all.chunk_by(|a, b| run(a) == run(b)).map(target).collect()
+    }
+
+    /// The forms of an operation that were written after it.
+    pub(crate) fn later_forms(&self, op: Op) -> impl Iterator<Item = Op> {
+        let forms = self.reconciling.first.get(&op).into_iter().flat_map(|&root| self.forms(root));
+        forms.skip_while(move |&form| form != op).skip(1)
     }
 }
 
@@ -80,9 +107,9 @@ pub(super) enum Fate {
     Dropped,
 }
 
-impl Document {
+impl View<'_> {
     pub(super) fn fate(&self, op: Op) -> Fate {
-        let (history, root) = (&self.history, self.history.root(op));
+        let (history, root) = (self.history, self.history.root(op));
         let retired = history.copy_at(root).filter(|&(copy, _)| !self.retirers(copy).is_empty());
         let root = match retired.and_then(|(copy, key)| Some((copy, self.standing_edit(key)?))) {
             Some((copy, standing)) => history.counterpart(root, history.change_ops(copy), history.change_ops(standing)),
@@ -94,7 +121,9 @@ impl Document {
             Some(now) => Fate::Replaced(now),
         }
     }
+}
 
+impl Document {
     /// Withdraws for good all but the last form of the operations that were written again. The last restates only those
     /// that its server knew of, and only until it is withdrawn itself.
     pub(super) fn end_outdated(&mut self) -> Option<Written> {
@@ -122,8 +151,8 @@ impl Document {
     fn ended_by(&self, op: Op) -> Vec<Vec<Lv>> {
         let history = &self.history;
         let copies = |op: Op| history.copy_at(history.root(op)).into_iter().map(|(copy, _)| copy);
-        let mut steps = vec![copies(op).flat_map(|copy| self.retirers(copy)).collect::<Vec<Op>>()];
-        if let Fate::Replaced(now) = self.fate(op) {
+        let mut steps = vec![copies(op).flat_map(|copy| self.view().retirers(copy)).collect::<Vec<Op>>()];
+        if let Fate::Replaced(now) = self.view().fate(op) {
             let withdrawers = copies(now).flat_map(|copy| history.withdrawers(history.change_ops(copy)));
             steps.extend(withdrawers.map(|withdrawer| history.releasing(withdrawer).collect()));
             steps.push(vec![now]);
@@ -152,11 +181,11 @@ impl Document {
         let mut named = can_build.then(|| history.named_by(op))?;
         // An aside goes with its edit.
         named.extend(history.reconciling.chains.contains(&op.chain).then(|| history.edit_of(op)).flatten());
-        named.retain(|other| self.fate(*other) != Fate::Stands);
+        named.retain(|other| self.view().fate(*other) != Fate::Stands);
         let own = (!named.is_empty()).then(|| history.change_at(op))?;
         let saw = |step: &Vec<Lv>| step.iter().any(|&change| history.graph.reaches(&[own], change));
         let is_unaware = |other: &Op| !self.ended_by(*other).iter().all(saw);
-        (self.fate(op) == Fate::Stands && named.iter().any(is_unaware)).then_some(named)
+        (self.view().fate(op) == Fate::Stands && named.iter().any(is_unaware)).then_some(named)
     }
 
     /// Makes a reviewer's choice hide and show the same of what stands now, for as long as it is in effect.
@@ -168,7 +197,7 @@ impl Document {
         said.retain(|it| matches!(it, Effect::Delete(_) | Effect::Cover(_) | Effect::Keep(_) | Effect::Excuse(_)));
         // The choice itself goes on showing the characters that it named.
         let shown = said.iter().filter_map(|it| if let Effect::Keep(slots) = *it { Some(slots.each()) } else { None });
-        let outdated = shown.flatten().filter(|&slot| self.fate(history.writer(slot)) != Fate::Stands);
+        let outdated = shown.flatten().filter(|&slot| self.view().fate(history.writer(slot)) != Fate::Stands);
         let mut effects: Vec<Effect> = outdated.map(|slot| Effect::Cover(slot.into())).collect();
         effects.extend(self.carried_over(&said, named));
         effects.push(Effect::Op(Link::Needs, op));
@@ -216,16 +245,16 @@ impl Document {
 
     /// Where text goes whose parent among the slots has been replaced.
     fn place_for(&self, parent: Slot, origins: Origins) -> Option<Place> {
-        let Fate::Replaced(now) = self.fate(self.history.writer(parent)) else { return None };
+        let Fate::Replaced(now) = self.view().fate(self.history.writer(parent)) else { return None };
         let (own, other) = (self.history.written(self.history.writer(parent).into()), self.history.written(now.into()));
         match (self.matching(parent.into()).first(), origins.right) {
             (Some(slots), Some(_)) => Some(Place::Before(slots.first())),
             (Some(slots), None) => Some(Place::After(slots.first())),
             (None, _) if other.is_empty() => None,
             (None, None) if parent == own.last() => Some(Place::After(other.last())),
-            (None, _) => match self.history.shared_ends(own, other).0 {
-                0 => Some(Place::Before(other.first())),
-                shared => Some(Place::After(Slot { n: other.start + shared - 1, ..other.first() })),
+            (None, _) => match self.history.shared(own, other).into_iter().rfind(|(it, _)| it.end <= parent.n) {
+                None => Some(Place::Before(other.first())),
+                Some((slots, start)) => Some(Place::After(Slot { n: start + slots.len() - 1, ..other.first() })),
             },
         }
     }
@@ -245,16 +274,16 @@ impl Document {
             let writer = history.writer(slots.first());
             let own = history.written(writer.into());
             let part = Slots { end: own.end.min(slots.end), ..slots };
-            match self.fate(writer) {
+            match self.view().fate(writer) {
                 Fate::Stands => add(part),
                 Fate::Dropped => {}
                 Fate::Replaced(now) => {
                     let other = history.written(now.into());
-                    let (start, end) = history.shared_ends(own, other);
-                    let (from, to) = (part.start - own.start, part.end - own.start);
-                    add(Slots { start: other.start + from, end: other.start + to.min(start), ..other });
-                    let (from, to) = ((own.len() - from).min(end), own.len() - to);
-                    add(Slots { start: other.end - from, end: other.end.saturating_sub(to), ..other });
+                    for (same, start) in history.shared(own, other) {
+                        let [start, end] =
+                            [part.start, part.end].map(|n| start + n.clamp(same.start, same.end) - same.start);
+                        add(Slots { start, end, ..other });
+                    }
                 }
             }
             slots.start = part.end;
@@ -264,7 +293,7 @@ impl Document {
 
     /// An operation's effects, on what stands now. What it ends or excuses, it goes on doing so as well.
     fn carried_over(&mut self, effects: &[Effect], named: &[Op]) -> SmallVec<[Effect; 2]> {
-        let fates: Vec<(Op, Fate)> = named.iter().map(|&op| (op, self.fate(op))).collect();
+        let fates: Vec<(Op, Fate)> = named.iter().map(|&op| (op, self.view().fate(op))).collect();
         let replaced = |op: Op| {
             fates
                 .iter()
@@ -311,18 +340,8 @@ impl Document {
         carried
     }
 
-    /// One target for each run that some operations are in, by the runs' names.
-    pub(super) fn own_targets(&mut self, mut all: Vec<Ops>) -> Vec<u32> {
-        let history = &self.history;
-        all.sort_by_key(|ops| history.chain(ops.chain).name);
-        let target = |ops: &[Ops]| Target {
-            run: history.chain(ops[0].chain).run,
-            edits: Ops::normalize(ops.iter().copied()),
-            own: true,
-        };
-        let targets: Vec<Target> =
-            all.chunk_by(|a, b| history.chain(a.chain).run == history.chain(b.chain).run).map(target).collect();
-        targets.into_iter().map(|target| self.history.intern(target)).collect()
+    pub(super) fn own_targets(&mut self, all: Vec<Ops>) -> Vec<u32> {
+        self.history.by_run(all, true).into_iter().map(|target| self.history.intern(target)).collect()
     }
 }
 

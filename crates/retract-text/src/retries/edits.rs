@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use crate::change::Role;
-use crate::checkout::Standing;
+use crate::checkout::{Standing, View};
 use crate::history::History;
 use crate::history::graph::Lvs;
 use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, Slots, Target};
@@ -154,6 +154,29 @@ impl History {
     }
 }
 
+impl View<'_> {
+    /// The decisions that keep a copy withdrawn now.
+    pub(super) fn retirers(&self, copy: Lv) -> Vec<Op> {
+        self.acting_withdrawers(self.history.change_ops(copy))
+    }
+
+    fn acting_withdrawers(&self, ops: Ops) -> Vec<Op> {
+        self.history.withdrawers(ops).filter(|&op| self.standing(op) == Standing::InEffect).collect()
+    }
+
+    /// The least is to stand. The first release let all stand, and what it stored must go on reading the same. Of equals
+    /// the later is the retry, whose answer its client has.
+    fn rank(&self, copy: Lv, is_preferred: bool) -> (bool, bool, Reverse<u64>, ChangeId) {
+        let opening = &self.history.run_of(self.history.graph.op(copy).chain).opening;
+        (opening.format > 1, !is_preferred, Reverse(opening.signature.time_ms), self.history.id(copy))
+    }
+
+    /// The copy of a keyed edit that stands.
+    pub(super) fn standing_edit(&self, key: Key) -> Option<Lv> {
+        self.history.edit_copies(key).into_iter().min_by_key(|&copy| self.rank(copy, self.retirers(copy).is_empty()))
+    }
+}
+
 impl Document {
     /// The next change that it takes for every keyed edit to show once, with all that was done to any copy of it. Call it
     /// after each new change until it gives `None`. It costs in proportion to the changes since a copy that is new.
@@ -173,8 +196,10 @@ impl Document {
     }
 
     /// Notes the copies, and the operations written again, that have come since it last ran.
-    pub(super) fn read_keys(&mut self) {
-        while let Some(&(change, key)) = self.history.keys.get(self.history.reconciling.keys_read) {
+    pub(crate) fn read_keys(&mut self) {
+        while self.has_copies()
+            && let Some(&(change, key)) = self.history.keys.get(self.history.reconciling.keys_read)
+        {
             let is_new = change >= self.history.reconciling.loaded;
             self.history.reconciling.keys_read += 1;
             if let Some(first) = self.history.first_of(change, key) {
@@ -197,7 +222,7 @@ impl Document {
                 let chains: Vec<ChainIx> = copies.iter().map(|&copy| self.history.graph.op(copy).chain).collect();
                 self.history.reconciling.chains.extend(chains);
                 self.history.reconciling.copies.extend(&copies);
-                if is_new || copies.iter().filter(|&&copy| self.retirers(copy).is_empty()).count() != 1 {
+                if is_new || copies.iter().filter(|&&copy| self.view().retirers(copy).is_empty()).count() != 1 {
                     self.history.reconciling.surveyed.remove(&key);
                     self.reopen(key);
                 }
@@ -244,37 +269,18 @@ impl Document {
             (state.surveyed_to, state.ties_due) = (lv + 1, state.ties_due || binds);
             state.built_on.extend(built_on.iter().map(|(copy, _)| copy));
             // One that stands has nothing to gain.
-            built_on.retain(|&(copy, _)| !self.retirers(copy).is_empty());
+            built_on.retain(|&(copy, _)| !self.view().retirers(copy).is_empty());
             built_on.into_iter().map(|(_, key)| key).chain(decided).for_each(|key| self.reopen(key));
         }
-    }
-
-    /// The decisions that keep a copy withdrawn now.
-    pub(super) fn retirers(&self, copy: Lv) -> Vec<Op> {
-        self.acting_withdrawers(self.history.change_ops(copy))
-    }
-
-    fn acting_withdrawers(&self, ops: Ops) -> Vec<Op> {
-        self.history.withdrawers(ops).filter(|&op| self.present.standing(op) == Standing::InEffect).collect()
-    }
-
-    /// The least is to stand. The first release let all stand, and what it stored must go on reading the same. Of equals
-    /// the later is the retry, whose answer its client has.
-    fn rank(&self, copy: Lv, is_preferred: bool) -> (bool, bool, Reverse<u64>, ChangeId) {
-        let opening = &self.history.run_of(self.history.graph.op(copy).chain).opening;
-        (opening.format > 1, !is_preferred, Reverse(opening.signature.time_ms), self.history.id(copy))
-    }
-
-    /// The copy of a keyed edit that stands.
-    pub(super) fn standing_edit(&self, key: Key) -> Option<Lv> {
-        self.history.edit_copies(key).into_iter().min_by_key(|&copy| self.rank(copy, self.retirers(copy).is_empty()))
     }
 
     /// Withdraws the copies that are not to stand, with what was written again of them, and brings back the one that is.
     fn choose_copy(&mut self, key: Key) -> Option<Written> {
         let (history, copies) = (&self.history, self.history.edit_copies(key));
-        let mut ranked: Vec<_> =
-            copies.iter().map(|copy| (self.rank(*copy, history.reconciling.built_on.contains(copy)), *copy)).collect();
+        let mut ranked: Vec<_> = copies
+            .iter()
+            .map(|copy| (self.view().rank(*copy, history.reconciling.built_on.contains(copy)), *copy))
+            .collect();
         ranked.sort_unstable();
         let (mut releases, mut withdrawals, mut basis) = (Vec::new(), Vec::new(), copies.clone());
         for (place, &((is_withdrawable, ..), copy)) in ranked.iter().enumerate() {
@@ -282,7 +288,7 @@ impl Document {
             let line =
                 |seq| history.reconciling.again.get(&Op { chain: own.chain, seq }).into_iter().flatten().copied();
             for ops in [own].into_iter().chain((own.start..own.end).flat_map(line).map(Ops::from)) {
-                let acting = self.acting_withdrawers(ops);
+                let acting = self.view().acting_withdrawers(ops);
                 let earlier = history.withdrawers(ops).flat_map(|op| history.releasing(op).chain([op]));
                 basis.extend(earlier.chain([Op { chain: ops.chain, seq: ops.start }]).map(|op| history.change_at(op)));
                 if place == 0 {

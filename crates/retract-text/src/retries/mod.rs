@@ -62,7 +62,7 @@ impl Document {
         if self.key_of(run) == Some(key) {
             return self.copies_of(run).pop();
         }
-        self.standing_edit(key).map(|copy| self.history.id(copy))
+        self.view().standing_edit(key).map(|copy| self.history.id(copy))
     }
 
     /// What an undo of a revert has to lift, as numbers that mean something only here. `None` for a settlement, which is

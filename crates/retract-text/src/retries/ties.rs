@@ -1,49 +1,92 @@
 //! A revert or a Ctrl-Z that holds a withdrawn copy of an edit also holds what stands in its place, for as long.
 
 use super::again::Fate;
-use crate::checkout::Standing;
+use crate::checkout::{Standing, View};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Target};
 use crate::{Document, Version, Written};
 
-impl Document {
+impl View<'_> {
     /// The operations of a run that are copies, or were written again.
-    fn doubled_in(&self, run: RunIx) -> Vec<Op> {
-        let (history, state) = (&self.history, &self.history.reconciling);
+    fn doubled_in(self, run: RunIx) -> Vec<Op> {
+        let (history, state) = (self.history, &self.history.reconciling);
         let copies = state.copies.iter().map(|&copy| history.change_ops(copy));
         let copies = copies.flat_map(|ops| (ops.start..ops.end).map(move |seq| Op { chain: ops.chain, seq }));
         let all = copies.chain(state.again.keys().chain(state.first.keys()).copied());
         all.filter(|op| history.chain(op.chain).run == run).collect()
     }
 
-    /// What is in effect in the place of those of `doubled` that a target holds, and is not in the target itself.
-    /// No revert holds what a reviewer chose to keep.
-    fn stand_ins(&self, target: &Target, doubled: &[Op]) -> Vec<Ops> {
+    /// Those of a target's operations in whose place another stands that is not in the target, each with that.
+    pub(crate) fn stand_ins(self, target: &Target) -> Vec<(Op, Op)> {
+        self.stand_ins_among(target, &self.doubled_in(target.run))
+    }
+
+    fn stand_ins_among(self, target: &Target, doubled: &[Op]) -> Vec<(Op, Op)> {
         let holds = |op: Op| match &target.edits[..] {
             [] => self.history.chain(op.chain).run == target.run,
             edits => edits.iter().any(|ops| ops.covers(op.into())),
         };
         let in_its_place = |&op: &Op| match self.fate(op) {
-            Fate::Replaced(now) if !holds(now) && self.present.standing(now) == Standing::InEffect => Some(now),
+            Fate::Replaced(now) if !holds(now) => Some((op, now)),
             _ => None,
         };
-        let is_kept = |op: Op| {
-            !target.own && !self.view().sparers(&Target { edits: [op.into()].into(), ..target.clone() }).is_empty()
-        };
-        let found = doubled.iter().filter(|&&op| holds(op) && !is_kept(op)).filter_map(in_its_place);
-        found.map(|now| self.history.whole_edits(now.into())).collect()
+        doubled.iter().filter(|&&op| holds(op)).filter_map(in_its_place).collect()
     }
 
+    /// The stand-ins of some targets, each with its asides.
+    pub(crate) fn stand_in_edits(self, targets: &[Target]) -> Vec<Ops> {
+        let all = targets.iter().flat_map(|target| self.stand_ins(target));
+        all.map(|(_, now)| self.history.whole_edits(now.into())).collect()
+    }
+
+    /// Some targets, and what stands in their place.
+    pub(crate) fn with_stand_ins(self, targets: &[Target]) -> Vec<Target> {
+        targets.iter().cloned().chain(self.history.by_run(self.stand_in_edits(targets), false)).collect()
+    }
+
+    fn is_kept(self, op: Op) -> bool {
+        !self.sparers(&Target { own: false, ..self.history.own_target(op.into()) }).is_empty()
+    }
+
+    /// The stand-ins that are in effect. No revert holds what a reviewer chose to keep.
+    fn untied(self, target: &Target, doubled: &[Op]) -> Vec<Ops> {
+        let mut found = self.stand_ins_among(target, doubled);
+        found.retain(|&(op, now)| {
+            self.standing(now) == Standing::InEffect && (target.own || !(self.is_kept(op) || self.is_kept(now)))
+        });
+        found.into_iter().map(|(_, now)| self.history.whole_edits(now.into())).collect()
+    }
+
+    /// The operations that withdraw one now.
+    fn withdrawing(self, op: Op) -> impl Iterator<Item = Op> {
+        let history = self.history;
+        let names = move |target: &&u32| history.targets[**target as usize].edits.iter().any(|it| it.covers(op.into()));
+        let targets = history.withdrawals(history.chain(op.chain).run).iter().filter(names);
+        let links = targets.flat_map(move |&target| history.uses(target).links.iter().copied());
+        links.filter(move |&link| self.standing(link) == Standing::InEffect)
+    }
+
+    fn is_tie(self, op: Op) -> bool {
+        matches!(self.history.effects(op), [Effect::Target(Link::Withdraw, _), .., Effect::Target(Link::While, _)])
+    }
+
+    /// A stand-in that only reverts withdraw counts as reverted.
+    pub(crate) fn standing_of_stand_in(self, op: Op) -> Standing {
+        let ties: Vec<bool> = self.withdrawing(op).map(|link| self.is_tie(link)).collect();
+        let is_tied = !ties.is_empty() && !ties.contains(&false);
+        if is_tied { Standing::Reverted } else { self.standing(op) }
+    }
+}
+
+impl Document {
     fn withdrawing(&mut self, ops: Vec<Ops>) -> impl Iterator<Item = Effect> + use<> {
         self.own_targets(ops).into_iter().map(|target| Effect::Target(Link::Withdraw, target))
     }
 
-    /// What a revert of a target has to withdraw besides.
-    pub(crate) fn tied_to(&mut self, target: &Target) -> Vec<Ops> {
-        if !self.has_copies() {
-            return Vec::new();
-        }
-        self.read_keys();
-        self.stand_ins(target, &self.doubled_in(target.run))
+    /// What a revert of a target has to withdraw besides, if it leaves some edits `kept`.
+    pub(crate) fn tied_to(&self, target: &Target, kept: &[Ops]) -> Vec<Ops> {
+        let mut tied = self.view().untied(target, &self.view().doubled_in(target.run));
+        tied.retain(|ops| kept.iter().all(|it| it.overlap(*ops) == 0));
+        tied
     }
 
     /// Withdraws those while the target stands taken back.
@@ -58,7 +101,10 @@ impl Document {
         let mut runs: Vec<RunIx> = chains.map(|&chain| history.chain(chain).run).collect();
         runs.sort_by_key(|&run| history.run(run).id);
         runs.dedup();
-        let written = runs.into_iter().find_map(|run| self.tie_reverts(run).or_else(|| self.tie_withdrawals(run)));
+        let written = runs.into_iter().find_map(|run| {
+            let written = self.untie_kept(run).or_else(|| self.carry_keeps(run));
+            written.or_else(|| self.tie_reverts(run)).or_else(|| self.tie_withdrawals(run))
+        });
         self.history.reconciling.ties_due = written.is_some();
         written
     }
@@ -68,19 +114,75 @@ impl Document {
         last.chain([holder]).map(|op| self.history.change_at(op)).collect()
     }
 
+    /// Ends a tie that holds something which a reviewer chose to keep. The rest of it is then tied again.
+    fn untie_kept(&mut self, run: RunIx) -> Option<Written> {
+        let (view, history) = (self.view(), &self.history);
+        let doubled = view.doubled_in(run).into_iter().filter(|_| !history.choices(run).is_empty());
+        let (keep, tie) = doubled.into_iter().find_map(|op| {
+            let keep = view.sparers(&history.own_target(op.into())).into_iter().min_by(|a, b| history.by_age(a, b))?;
+            let now = if let Fate::Replaced(now) = view.fate(op) { now } else { op };
+            Some((keep, view.withdrawing(now).filter(|&it| view.is_tie(it)).min_by(|a, b| history.by_age(a, b))?))
+        })?;
+        let basis = self.basis_of(&[tie.into()], keep);
+        self.write_apart(keep, &[Operation::with([Effect::Op(Link::Release, tie)])], basis)
+    }
+
+    /// Makes a `keep` spare what has been written again of its edits, until it ends itself.
+    fn carry_keeps(&mut self, run: RunIx) -> Option<Written> {
+        let (view, history) = (self.view(), &self.history);
+        let mut keeps = view.sparers(&Target::whole(run));
+        keeps.sort_by(|a, b| history.by_age(a, b));
+        let doubled = if keeps.is_empty() { Vec::new() } else { view.doubled_in(run) };
+        let links = |keep: Op, wanted: Link| {
+            let named =
+                move |it: &&Effect| matches!(it, Effect::Target(link, _) | Effect::Op(link, _) if *link == wanted);
+            history.effects(keep).iter().filter(named).copied()
+        };
+        for keep in keeps {
+            if let Some(Effect::Op(_, first)) = links(keep, Link::Judges).next()
+                && view.standing(first) != Standing::InEffect
+            {
+                let enders = history.releasing(first).map(Ops::from).collect::<Vec<_>>();
+                let basis = self.basis_of(&enders, keep);
+                return self.write_apart(keep, &[Operation::with([Effect::Op(Link::Release, keep)])], basis);
+            }
+            let spared = links(keep, Link::Spares).flat_map(|it| match it {
+                Effect::Target(_, target) => view.stand_ins_among(&history.targets[target as usize], &doubled),
+                _ => Vec::new(),
+            });
+            let is_lost = |&now: &Op| history.chain(now.chain).run == run && !view.is_kept(now);
+            let lost: Vec<Ops> = spared.map(|(_, now)| now).filter(is_lost).map(Ops::from).collect();
+            if !lost.is_empty() {
+                let conditions: Vec<Effect> =
+                    links(keep, Link::While).chain([Effect::Op(Link::Judges, keep)]).collect();
+                // An earlier such operation may have been ended.
+                let earlier = history.choices(run).iter().filter(|&&op| history.effects(op).ends_with(&conditions));
+                let enders = earlier.flat_map(|&op| history.releasing(op)).map(Ops::from);
+                let basis = self.basis_of(&lost.iter().copied().chain(enders).collect::<Vec<_>>(), keep);
+                let spares = self.history.intern(Target { run, edits: Ops::normalize(lost), own: false });
+                let operation = Operation::with([Effect::Target(Link::Spares, spares)].into_iter().chain(conditions));
+                return self.write_apart(keep, &[operation], basis);
+            }
+        }
+        None
+    }
+
     fn tie_reverts(&mut self, run: RunIx) -> Option<Written> {
-        let (history, doubled) = (&self.history, std::cell::LazyCell::new(|| self.doubled_in(run)));
+        let (history, doubled) = (&self.history, std::cell::LazyCell::new(|| self.view().doubled_in(run)));
         let odd = history.run(run).targets.iter().filter(|&&target| self.present.level(target) % 2 == 1);
-        let mut found = odd.map(|&target| (target, self.stand_ins(&history.targets[target as usize], &doubled)));
+        let mut found = odd.map(|&target| (target, self.view().untied(&history.targets[target as usize], &doubled)));
         let (target, tied) = found.find(|(_, tied)| !tied.is_empty())?;
         let revert = self.view().level_writer(target)?;
-        let basis = self.basis_of(&tied, revert);
+        // The same tie may have been written and ended before.
+        let ended = history.uses(target).links.iter().filter(|&&op| self.view().is_tie(op));
+        let enders = ended.flat_map(|&op| history.releasing(op)).map(Ops::from);
+        let basis = self.basis_of(&tied.iter().copied().chain(enders).collect::<Vec<_>>(), revert);
         let operation = self.tying(target, tied);
         self.write_apart(revert, &[operation], basis)
     }
 
     fn tie_withdrawals(&mut self, run: RunIx) -> Option<Written> {
-        let (history, doubled) = (&self.history, std::cell::LazyCell::new(|| self.doubled_in(run)));
+        let (history, doubled) = (&self.history, std::cell::LazyCell::new(|| self.view().doubled_in(run)));
         let is_ctrl_z = |op: Op, target: u32| {
             history.chain(op.chain).edits_text
                 && history.effects(op).contains(&Effect::Target(Link::Withdraw, target))
@@ -89,7 +191,7 @@ impl Document {
         };
         let lacking = |&target: &u32| {
             let ctrl_z = history.uses(target).links.iter().copied().find(|&op| is_ctrl_z(op, target))?;
-            Some((ctrl_z, self.stand_ins(&history.targets[target as usize], &doubled)))
+            Some((ctrl_z, self.view().untied(&history.targets[target as usize], &doubled)))
                 .filter(|(_, tied)| !tied.is_empty())
         };
         let (ctrl_z, tied) = history.withdrawals(run).iter().find_map(lacking)?;

@@ -226,6 +226,7 @@ impl<'a> Lens<'a> {
         }
         let names = |target: &&u32| holds(view, &history.targets[**target as usize], op);
         let withdrawn = matches!(self.when, When::Decided(supposal) if supposal.released.contains(&op))
+            || history.later_forms(op).any(|form| self.has(form))
             || history.vetoes_against(op).inspect(|_| linked = true).any(|veto| self.has(veto))
             || history.releasing(op).inspect(|_| linked = true).any(|other| self.withdraws(other))
             || history

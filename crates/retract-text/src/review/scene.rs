@@ -47,7 +47,7 @@ impl Scope {
         Self { named: edits.clone(), edits, ..Self::default() }
     }
 
-    /// The operations of some targets that have a standing, or any.
+    /// The operations of some targets that have a standing, or any. Another copy of a keyed edit may stand in for one.
     fn new(past: &Past, targets: &[Target], wanted: Option<Standing>) -> Self {
         let (view, history, mut named) = (past.view, past.view.history, Vec::new());
         let (mut runs, mut withdrawn) = (FxHashMap::default(), Vec::new());
@@ -60,6 +60,13 @@ impl Scope {
                 whole &= is_named;
             }
             runs.insert(target.run, whole);
+        }
+        for ops in view.stand_in_edits(targets) {
+            let standing = view.standing_of_stand_in(Op { chain: ops.chain, seq: ops.start });
+            if standing != Standing::Withdrawn && wanted.is_none_or(|wanted| wanted == standing) {
+                named.push(ops);
+                runs.entry(history.chain(ops.chain).run).or_insert(false);
+            }
         }
         let mut scope = Self { runs, ..Self::of(view, named) };
         scope.find_heirs(view);

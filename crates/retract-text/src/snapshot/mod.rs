@@ -127,7 +127,9 @@ impl Document {
         if !unread.is_empty() {
             return Err(DAMAGED);
         }
-        load::document(columns.readers(), format)
+        let mut document = load::document(columns.readers(), format)?;
+        document.read_keys();
+        Ok(document)
     }
 }
 

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use fastrand::Rng;
 
 use super::replica::{created, fresh, signed, typed};
-use crate::{ChangeId, Choice, Choices, Document, Edit, Key, OwnUndo, RunId, Selection, Splice, Unit};
+use crate::{ChangeId, Choice, Choices, Document, Edit, KeptKind, Key, OwnUndo, RunId, Selection, Splice, Unit};
 
 const TERMS: &str = "Pay within thirty days. Notices go by post.";
 
@@ -247,6 +247,26 @@ fn corrected_twice() -> ([Document; 2], [RunId; 2], RunId) {
     (sides, copies.map(|copy| copy.run), lee.run)
 }
 
+/// The same, where the edit became one change.
+fn corrected_as_one() -> (Document, RunId) {
+    let ([mut one], [only]) = took::<1>("post.", "post. Sellers bear all costs. Buyers pay all taxes.");
+    one.correct("kim", "costs", "fees");
+    one.correct("lee", "taxes", "duties");
+    (one, only.run)
+}
+
+fn listed(document: &Document, revert: RunId) -> Vec<(KeptKind, String)> {
+    document.report(revert).unwrap().kept.into_iter().map(|kept| (kept.kind, kept.text)).collect()
+}
+
+fn listed_on_one_change() -> Vec<(KeptKind, String)> {
+    let (mut one, run) = corrected_as_one();
+    let revert = one.take_back(run);
+    let listed = listed(&one, revert);
+    assert!(["fees", "duties"].iter().all(|word| listed.contains(&(KeptKind::Stranded, word.to_string()))));
+    listed
+}
+
 #[test]
 fn a_choice_to_keep_one_copy_keeps_the_edit() {
     many_times(|| {
@@ -278,71 +298,69 @@ fn what_the_choice_original_restored_on_one_copy_shows_once() {
     });
 }
 
-/// Faults that are known. Each test states what is right, and loses its mark with the fault.
-mod open {
-    use super::*;
+#[test]
+fn a_choice_to_keep_a_correction_of_one_copy_holds() {
+    many_times(|| {
+        let (mut sides, _, lee) = corrected_twice();
+        sides[1].correct("max", "duties", "duties due");
+        sides[1].take_back_with(lee, Choice::Keep);
+        assert_eq!(heal(&mut sides), format!("{TERMS} Sellers bear all fees. Buyers pay all duties due."));
+    });
+}
 
-    #[test]
-    #[should_panic = "known-8"]
-    fn a_choice_to_keep_a_correction_of_one_copy_holds() {
+#[test]
+fn corrections_hold_in_the_middle_of_copies_that_differ_at_both_ends() {
+    let mut sides = ["days (of a valid invoice)", "days, of a valid invoice"].map(|insert| {
+        let ([side], _) = took::<1>("days", insert);
+        side
+    });
+    sides[0].correct("kim", "valid", "signed");
+    sides[1].correct("lee", "invoice", "bill");
+    let text = heal(&mut sides);
+    assert!(text.contains("of a signed bill"), "{text}");
+}
+
+#[test]
+fn a_revert_of_either_copy_reports_the_corrections_that_it_leaves() {
+    let (mut sides, copies, _) = corrected_twice();
+    heal(&mut sides);
+    for copy in copies {
+        let mut side = sides[0].clone();
+        let revert = side.take_back(copy);
+        assert_eq!(listed(&side, revert), listed_on_one_change());
+    }
+}
+
+#[test]
+fn the_run_of_either_copy_has_the_passages_that_a_revert_of_a_clause_needs() {
+    let (mut sides, copies, _) = corrected_twice();
+    heal(&mut sides);
+    for run in copies {
+        let ids: Vec<String> = sides[0].redline(run).unwrap().into_iter().map(|passage| passage.id).collect();
+        let hunks = sides[0].preview(&Selection::Passages { run, ids }).map(|preview| preview.hunks);
+        assert!(hunks.is_ok_and(|hunks| !hunks.is_empty()));
+    }
+}
+
+#[test]
+fn a_revert_that_came_before_the_copies_met_reports_the_corrections_of_both() {
+    for side in 0..2 {
         many_times(|| {
-            let (mut sides, _, lee) = corrected_twice();
-            sides[1].correct("max", "duties", "duties due");
-            sides[1].take_back_with(lee, Choice::Keep);
-            assert_eq!(
-                heal(&mut sides),
-                format!("{TERMS} Sellers bear all fees. Buyers pay all duties due."),
-                "known-8"
-            );
+            let (mut sides, copies, _) = corrected_twice();
+            let revert = sides[side].take_back(copies[side]);
+            heal(&mut sides);
+            assert_eq!(listed(&sides[0], revert), listed_on_one_change());
         });
     }
+}
 
-    #[test]
-    #[should_panic = "known-8"]
-    fn corrections_hold_in_the_middle_of_copies_that_differ_at_both_ends() {
-        let mut sides = ["days (of a valid invoice)", "days, of a valid invoice"].map(|insert| {
-            let ([side], _) = took::<1>("days", insert);
-            side
-        });
-        sides[0].correct("kim", "valid", "signed");
-        sides[1].correct("lee", "invoice", "bill");
-        let text = heal(&mut sides);
-        assert!(text.contains("of a signed bill"), "known-8: {text}");
-    }
-
-    #[test]
-    #[should_panic = "known-8"]
-    fn a_revert_of_either_copy_reports_the_corrections_that_it_leaves() {
-        let (mut sides, copies, _) = corrected_twice();
-        heal(&mut sides);
-        for copy in copies {
-            let mut side = sides[0].clone();
-            let revert = side.take_back(copy);
-            assert_eq!(side.report(revert).unwrap().kept.len(), 2, "known-8");
-        }
-    }
-
-    #[test]
-    #[should_panic = "known-8"]
-    fn the_run_of_either_copy_has_the_passages_that_a_revert_of_a_clause_needs() {
-        let (mut sides, copies, _) = corrected_twice();
-        heal(&mut sides);
-        for run in copies {
-            let ids: Vec<String> = sides[0].redline(run).unwrap().into_iter().map(|passage| passage.id).collect();
-            let hunks = sides[0].preview(&Selection::Passages { run, ids }).map(|preview| preview.hunks);
-            assert!(hunks.is_ok_and(|hunks| !hunks.is_empty()), "known-8");
-        }
-    }
-
-    #[test]
-    #[should_panic = "known-8"]
-    fn a_redline_shows_each_typed_letter_once() {
-        for seed in 0..150 {
-            let (sides, runs) = typed_at_random(seed);
-            for passage in runs.into_iter().flat_map(|run| sides[0].redline(run).unwrap()) {
-                let letters = |text: &str| text.chars().filter(char::is_ascii_lowercase).count();
-                assert!(letters(&passage.written) <= letters(&passage.present), "known-8: {passage:?}");
-            }
+#[test]
+fn a_redline_shows_each_typed_letter_once() {
+    for seed in 0..150 {
+        let (sides, runs) = typed_at_random(seed);
+        for passage in runs.into_iter().flat_map(|run| sides[0].redline(run).unwrap()) {
+            let letters = |text: &str| text.chars().filter(char::is_ascii_lowercase).count();
+            assert!(letters(&passage.written) <= letters(&passage.present), "{passage:?}");
         }
     }
 }
