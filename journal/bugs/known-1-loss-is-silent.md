@@ -39,3 +39,7 @@ Tests: `whatever_a_power_loss_leaves_is_no_alarm_and_is_one_if_it_is_then_damage
 the earlier ones, which no longer wait for the system to write the witness back.
 Costs: two fsyncs in a row for each commit, so about twice its time, and one more hash of each change. On a machine at load 90 a start with a full log took 0.28 s,
 against 0.17 s. No quiet machine was to be had. What remains needs the log and its witness both damaged, on every disk.
+
+**A false alarm.** One disk that was damaged twice could report lost edits for good, though the other homes were whole. Each missing append, and a snapshot without a
+summary, was taken to hold one more operation than the rest. But mending logs changes a second time, and a snapshot can hold just what the log does. Only appends that
+no witness names are counted now. Tests: `whatever_damage_one_disk_takes_again_and_again_raises_no_alarm`, `promise_damage_is_mended.py`.

@@ -1,11 +1,39 @@
-# known-5, the rest: losses that are missed, and one that is imagined
+# known-5, the rest: losses that were missed, and ones that were imagined
 
-Open.
+The stories are in `losses.rs`. Each was expected to fail, or failed without its fix. Failing seeds are no tests, since any change of the protocol makes them play differently.
 
-Each has a story in `losses.rs` that is expected to fail. Failing seeds are no tests, since any change of the protocol makes them play differently.
+## A disk that is put back to a copy from its peer's present run
 
-| What happens | Story | A fix would need |
-| --- | --- | --- |
-| A disk is put back to a copy from its peer's present run. Safe is said without an offline laptop's edit. | `a_disk_that_is_put_back_…` | A count of confirmations that others store, or doubt after every restart |
-| A server joins through one machine while the rest are off, and saves with it. That machine loses its disk, and the rest never learn of the newcomer. Safe and `complete` are false until it dials in. This seems to be seed 7003390 at 9b6d990. | `a_newcomer_that_only_a_lost_disk_knew_of_…` | That a newcomer confirms nothing until two other machines have stored its entry. It could then not stand in during an outage. |
-| A start ends before its roster is stored, but after others heard of it. The next start takes its disk for an old one, and Safe waits for offline laptops. This seems to be seed 7002882. | `a_start_that_ends_before_…` | That a start is stored before it is announced |
+**Showed.** Safe was said without an offline laptop's edit that only this disk had confirmed.
+
+**Cause.** No server can tell this from a power cut at the time of the copy. So both must be doubted, and the only choice is whom to wait for.
+
+**Fix.** `knowledge/losses/visits.rs`. A server's neighbours store which laptops it has, and await those when they see it in another life. A laptop saves with one
+home only once that is stored. A visit ends when receipts show each copy on another machine.
+
+**Tries.** A list in the server's own entry would flood the cluster at each laptop's coming and going, and the entry of the next life overwrites it. A flag without
+names would wait for every offline laptop after most restarts. Two homes for each laptop edit would break the first promise.
+
+**Tests.** `a_disk_that_is_put_back_…`, `a_laptop_that_comes_just_as_its_home_is_cut_off_…`, `a_restart_waits_only_for_…`.
+
+**Costs.** A laptop that goes off within seconds of a server's stop is awaited, though nothing was lost. The simulator's operator may now give such a laptop up. Each visit
+costs each neighbour two stores of the roster. A new message, and fields in the roster and the heartbeat. Not covered: clusters of under three machines, which are
+never Safe, and a second server that is silent meanwhile. `status` waits for that one, but `drain` needs no flag for it.
+
+## A newcomer that only a lost disk knew of
+
+**Showed.** A server joined through one machine while the rest were off, and saved with it. That machine lost its disk, and Safe and `complete` were false.
+
+**Fix.** `knowledge/losses/newcomers.rs`. The others cannot wait for a server that they have never heard of, so nothing is saved with it until two machines have its entry.
+Other newcomers do not count among those, or two could vouch for each other.
+
+**Tests.** `newcomers_that_one_lost_disk_would_leave_forgotten_save_nothing` replaces the open story, whose set-up needed such a save. `a_newcomer_stands_in_…`, `a_new_disk_is_no_newcomer`.
+
+**Costs.** With one old machine in reach, a newcomer stands in only once the others are drained. Each newcomer changes its entry once more, and is ready a moment later.
+
+## Imagined losses
+
+A start that was announced but never stored made the next one look like an old disk. An entry now says which stored life it follows, until its own is stored:
+`a_start_that_ends_before_…`, `but_it_hides_no_older_disk`. The first now lets the laptop's visit end before the restarts. It costs one more change of the entry at each start.
+
+An empty folder at a moved server's old address took that server's entry for its own lost disk (seed 310007409 at fa1e3b8). It now ignores an entry that is not in its place.

@@ -20,3 +20,7 @@ had its edit.
 numbered loss, which servers answer for and other laptops do not: `losses::after_a_laptop_is_given_up_…`. Still open: two drains through
 different peers at once, `losses::two_machines_are_not_given_up_at_once_through_different_peers`, which is expected to fail. Neither peer can
 refuse, so status would need an alarm that an admin accepts.
+
+**Third try.** No new alarm was needed. An order without the flag is marked as provisional, and each server takes it back when it sees an earlier loss that the member
+had not shown, before it makes a ring. The roster is then as if the second order had been refused. That story now passes, with `nor_are_a_laptop_and_its_home`.
+The second `drain` has still answered that it gave the machine up, and warned to keep its disk until Safe.

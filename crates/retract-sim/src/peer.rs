@@ -45,6 +45,8 @@ pub(crate) struct Peer {
     pub skew_ms: i64,
     pub clock_rate: u64,
     pub starts: u32,
+    /// When each of its processes ended.
+    pub stops_us: Vec<u64>,
     /// Since when it has run with nothing wrong, or `u64::MAX`.
     pub well_since: u64,
     pub process: Option<Box<Process>>,
@@ -236,6 +238,7 @@ impl World {
             skew_ms: 0,
             clock_rate: 1000,
             starts: 0,
+            stops_us: Vec::new(),
             well_since: u64::MAX,
             process: None,
         });
@@ -313,6 +316,7 @@ impl World {
             process.links.iter().for_each(|(&far, link)| self.reset(number, far, link.connection));
         }
         self.peers[number].starts += 1;
+        self.peers[number].stops_us.push(self.now);
     }
 
     pub fn count_work(&mut self, node: &Node) {

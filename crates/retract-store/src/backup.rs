@@ -157,7 +157,7 @@ fn restore_document<D: Disk>(
     let is_made_good = !stored.damaged || {
         let had = store.index.get(&doc).and_then(|entry| what_it_had(entry, &stored, read_summary));
         !stored.unreadable
-            && all.operations() >= held_operations + stored.missing
+            && all.operations() >= held_operations + u64::from(stored.unnamed)
             && had.is_some_and(|had| all.document.holds(&had))
     };
     let through = store.last_ticket;

@@ -56,9 +56,10 @@ pub(crate) struct Load {
     damaged: bool,
     has_summary: bool,
     restored: Option<Box<Version>>,
-    /// See [`Entry::accounted_for`], and how many later appends were missing at the start.
+    /// See [`Entry::accounted_for`], and how many later appends were missing at the start: all, and those without a name.
     accounted_for: u64,
     gaps: u64,
+    unnamed_gaps: u32,
     lost: Vec<Head>,
 }
 
@@ -138,9 +139,24 @@ impl Load {
         let later = entry.tail.iter().filter(|appended| appended.count > accounted_for).count();
         let gaps = entry.count.saturating_sub(accounted_for).saturating_sub(later as u64);
         let (snapshot, tail) = (entry.snapshot(doc), entry.tail.clone());
-        let lost = entry.lost.iter().filter(|(count, _)| *count > accounted_for).map(|(_, last)| *last).collect();
+        let named = entry.lost.chunk_by(|a, b| a.0 == b.0).filter(|heads| heads[0].0 > accounted_for).count();
+        let unnamed_gaps = gaps.saturating_sub(named as u64).min(u32::MAX as u64 / 2) as u32;
+        // A snapshot that has lost its note may or may not hold them.
+        let covered = if has_summary { accounted_for } else { entry.note.replaced };
+        let lost = entry.lost.iter().filter(|(count, _)| *count > covered).map(|(_, head)| *head).collect();
         let restored = entry.note.restored.clone();
-        Load { doc, snapshot, tail, damaged: entry.damaged, has_summary, restored, accounted_for, gaps, lost }
+        Load {
+            doc,
+            snapshot,
+            tail,
+            damaged: entry.damaged,
+            has_summary,
+            restored,
+            accounted_for,
+            gaps,
+            unnamed_gaps,
+            lost,
+        }
     }
 
     fn run(&self, disk: &impl Disk) -> io::Result<Stored> {
@@ -149,7 +165,8 @@ impl Load {
 
     /// Checks every checksum again, since the disk may have gone bad after the start. `open` gives `None` for a lost file.
     pub fn run_on<F: DiskFile>(&self, open: impl Fn(&Name) -> io::Result<Option<Rc<F>>>) -> io::Result<Stored> {
-        let mut stored = Stored { damaged: self.damaged, missing: self.gaps, ..Stored::default() };
+        let mut stored =
+            Stored { damaged: self.damaged, missing: self.gaps, unnamed: self.unnamed_gaps, ..Stored::default() };
         if let Some(name) = &self.snapshot {
             let read = open(name)?.map_or(Ok(None), |file| files::read_sealed(&*file, name));
             stored.snapshot = stored.note_reading(read, !self.has_summary && self.restored.is_none());
@@ -161,6 +178,7 @@ impl Load {
             for appended in in_segment {
                 let read = file.as_deref().map_or(Ok(None), |file| self.read_changes(file, appended));
                 let changes = stored.note_reading(read, appended.count > self.accounted_for);
+                stored.unnamed += u32::from(changes.is_none() && appended.count > self.accounted_for);
                 stored.changes.extend(changes.into_iter().flatten());
             }
         }

@@ -87,6 +87,8 @@ pub struct Stored {
     /// How many of the missing appends came after the newest summary, so that nothing says what they held. A missing
     /// snapshot without a summary counts as one.
     pub missing: u64,
+    /// How many of those are appends that `lost` does not name, so that only a count of operations can tell if they are back.
+    pub unnamed: u32,
     /// The newest changes of each of those appends, where those are known, and the newest of a missing snapshot that a restore made.
     pub lost: Box<[Head]>,
     /// The disk refused to read some of it, and those bytes may be whole.

@@ -136,6 +136,7 @@ impl Node {
         self.links.open.insert(peer, Link::new(credential, self.now.steady_ms));
         self.contacts.absences.remove(&peer);
         self.introduce_to(peer);
+        self.begin_visit(peer);
         self.ask_for_revocations(peer);
         self.beat(peer);
         self.confirm_unsaved_with(peer);
@@ -305,13 +306,16 @@ impl Node {
         self.contacts.next_beat_ms = self.contacts.next_beat_ms.min(self.now.steady_ms + 100);
     }
 
-    fn beat(&mut self, peer: PeerId) {
+    pub(crate) fn beat(&mut self, peer: PeerId) {
         self.announce_changes();
         let beat = Beat {
             vouch: self.vouch_to(peer),
             has_extras: self.digests.has_extras_for(peer),
             has_heard_former_homes: self.has_heard_former_homes(),
             is_behind: self.is_behind(peer),
+            has_stored_receiver: self.has_stored_entry(peer),
+            stored_visitors: self.stored_visitors(peer),
+            is_visit_stored: self.is_visit_stored(peer),
             sent_ms: self.elapsed_ms(),
             echo_ms: self.links.open.get(&peer).and_then(|link| link.comparison.echo_ms(self.now.steady_ms)),
             roster: self.roster.digest(),
@@ -344,6 +348,10 @@ impl Node {
             self.gossip.hasten_store();
             self.beat_soon();
         }
+        if beat.has_stored_receiver && !self.is_known(self.me) {
+            self.follow_roster();
+        }
+        self.compare_visitors(from, previous.stored_visitors);
         self.compare_rosters(from, beat.roster);
         self.compare_digests(from, previous, beat);
     }

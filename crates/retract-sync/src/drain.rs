@@ -30,7 +30,7 @@ impl Node {
         let state = self.own_entry().state;
         let hindrances = [
             (self.is_twin(), Hindrance::Twin),
-            (!self.gossip.joined, Hindrance::Joining),
+            (!self.gossip.joined || !self.is_known(self.me), Hindrance::Joining),
             (self.disk.failure.is_some(), Hindrance::DiskFailed),
             (state == MemberState::Left, Hindrance::Left),
             (state == MemberState::Draining, Hindrance::Draining),
@@ -94,18 +94,19 @@ impl Node {
         if machines.len() < 2 && leaving.iter().any(Member::can_be_home) {
             return Err(Error::Refused("fewer than two working machines would remain, so nothing could be saved"));
         }
-        let has_copies =
-            |member: &Member| !member.is_laptop() || statuses.iter().any(|it| it.awaited.contains(&member.id()));
-        if !accept_loss && leaving.iter().any(|it| is_gone(it) && has_copies(it) && self.may_hold_only_copies(it)) {
+        let is_awaited = |member: &Member| statuses.iter().any(|it| it.awaited.contains(&member.id()));
+        let is_needed = |it: &Member| if it.is_laptop() { is_awaited(it) } else { self.may_hold_only_copies(it) };
+        if !accept_loss && leaving.iter().any(|it| is_gone(it) && is_needed(it)) {
             return Err(Error::Refused(
-                "it has been out of reach since another machine was given up or lost data, so saved edits may be on \
-                 its disk alone; bring it back, or give those edits up with `--accept-loss`",
+                "it has been out of reach since another machine was given up or may have lost data, so saved edits may \
+                 be on its disk alone; bring it back, or give those edits up with `--accept-loss`",
             ));
         }
         let lost = self.next_loss();
         let ordered = |member: Member| match member.state {
             _ if is_gone(&member) => {
-                let marks = Marks { lost, ..member.marks };
+                let is_provisional = !accept_loss && !self.may_hold_only_copies(&member);
+                let marks = Marks { lost, is_provisional, ..member.marks };
                 Member { state: MemberState::Left, down: true, marks, ..member }.raised(ORDER_STEP)
             }
             MemberState::Active => Member { state: MemberState::Draining, ..member }.raised(ORDER_STEP),
@@ -130,10 +131,22 @@ impl Node {
         }
         let ordered = |member: Member| match member.state {
             MemberState::Active => member,
-            _ => Member { state: MemberState::Active, down: member.down && !member.is_laptop(), ..member }
-                .raised(ORDER_STEP),
+            _ => reinstated(member).raised(ORDER_STEP),
         };
         Ok(self.order(staying.into_iter().map(ordered).collect()))
+    }
+
+    /// Takes back each member that was given up by a peer which had yet to hear of an earlier loss, as when two are given up
+    /// at once. It is then waited for, just as if the order had been refused. Every server comes to the same entry.
+    pub(crate) fn void_rash_orders(&mut self) {
+        let is_rash = |it: &Member| self.losses_unshown_by(it).any(|loss| loss < (it.marks.lost, it.id()));
+        let has_copies = |it: &Member| !it.is_laptop() || self.summaries().any(|(_, doc)| doc.pins.contains(&it.id()));
+        let ordered = self.roster.iter().filter(|it| it.is_given_up() && it.marks.is_provisional);
+        let void =
+            ordered.filter(|it| !self.own_entry().is_laptop() && it.id() != self.me && is_rash(it) && has_copies(it));
+        for member in Vec::from_iter(void.map(|it| reinstated(Member::clone(it)).raised(1))) {
+            self.adopt(member);
+        }
     }
 
     fn order(&mut self, entries: Vec<Member>) -> Vec<Member> {
@@ -173,6 +186,11 @@ impl Node {
         self.count_machines(&Vec::from_iter(homes())) < 2
             || self.count_machines(&Vec::from_iter(homes().filter(is_working))) == 1
     }
+}
+
+fn reinstated(member: Member) -> Member {
+    let marks = Marks { is_provisional: false, ..member.marks };
+    Member { state: MemberState::Active, down: member.down && !member.is_laptop(), marks, ..member }
 }
 
 /// Those on the machine of that name, or else the peer of that name.

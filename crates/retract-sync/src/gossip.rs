@@ -48,6 +48,8 @@ pub(crate) struct Gossip {
     unstored: bool,
     storing: bool,
     next_store_ms: u64,
+    /// How many times this process has stored the roster.
+    pub stores: u64,
 }
 
 impl Gossip {
@@ -62,6 +64,15 @@ impl Gossip {
 
     pub fn hasten_ring(&mut self) {
         (self.ring_is_stale, self.next_ring_ms) = (true, 0);
+    }
+
+    /// What [`Self::stores`] will be once the roster is on the disk as it is now.
+    pub fn next_store(&self) -> u64 {
+        self.stores + 1 + u64::from(self.storing)
+    }
+
+    pub fn store_in_time(&mut self) {
+        self.unstored = true;
     }
 
     pub fn hasten_store(&mut self) {
@@ -289,6 +300,9 @@ impl Node {
         let matters = self.member(peer).is_none_or(|known| !known.is_but_for_life(&member));
         let has_new_marks = self.member(peer).is_some_and(|known| known.marks != member.marks);
         let was_silent = self.member(peer).is_some_and(|known| known.marks.silences < member.marks.silences);
+        if self.member(peer).is_none() {
+            self.note_newcomer(&member);
+        }
         if self.roster.merge(member.clone()) {
             if (was_silent || member.is_silent()) && self.ring.silent.insert(peer) {
                 self.knowledge.settling.reconsider();
@@ -296,7 +310,7 @@ impl Node {
             self.gossip.news.insert(peer);
             self.gossip.changed_ms = self.now.steady_ms;
             self.gossip.ring_is_stale |= matters;
-            self.gossip.unstored |= matters || has_new_marks || peer == self.me;
+            self.gossip.unstored |= matters || has_new_marks || peer == self.me || !member.is_laptop();
         }
     }
 
@@ -304,8 +318,11 @@ impl Node {
     pub(crate) fn follow_roster(&mut self) {
         let (now_ms, size) = (self.now.steady_ms, self.roster.len() as u64);
         self.announce_loss();
+        self.await_visitors_of_ended_lives();
+        self.review_being_known();
         if self.gossip.ring_is_stale && now_ms >= self.gossip.next_ring_ms {
             self.retire_replaced_servers();
+            self.void_rash_orders();
             self.announce_loss();
             self.gossip.ring_is_stale = false;
             self.gossip.next_ring_ms = now_ms + size / 4;
@@ -332,7 +349,10 @@ impl Node {
     }
 
     pub(crate) fn on_roster_stored(&mut self) {
-        (self.gossip.storing, self.gossip.identity.is_stored) = (false, true);
+        (self.gossip.storing, self.gossip.stores) = (false, self.gossip.stores + 1);
+        self.note_life_stored();
+        self.acknowledge_newcomers();
+        self.acknowledge_visitors();
         self.gossip.revocations.end_storing();
         self.follow_roster();
     }

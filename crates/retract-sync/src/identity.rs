@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::member::KeyMark;
+use crate::member::{KeyMark, Start};
 use crate::roster::Roster;
 use crate::{DiskId, Life, Marks, Member, MemberState, Node, PeerId, Profile, Time};
 
@@ -102,12 +102,19 @@ impl Node {
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
                 let moved = stored.profile != profile;
-                let entry = Member { down: false, profile, life, more, ..stored.clone() };
+                let start = if stored.is_laptop() { Start::Stored } else { Start::Unstored(stored.life.nonce) };
+                let entry = Member { down: false, profile, life, start, more, ..stored.clone() };
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
             None => Member { disk: DiskId(self.random() | 1), life, more, ..Member::new(profile, self.now.unix_ms) },
         };
         self.adopt(entry);
+    }
+
+    /// Call it when a roster has been stored.
+    pub(crate) fn note_life_stored(&mut self) {
+        self.gossip.identity.is_stored = true;
+        self.adopt(Member { start: Start::Stored, ..self.own_entry().clone() });
     }
 
     fn under(&self, id: PeerId, profile: Profile) -> Profile {
@@ -125,13 +132,8 @@ impl Node {
         if holder.is_some() {
             self.end_guess();
         }
-        let has_own_place = |member: &Member| {
-            let (own, other) = (&own.profile, &member.profile);
-            let same_name = (&other.machine, &other.name, &other.owner) == (&own.machine, &own.name, &own.owner);
-            other.has_place_of(own) || (self.gossip.identity.is_named && same_name)
-        };
         // A laptop's ID comes from its credential.
-        let is_own = |member: &Member| own.is_laptop() || has_own_place(member);
+        let is_own = |member: &Member| own.is_laptop() || self.has_own_place(member);
         if holder.is_some_and(|holder| is_own(holder) && holder.state != MemberState::Left) {
             return;
         }
@@ -139,7 +141,7 @@ impl Node {
         let others = members.iter().filter(|member| member.id() != self.me);
         let replaced = others
             .filter(|member| self.roster.get(member.id()).is_none_or(|known| known <= member))
-            .filter(|member| member.state != MemberState::Left && has_own_place(member))
+            .filter(|member| member.state != MemberState::Left && self.has_own_place(member))
             .max_by_key(|member| (member.profile.has_place_of(&own.profile), member.life, member.joined_ms));
         match replaced.cloned() {
             Some(replaced) => {
@@ -153,6 +155,12 @@ impl Node {
             None => return,
         }
         holder.into_iter().for_each(|holder| self.roster.yield_to(holder));
+    }
+
+    fn has_own_place(&self, member: &Member) -> bool {
+        let (own, other) = (self.profile(), &member.profile);
+        let same_name = (&other.machine, &other.name, &other.owner) == (&own.machine, &own.name, &own.owner);
+        other.has_place_of(own) || (self.gossip.identity.is_named && same_name)
     }
 
     /// This peer has every entry that the server has. If none of them was its place, it is a new member.
@@ -188,14 +196,20 @@ impl Node {
             return self.step_aside(theirs);
         }
         let is_other_disk = theirs.disk != own.disk;
+        let is_undecided = is_other_disk && self.roster.is_guess;
+        if is_undecided && !self.has_own_place(&theirs) {
+            // Its ID is that of a server which has moved away, and it is about to take another.
+            return;
+        }
         let Identity { is_new, last_life, .. } = &mut self.gossip.identity;
-        let is_forgotten =
-            |last: &mut Life| theirs.life != own.life && (theirs.life > *last || *is_new || is_other_disk);
+        let is_later = |last: &Life| theirs.life > *last && theirs.start != Start::Unstored(last.nonce);
+        let is_forgotten = |last: &mut Life| theirs.life != own.life && (is_later(last) || *is_new || is_other_disk);
         if last_life.take_if(is_forgotten).is_some() {
             self.knowledge.losses.note_lost_disk();
         }
-        if !self.roster.is_news(&theirs) || (is_other_disk && self.roster.is_guess) {
-            return;
+        let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);
+        if !self.roster.is_news(&theirs) || is_undecided {
+            return self.adopt(Member { marks: Marks { is_known, ..own.marks }, ..own });
         }
         // An order raises the incarnation. And an empty folder where one has left is a new member.
         let is_order = theirs.incarnation > own.incarnation && !(is_other_disk && theirs.state == MemberState::Left);
@@ -207,8 +221,9 @@ impl Node {
             rival: if theirs.life == own.life { own.rival } else { theirs.life.nonce },
             marks: Marks {
                 lost: own.marks.lost.max(theirs.marks.lost),
-                shown: own.marks.shown,
                 silences: own.marks.silences.max(theirs.marks.silences.saturating_add(1) & !1),
+                is_known,
+                ..own.marks
             },
             ..own
         };

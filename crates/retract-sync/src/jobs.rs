@@ -64,6 +64,7 @@ pub(crate) struct Built {
     pub damaged: bool,
     /// As in [`Stored`].
     pub missing: u64,
+    pub unnamed: u32,
     pub lost: Box<[Head]>,
     pub unreadable: bool,
     /// Some of it has the right checksum, and is no snapshot or change that this release takes.
@@ -122,8 +123,8 @@ fn check(snapshot: &[u8]) -> Option<Box<Built>> {
 }
 
 fn build(stored: Stored) -> Built {
-    let Stored { damaged, missing, unreadable, .. } = stored;
-    let mut built = Built { damaged, missing, lost: stored.lost, unreadable, ..Built::default() };
+    let Stored { damaged, missing, unnamed, unreadable, .. } = stored;
+    let mut built = Built { damaged, missing, unnamed, lost: stored.lost, unreadable, ..Built::default() };
     if let Some(bytes) = &stored.snapshot {
         built.snapshot_bytes = bytes.len();
         match Document::load(bytes) {

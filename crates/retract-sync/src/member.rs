@@ -44,6 +44,15 @@ pub struct Life {
     pub nonce: u64,
 }
 
+/// Whether a server's folder knows of its present life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Start {
+    /// It may not yet. The folder's last life had this nonce.
+    Unstored(u64),
+    #[default]
+    Stored,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberState {
     Active,
@@ -62,6 +71,12 @@ pub struct Marks {
     pub shown: u64,
     /// In a large cluster, made odd by a neighbour that cannot reach the server, and even again by the server.
     pub silences: u64,
+    /// Two other machines have stored this server's entry, or all that there were.
+    pub is_known: bool,
+    /// It was given up because no other loss was known, so the order is void if there was one.
+    pub is_provisional: bool,
+    /// The number that the laptops in `awaits` have to show.
+    pub doubted: u64,
 }
 
 /// Of two entries for one peer the greater wins, so the order of the fields is the merge rule.
@@ -77,11 +92,14 @@ pub struct Member {
     pub profile: Profile,
     pub disk: DiskId,
     pub life: Life,
+    pub start: Start,
     /// The nonce of the last other life that this one has found in its entry.
     pub rival: u64,
     /// Set for a process that has stepped aside, with the member whose identity it had.
     pub twin_of: Option<PeerId>,
     pub marks: Marks,
+    /// The laptops that it knew to be with another server when that one's life ended.
+    pub awaits: Vec<PeerId>,
     /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
     /// passes on unread.
     pub more: Vec<u8>,
@@ -89,9 +107,9 @@ pub struct Member {
 
 impl Member {
     pub fn new(profile: Profile, joined_ms: u64) -> Self {
-        let (disk, life, rival, twin_of, marks, more) = Default::default();
+        let (down, disk, life, start, rival, twin_of, marks, awaits, more) = Default::default();
         let state = MemberState::Active;
-        Self { incarnation: 0, state, down: false, joined_ms, profile, disk, life, rival, twin_of, marks, more }
+        Self { incarnation: 0, state, down, joined_ms, profile, disk, life, start, rival, twin_of, marks, awaits, more }
     }
 
     /// It was removed without handing anything on, so what only it held is lost.

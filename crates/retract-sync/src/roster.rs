@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::ids::{hash_bytes, mix};
-use crate::{DiskId, Life, Member, MemberState, PeerId, Profile};
+use crate::wire::Visitors;
+use crate::{DiskId, Life, Marks, Member, MemberState, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Format 3 has an `UnmarkedMember` and lacks `is_founded` and `is_guess`. Formats 1 and 2 have an `EarlyMember` and lack `me` too,
-/// and format 1 also lacks `met_seeds`.
+/// Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess` and `visitors`. Formats 1 and 2 have an `EarlyMember` and lack
+/// `me` too, and format 1 also lacks `met_seeds`.
 const FORMAT: u8 = 4;
 
 /// Incarnation, state, `down`, `joined_ms` and profile.
@@ -29,6 +30,13 @@ pub(crate) struct Roster {
     pub is_founded: bool,
     /// `me` is only an empty folder's guess: it has yet to see whom it replaces. Likewise.
     pub is_guess: bool,
+    /// What other servers have last said of their laptops. Likewise.
+    pub visitors: BTreeMap<PeerId, Visitors>,
+    /// Some server [is known](Marks::is_known).
+    pub has_known: bool,
+    /// The greatest number that any server has asked each laptop to show, and any at all.
+    doubts: BTreeMap<PeerId, u64>,
+    latest_doubt: u64,
     latest_loss: u64,
     latest_laptop_loss: u64,
     members_digest: u64,
@@ -52,14 +60,19 @@ impl Roster {
         &self.revoked
     }
 
-    /// The greatest number that any server's loss of data has had.
-    pub fn latest_loss(&self) -> u64 {
-        self.latest_loss
-    }
-
-    /// The same, counting the laptops that were given up.
+    /// The greatest number that any loss of data has had, counting the laptops that were given up.
     pub fn latest_loss_of_any(&self) -> u64 {
         self.latest_loss.max(self.latest_laptop_loss)
+    }
+
+    /// The greatest number that this laptop has to show.
+    pub fn latest_asked_of(&self, laptop: PeerId) -> u64 {
+        self.latest_loss.max(self.doubts.get(&laptop).copied().unwrap_or(0))
+    }
+
+    /// The same for any laptop.
+    pub fn latest_asked(&self) -> u64 {
+        self.latest_loss.max(self.latest_doubt)
     }
 
     pub fn digest(&self) -> u64 {
@@ -88,6 +101,14 @@ impl Roster {
         let hash = hash_bytes(&postcard::to_stdvec(&member).expect("a vector takes any length"));
         let latest = if member.is_laptop() { &mut self.latest_laptop_loss } else { &mut self.latest_loss };
         *latest = member.marks.lost.max(*latest);
+        if !member.is_laptop() {
+            self.has_known |= member.marks.is_known;
+            self.latest_doubt = self.latest_doubt.max(member.marks.doubted);
+            for laptop in &member.awaits {
+                let asked = self.doubts.entry(*laptop).or_default();
+                *asked = member.marks.doubted.max(*asked);
+            }
+        }
         let replaced = self.members.insert(member.id(), (member, hash));
         self.members_digest ^= hash ^ replaced.map_or(0, |(_, hash)| hash);
         true
@@ -138,7 +159,8 @@ impl Roster {
 
     pub fn encode(&self) -> Vec<u8> {
         let members: Vec<&Arc<Member>> = self.iter().collect();
-        let stored = (members, &self.revoked, self.met_seeds, self.me, (self.is_founded, self.is_guess));
+        let stored =
+            (members, &self.revoked, self.met_seeds, self.me, (self.is_founded, self.is_guess, &self.visitors));
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
 
@@ -147,9 +169,10 @@ impl Roster {
             incarnation,
             state,
             down,
+            marks: Marks { is_known: true, ..Marks::default() },
             ..Member::new(profile, joined_ms)
         };
-        let (members, revoked, met_seeds, me, flags): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
+        let (members, revoked, met_seeds, me, own): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
             (3, bytes) => {
                 let (members, revoked, met_seeds, me): (Vec<UnmarkedMember>, _, _, _) =
@@ -162,17 +185,17 @@ impl Roster {
                     more,
                     ..early(first)
                 };
-                (members.into_iter().map(member).collect(), revoked, met_seeds, me, (true, false))
+                (members.into_iter().map(member).collect(), revoked, met_seeds, me, (true, false, BTreeMap::new()))
             }
             (format @ (1 | 2), bytes) => {
                 let ((members, revoked), rest) = postcard::take_from_bytes::<(Vec<EarlyMember>, _)>(bytes).ok()?;
                 let met_seeds = *format == 1 || postcard::from_bytes(rest).ok()?;
-                (members.into_iter().map(early).collect(), revoked, met_seeds, None, (true, false))
+                (members.into_iter().map(early).collect(), revoked, met_seeds, None, (true, false, BTreeMap::new()))
             }
             _ => return None,
         };
-        let (is_founded, is_guess) = flags;
-        let mut roster = Self { met_seeds, me, is_founded, is_guess, ..Self::default() };
+        let (is_founded, is_guess, visitors) = own;
+        let mut roster = Self { met_seeds, me, is_founded, is_guess, visitors, ..Self::default() };
         for member in members {
             roster.merge(Arc::new(member));
         }

@@ -17,6 +17,8 @@ pub(crate) struct Confirmer {
     pub peer: PeerId,
     /// It is on another machine than this peer.
     pub is_elsewhere: bool,
+    /// This peer is a laptop, and nobody would ask it if that home were to forget.
+    pub is_unwitnessed: bool,
 }
 
 #[derive(Default)]
@@ -82,9 +84,18 @@ impl Node {
         ranked.first_chunk().copied()
     }
 
+    /// `None` if what that peer confirms cannot count yet.
+    fn confirmer(&self, peer: PeerId) -> Option<Confirmer> {
+        let link = self.links.open.get(&peer).filter(|link| link.is_server())?;
+        let is_unwitnessed = self.own_entry().is_laptop() && !link.last_beat.is_visit_stored;
+        let home = Confirmer { peer, is_elsewhere: self.is_second_machine(peer), is_unwitnessed };
+        (self.is_known(self.me) && self.is_known(peer)).then_some(home)
+    }
+
     pub(crate) fn on_stored(&mut self, from: PeerId, doc: DocId, stamp: Stamp) {
-        if self.agenda.index.saving.contains(&doc) && self.links.is_server(from) {
-            let home = Confirmer { peer: from, is_elsewhere: self.is_second_machine(from) };
+        if self.agenda.index.saving.contains(&doc)
+            && let Some(home) = self.confirmer(from)
+        {
             self.with(doc, |replica, cx| replica.on_stored(cx, home, stamp));
         }
     }
@@ -94,10 +105,11 @@ impl Node {
         if !self.clock.has_made(stamp) || !self.links.is_server(from) {
             return;
         }
-        let home = Confirmer { peer: from, is_elsewhere: self.is_second_machine(from) };
-        self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
-        if home.is_elsewhere {
-            self.note_shown(doc, stamp);
+        if let Some(home) = self.confirmer(from) {
+            self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
+            if home.is_elsewhere {
+                self.note_shown(doc, stamp);
+            }
         }
         self.on_handed_over(from, doc, stamp, epoch);
     }

@@ -12,7 +12,7 @@ use crate::knowledge::Lack;
 use crate::placement::Epoch;
 use crate::provenance::{Evidence, Seal};
 use crate::survey::{Offer, Wanted};
-use crate::{Channel, DocId, Doubt, Member, Names, PeerId, Query, Status};
+use crate::{Channel, DocId, Doubt, Life, Member, Names, PeerId, Query, Status};
 
 const FORMAT: u8 = 6;
 
@@ -76,6 +76,7 @@ pub(crate) enum Message<'a> {
         stamp: Stamp,
         lacking: Vec<(DocId, Lack)>,
     },
+    Visitors(Visitors),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -238,9 +239,23 @@ pub(crate) struct Beat {
     pub has_heard_former_homes: bool,
     /// The sender lacks something that the receiver has had for a while, or cannot tell.
     pub is_behind: bool,
+    /// The receiver's entry is on the sender's disk.
+    pub has_stored_receiver: bool,
+    /// So are the receiver's visitors as of this time.
+    pub stored_visitors: Option<Stamp>,
+    /// To a laptop: another machine has stored that it is here.
+    pub is_visit_stored: bool,
     pub sent_ms: u64,
     /// By the receiver's clock, this was sent no earlier.
     pub echo_ms: Option<u64>,
+}
+
+/// The laptops that may have saved a change with a server alone, at one time of one life.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Visitors {
+    pub life: Life,
+    pub stamp: Stamp,
+    pub laptops: Vec<PeerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -117,12 +117,21 @@ fn some_servers(sim: &Sim) -> Vec<usize> {
     world.rng.choose_multiple(servers, SAMPLE)
 }
 
-/// A laptop that has been off since a server lost data is rightly waited for. No other is.
+/// A laptop that has been off since a server lost data is rightly waited for, and so is one that a server may still have had
+/// as a visitor when it stopped. No other is.
 async fn give_up_stopped_laptops(admin: &Client, peer: usize) {
     let sim = &admin.sim;
-    let is_stopped = |laptop: &Peer| laptop.is_laptop() && laptop.process.is_none();
-    let stopped = Vec::from_iter(sim.world().peers.iter().filter(|it| is_stopped(it)).map(|it| it.name().to_owned()));
-    if stopped.is_empty() || !sim.world().was_data_lost_since(0) {
+    let stopped = {
+        let world = sim.world();
+        let first_stop_us = world.peers.iter().filter(|it| !it.is_laptop()).filter_map(|it| it.stops_us.first()).min();
+        let was_visitor =
+            |it: &Peer| first_stop_us.zip(it.stops_us.last()).is_some_and(|(at, off)| *at < off + SETTLING);
+        let stopped = world.peers.iter().filter(|it| it.is_laptop() && it.process.is_none());
+        Vec::from_iter(
+            stopped.filter(|it| world.was_data_lost_since(0) || was_visitor(it)).map(|it| it.name().to_owned()),
+        )
+    };
+    if stopped.is_empty() {
         return;
     }
     let Some(status) = admin.require::<ClusterStatus>(peer, &Request::get("/v1/cluster")).await else { return };

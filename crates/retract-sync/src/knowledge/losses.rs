@@ -4,6 +4,9 @@
 //! a number in the roster. Every member then has a home confirm each of its copies, and notes the number in its own
 //! entry. Until it has, giving it up needs an explicit order, and if it is a laptop, its pinned documents are not safe.
 
+mod newcomers;
+mod visits;
+
 use std::collections::BTreeSet;
 
 use crate::catalog::{CopyRole, pins_of};
@@ -21,6 +24,8 @@ pub(crate) struct Losses {
     pub is_unannounced: bool,
     is_of_disk: bool,
     showing: Option<Showing>,
+    newcomers: newcomers::Newcomers,
+    visits: visits::Visits,
 }
 
 impl Losses {
@@ -43,7 +48,7 @@ struct Showing {
 impl Node {
     /// Later than all that this peer knows of. The clock orders it among those that it does not.
     pub(crate) fn next_loss(&self) -> u64 {
-        self.now.unix_ms.max(self.roster.latest_loss_of_any().saturating_add(1))
+        self.now.unix_ms.max(self.roster.latest_loss_of_any().max(self.roster.latest_asked()).saturating_add(1))
     }
 
     /// A lost disk makes a new ring, so that nobody takes this peer's word without knowing of the loss. After damage
@@ -64,12 +69,17 @@ impl Node {
     }
 
     pub(crate) fn review_losses(&mut self) {
+        self.review_visits();
+        self.seek_known_servers();
         if !self.gossip.joined || !self.has_read_its_disk() {
             return;
         }
         // Laptops save nothing with each other.
-        let loss =
-            if self.own_entry().is_laptop() { self.roster.latest_loss() } else { self.roster.latest_loss_of_any() };
+        let loss = if self.own_entry().is_laptop() {
+            self.roster.latest_asked_of(self.me)
+        } else {
+            self.roster.latest_loss_of_any()
+        };
         let now_ms = self.now.steady_ms;
         if loss <= self.own_entry().marks.shown {
             return;
@@ -109,14 +119,19 @@ impl Node {
 
     /// Whether a member that it may have saved a change with has lost data since this member last had its copies confirmed.
     pub(crate) fn may_hold_only_copies(&self, member: &Member) -> bool {
-        let others = self.roster.iter().filter(|it| it.profile.machine != member.profile.machine);
-        let mut others = others.filter(|it| !(it.is_laptop() && member.is_laptop()));
-        member.state != MemberState::Left && others.any(|other| other.marks.lost > member.marks.shown)
+        member.state != MemberState::Left && self.losses_unshown_by(member).next().is_some()
     }
 
-    /// The same for a laptop, about any server.
+    /// Those losses, each as its number and its member.
+    pub(crate) fn losses_unshown_by(&self, member: &Member) -> impl Iterator<Item = (u64, PeerId)> {
+        let others = self.roster.iter().filter(|it| it.profile.machine != member.profile.machine);
+        let others = others.filter(|it| !(it.is_laptop() && member.is_laptop()));
+        others.filter(|other| other.marks.lost > member.marks.shown).map(|other| (other.marks.lost, other.id()))
+    }
+
+    /// The same for a laptop, about any server, and about the restart of one that it was with.
     pub(crate) fn is_awaited(&self, laptop: PeerId) -> bool {
-        let is_late = |member: &Member| member.marks.shown < self.roster.latest_loss();
+        let is_late = |member: &Member| member.marks.shown < self.roster.latest_asked_of(laptop);
         self.knowledge.losses.is_unannounced || self.member(laptop).is_some_and(is_late)
     }
 

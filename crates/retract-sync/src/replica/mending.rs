@@ -28,7 +28,7 @@ const SECOND_ASKING_MS: u64 = 1_000;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Damage {
     expected: Version,
-    /// At least this many. Nothing else is known of appends that came after the last summary.
+    /// At least this many. Nothing else is known of later appends than the last summary, if their witness is gone too.
     operations: u64,
     /// Who could open it. The change that shut someone out may be among those that it cannot apply.
     access: Vec<String>,
@@ -106,8 +106,8 @@ impl Replica {
         let was_whole = self.state.is_whole() || (self.state.condition() == Condition::Damaged && self.is_created());
         let access = self.summary.access.clone();
         let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, ..Damage::default() });
-        let missing = if summary_was_old { built.missing } else { 0 };
-        let had = retract_store::operations_with(&built.document, &built.salvage) + missing;
+        let (missing, unnamed) = if summary_was_old { (built.missing, built.unnamed) } else { (0, 0) };
+        let had = retract_store::operations_with(&built.document, &built.salvage) + u64::from(unnamed);
         damage.operations = damage.operations.max(had);
         let summarized = if lost_some { self.summary.version.heads() } else { &[] };
         damage.expected = damage.expected.heads().iter().chain(summarized).chain(&built.lost).copied().collect();

@@ -2,7 +2,7 @@
 //! the change and all its ancestors on disk. No roster change, failure detector or leader is on that path.
 //!
 //! If that home loses its disk, the others must know whom else to ask. They know each other and the pins. So a change
-//! from any other peer needs two homes, and so does a pin itself.
+//! from any other peer needs two homes, and so does a pin itself, and a laptop whose visit no other machine has stored.
 
 use std::collections::VecDeque;
 
@@ -219,14 +219,15 @@ impl Replica {
     }
 
     /// A server's import needs only one, since every search asks that server, and no older text can pass for it.
-    fn needs_two_homes(&self, cx: &Context) -> bool {
+    fn needs_two_homes(&self, cx: &Context, home: Confirmer) -> bool {
         let is_import = || !cx.is_on_laptop() && self.loaded().is_some_and(|it| it.document.operations() <= 2);
-        self.other_homes >= 2 && (self.is_saving_its_pin() || (self.role == CopyRole::Guest && !is_import()))
+        self.other_homes >= 2
+            && (home.is_unwitnessed || self.is_saving_its_pin() || (self.role == CopyRole::Guest && !is_import()))
     }
 
     /// A home has all that this peer held at `stamp`.
     pub fn on_confirmed(&mut self, cx: &mut Context, home: Confirmer, stamp: Stamp) {
-        let needs_two = self.needs_two_homes(cx);
+        let needs_two = self.needs_two_homes(cx, home);
         let Some(pending) = self.pending_mut() else { return };
         let is_saved = |older: &mut Backlog| {
             let first = older.first_home.replace((home, stamp)).filter(|(_, stamp)| older.newest < *stamp);
@@ -245,7 +246,7 @@ impl Replica {
 
     /// A home has the push with this stamp.
     pub fn on_stored(&mut self, cx: &mut Context, home: Confirmer, stamp: Stamp) {
-        let needs_two = self.needs_two_homes(cx);
+        let needs_two = self.needs_two_homes(cx, home);
         if self.tracked(stamp).is_some_and(|change| home.completes(change.first_home.replace(home), needs_two)) {
             self.end_saving(cx, stamp);
         }

@@ -168,7 +168,7 @@ impl Node {
             heard: BTreeMap::new(),
             taken: BTreeMap::new(),
             laptops: BTreeSet::new(),
-            loss: self.roster.latest_loss(),
+            loss: self.roster.latest_asked(),
             has_documents: false,
             working: BTreeSet::new(),
             statuses: BTreeMap::new(),
@@ -300,7 +300,7 @@ impl Node {
         let slow = clocks.iter().take_while(|(lead_ms, ..)| lead_ms.abs_diff(median_lead_ms) > SLOW_CLOCK_MS);
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
-        let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_loss();
+        let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_asked();
         let is_covered = is_sure && inquiry.found.silent.is_empty() && self.have_copies_elsewhere(&inquiry.unheard);
         let survey = Survey {
             may_hide: !inquiry.unheard.is_empty() && !is_covered,
@@ -318,7 +318,7 @@ impl Node {
         // The receipts that make it safe are newer than the counts of a peer that was still filling.
         let has_old_counts = inquiry.round == 1 && survey.statuses.iter().any(|it| it.is_filling) && survey.is_safe();
         let is_by_author = matches!(&inquiry.question, Question::List(wanted) if wanted.filter.author.is_some());
-        let is_outdated = is_by_author && survey.silent.is_empty() && inquiry.loss != self.roster.latest_loss();
+        let is_outdated = is_by_author && survey.silent.is_empty() && inquiry.loss != self.roster.latest_asked();
         if has_old_counts || is_outdated || (resume.is_some() && inquiry.round < MOST_ROUNDS) {
             return self.inquire(asker, inquiry.question, inquiry.wait_ms, inquiry.round + 1);
         }

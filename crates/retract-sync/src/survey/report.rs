@@ -192,7 +192,9 @@ impl Node {
             unix_ms: self.now.unix_ms,
             holds: match question {
                 Question::WhoHolds(doc) => self.summary(*doc).is_some() || self.needs_upgrade(*doc),
-                Question::Client(Query::Revocation(credential)) => self.has_stored_revocation(credential),
+                Question::Client(Query::Revocation(credential)) => {
+                    self.has_stored_revocation(credential) && self.is_known(self.me)
+                }
                 Question::Client(_) | Question::List(_) => had_loss,
             },
             is_empty: handed_on.is_empty() && self.summaries().next().is_none(),

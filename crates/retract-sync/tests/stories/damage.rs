@@ -254,3 +254,37 @@ fn nor_for_one_that_was_stored_together_with_an_edit_that_had_not_seen_it() {
     assert!(!cluster.read("ada", doc).unwrap().contains("first"));
     assert!(cluster.node("ada").has_lost_changes(doc));
 }
+
+#[test]
+fn whatever_damage_one_disk_takes_again_and_again_raises_no_alarm() {
+    for seed in 0..40 {
+        let (mut cluster, mut rng) = (Cluster::of(&TRIO), fastrand::Rng::with_seed(seed));
+        let docs = [(); 6].map(|()| cluster.create("ada", "Pay"));
+        (0..4).for_each(|_| docs.iter().for_each(|doc| cluster.append_saved("ben", *doc, " more")));
+        cluster.pass(100);
+        for round in 0..8 {
+            cluster.power_off("cyd");
+            let disk = cluster.peer("cyd").disk.clone();
+            let is_history = |file: &String| file.starts_with("log-") || file.starts_with("doc-");
+            for file in disk.list().unwrap().into_iter().filter(is_history) {
+                let bytes = disk.open(&file).unwrap().read_all().unwrap();
+                let at = rng.usize(..=bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0));
+                match rng.u8(..6) {
+                    0 => disk.tamper(&file, |bytes| bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1)),
+                    1 => disk.tamper(&file, |bytes| bytes.iter_mut().skip(at).take(500).for_each(|byte| *byte = 0)),
+                    2 => disk.tamper(&file, |bytes| bytes.truncate(at)),
+                    3 => disk.remove(&file).unwrap(),
+                    _ => {}
+                }
+            }
+            cluster.start("cyd");
+            cluster.pass(1_000);
+            for doc in docs {
+                let is_read = |cluster: &mut Cluster| cluster.read("cyd", doc).is_ok_and(|text| text.len() == 23);
+                assert!((0..5).any(|_| is_read(&mut cluster)), "seed {seed}, round {round}");
+                assert!(!cluster.node("cyd").has_lost_changes(doc), "seed {seed}, round {round}");
+            }
+            cluster.pass(500);
+        }
+    }
+}

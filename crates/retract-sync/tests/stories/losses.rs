@@ -215,28 +215,108 @@ fn giving_a_laptop_up_does_not_wait_for_another() {
     assert!(says_safe(&mut cluster, "ben"));
 }
 
-#[test]
-#[should_panic(expected = "open: replica-2")]
-fn two_machines_are_not_given_up_at_once_through_different_peers() {
-    let mut cluster = five();
-    ["dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
-    cluster.pass(3_000);
-    let (statuses, now) = (cluster.survey("ada", Query::Status).statuses, cluster.now());
-    let orders = [("ada", "dot"), ("ben", "eve")].map(|(by, it)| cluster.node(by).drain(now, it, &statuses, false));
-    cluster.pass(5_000);
-    assert!(orders.iter().any(Result::is_err) || !says_safe(&mut cluster, "cyd"), "open: replica-2");
+/// Gives each up through its own peer, before any has heard of another's order.
+fn give_up_at_once(cluster: &mut Cluster, orders: &[(Name, Name)]) {
+    let (statuses, now) = (cluster.survey(orders[0].0, Query::Status).statuses, cluster.now());
+    orders.iter().for_each(|(by, it)| _ = cluster.node(by).drain(now, it, &statuses, false).unwrap());
 }
 
 #[test]
-#[should_panic(expected = "open: known-5")]
+fn two_machines_are_not_given_up_at_once_through_different_peers() {
+    for apart_ms in [0, 4_000] {
+        let mut cluster = five();
+        ["dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
+        cluster.pass(3_000);
+        give_up_at_once(&mut cluster, &[("ada", "dot"), ("ben", "eve")]);
+        cluster.isolate("ada");
+        cluster.pass(apart_ms);
+        cluster.heal();
+        assert!((0..50).all(|_| (cluster.pass(100), !says_safe(&mut cluster, "cyd")).1));
+        let is_waited_for = |name: &Name| cluster.node("cyd").members().any(|it| it.profile.name == *name);
+        let [second] = Vec::from_iter(["dot", "eve"].into_iter().filter(is_waited_for))[..] else { panic!("not one") };
+        assert!(matches!(cluster.drain("cyd", second), Err(Error::Refused(_))));
+        cluster.order_drain("cyd", second, true).unwrap();
+        cluster.pass(5_000);
+        assert!(says_safe(&mut cluster, "ada"));
+    }
+}
+
+#[test]
+fn nor_are_a_laptop_and_its_home() {
+    for first in ["laptop", "ada"] {
+        let (mut cluster, doc) = office();
+        strand(&mut cluster, doc);
+        cluster.power_off("ada");
+        cluster.add("dot", |_| {});
+        cluster.peer("dot").config.join = vec!["ben".into()];
+        cluster.restart_with("dot", MemoryDisk::default());
+        cluster.pass(4_000);
+        let statuses = cluster.survey("ben", Query::Status).statuses;
+        cluster.cut("ben", "cyd");
+        cluster.cut("ben", "dot");
+        for (by, it) in [("ben", first), ("cyd", if first == "ada" { "laptop" } else { "ada" })] {
+            let now = cluster.now();
+            cluster.node(by).drain(now, it, &statuses, false).unwrap();
+            cluster.pass(5);
+        }
+        cluster.heal();
+        cluster.pass(8_000);
+        assert!(!says_safe(&mut cluster, "ben"), "{first} first");
+    }
+}
+
+#[test]
 fn a_disk_that_is_put_back_to_a_copy_from_the_same_run_is_not_safe() {
-    let (mut cluster, doc) = office();
-    let old = cluster.peer("ada").disk.durable_copy();
-    strand(&mut cluster, doc);
-    cluster.restart_with("ada", old);
-    cluster.heal();
-    cluster.pass(6_000);
-    assert!(!says_safe(&mut cluster, "ben"), "open: known-5");
+    for restarted in [&[][..], &["ben", "cyd"]] {
+        let (mut cluster, doc) = office();
+        let old = cluster.peer("ada").disk.durable_copy();
+        strand(&mut cluster, doc);
+        for name in restarted {
+            cluster.power_off(name);
+            cluster.start(name);
+        }
+        cluster.restart_with("ada", old);
+        assert_waits_for_the_laptop(&mut cluster, doc);
+    }
+}
+
+#[test]
+fn a_laptop_that_comes_just_as_its_home_is_cut_off_saves_nothing_that_could_be_forgotten() {
+    let mut saved = 0;
+    for linked_ms in (0..1_500).step_by(100) {
+        let (mut cluster, doc) = office();
+        // Its disk says that the pin is saved only after another start.
+        cluster.power_off("laptop");
+        cluster.start("laptop");
+        cluster.pass(3_000);
+        cluster.power_off("laptop");
+        cluster.pass(3_000);
+        let old = cluster.peer("ada").disk.durable_copy();
+        ["ben", "cyd"].into_iter().for_each(|far| cluster.cut("laptop", far));
+        cluster.start("laptop");
+        cluster.pass(linked_ms);
+        ["ben", "cyd"].into_iter().for_each(|far| cluster.cut("ada", far));
+        let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+        if cluster.is_saved("laptop", doc, change) {
+            saved += 1;
+            cluster.power_off("laptop");
+            cluster.restart_with("ada", old);
+            assert_waits_for_the_laptop(&mut cluster, doc);
+        }
+    }
+    assert!(saved > 5);
+}
+
+#[test]
+fn a_restart_waits_only_for_the_laptops_that_were_with_that_server() {
+    let (mut cluster, _) = office();
+    cluster.add("other", |profile| profile.owner = Some("max".into()));
+    cluster.power_off("laptop");
+    cluster.pass(3_000);
+    cluster.power_off("ada");
+    cluster.start("ada");
+    cluster.pass(3_000);
+    assert!(says_safe(&mut cluster, "ben"));
 }
 
 #[test]
@@ -251,40 +331,85 @@ fn a_new_disk_that_was_restarted_before_it_met_the_others_is_not_safe_either() {
 }
 
 #[test]
-#[should_panic(expected = "open: known-5")]
 fn a_start_that_ends_before_it_has_stored_its_roster_is_no_loss() {
     let (mut cluster, _) = office();
     cluster.power_off("laptop");
-    for is_stalled in [true, false] {
+    cluster.pass(3_000);
+    for is_stalled in [true, true, false] {
         cluster.power_off("ada");
         cluster.peer("ada").files_stalled = is_stalled;
         cluster.start("ada");
         cluster.pass(1_000);
     }
     cluster.pass(5_000);
-    assert!(says_safe(&mut cluster, "ben"), "open: known-5");
+    assert!(says_safe(&mut cluster, "ben"));
 }
 
 #[test]
-#[should_panic(expected = "open: known-5")]
-fn a_newcomer_that_only_a_lost_disk_knew_of_is_waited_for() {
+fn but_it_hides_no_older_disk() {
+    let mut cluster = five();
+    let old = cluster.peer("dot").disk.durable_copy();
+    for is_stalled in [false, true] {
+        cluster.power_off("dot");
+        cluster.peer("dot").files_stalled = is_stalled;
+        cluster.start("dot");
+        cluster.pass(1_000);
+    }
+    cluster.power_off("eve");
+    cluster.peer("dot").files_stalled = false;
+    cluster.restart_with("dot", old);
+    cluster.pass(5_000);
+    assert!(matches!(cluster.drain("ben", "eve"), Err(Error::Refused(_))));
+}
+
+/// How many of some new documents are saved at once.
+fn saves(cluster: &mut Cluster, name: Name) -> usize {
+    let is_saved = |_: &u32| {
+        let new = cluster.node(name).new_doc_id();
+        let change = cluster.written(name, creation(new, "New.", None), 3_000).unwrap();
+        cluster.is_saved(name, new, change)
+    };
+    (0..8).filter(is_saved).count()
+}
+
+#[test]
+fn newcomers_that_one_lost_disk_would_leave_forgotten_save_nothing() {
     let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
-    let doc = cluster.create("ada", "Pay.");
+    cluster.create("ada", "Pay.");
     cluster.pass(3_000);
     ["ben", "cyd"].into_iter().for_each(|name| cluster.power_off(name));
-    let docs = Vec::from_iter((0..20).map(|_| cluster.node("ada").new_doc_id()));
-    cluster.add("dot", |_| {});
+    ["dot", "eve"].into_iter().for_each(|name| cluster.add(name, |_| {}));
     cluster.pass(4_000);
-    let mut saved = 0;
-    for new in docs {
-        let change = cluster.written("dot", creation(new, "New.", None), 3_000).unwrap();
-        saved += usize::from(cluster.is_saved("dot", new, change));
-    }
-    assert!(saved > 0);
-    cluster.power_off("dot");
+    assert_eq!(["ada", "dot", "eve"].map(|name| saves(&mut cluster, name)), [0; 3]);
+    assert_eq!(cluster.node("dot").hindrance(), Some(Hindrance::Joining));
+    cluster.start("ben");
+    cluster.pass(3_000);
+    assert_eq!((saves(&mut cluster, "dot"), cluster.node("dot").hindrance()), (8, None));
+    ["ben", "dot", "eve"].into_iter().for_each(|name| cluster.power_off(name));
     cluster.restart_with("ada", MemoryDisk::default());
     ["ben", "cyd"].into_iter().for_each(|name| cluster.start(name));
     cluster.pass(8_000);
-    assert_eq!(cluster.read("ben", doc).unwrap(), "Pay.");
-    assert!(!says_safe(&mut cluster, "ben"), "open: known-5");
+    assert!(cluster.survey("cyd", Query::Status).silent.contains(&cluster.id("dot")));
+}
+
+#[test]
+fn a_newcomer_stands_in_for_machines_that_are_given_up() {
+    let mut cluster = Cluster::of(&["ada", "ben"]);
+    cluster.create("ada", "Pay.");
+    cluster.power_off("ben");
+    cluster.add("cyd", |_| {});
+    cluster.pass(4_000);
+    cluster.drain("ada", "ben").unwrap();
+    cluster.pass(2_000);
+    assert_eq!(saves(&mut cluster, "cyd"), 8);
+}
+
+#[test]
+fn a_new_disk_is_no_newcomer() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    cluster.create("ada", "Pay.");
+    cluster.power_off("ben");
+    cluster.restart_with("cyd", MemoryDisk::default());
+    cluster.pass(4_000);
+    assert_eq!(saves(&mut cluster, "ada"), 8);
 }

@@ -1,0 +1,170 @@
+//! Which laptops may have saved a change with one server alone, in case that server's disk is put back to a recent copy.
+//!
+//! Such a disk looks just like one that has lost power, so every restart has to count as a loss, but only for those
+//! laptops. A laptop is a server's *visitor* from when they link until other machines have all that it brought. The
+//! server's neighbours store who its visitors are, and until one has, the laptop saves only with two homes. When they
+//! find the server in another life, they have those laptops show their copies as after a loss.
+
+use std::collections::BTreeMap;
+
+use crate::wire::{Message, Stamp, Visitors};
+use crate::{MemberState, Node, PeerId};
+
+/// How often the homes are asked whether they have what a laptop left here.
+const ROLL_CALL_MS: u64 = 1_000;
+
+struct Visit {
+    since: Stamp,
+    unlinked: Option<Stamp>,
+}
+
+#[derive(Default)]
+pub(super) struct Visits {
+    own: BTreeMap<PeerId, Visit>,
+    changed: Stamp,
+    next_call_ms: u64,
+    /// The servers whose visitors the stored roster lacks, each with the store that will have them.
+    unstored: BTreeMap<PeerId, u64>,
+}
+
+impl Node {
+    // ---- The visited server's side ----
+
+    /// Call it when a link has been opened.
+    pub(crate) fn begin_visit(&mut self, peer: PeerId) {
+        if !self.links.is_laptop(peer) {
+            return;
+        }
+        match self.knowledge.losses.visits.own.get_mut(&peer) {
+            Some(visit) => visit.unlinked = None,
+            None => {
+                let since = self.stamp();
+                self.knowledge.losses.visits.own.insert(peer, Visit { since, unlinked: None });
+                self.tell_of_visitors();
+            }
+        }
+    }
+
+    pub(crate) fn review_visits(&mut self) {
+        for host in Vec::from_iter(self.roster.visitors.keys().copied()) {
+            // Without a link, it could not say that they have left.
+            self.want(host);
+        }
+        if self.knowledge.losses.visits.own.keys().all(|laptop| self.links.is_laptop(*laptop)) {
+            return;
+        }
+        let (now, mut visits) = (self.stamp(), std::mem::take(&mut self.knowledge.losses.visits.own));
+        let count = visits.len();
+        visits.retain(|laptop, visit| {
+            self.links.is_laptop(*laptop) || !self.is_all_elsewhere(*visit.unlinked.get_or_insert(now))
+        });
+        let has_ended = visits.len() < count;
+        self.knowledge.losses.visits.own = visits;
+        if has_ended {
+            self.tell_of_visitors();
+        } else if self.now.steady_ms >= self.knowledge.losses.visits.next_call_ms && self.has_read_its_disk() {
+            self.knowledge.losses.visits.next_call_ms = self.now.steady_ms + ROLL_CALL_MS;
+            self.call_roll(now);
+        }
+    }
+
+    /// Each copy here, as it was at this time, is on the disk of a home on another machine.
+    fn is_all_elsewhere(&self, after: Stamp) -> bool {
+        self.docs.iter().filter(|(_, replica)| replica.is_created()).all(|(doc, replica)| {
+            let has_it = |home| self.receipt_since(home, after).is_some_and(|lacking| !lacking.contains_key(doc));
+            replica.homes().iter().any(|home| has_it(*home) && self.is_second_machine(*home))
+        })
+    }
+
+    fn tell_of_visitors(&mut self) {
+        self.knowledge.losses.visits.changed = self.stamp();
+        self.neighbours().into_iter().for_each(|peer| self.send_visitors(peer));
+    }
+
+    fn send_visitors(&mut self, peer: PeerId) {
+        if self.is_second_machine(peer) {
+            let Visits { own, changed, .. } = &self.knowledge.losses.visits;
+            let visitors =
+                Visitors { life: self.own_entry().life, stamp: *changed, laptops: own.keys().copied().collect() };
+            self.links.send(peer, &Message::Visitors(visitors));
+        }
+    }
+
+    /// Follows each heartbeat. `before` is what the one before it said.
+    pub(crate) fn compare_visitors(&mut self, peer: PeerId, before: Option<Stamp>) {
+        let Visits { own, changed, .. } = &self.knowledge.losses.visits;
+        let stored = self.links.open.get(&peer).and_then(|link| link.last_beat.stored_visitors);
+        if stored == (!own.is_empty()).then_some(*changed) {
+            let is_news = |(_, visit): &(&PeerId, &Visit)| before < Some(visit.since);
+            for laptop in Vec::from_iter(own.iter().filter(is_news).map(|(laptop, _)| *laptop)) {
+                if self.links.is_laptop(laptop) {
+                    self.beat(laptop);
+                }
+            }
+        } else if stored.is_some() || self.neighbours().contains(&peer) {
+            self.send_visitors(peer);
+        }
+    }
+
+    pub(crate) fn is_visit_stored(&self, laptop: PeerId) -> bool {
+        let Some(visit) = self.knowledge.losses.visits.own.get(&laptop) else { return false };
+        self.links.open.iter().any(|(peer, link)| {
+            let is_since = |stamp| self.clock.has_made(stamp) && stamp > visit.since;
+            link.last_beat.stored_visitors.is_some_and(is_since) && self.is_second_machine(*peer)
+        })
+    }
+
+    // ---- Its neighbours' side ----
+
+    pub(crate) fn on_visitors(&mut self, from: PeerId, visitors: Visitors) {
+        self.await_visitors_of_ended_lives();
+        let is_present = self.links.is_server(from) && self.member(from).is_some_and(|it| it.life == visitors.life);
+        let is_news =
+            self.roster.visitors.get(&from).map_or(!visitors.laptops.is_empty(), |it| it.stamp < visitors.stamp);
+        if !is_present || !is_news || self.own_entry().is_laptop() {
+            return;
+        }
+        if visitors.laptops.is_empty() {
+            self.roster.visitors.remove(&from);
+        } else {
+            self.roster.visitors.insert(from, visitors);
+            self.knowledge.losses.visits.unstored.insert(from, self.gossip.next_store());
+        }
+        self.gossip.store_in_time();
+        self.follow_roster();
+    }
+
+    pub(crate) fn stored_visitors(&self, host: PeerId) -> Option<Stamp> {
+        let visitors =
+            self.roster.visitors.get(&host).filter(|_| !self.knowledge.losses.visits.unstored.contains_key(&host));
+        visitors.map(|visitors| visitors.stamp)
+    }
+
+    pub(crate) fn acknowledge_visitors(&mut self) {
+        let stored = self.knowledge.losses.visits.unstored.extract_if(.., |_, store| *store <= self.gossip.stores);
+        for (host, _) in Vec::from_iter(stored.filter(|(host, _)| self.links.is_server(*host))) {
+            self.beat(host);
+        }
+    }
+
+    /// A server that has left has handed on what it had, or is a loss of its own.
+    pub(crate) fn await_visitors_of_ended_lives(&mut self) {
+        let mut laptops = Vec::new();
+        for (host, visitors) in std::mem::take(&mut self.roster.visitors) {
+            match self.member(host) {
+                Some(member) if member.life != visitors.life => laptops.extend(visitors.laptops),
+                Some(member) if member.state != MemberState::Left => _ = self.roster.visitors.insert(host, visitors),
+                _ => {}
+            }
+        }
+        if !laptops.is_empty() {
+            let mut own = self.own_entry().clone();
+            own.awaits.retain(|laptop| self.member(*laptop).is_none_or(|it| it.marks.shown < own.marks.doubted));
+            own.awaits.extend(laptops);
+            own.awaits.sort_unstable();
+            own.awaits.dedup();
+            own.marks.doubted = self.next_loss();
+            self.adopt(own);
+        }
+    }
+}
