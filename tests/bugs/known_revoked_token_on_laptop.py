@@ -43,4 +43,6 @@ print(
     "| marks:",
     len(marks["places"] + marks["check"]),
 )
-verdict(("999" in end and not marks["places"] + marks["check"]) or "Settle" not in end)
+verdict(
+    end != "Settle within 999 days." or [(it["why"], it["text"]) for it in marks["check"]] != [("unauthorized", "999")]
+)

@@ -35,6 +35,8 @@ print(
     len(marks["places"] + marks["check"]),
 )
 verdict(
-    (end != "Pay 100 within 30 days." and not marks["places"] + marks["check"])
+    end != "Pay 999 within 3 days."
+    or [(it["why"], it["text"], [by["author"] for by in it["by"]]) for it in marks["check"]]
+    != [("unauthorized", "999 within 3", ["bot", "eve"])]
     or not ok(c, ada, doc + "/edits", {"edits": [{"find": "Pay", "replace": "Settle"}]})["saved"]
 )

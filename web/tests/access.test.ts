@@ -1,6 +1,7 @@
 // Whoever is signed out or shut out keeps none of the text, and sharing does only what the dialog showed.
 
 import { expect, test } from "vitest";
+import { Client } from "../src/api/client";
 import type { Doc, Me } from "../src/api/types";
 import { type Tab, World } from "./browser";
 
@@ -156,4 +157,29 @@ test("editor-28: “Download what I typed” has the words as they read, in the 
   await restrict(doc, []);
   await ana.network.setDown(false);
   expect(await ana.download("Download what I typed")).toBe(" agreed\n\n Pay in sixty days.");
+});
+
+test("what a revoked token wrote on a server that was alone is marked in every tab, until someone settles it", async () => {
+  const [doc, token] = [await create(), world.cluster.token("Eve")];
+  await world.agreeOn(TEXT, doc, []);
+  await world.cluster.kill(2);
+  await world.cluster.author("Olga", "admin").client.post("/tokens/revoke", { token });
+  for (const peer of [0, 1]) await world.cluster.kill(peer);
+  await world.cluster.restart(2);
+  const eve = new Client(token, [world.cluster.peers[2]!.url]);
+  const edit = { edits: [{ find: "secret", replace: "lowest" }], key: "late", wait_ms: 100 };
+  await expect
+    .poll(() => eve.post(`/docs/${doc}/edits`, edit).then(() => "written", String), { timeout: 60_000 })
+    .toBe("written");
+  for (const peer of [0, 1]) await world.cluster.restart(peer);
+  const [[ana], ben] = [
+    await world.openAfar("Ana", { roundTripMs: 300 }, { doc }),
+    await world.open("Ben", 2, { doc }),
+  ];
+  for (const tab of [ana, ben]) await tab.shows(/Access had ended[^]*Eve changed the text here/i);
+  await ana.page.screenshot({ path: "/dev/shm/access/mark.png" });
+  await ana.button("Leave it").click();
+  for (const tab of [ana, ben])
+    await expect.poll(() => tab.page.locator("body").innerText()).not.toContain("Eve changed");
+  await world.agreeOn("The lowest price.", doc, [ana, ben]);
 });

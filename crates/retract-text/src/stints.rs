@@ -6,14 +6,14 @@
 //!
 //! | Attribute | Value |
 //! | --- | --- |
-//! | `handover/RUN/CHANGE` | When the stint began. The attribute's writer has its token. |
+//! | `handover/RUN/NUMBER/CHANGE` | When the stint began, at the operation of that number. The attribute's writer has its token. |
 //! | `lapse/RUN/CHANGE/removed/DIGEST` | `0`, and the last changes that the removal had seen. All of these count. |
 //! | `lapse/RUN/CHANGE/revoked/HEARD` | When the token was revoked, and the last changes that a server held when it heard of that. Only the first to hear counts. |
 
 use std::collections::BTreeSet;
 
 use crate::anchor::short_digest;
-use crate::change::Role;
+use crate::change::{Opening, Role};
 use crate::history::{Cuts, History, cut_of};
 use crate::local::{Effect, Op, Ops, RunIx};
 use crate::{ChangeId, Document, Error, RunId, Signature, TokenId, Version, Written};
@@ -32,6 +32,8 @@ pub struct Stint {
     /// Whose rights it was written with. `time_ms` is when it began.
     pub by: Signature,
     first: Op,
+    /// The opening or the handover that says so.
+    told: Op,
     /// At most one span of each chain.
     ops: Vec<Ops>,
 }
@@ -61,23 +63,48 @@ impl History {
         self.latest_attributes.range::<str, _>(from).next().is_some_and(|(name, _)| name.starts_with(prefix))
     }
 
+    fn first_stint(&self, run: RunIx) -> Stint {
+        let opening = self.opening(run);
+        Stint { by: self.run(run).opening.signature.clone(), first: opening, told: opening, ops: Vec::new() }
+    }
+
+    /// A run's later stints that begin no later than at a number, the last first. They have no operations yet.
+    fn handovers(&self, run: RunIx, until: u32) -> impl Iterator<Item = Stint> {
+        let prefix = self.has_attribute_under(HANDOVER).then(|| format!("{HANDOVER}{}/", self.run(run).id));
+        let all = prefix.map(|prefix| self.latest_attributes.range(prefix.clone()..format!("{prefix}{until:010}0")));
+        all.into_iter().flatten().rev().filter_map(move |(name, &((_, writer), value))| {
+            let mut parts = name.split('/').skip(2);
+            let seq = parts.next()?.parse().ok()?;
+            let chain = match self.run(run).chains[..] {
+                [only] => only,
+                _ => self.find_change(&parts.next()?.parse().ok()?).ok()?.0.chain,
+            };
+            let (told, time_ms) =
+                (self.opening(self.find_run(writer).ok()?), self.attributes[value as usize].1.parse().ok()?);
+            let Signature { kind, token, .. } = self.run_of(told.chain).opening.signature;
+            let by = Signature { kind, token, time_ms, ..self.run(run).opening.signature.clone() };
+            let is_sound =
+                seq > 0 && self.chain(chain).run == run && self.chain(chain).numbers::<true>().contains(&seq);
+            is_sound.then_some(Stint { by, first: Op { chain, seq }, told, ops: Vec::new() })
+        })
+    }
+
+    /// The stint that an operation is in, without its operations.
+    fn stint_at(&self, op: Op) -> Stint {
+        let run = self.chain(op.chain).run;
+        let leads_to_it = |stint: &Stint| self.holder::<true>(op.chain, stint.first.seq) == stint.first.chain;
+        self.handovers(run, op.seq).find(leads_to_it).unwrap_or_else(|| self.first_stint(run))
+    }
+
     pub(crate) fn stints(&self, run: RunIx) -> Vec<Stint> {
-        let (id, opening) = (self.run(run).id, &self.run(run).opening);
-        let mut stints = vec![Stint { by: opening.signature.clone(), first: self.opening(run), ops: Vec::new() }];
-        let handovers = self.attributes_under(format!("{HANDOVER}{id}/")).filter_map(|(change, began, note)| {
-            let (_, last) = self.find_change(&change.parse().ok()?).ok()?;
-            let first = self.graph.op(self.graph.change_of(last).start);
-            let Signature { kind, token, .. } = self.run(self.find_run(note).ok()?).opening.signature;
-            let by = Signature { kind, token, time_ms: began.parse().ok()?, ..opening.signature.clone() };
-            (self.chain(first.chain).run == run && first.seq > 0).then_some(Stint { by, first, ops: Vec::new() })
-        });
-        stints.extend(handovers);
+        let mut stints: Vec<Stint> = self.handovers(run, u32::MAX).chain([self.first_stint(run)]).collect();
         stints.sort_by_key(|stint| stint.first);
-        // A chain comes after the one that it forks from.
         for &chain in &self.run(run).chains {
             let numbers = self.chain(chain).numbers::<true>();
             let before = self.prev(Op { chain, seq: numbers.start });
-            let mut holder = before.and_then(|op| stints.iter().position(|stint| stint.holds(op))).unwrap_or(0);
+            let mut holder = before
+                .map(|op| self.stint_at(op).first)
+                .map_or(0, |first| stints.partition_point(|it| it.first < first));
             let mut start = numbers.start;
             let own = stints.partition_point(|it| it.first.chain < chain)
                 ..stints.partition_point(|it| it.first.chain <= chain);
@@ -102,10 +129,6 @@ impl History {
 }
 
 impl Stint {
-    fn holds(&self, op: Op) -> bool {
-        self.ops.iter().any(|ops| ops.covers(op.into()))
-    }
-
     fn prefix(&self, history: &History) -> String {
         let first = history.id(history.lv(self.first));
         format!("{LAPSE}{}/{first}/", first.run)
@@ -168,41 +191,30 @@ fn lapse_value(history: &History, revoked_ms: u64, trusted: &[Op]) -> String {
 }
 
 impl Document {
-    /// The runs of edits and the reverts that have grown, or been handed over, since this replica held so many operations.
-    pub fn runs_changed_since(&self, operations: u64) -> Vec<RunId> {
-        let (history, graph) = (&self.history, &self.history.graph);
-        if operations >= graph.len.into() {
-            return Vec::new();
-        }
-        let segments = graph.segments[graph.segment_of(operations as u32)..].iter();
-        let handed_over = |run| {
-            history.effects(history.opening(run)).iter().find_map(|effect| match *effect {
+    /// The stints whose writers pass a test, of each run or revert in which such a one has grown or begun since this
+    /// replica held so many operations.
+    pub fn stints_since(&self, operations: u64, test: impl Fn(&Signature) -> bool) -> Vec<(RunId, Stint)> {
+        let (history, graph, mut runs) = (&self.history, &self.history.graph, BTreeSet::new());
+        let Some(from) = u32::try_from(operations).ok().filter(|&from| from < graph.len) else { return Vec::new() };
+        for segment in &graph.segments[graph.segment_of(from)..] {
+            let (op, run) = (graph.op(segment.lv.max(from)), history.chain(segment.chain).run);
+            let handed_over = |effect: &Effect| match *effect {
                 Effect::Attribute(at) => {
                     history.run_named_in(history.attributes[at as usize].0.strip_prefix(HANDOVER)?)
                 }
                 _ => None,
-            })
-        };
-        let runs = segments.map(|segment| history.chain(segment.chain).run).filter_map(|run| {
-            match history.run(run).opening.role {
-                Role::Import => None,
-                Role::Attributes => handed_over(run),
-                _ => Some(run),
-            }
-        });
-        let mut runs: Vec<RunId> = runs.map(|run| history.run(run).id).collect();
-        runs.sort_unstable();
-        runs.dedup();
-        runs
-    }
-
-    /// Those of a run's stints whose writers pass a test.
-    pub fn stints_where(&self, run: RunId, test: impl Fn(&Signature) -> bool) -> Vec<Stint> {
-        let history = &self.history;
-        let may_pass =
-            |&run: &RunIx| history.has_attribute_under(HANDOVER) || test(&history.run(run).opening.signature);
-        let stints = history.find_run(run).ok().filter(may_pass).into_iter().flat_map(|run| history.stints(run));
-        stints.filter(|stint| test(&stint.by)).collect()
+            };
+            // Any later stint in a segment has a handover, which comes after it.
+            runs.extend(match &*history.run(run).opening {
+                Opening { role: Role::Import, .. } => None,
+                Opening { role: Role::Attributes, signature, .. } => {
+                    history.effects(op).iter().find_map(handed_over).filter(|_| test(signature))
+                }
+                _ => Some(run).filter(|run| !runs.contains(run) && test(&history.stint_at(op).by)),
+            });
+        }
+        let stints = |run| history.stints(run).into_iter().map(move |stint| (history.run(run).id, stint));
+        runs.into_iter().flat_map(stints).filter(|(_, stint)| test(&stint.by)).collect()
     }
 
     /// Whether a change that has just been written with a token begins a stint.
@@ -212,16 +224,18 @@ impl Document {
         if !history.has_attribute_under(HANDOVER) && !history.has_attribute_under(LAPSE) {
             return history.run_of(op.chain).opening.signature.token != token;
         }
-        let stint = history.stints(history.chain(op.chain).run).into_iter().find(|stint| stint.holds(op));
-        stint.is_some_and(|stint| stint.by.token != token || history.has_attribute_under(&stint.prefix(history)))
+        let stint = history.stint_at(op);
+        let has_lapsed = |prefix: String| history.has_attribute_under(&prefix);
+        stint.by.token != token || (has_lapsed(format!("{LAPSE}{}/", change.run)) && has_lapsed(stint.prefix(history)))
     }
 
     /// Says that a run is written with the signature's token from this change on.
     pub fn hand_over(&mut self, change: ChangeId, signature: &Signature) -> Result<Written, Error> {
-        let (name, began) = (format!("{HANDOVER}{}/{change}", change.run), signature.time_ms.to_string());
+        let (graph, (op, last)) = (&self.history.graph, self.history.find_change(&change)?);
+        let name = format!("{HANDOVER}{}/{:010}/{change}", change.run, graph.op(graph.change_of(last).start).seq);
         // With the run's own time, it does not make the document pass for newly changed.
-        let time_ms = self.signature(change.run).ok_or(Error::UnknownRun(change.run))?.time_ms;
-        self.set_attributes(&[(&name, &began)], &Signature { time_ms, ..signature.clone() }, None)
+        let own = Signature { time_ms: self.history.run_of(op.chain).opening.signature.time_ms, ..signature.clone() };
+        self.set_attributes(&[(&name, &signature.time_ms.to_string())], &own, None)
     }
 
     /// Costs in proportion to the changes since.
@@ -262,15 +276,18 @@ impl Document {
             return None;
         }
         let (prefix, heard) = (stint.prefix(history) + REVOKED, format!("{heard_ms:020}"));
-        let was_held = |op: Op| u64::from(history.lv(op)) < held;
+        let was_held = |op: Op| u64::from(history.lv(op)) < held && u64::from(history.lv(stint.told)) < held;
         let stands = |(other, _, run): (&str, _, _)| {
-            other <= &heard[..] || history.find_run(run).is_ok_and(|run| was_held(history.opening(run)))
+            other <= &heard[..]
+                || history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
         };
         if history.attributes_under(prefix.clone()).any(stands) {
             return None;
         }
         // Edits have no time of their own. So where some came before this server heard, none of the stint is trusted.
         let ends = stint.ends(history).into_iter().filter_map(|(_, end_ms)| end_ms);
+        let is_last = |ops: &Ops| ops.end == history.chain(ops.chain).next_seq;
+        let changed_ms = changed_ms.filter(|_| stint.ops.iter().any(is_last));
         let went_on = stint.by.time_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
         let trusted =
             if went_on && heard_ms > at_ms.saturating_add(PROMPT_MS) { Vec::new() } else { stint.last_where(was_held) };

@@ -72,27 +72,24 @@ impl Replica {
         } else if cx.is_writable() {
             let held = std::mem::replace(&mut vigil.operations, operations);
             let has_seen_all = vigil.revocations.replace(cx.endings.len()) == Some(cx.endings.len());
-            let runs = loaded.document.runs_changed_since(if has_seen_all { held } else { 0 });
-            let found = self.find_lapses(cx, runs, held);
+            let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, held);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
         }
     }
 
-    fn find_lapses(&self, cx: &Context, runs: Vec<RunId>, held: u64) -> Vec<(RunId, Lapse)> {
+    fn find_lapses(&self, cx: &Context, since: u64, held: u64) -> Vec<(RunId, Lapse)> {
         let (loaded, mut removals, mut found) = (self.in_memory(), Removals::default(), Vec::new());
         let document = &loaded.document;
         let is_out = |by: &Signature| by.kind != AuthorKind::Admin && !self.summary.may_read(&by.author);
-        for run in runs {
-            for stint in document.stints_where(run, |by| is_out(by) || cx.endings.of(by).is_some()) {
-                if is_out(&stint.by) {
-                    let all = removals.of(document, &stint.by.author);
-                    found.extend(all.filter_map(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
-                }
-                if let Some(revoked) = cx.endings.of(&stint.by) {
-                    let revoked = Revoked { heard_ms: revoked.heard_ms.max(loaded.vigil.partial_ms), ..revoked };
-                    let changed_ms = loaded.activity.changed_ms(run, cx.now);
-                    found.extend(document.lapse_by_revocation(&stint, revoked, held, changed_ms).map(|it| (run, it)));
-                }
+        for (run, stint) in document.stints_since(since, |by| is_out(by) || cx.endings.of(by).is_some()) {
+            if is_out(&stint.by) {
+                let all = removals.of(document, &stint.by.author);
+                found.extend(all.filter_map(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
+            }
+            if let Some(revoked) = cx.endings.of(&stint.by) {
+                let revoked = Revoked { heard_ms: revoked.heard_ms.max(loaded.vigil.partial_ms), ..revoked };
+                let changed_ms = loaded.activity.changed_ms(run, cx.now);
+                found.extend(document.lapse_by_revocation(&stint, revoked, held, changed_ms).map(|it| (run, it)));
             }
         }
         found

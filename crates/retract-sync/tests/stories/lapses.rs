@@ -177,6 +177,39 @@ fn each_edit_of_a_run_is_judged_by_its_own_token() {
 }
 
 #[test]
+fn of_two_tokens_that_take_turns_in_a_run_only_the_revoked_one_is_marked() {
+    let (mut story, fresh) = (Story::new(), bearer("eve", 2));
+    let run = story.open("cyd", &fresh);
+    let turn =
+        |story: &mut Story, by: &Writer, n: usize| story.replace("cyd", by, run, "Keep", &format!("line{n}\nKeep"));
+    (0..12).for_each(|n| _ = turn(&mut story, &if n % 2 == 0 { fresh.clone() } else { eve() }, n));
+    story.cluster.isolate("cyd");
+    story.shut_out("token");
+    for (by, old, new) in [(eve(), "100", "999"), (fresh, "notice", "word"), (eve(), "records", "books")] {
+        story.replace("cyd", &by, run, old, new);
+    }
+    assert_eq!(story.marks(), ["eve: 999", "eve: books."]);
+}
+
+#[test]
+fn a_backlog_that_is_merged_from_a_snapshot_is_marked() {
+    for how in WAYS {
+        let mut story = Story::new();
+        let run = story.open("cyd", &eve());
+        story.replace("cyd", &eve(), run, "records", "books");
+        story.cluster.isolate("cyd");
+        story.shut_out(how);
+        story.replace("cyd", &eve(), run, "100", "999");
+        for _ in 0..60 {
+            (0..1_000).for_each(|_| _ = story.cluster.append("cyd", story.doc, "lou", None, ""));
+            story.cluster.pass(10);
+        }
+        assert_eq!(story.marks(), ["eve: 999"], "{how}");
+        assert!(story.cluster.node("ada").counters().transfers + story.cluster.node("ben").counters().transfers > 0);
+    }
+}
+
+#[test]
 fn what_someone_writes_once_they_are_let_in_again_is_not_marked() {
     let mut story = Story::new();
     let run = story.open("cyd", &eve());

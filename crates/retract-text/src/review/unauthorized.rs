@@ -3,7 +3,7 @@
 use retract_prose::is_line_end;
 
 use super::check::Mark;
-use super::meter::is_spent;
+use super::meter::{affords, is_spent};
 use super::scene::{Scene, Touched};
 use super::window::size_at;
 use crate::Why;
@@ -13,6 +13,9 @@ use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
 /// A mark takes in the rest of a word, and joins the next on its line, within this many characters.
 const REACH: u32 = 40;
 
+/// Finding what has lapsed of a stint costs as much as reading this many characters.
+const STINT_STEPS: usize = 200;
+
 /// The start and the end of some of the present text, and the operation that changed it.
 type Trace = (u32, u32, Op);
 
@@ -20,7 +23,9 @@ impl View<'_> {
     pub(super) fn unauthorized(self) -> Vec<Mark> {
         let (history, mut traces) = (self.history, Vec::new());
         for run in history.lapsed_runs().into_iter().take_while(|_| !is_spent()) {
-            let edits = Ops::normalize(history.stints(run).iter().flat_map(|stint| stint.lapsed(history)));
+            let edits = Ops::normalize(
+                history.stints(run).iter().take_while(|_| affords(STINT_STEPS)).flat_map(|stint| stint.lapsed(history)),
+            );
             if edits.is_empty() {
                 continue;
             }
