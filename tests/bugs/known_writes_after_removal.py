@@ -6,6 +6,7 @@ import time
 
 from _known import ADMIN, cluster, cut, give_up, heal, settle, text
 from _peers import call, new, ok, token, verdict
+from _user import Mcp
 
 a, b, c = peers = cluster(3)
 ada, eve, bot = token("ada"), token("eve"), token("bot", "agent")
@@ -36,6 +37,7 @@ print(
 )
 verdict(
     end != "Pay 999 within 3 days."
+    or "unauthorized" not in str(Mcp([a["url"]], ada).tool("list_places", doc))
     or [(it["why"], it["text"], [by["author"] for by in it["by"]]) for it in marks["check"]]
     != [("unauthorized", "999 within 3", ["bot", "eve"])]
     or not ok(c, ada, doc + "/edits", {"edits": [{"find": "Pay", "replace": "Settle"}]})["saved"]

@@ -177,7 +177,6 @@ test("what a revoked token wrote on a server that was alone is marked in every t
     await world.open("Ben", 2, { doc }),
   ];
   for (const tab of [ana, ben]) await tab.shows(/Access had ended[^]*Eve changed the text here/i);
-  await ana.page.screenshot({ path: "/dev/shm/access/mark.png" });
   await ana.button("Leave it").click();
   for (const tab of [ana, ben])
     await expect.poll(() => tab.page.locator("body").innerText()).not.toContain("Eve changed");
