@@ -14,3 +14,8 @@ drop the versions that they keep. Cost: any page under the same domain can set t
 **Second try.** A sign-out missed every host at which someone had signed out before: that host's own older cookie came first, and only
 the first was read. Any cookie that is new now counts. Test: "a host at which someone has signed out before". The cookie also destroyed
 kept versions: see editor-27. The open part has the test "a tab at an unrelated address", marked as expected to fail.
+
+**Third look.** Two unrelated addresses share nothing in the browser, and their requests are just those of two browsers of one user. So whatever the
+cluster records also signs that user out on their other computers, where they would need their link again, and it misses a sign-out that is made offline.
+Leading a window through the peers' addresses reaches only the names that the cluster knows, stops at a peer that is down, and needs the editor's
+`Cross-Origin-Opener-Policy` to go. Neither was built. Peers under one domain do not have the fault.

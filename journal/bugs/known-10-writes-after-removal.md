@@ -1,11 +1,24 @@
-# known-10: removed users and revoked tokens still write on a peer that is cut off
+# known-10: removed users and revoked tokens wrote unmarked on a peer that was cut off
 
-Open.
+**How it showed.** After a saved removal or revocation, the person or token wrote on a server that had not heard, or through an offline laptop. The edit stayed,
+with no mark.
 
-**How it shows.** After a saved removal or revocation, the person or token writes on a server that has not heard, or through an offline laptop. The edit stays,
-with no mark. `known_writes_after_removal.py` and `known_revoked_token_on_laptop.py` show it.
+**Cause.** Such a peer must take the edit, and nothing looked at it again after the heal.
 
-**Cause.** Such a peer must take the edit, and nothing looks at it again after the heal.
+**Fix.** A server looks at the runs that have grown, and at all runs after a load, a change of access or a revocation (`replica/lapses.rs`). It writes a *lapse*,
+an attribute that says how far a run had got when its access ended. The mark `unauthorized` covers whatever lies beyond, also if that arrives later.
 
-**Not tried.** The plan is a mark of a new kind, written as a change. A removal is in the document, so a server can tell that an edit had not seen it. But an honest
-edit made just before the removal had not seen it either. A revocation is not in the document, and a run does not name its token, so that half needs a new field in a run's opening.
+A removal is in the document, so what it had seen is exact. A revocation is not. A run's opening now names its token, a revocation has a date, and each server
+records what it held when it heard. The first to hear wins. A run can go on with another token, or after its author is let in again, so a *handover* starts a new
+stint there.
+
+**Ideas that fail.** Marking whatever arrives after the revocation marks all of a token's past on a server that was down, or has a new disk. Marking every run that
+was open marks each agent that is revoked in a healthy cluster. A time or a token in each edit would make two peers build different changes from one request.
+
+**Tests.** `lapses.rs` among the stories of retract-sync, with removal, token and name apart. `known_writes_after_removal.py` and `known_revoked_token_on_laptop.py`.
+
+**Cost.** 14 bytes in each run's opening, a second entry in the roster for each revocation, and one more change whenever a run's token changes. A load of a restricted
+document, or of any once a token is revoked, looks at each run. An honest edit that races its author's removal is marked too.
+
+**Still open.** Edits have no time, so a revocation is compared with a run's end by two clocks, and a slow one hides the run. If no holder heard in time and all have
+restarted, nothing says that a run which was open went on. Titles and new documents have no mark.
