@@ -83,9 +83,13 @@ impl Document {
 
     /// Applies a change that is known to be new and sound.
     pub(crate) fn commit(&mut self, resolved: &Resolved, patches: &mut Patches) {
-        let Resolved { id, ref path, parents, key, operations, verbatim } = *resolved;
+        let Resolved { id, ref path, parents, mut key, operations, verbatim } = *resolved;
         self.history.begin(path, operations.len() as u32, parents);
         self.history.hashes.unsealed = id.hash;
+        // The standing of a reviewer's choices depends on the other copies of their request.
+        if let Some(key) = key.take_if(|_| !self.history.chain(path.chain).edits_text) {
+            self.history.add_key(self.history.graph.len - 1, key);
+        }
         let (mut watch, mut unsettled) = (Watch::patches(patches), Unsettled::new());
         for operation in operations {
             let pushed = self.history.push(path.chain, operation);

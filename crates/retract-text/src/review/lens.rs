@@ -274,8 +274,12 @@ impl<'a> Lens<'a> {
                 true
             }
             (Effect::Target(Link::While, target), _) => !self.is_odd(target),
-            (Effect::Target(Link::Original, edits), _) => {
-                self.past.view.outvoter(history, op, edits).is_some_and(|rival| self.has(rival))
+            (Effect::Target(link @ (Link::Original | Link::Spares), edits), _) => {
+                let stands =
+                    |&release: &Op| self.has(release) && history.stands_by_levels(release, |it| self.is_odd(it));
+                let outvoter = || self.past.view.outvoter(history, op, edits);
+                history.releases_of_copies(op, edits).iter().any(stands)
+                    || (link == Link::Original && outvoter().is_some_and(|rival| self.has(rival)))
             }
             _ => false,
         }

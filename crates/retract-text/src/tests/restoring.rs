@@ -365,6 +365,37 @@ fn remove_yields_to_a_concurrent_keep_and_not_to_a_concurrent_revert() {
 }
 
 #[test]
+fn restore_does_not_yield_to_a_late_copy_of_the_revert_that_it_settles() {
+    let (mut document, agent, _) = story("The cap is $250,000 per year.", &["[$250,000|$1,000]"], &["1,000[|,000]"]);
+    let mut stranded = document.clone();
+    for peer in [&mut document, &mut stranded] {
+        peer.revert(&Selection::Runs(vec![agent]), &fresh("ann"), Some(crate::Key::new("ann", "once", b""))).unwrap();
+    }
+    let mut restored = settled(&document, &document.places().spots[0].ids[0], Action::Restore);
+    restored.pull(&stranded);
+    stranded.pull(&restored);
+    assert_eq!([restored.text(), stranded.text()], ["The cap is $250,000 per year."; 2]);
+}
+
+#[test]
+fn a_late_copy_of_a_keep_is_ended_with_the_copy_that_a_later_decision_saw() {
+    let (mut document, agent, _) = story("The cap is $250,000 per year.", &["[$250,000|$1,000]"], &["1,000[|,000]"]);
+    let (mut stranded, run, kept) = (document.clone(), Selection::Runs(vec![agent]), document.text());
+    for peer in [&mut document, &mut stranded] {
+        let choices = Choices { contested: Choice::Keep, ..Choices::default() };
+        peer.revert_with(&run, &choices, &fresh("ann"), Some(crate::Key::new("ann", "once", b""))).unwrap();
+    }
+    let anew = document.choose(agent, Choice::Original);
+    document.pull(&stranded);
+    stranded.pull(&document);
+    assert_eq!([document.text(), stranded.text()], ["The cap is $250,000 per year."; 2]);
+    assert_eq!(Document::load(&document.save()).unwrap().text(), document.text());
+    document.assert_invariants();
+    document.bring_back(anew);
+    assert_eq!(document.text(), kept);
+}
+
+#[test]
 fn each_spot_of_a_long_passage_names_the_words_that_its_actions_delete() {
     for (corrections, offers) in [(2, 2), (400, 1)] {
         let terms: String = (0..400).map(|n| format!(" Invoice {n} is payable on receipt.")).collect();
