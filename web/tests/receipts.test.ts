@@ -40,6 +40,30 @@ test("editor-12: a choice names every word that it deletes, however many", async
   for (const place of [".options .deletes", ".confirm"]) await ana.shows(words, place);
 });
 
+test("editor-12: a card in a long passage names the corrections that the original deletes elsewhere in it", async () => {
+  const terms = Array.from({ length: 60 }, (_, index) => ` Invoice ${index} is payable on receipt.`).join("");
+  const corrections: Pairs = [
+    ["Invoice 7 is", "Invoice 7 is promptly"],
+    ["Invoice 50 is", "Invoice 50 is never"],
+  ];
+  const { doc, run, write } = await rewritten("Fees are due.\n", [["due.", `due.${terms}`]], corrections);
+  await write("", { run });
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.shows(/original back\s+For this whole long passage[^]*?Deletes [^.]*promptly[^.]*never/, ".review");
+});
+
+test("load-4: Ctrl-Z says that it left a word which someone else has changed", async () => {
+  const doc = await world.cluster.author("Ines").create("Hire", "Interest runs at four percent.");
+  const ana = await world.open("Ana", 0, { doc });
+  await ana.place("four percent", "select");
+  await ana.paste("ninety points");
+  await world.agreeOn("Interest runs at ninety points.", doc, [ana]);
+  await world.cluster.author("Ben").rewrite(doc, "Correct", [["points", "cents"]]);
+  await world.agreeOn("Interest runs at ninety cents.", doc, [ana]);
+  await ana.press("Control+z");
+  await ana.shows("Undo left “ninety”", ".notices");
+});
+
 test("editor-19: a choice for all covers only the passages that are drawn", async () => {
   const lines = (days: number) =>
     Array.from({ length: 150 }, (_, line) => `${line + 1}. Pay item${line} in ${days} days.\n\n`);

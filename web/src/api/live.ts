@@ -60,6 +60,8 @@ export interface Change {
   patches: Patch[];
   /** The edit pasted text that others had changed since it was cut, and it arrived with their changes. */
   adjusted?: boolean;
+  /** The words that a Ctrl-Z left, since someone else has changed the value that they are part of. */
+  kept?: string[];
 }
 
 export interface Presence {

@@ -11,10 +11,11 @@ import { liveView } from "../editor/view";
 import { labelOf } from "../review/cards";
 import { Review } from "../review/review";
 import { Runs } from "../review/runs";
+import { cited } from "../review/spots";
 import { textOf } from "../sync/changes";
 import type { LiveDocument } from "../sync/document";
 import { shorten } from "../ui/format";
-import { attempt } from "../ui/notices";
+import { attempt, notify } from "../ui/notices";
 
 /** Drawing the outline takes time in proportion to its length, so it waits for a pause, but not for ever. */
 const PAUSE_MS = 400;
@@ -53,6 +54,9 @@ export class Workspace {
     this.sections.value = outlineOf(this.view.state.doc);
     for (const part of parts) part.start(this.view);
     this.review.study.subscribe(() => this.outline());
+    doc.onMessage.add(({ change }) => {
+      if (change?.kept) notify(`Undo left ${cited(change.kept)}, because someone else has changed the words there.`);
+    });
   }
 
   stop(): void {

@@ -106,12 +106,16 @@ export function Reasons({ card }: { card: Card }) {
   );
 }
 
+/** If not, it may be one place of a long passage, whose other text it does not have. */
+export function isWholePassage({ actions, outcomes }: Card): boolean {
+  return outcomes.length >= Math.max(actions.length, 1);
+}
+
 /** `present` names the text as it reads with the revert. */
 export function SpotCard(props: { review: Review; card: Card; present: string; children?: ComponentChildren }) {
   const { review, card } = props;
   const sides = card.passage ? Object.entries({ Original: card.original, "The run wrote": card.written }) : [];
-  // A card without outcomes may be one place of a long passage, whose other text it does not have.
-  const earlier = Object.fromEntries(sides.filter(([, text]) => text || card.outcomes.length));
+  const earlier = Object.fromEntries(sides.filter(([, text]) => text || isWholePassage(card)));
   return (
     <li class="kept-card">
       <button class="plain" onClick={() => review.goTo(card.at)} title="Show on the page">

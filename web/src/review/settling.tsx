@@ -7,7 +7,7 @@ import type { Workspace } from "../pages/workspace";
 import { count } from "../ui/format";
 import { Icon, IconButton } from "../ui/parts";
 import type { SettlementReceipt } from "./actions";
-import { SpotCard } from "./cards";
+import { isWholePassage, SpotCard } from "./cards";
 import { whoseWords } from "./choices";
 import type { Review } from "./review";
 import { type Card, cited, quoted } from "./spots";
@@ -20,9 +20,8 @@ const BUTTONS: Record<Settlement, string> = {
   restore: "Put the original back",
 };
 const IN_LONG_PASSAGE: Partial<Record<Settlement, string>> = {
-  remove: "Only the words marked here.",
   keep: "For this whole long passage.",
-  restore: "For this whole long passage. Deletes all corrections in it.",
+  restore: "For this whole long passage.",
 };
 
 const LOST = "Your settlement did not stand. Someone else settled this place otherwise at the same time.";
@@ -34,7 +33,7 @@ export const SETTLED: Record<Settlement, string> = {
   restore: "put the original back at a place",
 };
 
-/** A button, with how the place would then read. In a long passage the peer does not say. */
+/** A button, with how the place would then read. In a long passage that is not all that changes. */
 function Offer({ card, action, onClick }: { card: Card; action: Settlement; onClick: (event: Event) => void }) {
   const id = useId();
   const outcome = card.outcomes.find((each) => each.action === action);
@@ -45,7 +44,8 @@ function Offer({ card, action, onClick }: { card: Card; action: Settlement; onCl
         {BUTTONS[action]}
       </button>
       <span id={id}>
-        {outcome ? (
+        {!isWholePassage(card) && IN_LONG_PASSAGE[action] && <span class="note">{IN_LONG_PASSAGE[action]} </span>}
+        {outcome && (
           <>
             <span class="note">Then: </span>
             {outcome.text.trim() ? (
@@ -54,10 +54,11 @@ function Offer({ card, action, onClick }: { card: Card; action: Settlement; onCl
               <i>nothing is left of it.</i>
             )}
           </>
-        ) : (
-          <span class="note">{IN_LONG_PASSAGE[action]}</span>
         )}
         {removes.length > 0 && <span class="deletes"> Deletes {whoseWords(removes)}.</span>}
+        {Boolean(outcome?.spaces_before || outcome?.spaces_after) && (
+          <span class="note"> A space beside it goes too.</span>
+        )}
       </span>
     </>
   );
