@@ -11,7 +11,10 @@ their hidden text, read twice for each of some hundred changes. A profile of the
 **Fix.** Each seam counts as work, and a revert or a sweep whose planning outlasts a glance is planned on a copy. Text without blanks or joining letters has no
 words to repair, and is skipped. A place with too many slots and edits is skipped too, and an undo or a Ctrl-Z looks at 4,000 seams at most.
 
-**Still open.** Past those last two bounds a formed word stays, marked as before. Undos, Ctrl-Z, and reverts that lift an author's own reverts should go to a copy too.
+**Still open.** Past those last two bounds a formed word stays, marked as before.
+
+**Undos and Ctrl-Z.** These, and a revert or a sweep that lifts an author's own reverts, are now tried within a glance too, and made on a copy if that runs out. The trial undos that decide what to lift
+write no repairs. With 3,000 tangled places they had held the loop for 0.2 to 0.6 s, against 0.06 s for applying the change: `review_undos_on_the_loop.py`.
 
 **Cost.** A small revert is planned twice.
 

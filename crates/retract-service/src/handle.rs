@@ -226,7 +226,13 @@ impl Handle {
         self.read(|it| if is_heavy(it) { Ok(None) } else { Patience::BRIEF.review(|| look(it)).transpose() }).await
     }
 
-    /// Runs such a look on a copy, and ends it if the caller goes away.
+    /// Whether planning a write, with nothing written, outlasts a glance. A refusal is left to the write, which may find the
+    /// first copy of its key instead.
+    pub async fn is_slow(&self, plan: impl FnOnce(&mut Document) -> Result<(), retract_text::Error>) -> Result<bool> {
+        Ok(self.glance(|_| false, |document| Ok(plan(document).is_ok())).await?.is_none())
+    }
+
+    /// Runs a look like a glance's on a copy, and ends it if the caller goes away.
     pub async fn study<T: Send + 'static>(
         &self,
         look: impl FnOnce(&mut Document) -> Result<T> + Send + 'static,

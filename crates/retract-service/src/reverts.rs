@@ -1,8 +1,10 @@
 //! Reverts, their previews and undos, and the reports on them.
 
 use retract_api::{Choice, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
-use retract_sync::{AuthorWork, Need, Node, Outcome, RevertScope, companions, lifted_by};
-use retract_text::{ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Size, Unit, Version};
+use retract_sync::{AuthorWork, Need, Node, Outcome, RevertScope, companions, lifted_by, undone_with};
+use retract_text::{
+    ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
+};
 
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
@@ -73,10 +75,9 @@ async fn write(
         Err(failure) => return handle.first_copy(key).await?.map(Some).ok_or(failure),
     };
     if let Some(selection) = &selection
-        && is_one_change(handle, &target).await?
-        && is_slow_to_plan(handle, selection, &choices).await?
+        && let Some(change) = write_if_slow(handle, (&target, selection), &choices, &request.reason, key).await?
     {
-        return write_on_copy(handle, selection.clone(), choices, &request.reason, key).await.map(Some);
+        return Ok(Some(change));
     }
     let write = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), &request.reason);
@@ -90,30 +91,40 @@ async fn write(
     handle.with(write).await
 }
 
-/// A revert of an author can also have to lift that author's own reverts.
-async fn is_one_change(handle: &Handle, target: &RevertScope) -> Result<bool> {
-    let RevertScope::Author(work) = target else { return Ok(true) };
-    handle.read(|document| Ok(work.lifts(document).is_empty())).await
-}
-
-/// Whether working out a revert's repairs and choices would hold up typing.
-pub async fn is_slow_to_plan(handle: &Handle, selection: &Selection, choices: &Choices) -> Result<bool> {
-    // A refusal is left to the write, which may find the first copy of its key instead.
-    Ok(handle.glance(|_| false, |document| Ok(document.try_planning(selection, choices).is_ok())).await?.is_none())
-}
-
-/// The revert is then as if made on another peer.
-pub async fn write_on_copy(
+/// Makes a revert on a copy, if working out its repairs and choices, and those of the reverts that it lifts, would hold up
+/// typing.
+pub async fn write_if_slow(
     handle: &Handle,
-    selection: Selection,
-    choices: Choices,
+    (target, selection): (&RevertScope, &Selection),
+    choices: &Choices,
     reason: &str,
     key: Option<Key>,
-) -> Result<ChangeId> {
+) -> Result<Option<ChangeId>> {
+    let work = if let RevertScope::Author(work) = target { Some(work.clone()) } else { None };
+    let plan = |document: &mut Document| {
+        let lifts = work.as_ref().map(|work| work.lifts(document)).unwrap_or_default();
+        lifts.into_iter().try_for_each(|lift| document.try_undoing(lift))?;
+        document.try_planning(selection, choices)
+    };
+    if !handle.is_slow(plan).await? {
+        return Ok(None);
+    }
+    let (selection, choices) = (selection.clone(), choices.clone());
+    let draft = move |copy: &mut Document, signature: &Signature| match work {
+        Some(work) => work.draft(copy, &choices, signature, key),
+        None => Ok(vec![copy.revert_with(&selection, &choices, signature, key)?]),
+    };
+    let drafted = draft_on_copy(handle, reason, draft).await?;
+    handle.with(|node, now| Ok(Some(node.take_over(now, handle.doc, drafted, key)?))).await
+}
+
+async fn draft_on_copy(
+    handle: &Handle,
+    reason: &str,
+    draft: impl FnOnce(&mut Document, &Signature) -> Result<Vec<Written>, retract_text::Error> + Send + 'static,
+) -> Result<Vec<Written>> {
     let signature = handle.with(|node, now| Ok(node.sign(now, &handle.caller.writer(), reason))).await?;
-    let drafted = handle.on_copy(move |copy| Ok(copy.revert_with(&selection, &choices, &signature, key)?)).await?;
-    let Some(change) = drafted.change else { return Ok(drafted.id) };
-    handle.with(|node, now| Ok(node.write_revert(now, handle.doc, |document| document.take_over(change, key))?)).await
+    handle.on_copy(move |copy| Ok(draft(copy, &signature)?)).await
 }
 
 /// The request's one selection.
@@ -316,15 +327,30 @@ pub async fn undo(handle: Handle, name: Name, Body(request): Body<UndoRevert>) -
 }
 
 pub async fn write_undo(handle: &Handle, revert: RunId, reason: &str, key: Option<Key>, wait: u64) -> Result<ChangeId> {
+    handle.caller.require_writer()?;
+    handle.await_run(revert, wait).await?;
+    let check = |document: &mut Document| {
+        let is_retry = key.is_some_and(|key| document.written_with(key) != Ok(None));
+        if is_retry { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
+    };
+    let plan = |document: &mut Document| {
+        undone_with(document, revert).into_iter().chain([revert]).try_for_each(|it| document.try_undoing(it))
+    };
+    let mut drafted = None;
+    if handle.is_slow(plan).await? {
+        handle.read(check).await?;
+        let draft = move |copy: &mut Document, signature: &Signature| Node::draft_undo(copy, revert, signature, key);
+        drafted = Some(draft_on_copy(handle, reason, draft).await?);
+    }
     let undo = |node: &mut Node, now| {
         let signature = node.sign(now, &handle.caller.writer(), reason);
-        let is_retry = |document: &Document| key.is_some_and(|key| document.written_with(key) != Ok(None));
-        node.read(now, handle.doc, |document| {
-            if is_retry(document) { Ok(()) } else { rights::require_undoing(&handle.caller, document, revert) }
-        })??;
-        Ok(node.undo(now, handle.doc, revert, &signature, key)?)
+        node.read(now, handle.doc, check)??;
+        Ok(match drafted {
+            Some(drafted) => node.take_over(now, handle.doc, drafted, key),
+            None => node.undo(now, handle.doc, revert, &signature, key),
+        }?)
     };
-    handle.write((Some(revert), None), wait, undo).await
+    handle.with(undo).await
 }
 
 pub async fn report(handle: Handle, name: Name) -> Result<Reply<Report>> {

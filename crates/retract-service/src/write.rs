@@ -6,7 +6,7 @@
 use retract_api::{Code, limits};
 use retract_sync::{DocId, EditRequest, Need, Node, Time, Writer};
 use retract_text::{
-    Change, ChangeId, Document, Edit, Error, Key, Received, RunId, Signature, Step, Unit, Version, Written,
+    Change, ChangeId, Document, Edit, Error, Key, OwnUndo, RunId, Signature, Step, Unit, Version, Written,
 };
 
 use super::docs::{check_size, check_wide_rows};
@@ -145,6 +145,24 @@ async fn draft_on_copy(handle: &Handle, edit: &EditRequest<'_>) -> Result<Option
     handle.on_copy(make).await
 }
 
+/// Drafts a Ctrl-Z or a redo off the event loop, in the same way. `undo` may open its run.
+pub async fn draft_undo<'a>(
+    handle: &Handle,
+    [first, last]: [ChangeId; 2],
+    redo: bool,
+    undo: impl FnOnce(&mut Node, Time) -> Result<OwnUndo<'a>>,
+) -> Result<Option<Written>> {
+    if !handle.is_slow(|document| document.try_undoing_own(&first, &last, redo)).await? {
+        return Ok(None);
+    }
+    let Ok(OwnUndo { run, base, key, .. }) = handle.with(undo).await else { return Ok(None) };
+    handle.await_named((Some(run), base), wait_ms(None)).await?;
+    let base = base.cloned();
+    handle
+        .on_copy(move |copy| Ok(copy.undo_own(&OwnUndo { run, base: base.as_ref(), first, last, redo, key }).ok()))
+        .await
+}
+
 /// Every replica applies a change on its event loop, at this cost.
 fn check_markers(before: usize, after: &Document) -> Result<()> {
     if (after.markers() - before) * after.markers() > limits::MOVE_WORK {
@@ -215,19 +233,18 @@ fn adopt(
     writer: &Writer,
     draft: &Draft,
 ) -> Result<ChangeId, retract_sync::Error> {
-    let (Draft { opening, change }, id) = (draft, draft.change.id());
-    if let Some(opening) = opening {
+    if let Some(opening) = &draft.opening {
         node.begin_automatic_run(now, doc, opening)?;
     }
-    node.write_in_run(now, doc, writer, |document| {
-        if !document.holds(&id.into()) {
-            document.check_open(id.run)?;
-        }
-        Ok(match document.receive(change)? {
-            Received::Applied(patches) => Written { id, change: Some(change.clone()), patches },
-            Received::Duplicate => Written { id, change: None, patches: Default::default() },
-        })
-    })
+    node.write_in_run(now, doc, writer, |document| take_drafted(document, &draft.change, None))
+}
+
+pub fn take_drafted(document: &mut Document, change: &Change, key: Option<Key>) -> Result<Written, Error> {
+    let is_retry = key.map(|key| document.written_with(key)).transpose()?.flatten().is_some();
+    if !is_retry && !document.holds(&change.id().into()) {
+        document.check_open(change.id().run)?;
+    }
+    document.take_over(change.clone(), key)
 }
 
 /// An edit that the limits would refuse may be a retry, and then adds nothing. This gives its first copy.

@@ -5,8 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use retract_text::{ChangeId, Choices, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version};
+use retract_text::{
+    ChangeId, Choices, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version, Written,
+};
 
+use crate::companions::draft_with_companions;
 use crate::{DocId, Error, Node, Time};
 
 /// What one author began from `since_ms` up to and including `until_ms`, but not the import.
@@ -76,6 +79,34 @@ impl AuthorWork {
         any.then(|| self.selection(document))
     }
 
+    /// The reverts to lift, and what writes the change that stands for all.
+    fn steps<'a>(
+        &self,
+        document: &Document,
+        choices: &'a Choices,
+        signature: &'a Signature,
+        key: Option<Key>,
+    ) -> (Vec<RunId>, impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + use<'a>) {
+        let (runs, mut lifts) = (self.selection(document), self.lifts(document));
+        let last = lifts.pop_if(|_| runs == Selection::Author(Vec::new()));
+        (lifts, move |document: &mut Document| match last {
+            Some(last) => document.undo(last, signature, key),
+            None => document.revert_with(&runs, choices, signature, key),
+        })
+    }
+
+    /// Makes on a copy the changes that [`Node::take_back`] would, for [`Node::take_over`].
+    pub fn draft(
+        &self,
+        copy: &mut Document,
+        choices: &Choices,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Vec<Written>, retract_text::Error> {
+        let (lifts, last) = self.steps(copy, choices, signature, key);
+        draft_with_companions(copy, &lifts, (signature, key), last)
+    }
+
     /// What taking the author back would do now. With reverts to lift, it is tried on a copy.
     pub fn preview(&self, document: &mut Document, choices: &Choices) -> Result<Preview, retract_text::Error> {
         let (selection, lifts) = (self.selection(document), self.lifts(document));
@@ -131,7 +162,7 @@ impl<'a> Trial<'a> {
         let is_lifted = |copy: &Document, other: &RevertInfo| {
             copy.revert_info(other.revert).is_none_or(|it| it.undone_by.is_some())
         };
-        let made = copy.undo(revert.revert, &revert.signature, None).is_ok();
+        let made = copy.undo_on_trial(revert.revert, &revert.signature).is_ok();
         let lifted = others.iter().copied().find(|other| !made || is_lifted(copy, other));
         // The next trial must find the others in force.
         self.copy.take_if(|_| lifted.is_some_and(|it| it.revert != revert.revert));
@@ -195,11 +226,7 @@ impl Node {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
-        let (runs, mut lifts) = self.read(now, doc, |document| (work.selection(document), work.lifts(document)))?;
-        let last = lifts.pop_if(|_| runs == Selection::Author(Vec::new()));
-        self.write_with_companions(now, doc, &lifts, (signature, key), |document| match last {
-            Some(last) => document.undo(last, signature, key),
-            None => document.revert_with(&runs, choices, signature, key),
-        })
+        let (lifts, last) = self.read(now, doc, |document| work.steps(document, choices, signature, key))?;
+        self.write_with_companions(now, doc, &lifts, (signature, key), last)
     }
 }

@@ -136,14 +136,54 @@ impl Node {
         if lifts.is_empty() || key.map(|key| document.written_with(key)).transpose()?.flatten().is_some() {
             return self.write_revert(now, doc, last);
         }
-        let (mut draft, signature) = (document.clone(), for_companions(signature));
-        let (mut drafted, last) = crate::contain(|| {
-            let undos = lifts.iter().map(|&lift| draft.undo(lift, &signature, None));
-            Ok::<_, Error>((undos.collect::<Result<Vec<Written>, _>>()?, last(&mut draft)?))
-        })??;
-        let id = last.id;
-        drafted.push(last);
-        self.write_drafted(doc, drafted.into_iter().filter_map(|written| written.change))?;
+        let mut copy = document.clone();
+        let drafted = crate::contain(|| draft_with_companions(&mut copy, lifts, (signature, key), last))??;
+        self.take_over(now, doc, drafted, key)
+    }
+
+    /// Makes on a copy the changes that [`Self::undo`] would, for [`Self::take_over`].
+    pub fn draft_undo(
+        copy: &mut Document,
+        revert: RunId,
+        signature: &Signature,
+        key: Option<Key>,
+    ) -> Result<Vec<Written>, retract_text::Error> {
+        draft_with_companions(copy, &undone_with(copy, revert), (signature, key), |it| it.undo(revert, signature, key))
+    }
+
+    /// Writes a revert or an undo that a copy has made, after its companions. It is then as if made on another peer.
+    pub fn take_over(
+        &mut self,
+        now: Time,
+        doc: DocId,
+        drafted: Vec<Written>,
+        key: Option<Key>,
+    ) -> Result<ChangeId, Error> {
+        let document = self.document(doc)?;
+        if let Some(first) = key.map(|key| document.written_with(key)).transpose()?.flatten() {
+            return Ok(first);
+        }
+        let id = drafted.last().expect("a draft has a change").id;
+        let mut changes: Vec<_> = drafted.into_iter().filter_map(|written| written.change).collect();
+        if changes.len() == 1 {
+            self.write_revert(now, doc, |document| document.take_over(changes.remove(0), None))?;
+        } else {
+            self.write_drafted(doc, changes.into_iter())?;
+        }
         Ok(id)
     }
+}
+
+/// An undo of each of `lifts`, unless the key has been used, and then the change that stands for them.
+pub(crate) fn draft_with_companions(
+    copy: &mut Document,
+    lifts: &[RunId],
+    (signature, key): (&Signature, Option<Key>),
+    last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
+) -> Result<Vec<Written>, retract_text::Error> {
+    let is_new = key.map(|key| copy.written_with(key)).transpose()?.flatten().is_none();
+    let undos = lifts.iter().filter(|_| is_new).map(|&lift| copy.undo(lift, &for_companions(signature), None));
+    let mut drafted = undos.collect::<Result<Vec<_>, _>>()?;
+    drafted.push(last(copy)?);
+    Ok(drafted)
 }

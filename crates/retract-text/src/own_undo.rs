@@ -52,16 +52,30 @@ impl Document {
             }
             operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
             let scraps = scraps_back(base, &base.history.targets[target as usize]).filter(|_| !undo.redo);
-            let mut repairs = document.repairs_of_own_undo(&footing, &operation, target);
+            let mut repairs = document.repairs_of_own_undo(Some(&footing), &operation, target);
             repairs.extend(scraps);
             document.write_all(&footing, &[vec![operation], repairs].concat(), undo.key, allowed)
         })
     }
 
-    /// The repairs that a Ctrl-Z or a redo of a target needs at its base. One that sets a level, as for format 1, has none.
+    /// As [`Self::try_planning`], for a Ctrl-Z or a redo. It is tried at the present, whatever its base will be.
+    pub fn try_undoing_own(&mut self, first: &ChangeId, last: &ChangeId, redo: bool) -> Result<(), Error> {
+        let target = Target { own: true, ..self.span_target(first, last)? };
+        let target = self.history.intern(target);
+        let operation = match redo {
+            true => {
+                Operation::with(withdrawals(self.view(), target).into_iter().map(|op| Effect::Op(Link::Release, op)))
+            }
+            false => Operation::with([Effect::Target(Link::Withdraw, target)]),
+        };
+        self.repairs_of_own_undo(None, &operation, target);
+        Ok(())
+    }
+
+    /// The repairs that a Ctrl-Z or a redo of a target needs at its base, or else at the present. One that sets a level, as for format 1, has none.
     fn repairs_of_own_undo(
         &mut self,
-        footing: &Footing,
+        footing: Option<&Footing>,
         operation: &Operation,
         target: u32,
     ) -> Vec<Operation<'static>> {
@@ -78,13 +92,17 @@ impl Document {
         // Ending the very last edits leads back to a text that has stood.
         let are_last = |ops: &Ops| {
             let [first, last] = [ops.start, ops.end - 1].map(|seq| Op { chain: ops.chain, seq });
-            footing.parents[..] == [history.lv(last)] && history.clock(last) - history.clock(first) == ops.len() - 1
+            footing.map_or(&history.graph.heads, |it| &it.parents)[..] == [history.lv(last)]
+                && history.clock(last) - history.clock(first) == ops.len() - 1
         };
         if matches!(&Ops::normalize(ended.iter().flat_map(|it| it.edits.clone()))[..], [ops] if are_last(ops)) {
             return Vec::new();
         }
         let turn = if ended == edits { [edits, &[]] } else { [&[], edits] };
-        let checkout = self.pool.checkout(footing.seat, &mut self.present);
+        let checkout = match footing {
+            Some(footing) => self.pool.checkout(footing.seat, &mut self.present),
+            None => &mut self.present,
+        };
         // A run of edits cannot name a revert, so these do not rest on any.
         let repairs = checkout.repairs_if(history, [&ended, &[]], turn);
         repairs.into_iter().map(|repair| repair.operation).collect()

@@ -83,17 +83,23 @@ impl Document {
     /// Undoes a revert, a settlement or an undo, by writing its levels plus one.
     pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
-            let operations = document.undoing(revert)?;
+            let operations = document.undoing(revert, true)?;
             document.open(Role::Undo(revert), signature, &operations, key)
         })
     }
 
     /// As [`Self::try_planning`], for an undo.
     pub fn try_undoing(&mut self, revert: RunId) -> Result<(), Error> {
-        self.undoing(revert).map(drop)
+        self.undoing(revert, true).map(drop)
     }
 
-    fn undoing(&mut self, revert: RunId) -> Result<Vec<Operation<'static>>, Error> {
+    /// An undo with no repairs, for a copy on which only what it lifts matters.
+    pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
+        let operations = self.undoing(revert, false)?;
+        self.open(Role::Undo(revert), signature, &operations, None)
+    }
+
+    fn undoing(&mut self, revert: RunId, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
         let run = self.view().find_revert(revert)?;
         let mut levels = self.view().selected_levels(run);
         let twins: Vec<_> = levels.iter().flat_map(|&(target, level)| self.view().twins(run, target, level)).collect();
@@ -113,7 +119,7 @@ impl Document {
             targets.collect::<Vec<_>>()
         };
         let (held, lifted) = (flipped(true), flipped(false));
-        let needs_none = self.view().leads_back(run, &levels);
+        let needs_none = !repairs || self.view().leads_back(run, &levels);
         let repairs = if needs_none { Vec::new() } else { self.repairs_at(&levels, &held, &lifted) };
         let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
         Ok([Operation::with(effects)].into_iter().chain(repairs).collect())

@@ -142,12 +142,13 @@ async fn visit_this_copy(
 async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Result<()> {
     let next = |document: &mut Document| {
         let (done, left) = progress(document, plan, work)?;
-        Ok(left.filter(|left| left.lifts(document).is_empty()).map(|left| (left.selection(document), done.len())))
+        Ok(left.map(|left| (left.selection(document), RevertScope::Author(left), plan.key(done.len()))))
     };
-    if let Some((selection, part)) = handle.read(next).await?
-        && reverts::is_slow_to_plan(handle, &selection, &Default::default()).await?
+    if let Some((selection, target, key)) = handle.read(next).await?
+        && reverts::write_if_slow(handle, (&target, &selection), &Default::default(), &plan.reason, Some(key))
+            .await?
+            .is_some()
     {
-        reverts::write_on_copy(handle, selection, Default::default(), &plan.reason, Some(plan.key(part))).await?;
         handle.note_written();
     }
     Ok(())
