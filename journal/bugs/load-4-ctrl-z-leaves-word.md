@@ -1,7 +1,5 @@
 # load-4: Ctrl-Z left a word, and nothing said so
 
-Open. It is fixed over HTTP, and not on the live socket.
-
 **How it showed.** Ann made `four percent` into `ninety points`, and Lee made `points` into `cents`. Ann's Ctrl-Z answered `changed: true`, and left `ninety`.
 
 **Cause.** Claims hold a value against any withdrawal, and only reverts have a report.
@@ -10,8 +8,7 @@ Open. It is fixed over HTTP, and not on the live socket.
 
 **Test.** `load_ctrl_z_leaves_word_unreported.py`.
 
-**Still open.** The live socket's answer has no `kept`, so the editor does not show it. That was not tried.
-
 **Cost.** A pass over what the undone changes wrote.
 
-**Second try.** The fault shows on the live socket: `load_live_ctrl_z_leaves_word_unreported.py`, which is expected to fail.
+**Second try.** The fault still showed on the live socket. Its answer now has `kept` too, and the editor names those words in a notice.
+Tests: `load_live_ctrl_z_leaves_word_unreported.py`, and `load-4` in web/tests/receipts.test.ts.

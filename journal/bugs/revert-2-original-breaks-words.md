@@ -25,4 +25,9 @@ Such an edit is no longer taken as made away from the passage, so the old word c
 **Cost.** One more pass over a passage's values. No format changes.
 
 **Second try.** 239 stories on three real contracts over HTTP, with each choice and each settlement, and 1,000 tangled stories with edits after the revert, formed no word of letters.
-Two cases are open: see [review-open-choices-and-reports.md](review-open-choices-and-reports.md).
+Two cases were left, and are now fixed:
+
+- A word with someone's whole sentence inside it stayed away, or stayed in halves. Showing and hiding cannot mend that, so `original` and `restore` hide its letters and write it again after the sentence.
+  The new letters are the reviewer's. Tests: `restoring::original_and_restore_write_again_a_word_that_has_a_whole_sentence_inside_it` and `review_original_leaves_parted_word.py`.
+- `restore` joined a word to a sentence that was moved in beside it (seed 814). Both were old text, and neighbours in the old reading, which ignored the move. Two cells with such a move's end
+  between them now get a soft space. Test: `restoring::restore_forms_no_word_with_a_moved_sentence_in_tangled_stories`.

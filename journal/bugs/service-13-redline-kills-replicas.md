@@ -7,11 +7,19 @@ Its report then has `kept` in full, and marks each line that others came near as
 
 Windows by fragment were not built: a text of many short clauses needs nearly every cell anyway.
 
-**Tests.** `reporting::a_run_with_too_much_text_to_list_can_be_taken_back_and_its_lines_are_marked` and `service_redline_kills_all_replicas.py`.
+**Tests.** `service_redline_kills_all_replicas.py`.
 
 **Cost.** A run of 4 to about 30 million characters had a redline before, at 550 MiB for each 9 million, and now has none.
 
 **Second try.** The script passes on a release build. Renaming a party throughout a real contract, repeated to 4.1 million characters, has a redline. At 6.2 million it gets 413,
-although such a redline worked at 099a588. That is open: `review_rename_has_no_redline.py`.
+although such a redline worked at 099a588.
+A higher limit was considered: at 11 million cells, three reviews at once would come near 2 GiB again.
 
-The trial `most_edits_in_a_request` meets the same 413, and expects it while this is open. A higher limit was considered: at 11 million cells, three reviews at once would come near 2 GiB again.
+**Third try.** Lines that touch are one zone, so a rename throughout was one window. `survey/pieces.rs` cuts a zone of over a million characters between passages, by counts that all replicas share.
+A redline, a preview and a revert with choices hold one piece at a time. A report holds only the pieces that others have come near. A single passage that is too long for a window is read through
+in short ones, which gives its texts and whether it is contested. The script's run of 45 million characters now has a redline, in under 400 MiB.
+
+**Tests.** `review_rename_has_no_redline.py`, the last three of `reporting`, and the trial `most_edits_in_a_request`, which expects what it did at 099a588.
+
+**Left.** Two refusals bound memory: `original` for one contested passage of over 4 million characters, and the redline of a run of over 4 million characters in over a million lines. Such a passage has no
+readings, and a report marks as `unread` the pieces past its 4 million cells. Where a piece ends in the middle of a line, a correction between two passages can count for both.

@@ -122,13 +122,9 @@ def most_edits_in_a_request(cluster: Cluster) -> None:
     run = edited["run"]
     for path in (f"/changes?since={version}", f"?at={version}", "/authorship"):
         cluster.ada.call(doc + path)
-    status, redline = cluster.ada.send(f"{doc}/runs/{run}/passages")
+    passages = [passage["id"] for passage in cluster.ada.call(f"{doc}/runs/{run}/passages")["passages"]]
     take_back(cluster.ada, doc, run=run)
-    if status == 413:
-        print("most_edits_in_a_request: its redline fails as expected, while service-13 is open", flush=True)
-    else:
-        take_back(cluster.ada, doc, run=run, passages=[passage["id"] for passage in redline["passages"]])
-        raise AssertionError("its redline works: if service-13 is fixed, remove this expectation")
+    take_back(cluster.ada, doc, run=run, passages=passages)
     for redo in (False, True):
         cluster.agent.call(f"{doc}/edits/undo", {"first": edited["change"], "last": edited["change"], "redo": redo})
     cluster.agent.call(f"{doc}/edits", {"base": version, "edits": [{"at": 0}] * (MOST_EDITS + 1)}, 413)
