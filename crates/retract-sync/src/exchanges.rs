@@ -68,8 +68,10 @@ impl Node {
     // ---- The asker's side ----
 
     /// If there is no room now, the pull is repeated.
-    pub(crate) fn on_bulky(&mut self, from: PeerId, doc: DocId) {
-        if self.has_room_for_transfer(self.agenda.index.receiving, |replica| replica.is_receiving_from(from)) {
+    pub(crate) fn on_bulky(&mut self, from: PeerId, doc: DocId, version: Version) {
+        if self.with(doc, |replica, cx| replica.lacks_bulk(cx, from, version)) == Some(true)
+            && self.has_room_for_transfer(self.agenda.index.receiving, |replica| replica.is_receiving_from(from))
+        {
             self.with(doc, |replica, cx| replica.on_bulky(cx, from));
         }
     }

@@ -395,7 +395,7 @@ impl Node {
             DocMessage::Confirmed { stamp, epoch } => self.on_confirmed(from, doc, stamp, epoch),
             DocMessage::Have(held) => self.on_have(from, doc, held, Order::Newest),
             DocMessage::Pull { stamp, known, takes_snapshot } => self.on_pull(from, doc, stamp, &known, takes_snapshot),
-            DocMessage::Bulky => self.on_bulky(from, doc),
+            DocMessage::Bulky(version) => self.on_bulky(from, doc, version),
             DocMessage::AskPart { stamp, offset } => self.on_ask_part(from, doc, stamp, offset),
             DocMessage::Part { stamp, offset, total, part } => {
                 self.with(doc, |replica, cx| replica.on_part(cx, from, stamp, (offset, total), part));

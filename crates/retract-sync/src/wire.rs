@@ -117,8 +117,8 @@ pub(crate) enum DocMessage<'a> {
         two: bool,
     },
     Slice(Slice),
-    /// The asker lacks much: it should fetch a snapshot with `AskPart`.
-    Bulky,
+    /// The asker seems to lack much of this version. If it does, it should fetch a snapshot with `AskPart`.
+    Bulky(Version),
     /// Asks for a snapshot, from `offset` on. A new `stamp` asks for a new snapshot.
     AskPart {
         stamp: Stamp,

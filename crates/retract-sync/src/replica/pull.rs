@@ -52,6 +52,8 @@ pub(super) struct Pull {
     took_offer: bool,
     /// Someone needs an answer newer than this time.
     wanted_after: Stamp,
+    /// The version of a sender that has offered a snapshot. One that is far behind knows no other of this copy's.
+    offered: Version,
     suspects: Suspects,
 }
 
@@ -145,8 +147,10 @@ impl Replica {
 
     fn send_pull(&mut self, cx: &mut Context, peer: PeerId) {
         let (stamp, takes_snapshot) = (cx.clock.stamp(), self.wants_bulk(cx, peer));
-        let Some(known) = self.loaded().map(|loaded| loaded.document.landmarks()) else { return };
-        let Some(pull) = self.ongoing().pulls.get_mut(&peer) else { return };
+        let (Some(loaded), Some(ongoing)) = (&self.loaded, &mut self.ongoing) else { return };
+        let Some(pull) = ongoing.pulls.get_mut(&peer) else { return };
+        let mut known = loaded.document.landmarks();
+        known.extend(pull.offered.heads().iter().filter(|head| loaded.document.holds(&Version::from_iter([**head]))));
         // Backing off keeps repeats from adding to whatever makes the answer slow.
         pull.repeat_ms = (pull.repeat_ms + pull.repeat_ms / 4).clamp(REPEAT_MS, 4 * REPEAT_MS);
         pull.sent_ms = Some(cx.now.steady_ms);
@@ -156,6 +160,17 @@ impl Replica {
             pull.window = 0;
         }
         cx.tell(peer, DocMessage::Pull { stamp, known, takes_snapshot });
+    }
+
+    /// The peer has offered a snapshot of its version. If that is all here, it is asked again.
+    pub fn lacks_bulk(&mut self, cx: &mut Context, peer: PeerId, version: Version) -> bool {
+        let (is_held, is_receiving) = (self.holds(&version), self.is_receiving_from(peer));
+        // A late offer can name more than the snapshot that is on its way.
+        let pull = self.ongoing().pulls.get_mut(&peer).filter(|pull| pull.offered != version && !is_receiving);
+        if pull.map(|pull| pull.offered = version).is_some() && is_held {
+            self.send_pull(cx, peer);
+        }
+        !is_held
     }
 
     pub(super) fn review_pulls(&mut self, cx: &mut Context) {

@@ -97,7 +97,7 @@ impl Replica {
         let is_short = |operations: u64| !takes_bulk || operations < bulky;
         let backlog = is_short(document.operations_after(known)).then(|| document.backlog(known));
         let Some(backlog) = backlog.filter(|backlog| is_short(backlog.operations())) else {
-            cx.tell(from, DocMessage::Bulky);
+            cx.tell(from, DocMessage::Bulky(document.version()));
             return true;
         };
         let mut cursor =

@@ -82,3 +82,21 @@ fn a_peer_that_is_slow_to_answer_does_not_hold_up_pulls_from_another() {
     assert!(!bens.iter().any(|doc| has_the_edit(&mut cluster, *doc)));
     assert!(adas.iter().all(|doc| has_the_edit(&mut cluster, *doc)));
 }
+
+#[test]
+fn a_pull_from_a_copy_that_is_far_behind_ends_without_a_snapshot() {
+    let mut cluster = Cluster::tuned(&TRIO, Tuning { merge_operations: 10, ..Tuning::default() });
+    let doc = cluster.create("ada", "");
+    (0..100).for_each(|_| cluster.append_saved("ada", doc, "x"));
+    cluster.pass(1_000);
+    cluster.power_off("cyd");
+    (0..1_100).for_each(|_| cluster.append_saved("ada", doc, "x"));
+    // Like a guest, Cyd fetches nothing. It has none of the changes by which Ada says what she has.
+    cluster.peer("cyd").config.tuning.background_pulls = 0;
+    cluster.start("cyd");
+    cluster.pass(3_000);
+    let since = cluster.node("ada").moment();
+    cluster.ask("ada", Need::CaughtUp { doc }, 3_000).unwrap();
+    assert_eq!(cluster.node("cyd").summary(doc).unwrap().chars, 100);
+    assert_eq!((cluster.node("ada").unheard(doc, since), cluster.node("ada").counters().transfers), (vec![], 0));
+}
