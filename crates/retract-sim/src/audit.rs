@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use retract_store::{MemoryDisk, Request, Stored};
 use retract_sync::DocId;
-use retract_text::{Document, RunId, Version};
+use retract_text::{Change, Document, RunId, Version};
 
 use crate::copies::Copies;
 use crate::peer::Peer;
@@ -51,8 +51,10 @@ pub(crate) struct Audit {
     dropped: Vec<(usize, DocId, u64, Rc<Document>)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
-    /// The documents that their disks held just before.
+    /// The documents that their disks held just before, and what a process that ran then went on to write.
     before_damage: Vec<(DocId, Version)>,
+    /// Those processes, each as its peer and its start.
+    writing_to_damage: BTreeSet<(usize, u64)>,
     /// What each peer has given its store, and would have on a sound medium.
     pub written: BTreeMap<(usize, DocId), Stored>,
     /// Replicas at the heal that nobody has taken for one at some time since.
@@ -133,6 +135,7 @@ impl World {
             Request::Append(appends) => {
                 for (doc, changes) in appends.changes() {
                     self.judge_append(peer, DocId(doc), &changes);
+                    self.note_appends_to_damage(peer, DocId(doc), &changes);
                     self.audit.written.entry((peer, DocId(doc))).or_default().changes.extend(changes);
                 }
             }
@@ -200,11 +203,21 @@ impl World {
     /// A fault is about to damage one of the peer's files.
     pub fn note_tampering(&mut self, peer: usize) {
         self.audit.tampered.insert(peer);
+        self.audit.writing_to_damage.extend(self.peers[peer].process.as_ref().map(|it| (peer, it.started_us)));
         // What is not synced yet counts too, since a start after a kill finds it.
         let _ = retract_store::for_each_document(&self.peers[peer].disk, |doc, stored| {
             self.audit.before_damage.push((DocId(doc), stored.rebuild().0.version()));
             Ok(())
         });
+    }
+
+    /// The file that they go to may be gone already.
+    fn note_appends_to_damage(&mut self, peer: usize, doc: DocId, changes: &[Vec<u8>]) {
+        let process = self.peers[peer].process.as_ref();
+        if process.is_some_and(|it| self.audit.writing_to_damage.contains(&(peer, it.started_us))) {
+            let heads = changes.iter().filter_map(|bytes| Some(Change::decode(bytes).ok()?.id().head()));
+            self.audit.before_damage.push((doc, heads.collect()));
+        }
     }
 
     /// Whether a damaged disk held a change of the document that neither this peer nor any replica has now.

@@ -35,6 +35,7 @@ impl Node {
             (state == MemberState::Left, Hindrance::Left),
             (state == MemberState::Draining, Hindrance::Draining),
             (self.is_cut_off(), Hindrance::CutOff),
+            (self.waits_to_be_dialled(), Hindrance::Joining),
         ];
         hindrances.into_iter().find_map(|(holds, hindrance)| holds.then_some(hindrance))
     }

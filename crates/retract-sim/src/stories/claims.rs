@@ -360,3 +360,25 @@ fn two_empty_disks_that_meet_only_each_other_are_no_cluster() {
         cut_off(sim, &[0, 1], -1);
     });
 }
+
+#[test]
+fn an_edit_that_goes_to_a_log_which_was_deleted_is_a_real_loss() {
+    super::play(async |sim, ada| {
+        let (doc, _) = super::terms(ada).await;
+        cut_off(sim, &[0], 1);
+        pass(sim, 5).await;
+        sim.world().note_tampering(0);
+        let disk = sim.world().peers[0].disk.clone();
+        let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+        logs.for_each(|log| disk.remove(&log).and_then(|()| disk.sync_names()).unwrap());
+        let edit = json!({"edits": [{"find": "30", "replace": "90"}], "wait_ms": 0});
+        ada.require::<EditReply>(0, &Request::post_in(doc, "/edits", edit)).await;
+        pass(sim, 1).await;
+        sim.world().stop(0, true);
+        sim.world().start(0);
+        cut_off(sim, &[0], -1);
+        pass(sim, 10).await;
+        assert_eq!(sim.world().peers[0].peek(|node| node.status().lost).unwrap(), [doc]);
+        assert!(sim.world().is_real_loss(0, doc));
+    });
+}

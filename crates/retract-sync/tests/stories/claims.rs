@@ -528,6 +528,7 @@ fn a_founder_on_a_disk_from_before_the_others_joined_waits_to_be_dialled() {
     cluster.power_off("ada");
     cluster.pass(2_000);
     cluster.restart_with("ada", alone);
+    assert_eq!(cluster.node("ada").hindrance(), Some(Hindrance::Joining));
     let listing = cluster.begin("ada", Need::Survey(Query::Documents(Filter { limit: 9, ..Filter::default() })), 2_000);
     assert_eq!(cluster.read("ada", doc).unwrap(), "Old and new");
     cluster.pass(2_000);
