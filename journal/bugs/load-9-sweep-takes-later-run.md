@@ -1,7 +1,5 @@
 # load-9: a sweep took back a run that was begun after its reply
 
-Open. The reply no longer hides the risk, but the later run can still go.
-
 **How it showed.** In one seed of the simulator, the reply named nobody as unreachable, and a resume took back a later run from a server with a slow clock.
 
 **Cause.** From the code, and not traced in that seed: where work is dated ahead and its look-up fails, that date stays the bound, and nothing said so.
@@ -12,4 +10,12 @@ Open. The reply no longer hides the risk, but the later run can still go.
 
 **Cost.** Such a sweep has to be resumed.
 
-**Second try.** A resume takes back a run that was begun after the reply: `a_sweep_that_cannot_look_up_work_dated_ahead_leaves_a_later_run_alone`, which is expected to fail.
+**Second try.** A resume takes back a run that was begun after the reply: `a_sweep_that_cannot_look_up_work_dated_ahead_leaves_a_later_run_alone`.
+
+**Third try, and the fix.** The look-up is gone, with the first test above. A search by author now brings each copy's version, so a sweep knows what existed without a second
+question, and a run that is dated ahead counts only if that version has it. There was a second way in: with a server silent the bound is the median clock, and a later run on a slow one
+fell within it. The sweep now records the readings of clocks that are over 250 ms behind the median, and holds each peer's runs to its own.
+Tests: the second above, and `a_sweep_that_missed_a_server_leaves_a_later_run_on_a_slow_clock_alone`.
+
+It costs a version in each entry of such a search, a record (`r2`; `r1` is still read) for a sweep that meets a silent server and a slow clock, and `cut` in a sweep's step.
+Nothing can order a later run on a slow peer that did not answer. A replica that lacks a head of the version, as when an unsaved edit was lost, goes by the dates.

@@ -30,3 +30,17 @@ play differently there. Of seeds 7,000,000 to 7,003,999 at 9b6d990, seven failed
 With the fixes to replication but not that to `last`, seeds 7,004,000 to 7,006,499 had six failures. Three differ in a list of runs, and one of
 those was checked to be `last`. Two show the alarm of a loss. 7005456 is J1 again: the reply to a create sat for 8 s in a paused forwarder while
 its peer handed the copy on. That is open: the judge of creates in `clients.rs` calls `audit_answer`, and should call `audit_answer_since`.
+
+**Third try.** Of seeds 310,000,000 to 310,009,999 at fa1e3b8, six failed. Each was traced. The last row is from 500 more that were all played as large clusters.
+
+| Seed | Cause | Change | Story |
+| --- | --- | --- | --- |
+| 310003342 | Two quick restarts passed for a lost disk | `known-5-losses-misjudged.md` | `a_start_that_ends_before_…` |
+| 310004337 | A guest relied on two homes with full disks, and missed a removal that only another guest and a stopped home had | Such homes vouch for nobody | `a_guest_that_reaches_only_homes_with_full_disks_…` |
+| 310005745 | The reply named the member by the machine that a twin had left in the roster | The judge accepts the name that the answering peer has for that ID | None |
+| 310007409 | An empty peer at a moved server's old address announced a loss before it had given up its guess of that ID | A guess at another's place is no loss | `an_empty_peer_that_guesses_the_id_…` |
+| 310007886 | `pull-from-an-old-copy-never-ends.md` | | `a_pull_from_a_copy_that_is_far_behind_…` |
+| 310009559 | The log was deleted under a running peer, which then wrote unsaved changes to it. The alarm was right. | The judge counts what that process appends as held by the damaged disk | `an_edit_that_goes_to_a_log_which_was_deleted_…` |
+| 320000152 | A founding machine lost power before it had stored the others, and said `ready` as soon as it was back | It is `joining` for the second in which it waits to be dialled. If it is cut off as well, it cannot know. | `a_founder_on_a_disk_from_before_…` |
+
+`is_stranded` and `is_marooned` are in no judge any more.

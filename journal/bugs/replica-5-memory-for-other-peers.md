@@ -25,3 +25,6 @@ The script has not been run since, and the time of that heal has not been measur
 **Second try.** On a release build and a busy machine, `scale_heal_kills_peer.py` passes with a peak of 967 MiB, but the replicas
 agreed only after 24 s, where the promise is 5 s (known-17). From reading `Node::admit`: while one document of over half the budget
 travels to a slow peer, loads for every other peer wait. That was not run.
+
+**Third try.** It was so: `slow_links::a_very_large_transfer_to_a_slow_peer_holds_up_no_other_peers_repairs`. One document that is larger than a share now sits beside that share,
+and one that waits for its place lets those behind it pass. The peak can be higher by two shares in each kind. A second such document still waits for the first.

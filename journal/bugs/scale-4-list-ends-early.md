@@ -17,4 +17,9 @@ later changes never raise a document's rank. A relay now keeps one place for a d
 with an older date can still move its document past the reader.
 
 **Second try.** A document whose last author edits it again between pages does come twice:
-`lists::a_document_that_is_edited_again_by_its_last_author_comes_once` is expected to fail.
+`lists::a_document_that_is_edited_again_by_its_last_author_comes_once`.
+
+**Third try.** A summary now keeps the times that it replaces, for an hour and up to 512, so a later page finds the rank that the first one used. There was a second cause: a
+document that is dated after the slowest clock has one rank on the first page and a lower one afterwards. The cursor now carries marks of those, and a first page ends after 200 of them.
+Tests: the story above, which now restarts a peer between pages, and `documents_that_are_dated_after_the_slowest_clock_come_once`.
+It costs 8 bytes for each idle copy, up to 4 KB for a busy one, and a cursor of up to 3.5 KB.
