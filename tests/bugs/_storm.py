@@ -14,7 +14,7 @@ import time
 import traceback
 from collections import Counter
 
-from _known import ADMIN, cluster, cut, give_up, heal, settle
+from _known import ADMIN, CUT, cluster, cut, give_up, heal, settle, until
 from _peers import call
 
 SEED, ROUNDS = int(os.environ.get("SEED", "1")), int(os.environ.get("ROUNDS", "1"))
@@ -88,6 +88,13 @@ def full_disk(dice):
 
 
 FAULTS = [kill, kill_all, pause, split, split, cut_off, empty_disk, old_disk, full_disk]
+
+
+def rivals(dice):
+    """Two peers for requests that are to race: on the two sides of a cut, if one comes soon."""
+    until(lambda: CUT or CALM.is_set(), dice.choice([0, 0, 3]))
+    pairs = sorted(CUT.copy(), key=lambda pair: (pair[0].name, pair[1].name))
+    return dice.choice([pair for pair in pairs if set(pair) <= set(P)] or [dice.sample(P, 2)])
 
 
 class Broken(Exception):

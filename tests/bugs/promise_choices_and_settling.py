@@ -7,7 +7,7 @@
 import re
 
 from _peers import token
-from _storm import User, code, expect, play, settled, together
+from _storm import User, code, expect, play, rivals, settled, together
 
 TOKENS = [token("bot", "agent"), token("lee"), token("ada"), token("ben")]
 RANK = ["original", "exact", "keep"]
@@ -61,6 +61,13 @@ def choose(dice, preview):
     return {passage["id"]: dice.choice(RANK) for passage in preview["contested"]}
 
 
+def outcomes(text, spot):
+    """Each action, and the text that it gives. `remove` takes along a space that would be left doubled or loose."""
+    whole = lambda part: text[: spot["at"]] + part + text[spot["at"] + spot["len"] :]
+    tidy = lambda action, text: re.sub(r" ([ .])", r"\1", text) if action == "remove" else text
+    return [("leave", text), *((it["action"], tidy(it["action"], whole(it["text"]))) for it in spot["outcomes"])]
+
+
 def one_reviewer(dice, record):
     bot, ada, ben, doc, selection, before, preview = contested(dice, record)
     choices = choose(dice, preview)
@@ -81,13 +88,10 @@ def one_reviewer(dice, record):
     expect("R9 marked", "exact" not in choices.values() or places["spots"], places)
     if places["spots"]:
         spot = dice.choice(places["spots"])
-        outcome = dice.choice(spot["outcomes"] + [{"action": "leave", "text": spot["present"]}])
-        request = {"action": outcome["action"], "whole_spot": True, "previewed": places["version"]}
+        action, shown = dice.choice(outcomes(wanted, spot))
+        request = {"action": action, "whole_spot": True, "previewed": places["version"]}
         settlement = ben.do(f"{doc}/places/{spot['ids'][0]}/settle", request)
         after = ada.see(doc, settlement["version"])["text"]
-        shown = wanted[: spot["at"]] + outcome["text"] + wanted[spot["at"] + spot["len"] :]
-        if outcome["action"] == "remove":
-            shown = re.sub(r" ([ .])", r"\1", shown)  # It takes along a space that would be left doubled or loose.
         expect("R9 settlement", after == shown, after, shown)
         left = ada.see(doc + "/places", settlement["version"])["spots"]
         expect("R9 settled", not any(set(each["ids"]) & set(spot["ids"]) for each in left), left)
@@ -105,16 +109,15 @@ def two_reviewers(dice, record):
     _, ada, ben, doc, selection, before, preview = contested(dice, record)
     choices = [choose(dice, preview), choose(dice, preview)]
     request = {**selection, "previewed": preview["version"]}
+    here, there = rivals(dice)
     replies = together(
-        lambda: ada.do(doc + "/reverts", {**request, "choices": choices[0]}),
-        lambda: ben.do(doc + "/reverts", {**request, "choices": choices[1]}),
+        lambda: ada.do(doc + "/reverts", {**request, "choices": choices[0]}, peer=here),
+        lambda: ben.do(doc + "/reverts", {**request, "choices": choices[1]}, peer=there),
     )
 
     def judge():
         end, listed = settled(doc, "text"), settled(doc + "/reverts", "reverts")
-        if any(each.get("settlement") or each["redundant"] for each in listed) or not all(
-            r["changed"] for r in replies
-        ):
+        if any(each.get("settlement") or each["redundant"] for each in listed):
             # One saw the other, so each passage reads as one of them chose.
             options = [{}]
             for passage in choices[0]:
@@ -131,4 +134,30 @@ def two_reviewers(dice, record):
     return judge
 
 
-play([one_reviewer] * 3 + [two_reviewers] * 3, ["R9 choice", "R12", "R9 at the end"])
+def two_settlers(dice, record):
+    _, ada, ben, doc, selection, _, preview = contested(dice, record)
+    revert = ada.do(doc + "/reverts", {**selection, "previewed": preview["version"]})
+    while not (places := ben.see(doc + "/places", revert["version"]))["spots"]:
+        pass
+    text, spot = ben.do(f"{doc}?at={places['version']}")["text"], dice.choice(places["spots"])
+    chosen = [dice.choice(outcomes(text, spot)) for _ in range(2)]
+
+    def settle(user, action, peer):
+        request = {"action": action, "whole_spot": True, "previewed": places["version"]}
+        return user.ask(f"{doc}/places/{spot['ids'][0]}/settle", request, peer=peer)
+
+    here, there = rivals(dice)
+    replies = together(lambda: settle(ada, chosen[0][0], here), lambda: settle(ben, chosen[1][0], there))
+
+    def judge():
+        end = settled(doc, "text")
+        expect("R9 two settlements", end in [shown for _, shown in chosen], end, chosen, replies)
+        for each in settled(doc + "/reverts", "reverts"):
+            if each.get("settlement"):
+                ada.do(f"{doc}/reverts/{each['revert']}/undo", {})
+        expect("R9 both undone", (end := settled(doc, "text")) == text, end, text, chosen)
+
+    return judge
+
+
+play([one_reviewer] * 2 + [two_reviewers, two_settlers] * 4, ["R9 choice", "R12", "R9 at the end"])

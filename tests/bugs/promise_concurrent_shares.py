@@ -6,7 +6,7 @@ an admin shuts out the creator.
 
 from _known import ADMIN
 from _peers import call, token
-from _storm import P, User, expect, play, settled, together
+from _storm import User, expect, play, rivals, settled, together
 
 TOKENS = {name: token(name) for name in ("ada", "ben", "eve", "max")}
 FIRST = ["ada", "ben", "eve"]
@@ -23,7 +23,7 @@ RACES = [
 
 def story(dice, record):
     users = {name: User(tok, dice, record) for name, tok in TOKENS.items()}
-    first, adas, rival, rivals, merged = dice.choice(RACES)
+    first, adas, rival, theirs, merged = dice.choice(RACES)
     doc, _ = users["ada"].create("Secret terms.", authors=first)
     seen = users["ada"].do(doc + "/access")["revision"]
 
@@ -37,11 +37,11 @@ def story(dice, record):
         record.append(f"{peer.name} {doc} {name} {request} -> {status} {reply}")
         return status
 
-    here, there = dice.sample(P, 2)
-    statuses = together(lambda: share("ada", adas, here), lambda: share(rival, rivals, there))
+    here, there = rivals(dice)
+    statuses = together(lambda: share("ada", adas, here), lambda: share(rival, theirs, there))
     # One that is not saved may be lost with its disk.
     taken = [[True] if status == 200 else [False] if 400 <= status < 500 else [True, False] for status in statuses]
-    results = {(False, False): first, (True, False): adas, (False, True): rivals, (True, True): merged}
+    results = {(False, False): first, (True, False): adas, (False, True): theirs, (True, True): merged}
     allowed = [results[one, other] for one in taken[0] for other in taken[1]]
 
     def judge():
@@ -59,4 +59,4 @@ def story(dice, record):
     return judge
 
 
-play([story] * 3, ["A3 the creator stays", "A2"])
+play([story] * 8, ["A3 the creator stays", "A2"])
