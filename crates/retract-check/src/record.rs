@@ -182,6 +182,9 @@ pub struct Report {
     pub revert: String,
     /// Whether `state` was `reverted`.
     pub reverted: bool,
+    /// It names a settlement or its undo, so `reverted` says nothing of the run.
+    #[serde(default)]
+    pub settles: bool,
     pub kept: Vec<Kept>,
 }
 

@@ -138,7 +138,11 @@ fn claimed_states(history: &History, run: &str, taken: &[&Write<Revert>], whole:
     let reports = history.reports.iter().filter(|it| history.is_final(&it.call) && names.contains(it.revert.as_str()));
     let listings = history.listings.iter().filter(|listing| whole && history.is_final(&listing.call));
     let listed = listings.flat_map(|listing| &listing.runs).filter(|listed| listed.run == run);
-    reports.map(|report| report.reverted).chain(listed.map(|listed| listed.reverted)).collect()
+    reports
+        .filter(|report| !report.settles)
+        .map(|report| report.reverted)
+        .chain(listed.map(|listed| listed.reverted))
+        .collect()
 }
 
 /// Whether the run must end reverted, over every way in which the requests could have met.

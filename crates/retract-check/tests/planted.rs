@@ -113,7 +113,8 @@ impl Story {
             let peer = format!("p{index}");
             events.push(Event::Peer { peer: peer.clone(), machine: format!("m{index}") });
             events.push(Event::Read(read(&peer, 100, text)));
-            let report = Report { call: call(&peer, 100), revert: "r1".into(), reverted: self.reverted, kept };
+            let report =
+                Report { call: call(&peer, 100), revert: "r1".into(), reverted: self.reverted, settles: false, kept };
             events.push(Event::Report(report));
         }
         check(&events)
@@ -254,6 +255,22 @@ fn wrong_or_unequal_reports_are_caught() {
 #[test]
 fn two_reverts_that_cancel_out_are_caught() {
     Story { reverts: story().reverts, ..undone() }.breaks(Promise::Undo);
+}
+
+#[test]
+fn only_a_revert_that_was_written_as_a_settlement_may_be_lifted_alone() {
+    let lifted = |settles| {
+        let kept = vec![kept(KeptKind::NotRestored, "y", 4)];
+        story().with(Event::Report(Report {
+            call: call("p0", 100),
+            revert: "r2".into(),
+            reverted: false,
+            settles,
+            kept,
+        }))
+    };
+    assert_eq!(lifted(true).verdict().status(Promise::Undo), Status::Passed);
+    lifted(false).breaks(Promise::Undo);
 }
 
 #[test]

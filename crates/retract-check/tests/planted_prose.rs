@@ -121,7 +121,13 @@ impl Story {
             text: words(self.text),
         }));
         let kept = vec![Kept { kind: KeptKind::NotRestored, text: words(self.not_restored), at: 8, by: Vec::new() }];
-        events.push(Event::Report(Report { call: call("p0", END), revert: "r".into(), reverted: true, kept }));
+        events.push(Event::Report(Report {
+            call: call("p0", END),
+            revert: "r".into(),
+            reverted: true,
+            settles: false,
+            kept,
+        }));
         check(&events)
     }
 

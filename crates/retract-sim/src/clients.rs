@@ -411,7 +411,7 @@ impl Desk {
             };
             let (reverted, kept) =
                 (report.revert.state == api::State::Reverted, report.kept.into_iter().map(kept).collect());
-            self.record(Event::Report(check::Report { call, revert, reverted, kept }));
+            self.record(Event::Report(check::Report { call, revert, reverted, settles: false, kept }));
         }
         Some(())
     }

@@ -295,5 +295,11 @@ fn recorded(call: Call, revert: &str, report: api::Report) -> Report {
         by: kept.by.into_iter().map(|by| (by.author, by.change)).collect(),
     });
     let reverted = report.revert.state == api::State::Reverted;
-    Report { call, revert: revert.to_owned(), reverted, kept: kept.collect() }
+    Report {
+        call,
+        revert: revert.to_owned(),
+        reverted,
+        settles: report.revert.settlement.is_some(),
+        kept: kept.collect(),
+    }
 }
