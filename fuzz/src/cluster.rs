@@ -119,5 +119,5 @@ impl Default for Pair {
 }
 
 fn writer() -> Writer {
-    Writer { author: "ann".into(), kind: AuthorKind::Person }
+    Writer { author: "ann".into(), kind: AuthorKind::Person, token: None }
 }
