@@ -1,5 +1,4 @@
 """A word that is typed beside hidden text shows again if a colleague deletes it just as the space after it is typed."""
-# open: engine-5
 
 from _engine import Doc, differs
 from _peers import verdict

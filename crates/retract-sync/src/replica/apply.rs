@@ -123,18 +123,18 @@ impl Replica {
         }
     }
 
-    /// A keyed request that two peers took counts once from the moment that one replica holds both copies. A laptop may
-    /// write only in its owner's name, so it leaves that to the servers. Edits that outlasted their access are marked too.
+    /// A keyed request that two peers took counts once from the moment that one replica holds both copies, and a
+    /// deletion follows the hop that it raced. A laptop may write only in its owner's name, so it leaves that to the
+    /// servers. Edits that outlasted their access are marked too.
     #[inline]
     fn reconcile(&mut self, cx: &mut Context) {
-        if self.loaded().is_some_and(|loaded| loaded.document.has_copies()) && !cx.is_on_laptop() {
-            self.withdraw_second_copies(cx);
+        if !cx.is_on_laptop() {
+            self.reconcile_races(cx);
         }
         self.mark_lapses(cx);
     }
 
-    #[cold]
-    fn withdraw_second_copies(&mut self, cx: &mut Context) {
+    fn reconcile_races(&mut self, cx: &mut Context) {
         while cx.is_writable()
             && let Some(document) = self.loaded_mut().map(|loaded| &mut loaded.document)
             && let Some(written) = document.reconcile().or_else(|| undo_late_copy(document))

@@ -47,6 +47,11 @@ impl Segment {
         self.flags & flag != 0
     }
 
+    /// Whether its writer had seen every edit that this replica took before it.
+    pub fn leads(&self) -> bool {
+        self.is(Self::LEADS)
+    }
+
     #[inline]
     pub fn op(&self, lv: Lv) -> Op {
         Op { chain: self.chain, seq: self.seq + (lv - self.lv) }

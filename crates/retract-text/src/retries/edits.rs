@@ -42,11 +42,20 @@ pub(crate) struct Reconciling {
     /// The last operations of the copies, and the chains that hold those or any of `again`.
     pub(super) copies: BTreeSet<Lv>,
     pub(super) chains: FxHashSet<ChainIx>,
+    /// The operations before this have been checked for a hop that raced a deletion. Those pairs are yet to be followed.
+    pub(super) hops_read: Lv,
+    pub(super) raced_hops: Vec<(Op, Op)>,
 }
 
 impl Reconciling {
     pub fn loaded(operations: Lv) -> Self {
-        Self { loaded: operations, surveyed_to: operations, mended_to: operations, ..Self::default() }
+        Self {
+            loaded: operations,
+            surveyed_to: operations,
+            mended_to: operations,
+            hops_read: operations,
+            ..Self::default()
+        }
     }
 }
 
@@ -178,9 +187,14 @@ impl View<'_> {
 }
 
 impl Document {
-    /// The next change that it takes for every keyed edit to show once, with all that was done to any copy of it. Call it
-    /// after each new change until it gives `None`. It costs in proportion to the changes since a copy that is new.
+    /// The next change that it takes for every keyed edit to show once, with all that was done to any copy of it, and for
+    /// a deletion to follow a hop. Call it after each new change until it gives `None`.
     pub fn reconcile(&mut self) -> Option<Written> {
+        self.merge_copies().or_else(|| self.follow_hops())
+    }
+
+    /// It costs in proportion to the changes since a copy that is new.
+    fn merge_copies(&mut self) -> Option<Written> {
         if !self.has_copies() {
             return None;
         }

@@ -2,6 +2,7 @@
 
 mod again;
 mod edits;
+mod hops;
 mod ties;
 
 pub(crate) use edits::Reconciling;

@@ -62,11 +62,11 @@ impl View<'_> {
         let is_raised = |target: &Target| self.is_raised(target);
         let mut decisions: Vec<_> =
             targets.iter().filter(|it| is_raised(it)).flat_map(|it| self.superseding(it)).collect();
-        let mut named = Vec::new();
+        let (mut named, selected) = (Vec::new(), self.with_stand_ins(targets));
         for (id, choice) in &choices.named {
             let edits = history.passage_edits([id])?;
             let is_selected =
-                |ops: &Ops| targets.iter().any(|it| holds(self, it, Op { chain: ops.chain, seq: ops.start }));
+                |ops: &Ops| selected.iter().any(|it| holds(self, it, Op { chain: ops.chain, seq: ops.start }));
             if !edits.iter().any(is_selected) {
                 return Err(Error::BadSelection("a choice names a passage that this revert does not take back"));
             }
@@ -154,17 +154,18 @@ impl View<'_> {
 }
 
 impl Survey<'_> {
-    /// Some edits by run, each with the target that takes them back.
+    /// Some edits by run, each with the target that takes them back. A stand-in comes with what it stands in for.
     pub fn edits_by_target(&self, all: &[Ops]) -> Vec<(Target, &Target)> {
-        let history = self.scene.view.history;
-        let mut runs: Vec<_> = all.iter().map(|ops| history.chain(ops.chain).run).collect();
-        runs.sort_by_key(|&run| history.run(run).id);
-        runs.dedup();
-        let of_run = |run| {
-            let edits = all.iter().copied().filter(|ops| history.chain(ops.chain).run == run).collect();
-            Some((Target { run, edits, own: false }, self.scene.targets.iter().find(|target| target.run == run)?))
-        };
-        runs.into_iter().filter_map(of_run).collect()
+        let (view, targets) = (self.scene.view, &self.scene.targets);
+        let (mut edits, mut holders) = (all.to_vec(), Vec::from_iter(targets.iter().map(|it| (it.run, it))));
+        for target in targets {
+            for (own, now) in view.stand_ins(target).into_iter().filter(|&(_, now)| overlaps(all, &[now.into()])) {
+                edits.push(own.into());
+                holders.push((view.history.chain(now.chain).run, target));
+            }
+        }
+        let with_target = |edits: Target| holders.iter().find(|it| it.0 == edits.run).map(|it| (edits, it.1));
+        view.history.by_run(edits, false).into_iter().filter_map(with_target).collect()
     }
 
     /// Drops those of some repairs that would change a passage's letters.

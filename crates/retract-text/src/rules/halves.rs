@@ -85,12 +85,12 @@ impl Half {
     }
 }
 
-pub(super) fn deleted(effect: &Effect) -> Option<Slots> {
+pub(crate) fn deleted(effect: &Effect) -> Option<Slots> {
     if let Effect::Delete(slots) = *effect { Some(slots) } else { None }
 }
 
 /// Whether an operation only deletes, or only inserts, text that may yet turn out to be moved.
-pub(super) fn is_movable(view: View, op: Op) -> bool {
+pub(crate) fn is_movable(view: View, op: Op) -> bool {
     /// Longer text is not read.
     const LONG: u32 = 200;
     let (history, half) = (view.history, Half { ops: op.into(), len: 0, goes_on: false });

@@ -34,6 +34,7 @@ mod value;
 mod walk;
 mod window;
 
+pub(crate) use halves::{deleted, is_movable};
 pub(crate) use keystroke::plain_keystroke;
 pub(crate) use rivals::scraps_back;
 pub(crate) use steady::pin_gaps;

@@ -354,6 +354,58 @@ fn a_revert_that_came_before_the_copies_met_reports_the_corrections_of_both() {
     }
 }
 
+/// What reviewers do to the run of one copy, and how the text reads after each step.
+fn reviewed(sides: &mut [Document], run: RunId, way: usize) -> Vec<(String, usize, usize)> {
+    let mut seen = Vec::new();
+    let mut note = |sides: &mut [Document]| {
+        seen.push((heal(sides), sides[0].redline(run).unwrap().len(), sides[0].places().kept.len()));
+    };
+    note(sides);
+    let ids: Vec<String> = sides[0].redline(run).unwrap().into_iter().map(|passage| passage.id).collect();
+    let (choice, whole) = ([Choice::Exact, Choice::Keep, Choice::Original][way % 3], Selection::Runs(vec![run]));
+    let (selection, choices) = match way / 3 {
+        0 => (whole, Choices { contested: choice, ..Choices::default() }),
+        1 => (whole, Choices { named: vec![(ids[0].clone(), choice)], ..Choices::default() }),
+        _ => (Selection::Passages { run, ids }, Choices { contested: choice, ..Choices::default() }),
+    };
+    let revert = sides[0].revert_with(&selection, &choices, &fresh("reviewer"), None).unwrap().id.run;
+    let at_once = sides[0].text();
+    note(sides);
+    assert_eq!(sides[0].text(), at_once);
+    sides[1]
+        .revert_with(
+            &selection,
+            &Choices { contested: Choice::Original, ..Choices::default() },
+            &fresh("reviewer"),
+            None,
+        )
+        .unwrap();
+    note(sides);
+    sides[1].bring_back(revert);
+    note(sides);
+    seen
+}
+
+#[test]
+fn choices_about_either_copy_come_to_what_they_would_on_one_change() {
+    for (way, copy) in (0..9).flat_map(|way| [(way, 0), (way, 1)]) {
+        let (one, only) = corrected_as_one();
+        let (mut sides, copies, _) = corrected_twice();
+        assert_eq!(reviewed(&mut sides, copies[copy], way), reviewed(&mut [one.clone(), one], only, way), "{way}");
+    }
+}
+
+#[test]
+fn a_keep_of_either_copy_beats_a_revert_at_the_same_time() {
+    for copy in 0..2 {
+        let (mut sides, copies, _) = corrected_twice();
+        let kept = heal(&mut sides);
+        sides[0].take_back(copies[copy]);
+        sides[1].take_back_with(copies[copy], Choice::Keep);
+        assert_eq!(heal(&mut sides), kept);
+    }
+}
+
 #[test]
 fn a_redline_shows_each_typed_letter_once() {
     for seed in 0..150 {

@@ -6,6 +6,7 @@ mod copies;
 mod crowd;
 mod formed;
 mod heal;
+mod hops;
 mod lag;
 mod letters;
 mod moves;
