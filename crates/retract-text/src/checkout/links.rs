@@ -2,6 +2,7 @@
 
 use super::standings::Hold;
 use super::{Checkout, Standing, Unsettled, Watch};
+use crate::change::Role;
 use crate::history::History;
 use crate::local::{Effect, Link, Op, Ops, Target};
 use crate::review::meter::spend;
@@ -25,15 +26,20 @@ pub(super) fn holds_others(effect: &Effect) -> bool {
 }
 
 impl History {
-    /// Whether a choice was made in, or after, another copy of a keyed revert.
-    fn saw_copy(&self, choice: Op, revert: Op) -> bool {
-        let saw =
-            |op: Op| op.chain == choice.chain || (self.lv(op) < self.lv(choice) && !self.are_concurrent(op, choice));
-        self.knows_copies(choice) && self.other_copies(revert).any(saw)
+    /// Whether one reviewer's operation was written with another in view, or with it.
+    fn builds_on(&self, op: Op, other: Op) -> bool {
+        op.chain == other.chain || (self.lv(other) < self.lv(op) && !self.are_concurrent(other, op))
     }
 
-    /// Whether a choice was written under rules by which the copies of a keyed request are one decision.
-    fn knows_copies(&self, choice: Op) -> bool {
+    /// Whether a write of a level decides nothing about passages: it is an undo, or repeats a revert that it saw.
+    fn repeats(&self, write: Op, target: u32, level: u32) -> bool {
+        let is_first =
+            |&(other, its): &(Op, u32)| its == level && other.chain != write.chain && self.builds_on(write, other);
+        matches!(self.run_of(write.chain).opening.role, Role::Undo(_)) || self.uses(target).levels.iter().any(is_first)
+    }
+
+    /// Whether a choice was written under rules that count each decision once, however often it was sent or repeated.
+    fn counts_once(&self, choice: Op) -> bool {
         self.run_of(choice.chain).opening.rules >= 3
     }
 
@@ -51,7 +57,7 @@ impl History {
             let is_about = |effect: &Effect| matches!(*effect, Effect::Target(Link::Spares | Link::Original, it) if overlap(&self.targets[it as usize], edits));
             self.effects(*op).iter().any(is_about)
         };
-        let copies = self.other_copies(choice).filter(|_| self.knows_copies(choice));
+        let copies = self.other_copies(choice).filter(|_| self.counts_once(choice));
         let ops = copies.flat_map(|copy| self.chain(copy.chain).numbers::<true>().map(move |seq| Op { seq, ..copy }));
         let releases = ops.inspect(|_| spend(1)).filter(is_alike).flat_map(|op| self.releasing(op));
         releases.filter(|release| !self.chain(release.chain).edits_text).collect()
@@ -72,18 +78,15 @@ impl History {
 
 impl Checkout {
     /// Brings an operation's conditions and links up to date, and lists whatever changes its standing by that.
-    /// Returns the target that it began or ceased to spare, or of a choice with copies that it began or ceased to release.
+    /// Returns the edits whose other choices it may have changed: by sparing them, by choosing `original` for them, or by
+    /// releasing a choice that has copies.
     pub(super) fn rebind(&mut self, history: &History, op: Op, unsettled: &mut Unsettled) -> Option<u32> {
         let effects = history.effects(op);
         let fails = |effect: &Effect| match *effect {
             Effect::Op(Link::Needs, needed) => self.standing(needed) != Standing::InEffect,
             Effect::Target(Link::While, target) => self.level(target).is_multiple_of(2),
             Effect::Target(Link::Spares | Link::Original, edits) => {
-                let stands = |&release: &Op| {
-                    self.standing(release) != Standing::Absent
-                        && history.stands_by_levels(release, |it| self.level(it) % 2 == 1)
-                };
-                history.releases_of_copies(op, edits).iter().any(stands)
+                history.releases_of_copies(op, edits).iter().any(|&release| self.is_decided(history, release))
             }
             _ => false,
         };
@@ -94,7 +97,12 @@ impl Checkout {
             self.hold_ops(history, op.into(), Hold::Unmet, unmet, unsettled);
         }
         if !effects.iter().any(holds_others) {
-            return None;
+            let original =
+                |effect: &Effect| if let Effect::Target(Link::Original, edits) = *effect { Some(edits) } else { None };
+            let edits = effects.iter().find_map(original)?;
+            let has_changed =
+                if self.is_decided(history, op) { self.acting.insert(op) } else { self.acting.remove(&op) };
+            return has_changed.then_some(edits);
         }
         let lasts = || effects.iter().any(|effect| matches!(effect, Effect::Target(Link::Restates, _)));
         let acts = match self.standing(op) {
@@ -130,6 +138,11 @@ impl Checkout {
         spared
     }
 
+    /// Whether a reviewer's operation is in this version and has not been undone.
+    fn is_decided(&self, history: &History, op: Op) -> bool {
+        self.standing(op) != Standing::Absent && history.stands_by_levels(op, |it| self.level(it) % 2 == 1)
+    }
+
     /// Shows the text as if a choice spared some edits and released some other choices, or ends that.
     pub fn suppose_decided(&mut self, history: &History, spared: &[Ops], released: &[Op], holds: bool) {
         let mut unsettled = Unsettled::new();
@@ -139,7 +152,8 @@ impl Checkout {
     }
 
     /// The concurrent decision that beats the choice `original` for some edits: a `keep` of one of them, or a standing
-    /// revert of one that did not choose `original` there too. Only a `keep` beats a removal. Of several, the oldest.
+    /// revert of one that did not choose `original` there too, repeats no other, and was not so overruled by its own side.
+    /// Only a `keep` beats a removal. Of several, the oldest.
     pub fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
         let edits = &history.targets[edits as usize];
         let chooses = |op: Op, wanted: Link| {
@@ -153,13 +167,26 @@ impl Checkout {
         let keeps = racing().filter(|&op| self.standing(op) == Standing::InEffect && chooses(op, Link::Spares));
         let stands =
             |target: &&u32| self.level(**target) % 2 == 1 && overlap(&history.targets[**target as usize], edits);
+        let targets = history.run(edits.run).targets.iter().filter(stands).filter(|_| !history.is_removal(choice));
         let writes =
-            history.run(edits.run).targets.iter().filter(stands).flat_map(|&target| &history.uses(target).levels);
+            targets.flat_map(|&target| history.uses(target).levels.iter().map(move |&(op, level)| (op, target, level)));
+        let agrees = |revert: Op| racing().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
+        let is_overruled = |revert: Op| {
+            let is_later =
+                |op: Op| history.builds_on(op, revert) && self.is_decided(history, op) && !history.is_removal(op);
+            racing().any(|op| chooses(op, Link::Original) && is_later(op))
+        };
+        let is_void = |revert: Op, target, level| {
+            history.repeats(revert, target, level)
+                || history.other_copies(revert).any(|copy| history.builds_on(choice, copy))
+                || is_overruled(revert)
+        };
         let reverts = writes
-            .filter(|_| !history.is_removal(choice))
-            .filter(|&&(op, level)| level % 2 == 1 && self.standing(op) != Standing::Absent && races(op));
-        let agrees = |revert: &Op| racing().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
-        let reverts = reverts.map(|&(op, _)| op).filter(|revert| !agrees(revert) && !history.saw_copy(choice, *revert));
+            .filter(|&(op, _, level)| {
+                level % 2 == 1 && self.standing(op) != Standing::Absent && races(op) && !agrees(op)
+            })
+            .filter(|&(op, target, level)| !(history.counts_once(choice) && is_void(op, target, level)))
+            .map(|(op, ..)| op);
         keeps.chain(reverts).min_by(|a, b| history.by_age(a, b))
     }
 }

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::change::{Header, Place, Ref, RefSpan, WireEffect, WireOp, WireTarget};
+use crate::change::{Header, Place, Ref, RefSpan, Role, WireEffect, WireOp, WireTarget};
 use crate::codec::Reader;
 use crate::local::Link;
 use crate::{Change, ChangeId, Hash, RunId};
@@ -76,6 +76,7 @@ struct Held {
     path: Vec<Hash>,
     /// The last character and the last operation of its run, as of its end.
     last: [Option<usize>; 2],
+    is_undo: bool,
 }
 
 const CHARS: usize = 0;
@@ -112,7 +113,8 @@ impl Oracle {
             Ok(())
         };
         header.read_rest(&mut reader, add_parent).unwrap();
-        let mut held = Held { id: change.id(), past, clock: 0, path: Vec::new(), last: [None; 2] };
+        let is_undo = matches!(&header.place, Place::Opens(opening) if matches!(opening.role, Role::Undo(_)));
+        let mut held = Held { id: change.id(), past, clock: 0, path: Vec::new(), last: [None; 2], is_undo };
         if let Place::Follows { prev, is_parent } = &header.place {
             let prev = find(prev);
             assert!(*is_parent || held.past.is_superset(&prev.past), "a change has seen the one before it");
@@ -281,17 +283,37 @@ impl Oracle {
         let (edits, change) = (&self.effects[choice].original, |op: usize| self.numbered[OPS][op].change);
         let saw = |a: usize, b: usize| self.changes[change(a)].past.contains(&change(b));
         let ops = || 0..self.effects.len();
-        let is_removal = || ops().any(|op| change(op) == change(choice) && self.effects[op].removes);
+        let is_removal = |choice| ops().any(|op| change(op) == change(choice) && self.effects[op].removes);
+        let is_decided = |op: usize| {
+            let run = Target::Run(self.numbered[OPS][op].run);
+            !self.is_odd(&run) && self.effects[op].whiles.iter().all(|target| self.is_odd(target))
+        };
         let beats = |rival: usize| {
             let its = &self.effects[rival];
-            let reverts = |(target, level): &(Target, u32)| {
+            let reverts = |write @ (target, level): &(Target, u32)| {
+                let repeats = self.changes[change(rival)].is_undo
+                    || ops().any(|op| {
+                        change(op) != change(rival) && saw(rival, op) && self.effects[op].levels.contains(write)
+                    });
                 let by_author = matches!(target, Target::Edits { own: true, .. });
-                !by_author && level % 2 == 1 && self.is_odd(target) && edits.iter().any(|&op| self.holds(target, op))
+                !by_author
+                    && !repeats
+                    && level % 2 == 1
+                    && self.is_odd(target)
+                    && edits.iter().any(|&op| self.holds(target, op))
             };
             let agrees =
                 || ops().any(|op| change(op) == change(rival) && !self.effects[op].original.is_disjoint(edits));
+            let overrules = |op: usize| {
+                let races = !saw(op, choice) && !saw(choice, op);
+                !self.effects[op].original.is_disjoint(edits)
+                    && races
+                    && saw(op, rival)
+                    && is_decided(op)
+                    && !is_removal(op)
+            };
             (!its.spares.is_disjoint(edits) && self.standing(rival) == Standing::InEffect)
-                || (its.levels.iter().any(reverts) && !agrees() && !is_removal())
+                || (its.levels.iter().any(reverts) && !agrees() && !is_removal(choice) && !ops().any(overrules))
         };
         !edits.is_empty() && ops().any(|rival| !saw(rival, choice) && !saw(choice, rival) && beats(rival))
     }

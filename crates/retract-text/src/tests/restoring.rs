@@ -396,6 +396,45 @@ fn a_late_copy_of_a_keep_is_ended_with_the_copy_that_a_later_decision_saw() {
 }
 
 #[test]
+fn the_same_decisions_on_both_sides_of_a_partition_stand_after_it() {
+    let text = "The cap is $250,000 per year.";
+    let ways: [fn(&mut Document, RunId); 3] = [
+        |side, run| (0..2).for_each(|_| _ = side.choose(run, Choice::Original)),
+        |side, run| {
+            side.take_back(run);
+            *side = settled(side, &side.places().spots[0].ids[0], Action::Restore);
+        },
+        |side, run| {
+            let revert = side.choose(run, Choice::Original);
+            let undo = side.bring_back(revert);
+            side.bring_back(undo);
+        },
+    ];
+    for way in ways {
+        let (mut here, agent, _) = story(text, &["[$250,000|$1,000]"], &["1,000[|,000]"]);
+        let (mut there, mut exact) = (here.clone(), here.clone());
+        way(&mut here, agent);
+        way(&mut there, agent);
+        here.pull(&there);
+        there.pull(&here);
+        assert_eq!([here.text(), there.text()], [text; 2]);
+        here.assert_invariants();
+        exact.take_back(agent);
+        here.pull(&exact);
+        assert_eq!(here.text(), exact.text());
+    }
+}
+
+/// Open. About one story in 700 is like it.
+#[test]
+#[should_panic(expected = "Keep\nshows")]
+fn an_outcome_is_true_where_later_runs_cut_the_passage_and_one_is_taken_back() {
+    let mut tangle = Tangle::new(7019);
+    tangle.document.take_back(tangle.runs[1]);
+    tangle.require_true_outcomes(false).unwrap_or_else(|wrong| panic!("{wrong}"));
+}
+
+#[test]
 fn each_spot_of_a_long_passage_names_the_words_that_its_actions_delete() {
     for (corrections, offers) in [(2, 2), (400, 1)] {
         let terms: String = (0..400).map(|n| format!(" Invoice {n} is payable on receipt.")).collect();
