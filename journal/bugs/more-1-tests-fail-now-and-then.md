@@ -20,3 +20,7 @@ connecting. No limit, timing, workload or assertion of a test changed.
 A first timing of the table, at 20 ms, seemed to clear the relay too, but it was taken while nothing else read the table.
 
 **Tests.** The `slow_links` tests themselves, under load, and `a_connection_is_traced_to_its_process_and_no_other`.
+
+**A wrong test.** `a_removed_user_stays_out_after_a_partition_heals` failed once at a load of 150. It ran four `share` commands on two peers that were cut apart,
+but a command may leave a slow peer. Lee's reached the importer's peer, and was rightly told that the list had changed. The four changes now go through clients that
+keep to one peer, with the same expectations. The command's `--add`, `--remove` and exit status are checked after them, where no other change races it.

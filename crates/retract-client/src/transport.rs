@@ -32,7 +32,7 @@ pub(crate) const USUAL_WAIT: Duration = Duration::from_secs(5);
 /// So long after that wait an answer is overdue, although the peer is well: its connection may be dead, or its disk.
 const OVERDUE: Duration = Duration::from_secs(2);
 /// A request's bytes cannot be seen leaving, so each adds this much: a quarter of 1 Mbit/s.
-const PER_BYTE: Duration = Duration::from_micros(32);
+pub(crate) const PER_BYTE: Duration = Duration::from_micros(32);
 const PAUSES: std::ops::RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
 
 /// Where a request may go after an attempt whose outcome is unknown.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 const LEAST: Duration = Duration::from_millis(200);
-const MOST: Duration = Duration::from_secs(5);
+pub(super) const MOST: Duration = Duration::from_secs(5);
 /// The limit is this many times the longest silence that a living peer has lately kept.
 const MARGIN: u32 = 3;
 /// A ping gets half of the limit, so this leaves its answer twice the time that it needs.

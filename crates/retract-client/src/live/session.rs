@@ -7,7 +7,8 @@ use futures_util::FutureExt;
 use retract_api::live::{ClientMessage, Hello, LiveEdit, LiveStep, PeerMessage};
 use tokio::time::sleep;
 
-use super::{Patience, Receiver, Sender};
+use super::{Patience, Receiver, Sender, patience};
+use crate::transport::PER_BYTE;
 use crate::{Doc, Error, Result};
 
 /// How many edits may wait to be saved before the next one waits too.
@@ -40,6 +41,8 @@ pub struct Session {
 
 struct Unsaved {
     splices: Vec<LiveStep>,
+    /// Of the text that it inserts.
+    bytes: usize,
     /// The version that it led to, once a peer has answered.
     version: Option<String>,
 }
@@ -90,7 +93,9 @@ impl Session {
         if self.is_adjusted() {
             return Err(Error::adjusted());
         }
-        self.unsaved.push_back(Unsaved { splices: steps.into_iter().map(Into::into).collect(), version: None });
+        let splices: Vec<LiveStep> = steps.into_iter().map(Into::into).collect();
+        let inserted = |step: &LiveStep| if let LiveStep::Splice(splice) = step { splice.insert.len() } else { 0 };
+        self.unsaved.push_back(Unsaved { bytes: splices.iter().map(inserted).sum(), splices, version: None });
         match self.sender.send([&self.message(self.unsaved.len() - 1)]).await {
             Ok(()) => Ok(()),
             Err(error) => self.recover(error).await,
@@ -170,7 +175,9 @@ impl Session {
 
     fn half_limit(&self) -> Duration {
         let answered = self.unsaved.partition_point(|edit| edit.version.is_some());
-        self.patience.limit_holding(Instant::now(), answered) / 2
+        // Leaving would send every byte again, which on a thin line takes longer than a short stall does.
+        let resending = PER_BYTE.mul_f64(self.unsaved.iter().map(|edit| edit.bytes).sum::<usize>() as f64);
+        (self.patience.limit_holding(Instant::now(), answered) + resending).min(patience::MOST) / 2
     }
 
     /// Asks for a sign of life halfway through its patience.

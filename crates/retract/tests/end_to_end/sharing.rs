@@ -16,13 +16,19 @@ async fn a_removed_user_stays_out_after_a_partition_heals() {
         cluster.agreed(doc, 0..3, SOON).await;
     }
     cluster.cut(true);
-    let mut apart = [
-        share(0, "importer", added.id(), &["--remove", "Eve"]),
-        share(0, "importer", opened.id(), &["--remove", "Eve"]),
-        share(1, "Lee", added.id(), &["--add", "Max"]),
-        share(1, "Lee", opened.id(), &["--everyone"]),
+    // A command would leave a peer that is slow to answer, and its change would then not be made apart from the others.
+    let apart = [
+        (0, "importer", added.id(), Some(&["Lee"][..])),
+        (0, "importer", opened.id(), Some(&["Lee"])),
+        (1, "Lee", added.id(), Some(&["Eve", "importer", "Max"])),
+        (1, "Lee", opened.id(), None),
     ];
-    std::thread::scope(|scope| apart.iter_mut().for_each(|command| _ = scope.spawn(|| fail(command, 3))));
+    let apart = apart.map(async |(peer, author, doc, authors)| {
+        let authors = authors.map(|names| names.iter().map(|&name| name.into()).collect());
+        let doc = cluster.client(peer, author).fixed().doc(doc);
+        assert!(!doc.share(api::Share { authors, ..Default::default() }).await.unwrap().saved);
+    });
+    futures_util::future::join_all(apart).await;
     cluster.cut(false);
     let authors = async |doc| cluster.agreed(doc, 0..3, SOON).await.authors.unwrap();
     assert_eq!(authors(added.id()).await, ["Lee", "Max", "importer"]);
@@ -37,6 +43,10 @@ async fn a_removed_user_stays_out_after_a_partition_heals() {
     }
     assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "lee"]), 1).contains("is not among"));
     assert!(fail(&mut share(2, "Max", added.id(), &["--remove", "Max"]), 1).contains("cannot remove yourself"));
+    cluster.cut(true);
+    fail(&mut share(2, "Max", added.id(), &["--remove", "Lee", "--add", "Eve"]), 3);
+    cluster.cut(false);
+    assert_eq!(authors(added.id()).await, ["Eve", "Max", "importer"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

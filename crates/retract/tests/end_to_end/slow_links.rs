@@ -168,6 +168,23 @@ async fn a_live_paste_crosses_a_thin_line_once_and_so_does_a_long_welcome() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_short_stall_of_the_peer_does_not_make_a_live_paste_cross_a_thin_line_again() {
+    let (cluster, line) = (Cluster::start(3).await, thin());
+    let (client, _relay) = client_behind(&cluster, &line).await;
+    let doc = client.doc(cluster.import("Terms", "").await.id());
+    let run = doc.start_run("Pasting").await.unwrap();
+    let mut session = Session::start(&doc, &run.id, &run.base).await.unwrap();
+    cluster.freeze(0);
+    session.edit(vec![splice(0, 0, &prose(300_000))]).await.unwrap();
+    let thaw = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.thaw(0);
+    };
+    tokio::join!(tokio::time::timeout(SOON, session.flush()), thaw).0.unwrap().unwrap();
+    assert!(line.out.carried_bytes() < 330_000, "{}", line.out.carried_bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_far_client_learns_its_distance_and_stops_giving_healthy_peers_up() {
     let (cluster, lines) = (Cluster::start(3).await, [long(), long()]);
     let id = cluster.import("Terms", "Pay.").await.id().to_owned();
