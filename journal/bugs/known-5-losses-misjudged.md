@@ -31,6 +31,9 @@ Other newcomers do not count among those, or two could vouch for each other.
 
 **Costs.** With one old machine in reach, a newcomer stands in only once the others are drained. Each newcomer changes its entry once more, and is ready a moment later.
 
+**Wrong at first.** In seed 500215 at 49cbb37 one of the first two known machines died while the cluster formed, and nothing was ever saved. Of just two, one that is marked down is
+now left out: `and_for_one_of_two_that_is_marked_down`. Such a pair is never Safe.
+
 ## Imagined losses
 
 A start that was announced but never stored made the next one look like an old disk. An entry now says which stored life it follows, until its own is stored:

@@ -12,3 +12,6 @@ and `replica_full_disk_blocks_revert.py`.
 **Costs.** None.
 
 **Second try.** The script passed three times. No fresh input was tried.
+
+**The stories** passed with either half of the fix taken out, since the other covered for it. The first now wants an answer from every home within the patience, and in the
+second the hung home has a change that it must load the document for. Each was seen to fail without its half.

@@ -50,6 +50,8 @@ pub(super) struct Pull {
     window: usize,
     /// The slice on its way is a very large one, which was offered first.
     took_offer: bool,
+    /// The disk could not take all of the answer with this stamp, so the rest of that is of no use.
+    refused: Stamp,
     /// Someone needs an answer newer than this time.
     wanted_after: Stamp,
     /// The version of a sender that has offered a snapshot. One that is far behind knows no other of this copy's.
@@ -223,7 +225,8 @@ impl Replica {
                 self.end_pull(cx, from, stamp, Some(quality), None);
             }
             // The disk is behind, so some of the slice was refused. That is no reason to back off from the sender.
-            _ if !cx.is_writable() => pull.repeat_ms = 1,
+            _ if !cx.is_writable() => (pull.repeat_ms, pull.refused) = (1, pull.refused.max(stamp)),
+            _ if stamp <= pull.refused => {}
             // A slice was lost. The pull is repeated when its time comes.
             Progress::Ended(..) => {}
             _ if second => pull.give_way(),

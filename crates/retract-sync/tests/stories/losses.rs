@@ -405,6 +405,16 @@ fn a_newcomer_stands_in_for_machines_that_are_given_up() {
 }
 
 #[test]
+fn and_for_one_of_two_that_is_marked_down() {
+    let mut cluster = Cluster::tuned(&["ada", "ben"], Tuning { grace_ms: 10_000, ..Tuning::default() });
+    cluster.create("ada", "Pay.");
+    cluster.power_off("ben");
+    cluster.add("cyd", |_| {});
+    cluster.pass(25_000);
+    assert_eq!(saves(&mut cluster, "cyd"), 8);
+}
+
+#[test]
 fn a_new_disk_is_no_newcomer() {
     let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
     cluster.create("ada", "Pay.");

@@ -3,7 +3,7 @@
 use retract_store::MemoryDisk;
 use retract_sync::*;
 
-use crate::cluster::{Cluster, Name};
+use crate::cluster::{Cluster, Name, OFFICE_ROUND_TRIP_MS};
 
 const TRIO: [Name; 3] = ["ada", "ben", "cyd"];
 
@@ -27,9 +27,10 @@ fn a_disk_that_fails_while_it_stores_a_snapshot_keeps_nobody_waiting() {
         cluster.power_off("ada");
         cluster.start("ada");
         cluster.pass(1_000);
-        let since = cluster.node("ada").moment();
+        let (since, began_ms) = (cluster.node("ada").moment(), cluster.now().steady_ms);
         assert_eq!(cluster.ask("ada", Need::CaughtUp { doc }, 3_000).map(drop), Ok(()), "after {operations}");
-        assert!(!cluster.node("ada").unheard(doc, since).contains(&cluster.id("ben")));
+        assert_eq!(cluster.node("ada").unheard(doc, since), [], "after {operations}");
+        assert!(cluster.now().steady_ms - began_ms < cluster.tuning.patience_ms, "after {operations}");
     }
     assert!(failures > 5);
 }
@@ -75,11 +76,20 @@ fn a_home_whose_files_hang_is_waited_for_no_longer_than_a_silent_one() {
     let mut cluster = Cluster::tuned(&TRIO, Tuning { idle_ms: 1_000, ..Tuning::default() });
     let [doc, other] = [(); 2].map(|()| cluster.create("ada", "Pay"));
     cluster.pass(5_000);
-    cluster.read("cyd", other).unwrap();
+    // It has to load the document to answer, since it has more.
+    cluster.isolate("cyd");
+    cluster.append("cyd", doc, "lawyer", None, " later");
+    cluster.pass(5_000);
+    assert_eq!(cluster.node("cyd").status().loaded, 0);
+    cluster.own_text("cyd", other);
     cluster.peer("cyd").disk_stalled = true;
     cluster.append("cyd", other, "lawyer", None, " now");
+    cluster.heal();
     cluster.restart_with("ada", MemoryDisk::default());
     cluster.pass(8_000);
+    let began_ms = cluster.now().steady_ms;
+    assert_eq!(cluster.ask("ada", Need::CaughtUp { doc }, 10_000).map(drop), Ok(()));
+    assert!(cluster.now().steady_ms - began_ms < 2 * cluster.tuning.patience_ms);
     assert_eq!(cluster.read("ada", doc).unwrap(), "Pay");
 }
 
@@ -116,4 +126,25 @@ fn a_guest_that_reaches_only_homes_with_full_disks_asks_the_other_servers() {
     cluster.start(guests[1]);
     cluster.pass(3_000);
     assert!(cluster.read(guests[1], doc).unwrap().ends_with(" please"));
+}
+
+#[test]
+fn a_pull_whose_slices_the_disk_cannot_keep_up_with_is_asked_again_at_once() {
+    let mut cluster = Cluster::tuned(&[], Tuning { slice_bytes: 1_000, unsynced_bytes: 2_000, ..Tuning::default() });
+    for name in ["ada", "abe", "ben"] {
+        cluster.add(name, |profile| profile.office = name[..1].into());
+    }
+    cluster.pass(2_000);
+    let doc = cluster.create("ada", "Pay");
+    cluster.pass(1_000);
+    cluster.power_off("ben");
+    (0..600).for_each(|_| _ = (cluster.append("ada", doc, "lawyer", None, " now"), cluster.pass(2)));
+    let text = cluster.read("ada", doc).unwrap();
+    cluster.start("ben");
+    let counts =
+        Vec::from_iter((0..500).map(|_| (cluster.pass(10), cluster.node("ben").counters().changes_received).1));
+    assert_eq!(cluster.own_text("ben", doc), text);
+    let standstills = Vec::from_iter(counts.chunk_by(|a, b| a == b).map(|same| 10 * same.len() as u64));
+    let longest_ms = standstills[1..standstills.len() - 1].iter().max().unwrap();
+    assert!(*longest_ms <= 4 * OFFICE_ROUND_TRIP_MS, "{standstills:?}");
 }
