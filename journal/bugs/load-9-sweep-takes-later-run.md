@@ -19,3 +19,8 @@ Tests: the second above, and `a_sweep_that_missed_a_server_leaves_a_later_run_on
 
 It costs a version in each entry of such a search, a record (`r2`; `r1` is still read) for a sweep that meets a silent server and a slow clock, and `cut` in a sweep's step.
 Nothing can order a later run on a slow peer that did not answer. A replica that lacks a head of the version, as when an unsaved edit was lost, goes by the dates.
+
+**The other way round.** A sweep that was begun on a cut-off server with a slow clock took that clock for the median, and a resume said `complete` without work that had been saved before.
+Now a sweep that hears from no more than half the servers records each clock that it read. A resume adds how far those are behind the median by then. Tests:
+`a_sweep_that_is_begun_alone_on_a_slow_clock_takes_all_earlier_work_and_no_later` and `promise_sweep_on_slow_clock_misses_work.py`. If that clock is put right before the resume, or its
+server is given up, nothing shows that it was slow, and the work is still left.

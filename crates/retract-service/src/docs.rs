@@ -4,8 +4,8 @@ mod cursor;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerId, Query,
-    SURVEY_PAGE, Survey, Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, Query, SURVEY_PAGE,
+    SlowClock, Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -143,7 +143,7 @@ pub struct Found {
     may_hide: bool,
     pub clock_ms: u64,
     pub slowest_clock_ms: u64,
-    pub slow_clocks: Vec<(PeerId, u64)>,
+    pub slow_clocks: Vec<SlowClock>,
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {

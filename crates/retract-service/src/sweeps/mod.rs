@@ -141,7 +141,8 @@ impl Sweeper {
         self.run(found, scope, wait).await
     }
 
-    async fn run(self, found: Found, scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
+    async fn run(self, found: Found, mut scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
+        scope.correct_clocks(&found);
         let Found { docs: mut found, unreachable, .. } = found;
         found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
         let in_scope =

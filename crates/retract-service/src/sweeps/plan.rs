@@ -106,7 +106,7 @@ impl Scope {
         let (floor_ms, slow_clocks) = if found.unreachable.is_empty() {
             (found.slowest_clock_ms, Vec::new())
         } else {
-            (found.clock_ms, found.slow_clocks.clone())
+            (found.clock_ms, found.slow_clocks.iter().map(|clock| (clock.peer, clock.read_ms)).collect())
         };
         let earliest_ms = slow_clocks.iter().map(|(_, read_ms)| *read_ms).fold(floor_ms, u64::min);
         let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > earliest_ms).map(|(doc, listing)| {
@@ -114,6 +114,21 @@ impl Scope {
             (*doc, Bound::Cut(Cut { seen, latest_ms, ..Cut::at(floor_ms) }))
         });
         Self { docs: later.collect(), elsewhere_ms: Some(floor_ms), slow_clocks }
+    }
+
+    /// The servers that were silent when the sweep began may have been ahead of all that answered. How far those are
+    /// behind the median now tells what the cluster's time was then.
+    pub fn correct_clocks(&mut self, found: &Found) {
+        let corrected = |(peer, read_ms): &(PeerId, u64)| {
+            Some(read_ms.saturating_add(found.slow_clocks.iter().find(|clock| clock.peer == *peer)?.behind_ms))
+        };
+        let Some(floor_ms) = self.slow_clocks.iter().filter_map(corrected).max() else { return };
+        self.elsewhere_ms = self.elsewhere_ms.map(|until_ms| until_ms.max(floor_ms));
+        for bound in self.docs.values_mut() {
+            if let Bound::Cut(cut) = bound {
+                (cut.until_ms, cut.latest_ms) = (cut.until_ms.max(floor_ms), cut.latest_ms.max(floor_ms));
+            }
+        }
     }
 
     /// What a dry run hands out, for [`Scope::previewed`].

@@ -292,6 +292,32 @@ fn a_sweep_that_missed_a_server_leaves_a_later_run_on_a_slow_clock_alone() {
 }
 
 #[test]
+fn a_sweep_that_is_begun_alone_on_a_slow_clock_takes_all_earlier_work_and_no_later() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        let edit = async |peer, edit: Value| {
+            agent.require::<EditReply>(peer, &Request::post_in(doc, "/edits", json!({"edits": [edit]}))).await.unwrap()
+        };
+        let cut = [(0, 1), (1, 0), (0, 2), (2, 0)];
+        sim.world().peers[0].set_skew(-HOUR_MS);
+        sim.world().block(&cut, 1);
+        pass(sim, 5).await;
+        edit(1, json!({"find": "30", "replace": "60"})).await;
+        pass(sim, 1).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+        let sweep = ada.require::<Sweep>(0, &start).await.unwrap();
+        sim.world().block(&cut, -1);
+        pass(sim, 10).await;
+        edit(0, json!({"find": "days", "replace": "weeks"})).await;
+        edit(2, json!({"find": "Pay", "replace": "Settle"})).await;
+        let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Settle in 30 weeks."; 3]);
+    });
+}
+
+#[test]
 fn documents_that_are_dated_after_the_slowest_clock_come_once() {
     play(async |sim, ada| {
         sim.world().peers[2].set_skew(-HOUR_MS);

@@ -16,7 +16,7 @@ use self::report::{Answering, Recipient, SURVEY_MS};
 use crate::contacts::DIALLED_MS;
 use crate::placement::Epoch;
 use crate::wire::{Message, Question, Report, RosterTrust, Stamp};
-use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, Status, Survey, Ticket};
+use crate::{DocId, Doubt, Error, Member, Names, Node, Outcome, PeerId, Query, SlowClock, Status, Survey, Ticket};
 
 /// In case a message was lost, or a peer on the way died.
 const REPEAT_MS: u64 = 1_000;
@@ -297,7 +297,12 @@ impl Node {
         let mut clocks = Vec::from_iter(inquiry.clocks.into_iter().map(|(peer, (lead, read))| (lead, peer, read)));
         clocks.sort_unstable();
         let median_lead_ms = clocks.get(clocks.len() / 2).map_or(0, |(lead_ms, ..)| *lead_ms);
-        let slow = clocks.iter().take_while(|(lead_ms, ..)| lead_ms.abs_diff(median_lead_ms) > SLOW_CLOCK_MS);
+        let is_minority = clocks.len() <= inquiry.unheard.len();
+        let slow = clocks.into_iter().map(|(lead_ms, peer, read_ms)| {
+            let behind_ms = median_lead_ms.saturating_sub(lead_ms).try_into().unwrap_or(0);
+            SlowClock { peer, read_ms, behind_ms }
+        });
+        let slow = slow.take_while(|clock| is_minority || clock.behind_ms > SLOW_CLOCK_MS);
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_asked();
@@ -310,7 +315,7 @@ impl Node {
             authors: inquiry.authors,
             holders: inquiry.found.holders,
             clock_ms: self.now.unix_ms.saturating_add_signed(median_lead_ms),
-            slow_clocks: slow.take(MOST_SLOW_CLOCKS).map(|(_, peer, read_ms)| (*peer, *read_ms)).collect(),
+            slow_clocks: slow.take(MOST_SLOW_CLOCKS).collect(),
             slowest_clock_ms: inquiry.slowest_clock_ms,
             silent: inquiry.unheard.into_iter().collect(),
             doubts,
