@@ -231,11 +231,17 @@ impl Document {
     ) -> Result<Written, Error> {
         let (Footing { path, parents, .. }, history) = (footing, &self.history);
         let base = self.base(footing);
-        let (mut bytes, mut namer) = (Bytes::new(), Namer::writing(history, path, base.cuts()));
+        let (mut bytes, mut next, mut irregular) = (Bytes::new(), *path, false);
         footing.write_header(history, key, &mut bytes);
         let chain = history.chain(path.prev.expect("an edit follows its run's opening").chain);
-        operations.iter().for_each(|operation| namer.operation(operation).write(chain.format, &mut bytes));
-        let verbatim = namer.irregular.then(|| &bytes[..]);
+        for operation in operations {
+            // The operations before it may have taken numbers that another fork of the run has too.
+            let mut namer = Namer::writing(history, &next, base.cuts());
+            namer.operation(operation).write(chain.format, &mut bytes);
+            irregular |= namer.irregular;
+            next.advance(&operation.text);
+        }
+        let verbatim = irregular.then(|| &bytes[..]);
         let id = Change::name(&bytes, Some((chain.name, path.seq)), operations.len() as u32);
         self.look_at_present();
         if path.forks() && self.history.find_change(&id).is_ok() {
