@@ -160,7 +160,10 @@ impl<'a> Trial<'a> {
     fn bursts(&self, cells: &Cells, context: &Cells) -> Vec<[Op; 2]> {
         let (view, history) = (self.past.view, self.past.view.history);
         let edit = |op: Op| Op { seq: history.whole_edits(op.into()).start, ..op };
-        let counts = |&op: &Op| view.standing(op) != Standing::Withdrawn;
+        // Letters that a claim holds against a Ctrl-Z are a word only if that is all which was typed.
+        let is_withdrawn = |op: Op| view.standing(op) == Standing::Withdrawn;
+        let is_held = self.window.cells[cells.clone()].iter().any(|cell| cell.visible && is_withdrawn(cell.writer));
+        let counts = |&op: &Op| is_held || !is_withdrawn(op);
         let edits_at = |cells: &Cells| {
             let writers = self.window.cells[cells.clone()].iter().filter(|cell| !cell.soft).map(|cell| cell.writer);
             self.edits(cells).into_iter().chain(writers.filter(counts)).map(edit).collect::<FxHashSet<Op>>()

@@ -111,3 +111,29 @@ fn a_formed_word_stays_marked_when_a_forked_run_and_its_rival_edit_nearby() {
         assert!(document.places().check.iter().any(|it| it.text == "agreedannual"));
     }
 }
+
+#[test]
+fn a_word_that_a_paste_holds_half_typed_is_marked_when_the_rest_goes() {
+    for (by_ctrl_z, has_seen_the_paste) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut here, typist, paster) = story("Pay now.\nSign here.\n", &["Pay[| the] now"], &[]);
+        let type_on = |here: &mut Document, at: usize, keys: &str| -> Vec<_> {
+            keys.chars().zip(at..).map(|(key, at)| here.splice(typist, at, 0, &key.to_string()).id).collect()
+        };
+        let first = type_on(&mut here, 11, " kojudi")[0];
+        let mut there = here.clone();
+        let last = type_on(&mut here, 18, "x")[0];
+        there.splice(paster, 0, 31, "Pay all now kojudi.\nSign here.\n");
+        if has_seen_the_paste {
+            here.pull(&there);
+        }
+        match by_ctrl_z {
+            true => {
+                _ = here.undo_own(&OwnUndo { run: typist, base: None, first, last, redo: false, key: None }).unwrap()
+            }
+            false => _ = here.take_back(typist),
+        }
+        here.pull(&there);
+        assert_eq!(here.text(), "Pay all now kojudi.\nSign here.\n");
+        assert_eq!(merged(&here), ["kojudi"], "{by_ctrl_z}, {has_seen_the_paste}");
+    }
+}
