@@ -257,6 +257,8 @@ fn index(history: &mut History, fragments: Vec<Fragment>) -> Result<Checkout, Er
         let mut is_read_again = false;
         for (op, effect) in check_chain(history, own)? {
             require(names_older(history, op, effect))?;
+            // A choice is in a run of one change.
+            require(!matches!(effect, Effect::Target(Link::Original, _)) || history.chain(own).first_seq == 0)?;
             match effect {
                 Effect::Close { .. } => closes.push((op, effect)),
                 _ => history.index(op, effect),
