@@ -7,6 +7,7 @@ use super::choices::{Decision, chosen_edits, overlaps};
 use super::distance::HORIZON;
 use super::formed::SENTENCE_CONTEXT;
 use super::kept::Entry;
+use super::lens::Supposal;
 use super::merged::{Sieve, WordSearch};
 use super::meter::{is_spent, spend};
 use super::report::{Findings, Named};
@@ -268,7 +269,11 @@ impl Findings<'_> {
         let passage = &survey.passages[index.ok_or(Refusal::OnlyLeave)?];
         let left = self.left();
         plan.decisions = match plan.action {
-            Action::Keep => self.keeping(passage),
+            Action::Keep => {
+                let keeping = self.keeping(passage);
+                let spaces = survey.spacing(passage, &Supposal::of(survey.scene.view, &survey.scene.scope, &keeping));
+                keeping.into_iter().chain(spaces).collect()
+            }
             Action::Restore => {
                 let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell: &Cell| left.wrote(cell.slot));
                 survey.writing(passage, &rewrite)

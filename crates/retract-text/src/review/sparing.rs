@@ -1,11 +1,21 @@
 //! What `keep` holds in effect besides a passage's edits, and ending a `keep` for only some of them.
 
+use std::ops::Range;
+
+use retract_prose::{VALUE_CONTEXT, values};
+
 use super::choices::{Decision, overlaps};
+use super::lens::{Edits, Supposal, When};
 use super::meter::spend;
 use super::scene::{Scene, without};
 use super::survey::{Survey, Traced};
-use crate::checkout::{Standing, View};
+use super::window::Reading;
+use crate::checkout::{MarkKind, Standing, View};
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
+use crate::rules::gaps::origins_after;
+
+/// So many deletions are asked how a word once read.
+const MOST_WITNESSES: usize = 8;
 
 /// The operations of a scope that are in no passage, since they wrote and deleted no text.
 #[derive(Default)]
@@ -62,6 +72,59 @@ impl Survey<'_> {
                 .extend(more.iter().filter(|(it, _)| it.run == run).map(|(it, _)| (Link::Spares, it.clone())));
         }
         decisions
+    }
+
+    /// The cells after which a settlement `keep` writes a soft space, since two whole words would touch there for the first
+    /// time. The scraps of a race stay as they stood, and are marked.
+    pub fn parting(&self, passage: &Traced, keeping: &Supposal) -> Vec<usize> {
+        let window = self.window(passage);
+        let [kept, now] =
+            [When::Decided(keeping), When::Now].map(|when| window.read(&passage.margin, &self.scene.lens(when)));
+        let is_new = |&at: &usize| {
+            let pair = &kept.cells[at - 1..=at];
+            window.takes_space([pair[0], pair[1]])
+                && !now.has_pair(pair)
+                && !self.stood(passage, pair, Reading::has_pair)
+        };
+        let seams: Vec<usize> = (1..kept.cells.len()).filter(is_new).collect();
+        let is_word = |cells: &[u32]| now.has_value(cells) || self.stood(passage, cells, Reading::has_value);
+        // The nearest value on one side of a seam.
+        let side = |chars: Range<usize>, is_last: bool| {
+            let mut all = values(&kept.chars[chars.clone()]).map(|it| chars.start + it.start..chars.start + it.end);
+            if is_last { all.last() } else { all.next() }.is_none_or(|value| is_word(&kept.cells[value]))
+        };
+        let ends: Vec<usize> = [0].into_iter().chain(seams).chain([kept.cells.len()]).collect();
+        let parts = |it: &&[usize]| side(it[0]..it[1], true) && side(it[1]..it[2], false);
+        ends.windows(3).filter(parts).map(|it| kept.cells[it[1] - 1] as usize).collect()
+    }
+
+    /// Those spaces.
+    pub fn spacing(&self, passage: &Traced, keeping: &Supposal) -> Vec<Decision> {
+        let (view, cells) = (self.scene.view, &self.window(passage).cells);
+        let targets = self.edits_by_target(&passage.edits).into_iter().take(1);
+        let links: Vec<_> = targets.map(|(_, target)| (Link::While, target.clone())).collect();
+        let space = |cell: usize| Operation::soft_space(origins_after(view, Some(cells[cell].slot), false));
+        let spaces = self.parting(passage, keeping).into_iter().map(space);
+        spaces.map(|operation| Decision { operation, links: links.clone() }).collect()
+    }
+
+    /// Whether some cells passed a test after one of the latest edits that wrote them, or deleted among or against them.
+    fn stood(&self, passage: &Traced, cells: &[u32], test: fn(&Reading, &[u32]) -> bool) -> bool {
+        let (view, window) = (self.scene.view, self.window(passage));
+        let own = cells[0] as usize..cells[cells.len() - 1] as usize + 1;
+        let near = window.cells[own.start.saturating_sub(1)..window.cells.len().min(own.end + 1)].iter();
+        let deleters = near.flat_map(|cell| view.marks().of_kind(cell.marks, cell.slot.n, MarkKind::Delete));
+        let mut edits: Vec<Op> = deleters.filter(|&op| view.standing(op) != Standing::Absent).collect();
+        edits.sort_by(|a, b| view.history.by_age(b, a));
+        edits.dedup();
+        edits.truncate(MOST_WITNESSES);
+        edits.extend(
+            cells.iter().map(|&cell| window.cells[cell as usize].writer).max_by(|a, b| view.history.by_age(a, b)),
+        );
+        let context = window.around(&own, VALUE_CONTEXT as u32, &window.all());
+        edits
+            .into_iter()
+            .any(|op| test(&window.read(&context, &self.scene.lens(When::After(Edits::from_elem(op, 1)))), cells))
     }
 }
 

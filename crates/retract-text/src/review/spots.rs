@@ -252,10 +252,11 @@ impl Findings<'_> {
         let keeping = Supposal::of(survey.scene.view, &survey.scene.scope, &self.keeping(traced));
         let [kept, now] = [When::Decided(&keeping), When::Now].map(|when| survey.scene.lens(when));
         // An edit that is kept also hides again what has since come back inside it, however far that goes.
-        let mut cells = cells;
+        let (mut cells, spaces) = (cells, survey.parting(traced, &keeping));
         let (context, kept, now) = loop {
             let context = window.around(&cells, (cells.len() as u32).max(CONTEXT), &window.all());
-            let (kept, now) = (Rewrite::to(window.read(&context, &kept)), window.read(&context, &now));
+            let kept = Rewrite::to(window.read(&context, &kept)).with_spaces(window, spaces.iter().copied());
+            let now = window.read(&context, &now);
             let wider = kept.with_changes(&now, cells.clone(), |_| true);
             if std::mem::replace(&mut cells, wider) == cells {
                 break (context, kept, now);
