@@ -33,14 +33,37 @@ run which nobody came near. A seam that others came near costs up to three readi
   the bounds of windows and walks, so the way of typing mattered more often: 5 new seeds among the test's 300. Make those bounds ignore soft spaces first.
 - **Writing a split word anew** (`Su or its agent pplier`). A preview reads existing slots only, so it then differed from the result.
 
-## What is left, and the next stage
+## The second round
 
-1. **Races.** An edit races the revert of its own run's passage, a Ctrl-Z, or an undo (seeds 121, 4660, 5062, 6791, 2355). The judge's `race-matters` are the same
-   thing: without the race the word is repaired. Have one peer write the repair after a merge, as `retries/` writes again for copies. `View::repairs` takes any patches.
-   The judge only calls `receive`, so it would have to call that too. Only a replicated rule can satisfy it unchanged.
-2. **A person mends their own word** (`Registe[r|r]`, seeds 1146, 8458). `Spot::mending` runs only where another run has a part in the word.
-3. **Choices and settlements** write no repair. A revert drops those that lie in a passage with a choice. `keep` can still leave a scrap (`--with settling`).
-4. **A move's marker inside a hidden word** tears it when it returns (seeds 10719, 12328).
-5. **A long run** that is taken back whole and alone is not judged (`is_left_to_its_guards`), so user-8 is still possible in one. Judging it took 403,168 steps in
-   `a_revert_does_no_work_in_proportion_to_history`, whose bound is 300,000. Find the places that others came near without supposing the revert, and drop that exception.
-6. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact.
+The stories of seeds 0 to 11,999 were shrunk and grouped by cause. Each fixed cause has a story in `retract-traffic/tests/stories.txt`.
+
+| Cause | Fix |
+| --- | --- |
+| A run of over 1,500 operations was not judged | `repairs/quiet.rs` finds the places that others came near without supposing the revert. That takes 4 steps for each edit, where judging every seam took 60. |
+| A key races the revert of its own run's passage, or an edit the revert of a move (`appealsettle`) | The revert writes soft spaces that do not show yet (`repairs/guards.rs`) |
+| The settlement `keep` joined two words, in about one story in 70 | It writes a soft space between two whole words, and its outcome shows that |
+| An edit wrote no soft space: for text in the part of a long gap that its window leaves out, beside its own text that an undo would hide, beside text that it holds only while a third run stands, or after it had released a cover that another run inherits | `rules/spaces.rs`, `covers_for_sure` |
+| Typing after a stranded word pinned the space beside it, so an undo left two | One soft space may take the place of another |
+| A repair parted a word at a marker that a hop had left in it (`fau lt`), and a move took along only the first key of a hidden replacement (`U tility`) | `Strip::read`, `with_replacement` |
+
+**Tried, and left out.**
+
+- Guards at every contested place of every revert. They part a word that a race had formed when an undo comes back to that state, so 13 undos in 2,400 stories were not exact.
+- Covering the new soft space in place of keeping the old: each key then wrote another. Writing no new one: words touched after a racing undo.
+- Letting a space swap across text that the run has just erased. Its replacement then landed inside the erased word.
+- Parting all that `keep` makes neighbours. It split `Deete`, and made `s Surety` of a race's `sSurety`.
+
+**Cost.** A revert of part of an open run, or of a move, writes up to four soft spaces at each seam, and its preview is made on a copy. The format is the same.
+
+**Lost words and inexact undos.** A repair caused one of the 14 lost words (seed 698). It read only the latest 192 changes and those that wrote what shows, so it missed the deletion that had made
+`entie`, and hid that word. Deletions against what shows are now read too. In the other 13 no repair marks a letter: an edit's claim holds text that stood taken back, or edits raced within the word.
+Of the 4 inexact undos, two were the pinned space, one a claim released in a race (9892), and one is the last item below.
+
+## What is left
+
+1. **A person mends their own word** while someone else replaces it or takes its passage back (`Registe[r|r]`: seeds 1146, 5847, 8458, 9491). `Spot::mending` runs only where another run has a
+   part in the word, and the key is on the fast path. The same goes for a suffix on one's own word (3936, 11753).
+2. **A Ctrl-Z or an undo races a deletion** of the word whose letters it brings back (2355, 11606, 11723), or two reverts race (`--with reviewers`). A repair after the merge would serve these
+   and the first. Servers would have to write it, as `retries/` does for copies, and the judge would have to call that.
+3. **Others' words stand between the halves of a word** (9651, 10809). It would have to be written anew.
+4. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact (10085).

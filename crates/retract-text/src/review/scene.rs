@@ -69,17 +69,19 @@ impl Scope {
             }
         }
         let mut scope = Self { runs, ..Self::of(view, named) };
-        scope.find_heirs(view);
-        let (borrowed, [undone, redone]) = scope.withdrawals(past, &mut withdrawn);
+        let ties = scope.read_effects(view);
+        let (borrowed, [undone, redone]) = scope.withdrawals(past, ties, &mut withdrawn);
         scope.edits = OpSet::new(history, without(&scope.named.ops, &Ops::normalize(withdrawn)));
         Self { borrowed, undone: OpSet::new(history, undone), redone: OpSet::new(history, redone), ..scope }
     }
 
-    fn find_heirs(&mut self, view: View) {
-        let mut links = Vec::new();
+    /// Finds its covers and heirs. Returns the effects that tie its operations to others.
+    fn read_effects(&mut self, view: View) -> Vec<(Op, Effect)> {
+        let (mut links, mut ties) = (Vec::new(), Vec::new());
         for &Ops { chain, start, end } in &self.named.ops {
             view.history.chain(chain).each_effect(start..end, |seq, effect| {
                 links.extend(inheritance(Op { chain, seq }, effect));
+                ties.extend(effect.binds().then_some((Op { chain, seq }, effect)));
                 if let Effect::Cover(slots) = effect {
                     self.covers.push((Op { chain, seq }, slots));
                 }
@@ -96,6 +98,7 @@ impl Scope {
             }
             heirs.push(heir);
         }
+        ties
     }
 
     pub fn heirs(&self, op: Op) -> &[Op] {
@@ -103,7 +106,12 @@ impl Scope {
     }
 
     /// What the scope does by Ctrl-Z and redo while it is in effect. What it withdraws of itself goes in `own`.
-    fn withdrawals(&self, past: &Past, own: &mut Vec<Ops>) -> (Vec<(Op, OpSet)>, [Vec<Ops>; 2]) {
+    fn withdrawals(
+        &self,
+        past: &Past,
+        ties: Vec<(Op, Effect)>,
+        own: &mut Vec<Ops>,
+    ) -> (Vec<(Op, OpSet)>, [Vec<Ops>; 2]) {
         let (history, lens) = (past.view.history, Lens::new(past, When::With(self)));
         let (mut borrowed, mut flipped) = (Vec::new(), [Vec::new(), Vec::new()]);
         let withdrawn_by = |op| {
@@ -112,30 +120,27 @@ impl Scope {
                 _ => None,
             })
         };
-        for &Ops { chain, start, end } in &self.named.ops {
-            history.chain(chain).each_effect(start..end, |seq, effect| {
-                let op = Op { chain, seq };
-                let (edits, redoes): (SmallVec<[Ops; 1]>, _) = match effect {
-                    Effect::Target(Link::Withdraw | Link::Restates, target) => {
-                        (history.targets[target as usize].edits.clone(), false)
-                    }
-                    Effect::Op(Link::Release, other) if self.named.holds(other) => ([other.into()].into(), false),
-                    Effect::Op(Link::Release, other) => match withdrawn_by(other) {
-                        Some(target) => (history.targets[target as usize].edits.clone(), true),
-                        None => return,
-                    },
-                    _ => return,
-                };
-                if !lens.withdraws(op) {
-                    return;
+        for (op, effect) in ties {
+            let (edits, redoes): (SmallVec<[Ops; 1]>, _) = match effect {
+                Effect::Target(Link::Withdraw | Link::Restates, target) => {
+                    (history.targets[target as usize].edits.clone(), false)
                 }
-                let outside = without(&edits, &self.named.ops);
-                own.extend(edits.into_iter().filter(|_| !redoes));
-                if !outside.is_empty() && !matches!(effect, Effect::Target(Link::Restates, _)) {
-                    flipped[usize::from(redoes)].extend(&outside);
-                    borrowed.push((op, OpSet::new(history, outside)));
-                }
-            });
+                Effect::Op(Link::Release, other) if self.named.holds(other) => ([other.into()].into(), false),
+                Effect::Op(Link::Release, other) => match withdrawn_by(other) {
+                    Some(target) => (history.targets[target as usize].edits.clone(), true),
+                    None => continue,
+                },
+                _ => continue,
+            };
+            if !lens.withdraws(op) {
+                continue;
+            }
+            let outside = without(&edits, &self.named.ops);
+            own.extend(edits.into_iter().filter(|_| !redoes));
+            if !outside.is_empty() && !matches!(effect, Effect::Target(Link::Restates, _)) {
+                flipped[usize::from(redoes)].extend(&outside);
+                borrowed.push((op, OpSet::new(history, outside)));
+            }
         }
         (borrowed, flipped)
     }

@@ -119,6 +119,14 @@ pub(super) fn with_replacement(view: View, mut last: Slot, travels: impl Fn(&Str
             break;
         }
         last = written.last();
+        // The rest of its word, if that was typed key by key.
+        while let Some(next) = view.stretch_after(view.point_after(last), NOBODY).filter(is_its)
+            && let (slot, origins) = (next.slots.first(), origins_of(view, next.slots.first()))
+            && (next.form, slot.chain, origins.left) == (Form::Text, last.chain, Some(last))
+            && [last, slot].iter().all(|&slot| !history.char(slot).is_whitespace())
+        {
+            last = slot;
+        }
     }
     last
 }

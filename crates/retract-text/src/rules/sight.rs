@@ -122,6 +122,7 @@ impl<'a> Sight<'a> {
     pub fn covers_for_sure(&self, marks: MarkList) -> bool {
         let is_sure = |op: Op| {
             self.is_own(op.chain)
+                && self.view.standing(op) == Standing::InEffect
                 && !self.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Op(Link::Needs, _)))
         };
         self.markers(marks, 0, MarkKind::Cover)

@@ -7,7 +7,7 @@ use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View, takes_space_after, takes_space_before, would_touch};
-use crate::local::{Aside, Effect, Op, Operation, Origins, Slot, Slots};
+use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots};
 
 /// A soft space to write after a slot.
 #[derive(Clone, Copy)]
@@ -43,17 +43,21 @@ impl Rewrite {
 
 /// The soft spaces that are missing where this run's words meet other text, and where it has deleted a separator.
 pub(super) fn missing(sight: Sight, window: &Window, rewrite: Option<Rewrite>) -> SmallVec<[Space; 2]> {
-    let mut spaces = Reader { sight, window, rewrite: None }.missing();
-    spaces.extend(Reader { sight, window, rewrite: None }.among_markers());
-    let reader = Reader { sight, window, rewrite };
+    let plain = Reader { sight, window, rewrite: None, is_wary: false };
+    let mut spaces = plain.missing();
+    spaces.extend(plain.among_markers());
+    let (reader, wary) = (Reader { rewrite, ..plain }, Reader { is_wary: true, ..plain });
     let is_earlier = |cell: &Cell| match cell.state {
         State::Taken => reader.could_show(cell),
         _ => sight.is_own(cell.slot.chain) && !reader.wrote(cell),
     };
-    if rewrite.is_some() && window.cells.iter().any(is_earlier) {
-        for space in reader.missing() {
-            spaces.extend(spaces.iter().all(|known| known.after != space.after).then_some(space));
-        }
+    let is_unsure = |cell: &Cell| cell.marks != 0 && plain.holds(cell) != wary.holds(cell);
+    let further = [
+        (rewrite.is_some() && window.cells.iter().any(is_earlier)).then_some(&reader),
+        window.cells.iter().any(is_unsure).then_some(&wary),
+    ];
+    for space in further.into_iter().flatten().flat_map(Reader::missing) {
+        spaces.extend(spaces.iter().all(|known| known.after != space.after).then_some(space));
     }
     spaces
 }
@@ -63,6 +67,8 @@ struct Reader<'a> {
     sight: Sight<'a>,
     window: &'a Window,
     rewrite: Option<Rewrite>,
+    /// It does not count on text that a third run's revert or undo would take from this one.
+    is_wary: bool,
 }
 
 impl Reader<'_> {
@@ -102,22 +108,32 @@ impl Reader<'_> {
     /// Whether a cell is text that shows, or could while we stand.
     fn could_show(&self, cell: &Cell) -> bool {
         let sight = self.sight;
-        cell.form == Form::Text
-            && match cell.state {
-                State::Own | State::Shown => true,
-                State::Returnable => !sight.covers_for_sure(cell.marks),
-                State::Taken if self.rewrite.is_some() => {
-                    !sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| self.is_ours(op))
+        // What the window leaves out may.
+        (cell.elides && self.rewrite.is_none() && !cell.shows())
+            || cell.form == Form::Text
+                && match cell.state {
+                    State::Own | State::Shown => true,
+                    State::Returnable => !sight.covers_for_sure(cell.marks),
+                    State::Taken if self.rewrite.is_some() => {
+                        !sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| self.is_ours(op))
+                    }
+                    State::Taken | State::Dead => false,
                 }
-                State::Taken | State::Dead => false,
-            }
     }
 
     /// Whether we wrote or hold a cell, so that it can outlast the text beside it.
     fn holds(&self, cell: &Cell) -> bool {
         let view = self.sight.view;
         let stands = || cell.shows() || view.standing(view.history.writer(cell.slot)) == Standing::InEffect;
-        (self.wrote(cell) && stands()) || self.sight.markers(cell.marks, 0, MarkKind::Keep).any(|op| self.is_ours(op))
+        // An undo would take it away.
+        let is_restored = || {
+            let mut deleters = view.marks().live_of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+            cell.shows() && deleters.any(|op| view.standing(op) == Standing::Reverted)
+        };
+        let is_sure = |op: Op| !view.history.effects(op).iter().any(|it| matches!(it, Effect::Op(Link::Needs, _)));
+        let keeps = |op: Op| self.is_ours(op) && (!self.is_wary || is_sure(op));
+        (self.wrote(cell) && stands() && !(self.is_wary && is_restored()))
+            || self.sight.markers(cell.marks, 0, MarkKind::Keep).any(keeps)
     }
 
     /// Only a revert of the import can hide such a cell without leaving a soft space, and that revert writes its own.

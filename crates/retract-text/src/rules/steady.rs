@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::claim::{Claim, OpList, in_agreed_order};
 use super::place::burst;
-use super::sight::Sight;
+use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
 use crate::checkout::{SoftGap, Standing, would_touch};
@@ -15,9 +15,15 @@ use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
 use crate::{Document, Error, Signature, Written};
 
+/// How far hidden text is followed.
+const MOST_BREAKS: u32 = 32;
+
 /// Keeps the soft spaces that show in each gap, or if none does, covers all that could.
 pub(crate) fn pin_gaps(draft: &mut Draft, gaps: &[SoftGap]) {
     for gap in gaps {
+        if may_swap(draft.sight(), gap) {
+            continue;
+        }
         let (view, mut claim) = (draft.view(), Claim::new(Aside::Pin));
         let at = |slot: Slot| view.point_before(slot).at;
         for slot in gap.shown.iter().copied().map(Slots::first) {
@@ -27,6 +33,15 @@ pub(crate) fn pin_gaps(draft: &mut Draft, gaps: &[SoftGap]) {
         std::iter::successors(first, |soft| view.first_ready(at(soft.first()))).for_each(|soft| claim.cover(soft));
         draft.claim([claim]);
     }
+}
+
+/// Whether one soft space can take the place of another. If that were kept, it would still show once the words have a blank
+/// between them again. But what this run has just erased must stay on the caret's side, where its replacement goes.
+fn may_swap(sight: Sight, gap: &SoftGap) -> bool {
+    let (Some(wanted), [_]) = (gap.wanted, &gap.shown[..]) else { return false };
+    let between = sight.walk(sight.view.point_after(wanted.last()), true).take_while(|(it, _)| !it.visible);
+    let mut text = between.take_while(|&(_, breaks)| breaks <= MOST_BREAKS).map(|(it, _)| sight.state(&it));
+    text.find(|&state| state != State::Dead) != Some(State::Taken)
 }
 
 /// Ends this run's keeps of soft spaces that would show without them, as after a word beside one has been retyped.

@@ -3,7 +3,7 @@
 use super::replica::{created, fresh};
 use super::review::story;
 use super::steps;
-use crate::{ChangeId, Choice, Choices, Document, KeptKind, OwnUndo, RunId, Selection};
+use crate::{ChangeId, Choice, Choices, Document, KeptKind, OwnUndo, Patience, RunId, Selection};
 
 fn span(edit: ChangeId) -> Selection {
     Selection::Span { first: edit, last: edit }
@@ -158,4 +158,53 @@ fn repairing_costs_no_more_after_a_long_history_at_the_place() {
     };
     let (few, many) = (cost(500), cost(5_000));
     assert!(many < 2 * few, "{few} steps, then {many}");
+}
+
+/// An agent adds a sum, and then changes a word in each of so many further lines. A lawyer corrects both of the sum's numbers.
+fn long_run(lines: usize) -> (Document, RunId, String) {
+    let rest = "The fee is due.\n".repeat(lines);
+    let (mut document, agent, lawyer) = story(&format!("Pay in days.\n{rest}"), &["in [|30+15 ]days"], &[]);
+    (0..lines).for_each(|line| _ = document.splice(agent, 23 + 16 * line, 3, "tax"));
+    ["[30|60]+", "+[15|10]"].into_iter().for_each(|edit| _ = document.change(lawyer, edit));
+    (document, agent, rest)
+}
+
+#[test]
+fn a_long_run_is_repaired_where_others_came_near_and_that_takes_no_copy() {
+    let (mut document, agent, rest) = long_run(2_000);
+    let selection = Selection::Runs(vec![agent]);
+    assert!(Patience::BRIEF.review(|| document.try_planning(&selection, &Choices::default())).is_some());
+    document.take_back(agent);
+    assert!(document.agreed_text() == format!("Pay in 60 10 days.\n{rest}"), "{}", document.slice(0..40));
+}
+
+#[test]
+fn the_repairs_of_a_ctrl_z_in_a_forked_run_name_the_same_letters_on_every_replica() {
+    for letters in 1..16 {
+        let (mut here, run, kim) = story(&format!("{}Pay in days. Fee 30 now.", "\n".repeat(40)), &[], &[]);
+        let mut there = here.clone();
+        let [first, last, _] = ["in [|30+15 ]days", "Fee [3|6]0", "6[0|5] now"].map(|edit| here.change(run, edit).id);
+        ["[30|60]+", "+[15|10]"].into_iter().for_each(|edit| _ = here.change(kim, edit));
+        // The Ctrl-Z follows this longer fork, so its space gets a number that a letter of the other has too.
+        there.splice(run, 0, 0, &" ".repeat(letters));
+        (0..30).for_each(|_| _ = there.splice(run, letters, 1, ""));
+        here.pull(&there);
+        here.undo_own(&OwnUndo { run, base: None, first, last, redo: false, key: None }).unwrap();
+        assert_eq!(here.agreed_text().trim_start(), "Pay in 60 10 days. Fee 65 now.");
+    }
+}
+
+#[test]
+fn a_revert_repairs_a_place_however_much_has_been_typed_there() {
+    let (mut document, agent, lawyer) = story("Pay in days.", &["in [|30+15 ]days"], &["[30|60]+", "+[15|10]"]);
+    // Each of the places around it hides many slips.
+    for at in [0, 1, 2, 3, 4, 5, 6, 7, 12, 13, 14, 15, 16] {
+        let run = document.start("kim");
+        (0..100).for_each(|_| {
+            [(0, "(q"), (2, "")].into_iter().for_each(|(delete, insert)| _ = document.splice(run, at, delete, insert))
+        });
+    }
+    document.change(lawyer, "days[|!]");
+    document.take_back(agent);
+    assert_eq!(document.agreed_text(), "Pay in 60 10 days!.");
 }

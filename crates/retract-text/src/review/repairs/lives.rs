@@ -12,7 +12,7 @@ use crate::local::Op;
 use crate::review::lens::{Edits, Lens, Past, When};
 use crate::review::meter::is_spent;
 
-/// Of the changes at a place, so many of the latest are read, and those that wrote what shows.
+/// Of the changes at a place, so many of the latest are read, and those that wrote what shows or deleted against it.
 const MOST_CHANGES: usize = 192;
 
 #[derive(Default)]
@@ -75,7 +75,11 @@ pub(super) fn lives(strip: &Strip, past: &Past) -> Lives {
     }
     let mut changes: Vec<_> = places.into_values().collect();
     changes.sort_by(|a, b| history.by_age(&a[0].1, &b[0].1));
-    let shows = |&(index, op): &(usize, Op)| strip.cells[index].writer == op && strip.cells[index].shows != Shows::No;
+    let is_there = |index: usize| strip.cells.get(index).is_some_and(|cell| cell.shows != Shows::No);
+    let shows = |&(index, op): &(usize, Op)| match strip.cells[index].writer == op {
+        true => is_there(index),
+        false => view.standing(op) == Standing::InEffect && (is_there(index.wrapping_sub(1)) || is_there(index + 1)),
+    };
     let latest = changes.split_off(changes.len().saturating_sub(MOST_CHANGES));
     changes.retain(|places| places.iter().any(shows));
     changes.extend(latest);

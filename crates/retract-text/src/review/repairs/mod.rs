@@ -1,10 +1,12 @@
-//! A revert, an undo, a Ctrl-Z or a settlement judges its own result, and repairs each word in it that nobody wrote.
+//! A revert, an undo or a Ctrl-Z judges its own result, and repairs each word in it that nobody wrote.
 //!
 //! Edits guard their words against a revert that races them. They cannot foresee every state that reverts lead to, and
 //! earlier releases wrote fewer guards. A *repair* is plain keeps, covers and soft spaces. It acts only while the edits at its
 //! place stand as they did when it was written, so it goes with an undo and comes back with the next.
 
+mod guards;
 mod lives;
+mod quiet;
 mod strip;
 mod tiling;
 
@@ -12,33 +14,24 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::guards::Guard;
 use self::lives::{lives, read};
-use self::strip::{Shows, Strip, Unit, gap_start, is_wordless, words_at};
+use self::quiet::Calm;
+use self::strip::{Shows, Strip, Unit, is_wordless, words_at};
 use self::tiling::Repair;
 use super::choices::Decision;
 use super::lens::{Past, holds};
 use super::meter::affords;
-use crate::change::{RULES, Role};
 use crate::checkout::{Checkout, Form, MarkKind, OpSet, Standing, View, Watch};
 use crate::history::History;
 use crate::local::{Aside, Effect, Link, Op, Operation, Origins, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
 use crate::{Document, Patches};
 
-/// A place with more stretches than this is not taken to be quiet.
-const MOST_STRETCHES: usize = 256;
-
-/// A longer run that is taken back whole and alone is not judged, since that would slow the revert by a third or more.
-const MOST_OPERATIONS: u32 = 1_500;
-
-/// A place whose slots times its edits come to more would take too long to read.
-const MOST_READING: usize = 200_000;
-
-/// An undo, a Ctrl-Z and a settlement are planned on the event loop, so they look at no more seams than this.
-const MOST_SEAMS: usize = 4_000;
-
 /// What looking at one seam costs, besides the readings that count themselves.
 const SEAM_STEPS: usize = 200;
+/// The same for finding the words at some slots.
+const NEARING_STEPS: usize = 50;
 
 /// What the repairs so far do, since the next strip may overlap theirs.
 type Decided = FxHashMap<Slot, Shows>;
@@ -48,15 +41,23 @@ type Decided = FxHashMap<Slot, Shows>;
 struct Turn<'a> {
     held: &'a [Target],
     lifted: &'a [Target],
-    most_seams: usize,
+}
+
+impl Turn<'_> {
+    /// Whether it takes back part of a run that may go on, whose keys guard their words only against other runs.
+    fn parts_open_run(self, history: &History) -> bool {
+        let is_open = |target: &Target| history.run(target.run).closed_ms.is_none();
+        self.held.iter().any(|target| !target.own && !target.edits.is_empty() && is_open(target))
+    }
+
+    fn edits(self, history: &History) -> OpSet {
+        OpSet::new(history, self.held.iter().chain(self.lifted).flat_map(|target| history.target_ops(target)))
+    }
 }
 
 impl Document {
     /// The repairs of a revert that makes the targets `held` odd, and the odd ones `lifted` even.
     pub(crate) fn repairs_for(&mut self, held: &[Target], lifted: &[Target]) -> Vec<Operation<'static>> {
-        if self.view().is_left_to_its_guards(held, lifted) {
-            return Vec::new();
-        }
         let (view, mut holds, mut decided) = (self.view(), Vec::new(), Decided::default());
         for target in held.iter().filter(|it| self.history.find_target(it).is_none_or(|it| view.level(it) % 2 == 0)) {
             let hold = |operation| Decision { operation, links: vec![(Link::While, target.clone())] };
@@ -66,12 +67,8 @@ impl Document {
             let shows = view.fragment(view.point_before(slot).at).visible();
             decided.insert(slot, if shows { Shows::Yes } else { Shows::No });
         }
-        let repairs = self.present.repairs_after(
-            &self.history,
-            [held, lifted],
-            Turn { held, lifted, most_seams: usize::MAX },
-            decided,
-        );
+        let (history, turn) = (&self.history, Turn { held, lifted });
+        let repairs = self.present.repairs_after(history, turn, decided, supposing(history, [held, lifted]));
         holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
     }
 
@@ -82,13 +79,13 @@ impl Document {
         held: &[Target],
         lifted: &[Target],
     ) -> Vec<Operation<'static>> {
-        let (history, present, mut patches) = (&self.history, &mut self.present, Patches::new());
+        let (history, present) = (&self.history, &mut self.present);
         let raised: Vec<_> = levels.iter().map(|&(target, level)| (target, level.max(present.level(target)))).collect();
         let before: Vec<_> = levels.iter().map(|&(target, _)| (target, present.level(target))).collect();
-        present.suppose_levels(history, &raised, &mut Watch::patches(&mut patches));
-        let repairs =
-            present.view(history).repairs(&patches, Turn { held, lifted, most_seams: MOST_SEAMS }, Decided::default());
-        present.suppose_levels(history, &before, &mut Watch::Nothing);
+        let suppose = |present: &mut Checkout, begins: bool, watch: &mut Watch| {
+            present.suppose_levels(history, if begins { &raised } else { &before }, watch);
+        };
+        let repairs = present.repairs_after(history, Turn { held, lifted }, Decided::default(), suppose);
         repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
     }
 }
@@ -110,21 +107,39 @@ impl Checkout {
         supposed: [&[Target]; 2],
         [held, lifted]: [&[Target]; 2],
     ) -> Vec<Decision> {
-        self.repairs_after(history, supposed, Turn { held, lifted, most_seams: MOST_SEAMS }, Decided::default())
+        self.repairs_after(history, Turn { held, lifted }, Decided::default(), supposing(history, supposed))
     }
 
+    /// `suppose` begins to show the text as the turn leaves it, or ends that.
     fn repairs_after(
         &mut self,
         history: &History,
-        supposed: [&[Target]; 2],
         turn: Turn,
         decided: Decided,
+        suppose: impl Fn(&mut Self, bool, &mut Watch),
     ) -> Vec<Decision> {
-        let mut patches = Patches::new();
-        self.suppose(history, supposed[0], supposed[1], &mut Watch::patches(&mut patches));
-        let repairs = self.view(history).repairs(&patches, turn, decided);
-        self.suppose(history, supposed[1], supposed[0], &mut Watch::Nothing);
+        let (turned, mut patches) = (turn.edits(history), Patches::new());
+        let calm = Calm::new(self.view(history), &turned);
+        let disturbed = (!turn.parts_open_run(history)).then(|| calm.disturbed(turn.held, turn.lifted)).flatten();
+        if disturbed.as_ref().is_some_and(Vec::is_empty) {
+            return Vec::new();
+        }
+        suppose(self, true, &mut Watch::patches(&mut patches));
+        let view = self.view(history);
+        let seams = view.seams_near(&patches, disturbed.as_deref());
+        let repairs = view.repairs(seams, turn, &turned, decided);
+        suppose(self, false, &mut Watch::Nothing);
         repairs
+    }
+}
+
+fn supposing<'a>(
+    history: &'a History,
+    [held, lifted]: [&'a [Target]; 2],
+) -> impl Fn(&mut Checkout, bool, &mut Watch) + 'a {
+    move |checkout, begins, watch| match begins {
+        true => checkout.suppose(history, held, lifted, watch),
+        false => checkout.suppose(history, lifted, held, watch),
     }
 }
 
@@ -144,42 +159,56 @@ fn changed_ranges(patches: &Patches) -> Vec<Range<u32>> {
 }
 
 impl View<'_> {
-    /// Whether a revert is of one long run, and is the very one that the edits around it have guarded against.
-    fn is_left_to_its_guards(self, held: &[Target], lifted: &[Target]) -> bool {
-        let ([target], []) = (held, lifted) else { return false };
-        let (history, opening) = (self.history, &self.history.run(target.run).opening);
-        let all = history.target_ops(target);
-        target.edits.is_empty()
-            && (opening.role, opening.rules) == (Role::Edits, RULES)
-            && all.iter().map(|ops| ops.len()).sum::<u32>() > MOST_OPERATIONS
-            && self.standing_targets().next().is_none()
-            && !(self.has_moves() && all.iter().any(|&ops| !self.moves_of(ops).is_empty()))
+    /// The seams of what some patches have just changed. If some slots are given, only those among the words there.
+    fn seams_near(self, patches: &Patches, slots: Option<&[Slots]>) -> Vec<u32> {
+        let words = |slots: &Slots| {
+            let ends = [self.point_before(slots.first()), self.point_after(slots.last())];
+            let [start, end] = ends.map(|point| words_at(self, self.offset_of(point).chars));
+            start.start.saturating_sub(1)..end.end + 2
+        };
+        let mut near: Vec<Range<u32>> = match slots {
+            Some(slots) => slots.iter().take_while(|_| affords(NEARING_STEPS)).map(words).collect(),
+            None => std::iter::once(0..u32::MAX).collect(),
+        };
+        near.sort_unstable_by_key(|range| range.start);
+        near.dedup_by(|next, last| {
+            last.end = if next.start <= last.end { last.end.max(next.end) } else { return false };
+            true
+        });
+        let next = |offset: u32| near.get(near.partition_point(|range| range.end <= offset));
+        let changed = changed_ranges(patches).into_iter();
+        let changed = changed.filter(|range| next(range.start).is_some_and(|it| it.start <= range.end));
+        changed.flat_map(|range| self.seams(range)).filter(|&at| next(at).is_some_and(|it| it.start <= at)).collect()
     }
 
-    /// The repairs for the text as it is, where some patches have just changed it.
-    fn repairs(self, patches: &Patches, turn: Turn, decided: Decided) -> Vec<Decision> {
-        let turned = turn.held.iter().chain(turn.lifted).flat_map(|target| self.history.target_ops(target));
+    /// The repairs at some seams of the text as it is.
+    fn repairs(self, seams: Vec<u32>, turn: Turn, turned: &OpSet, decided: Decided) -> Vec<Decision> {
+        let (calm, past) = (Calm::new(self, turned), Past::new(self));
         let mut repairer = Repairer {
             view: self,
-            past: Past::new(self),
+            past,
             turn,
-            turned: OpSet::new(self.history, turned),
+            turned,
             decided,
             spaced: FxHashSet::default(),
+            guarded: FxHashSet::default(),
             repairs: Vec::new(),
         };
-        for offset in changed_ranges(patches)
-            .into_iter()
-            .flat_map(|range| self.seams(range))
-            .take(turn.most_seams)
-            .take_while(|_| affords(SEAM_STEPS))
+        let has_moves = self.has_moves() && turned.ops.iter().any(|&ops| !self.moves_of(ops).is_empty());
+        let needs_guards = has_moves || turn.parts_open_run(self.history);
+        for offset in seams.into_iter().take_while(|_| affords(SEAM_STEPS)).filter(|&offset| !is_wordless(self, offset))
         {
-            if is_wordless(self, offset) {
+            let words = words_at(self, offset);
+            let is_quiet = calm.is_quiet(words.clone());
+            if is_quiet && !needs_guards {
                 continue;
             }
-            let words = words_at(self, offset);
-            if !repairer.is_quiet(words.clone()) {
-                repairer.judge(words);
+            let mut strip = Strip::around(self, words);
+            if !is_quiet {
+                repairer.judge(&mut strip);
+            }
+            if needs_guards {
+                repairer.guard(&mut strip);
             }
         }
         repairer.repairs
@@ -203,59 +232,46 @@ struct Repairer<'a> {
     view: View<'a>,
     past: Past<'a>,
     turn: Turn<'a>,
-    turned: OpSet,
+    turned: &'a OpSet,
     decided: Decided,
     spaced: FxHashSet<Slot>,
+    guarded: FxHashSet<Slot>,
     repairs: Vec<Decision>,
 }
 
 impl Repairer<'_> {
-    /// Whether some words must read as the turned edits found or left them: all else there is older, and never stood otherwise.
-    fn is_quiet(&self, words: Range<u32>) -> bool {
-        let (view, history) = (self.view, self.view.history);
-        let (mut first_turned, mut last_other, mut standing, mut left) = (None::<u32>, 0, None, words.len() as u32);
-        let mut is_plain = |op: Op| match view.standing(op) {
-            Standing::Absent => true,
-            now if self.turned.holds(op) => {
-                first_turned = Some(history.clock(op).min(first_turned.unwrap_or(u32::MAX)));
-                (now == Standing::Withdrawn && history.is_aside(op)) || *standing.get_or_insert(now) == now
-            }
-            now => {
-                let run = history.chain(op.chain).run;
-                last_other = last_other.max(history.clock(op));
-                now == Standing::InEffect && history.run(run).targets.is_empty() && history.withdrawals(run).is_empty()
-            }
-        };
-        let stretches =
-            gap_start(view, words.start).into_iter().flat_map(|point| view.stretches(point, true, &self.turned));
-        for (passed, stretch) in stretches.enumerate() {
-            let Slots { chain, start, mut end } = stretch.slots;
-            if stretch.visible {
-                if left == 0 {
-                    break;
-                }
-                end = end.min(start + left);
-                left -= end - start;
-            }
-            let ops = |n: u32| {
-                let marks = view.marks().iter(stretch.marks).filter(|mark| mark.kind != MarkKind::Excuse);
-                marks.map(move |mark| mark.op(n)).chain([history.writer(Slot { chain, n })])
-            };
-            if passed == MOST_STRETCHES || !ops(start).chain(ops(end - 1)).all(&mut is_plain) {
-                return false;
-            }
-            if end < stretch.slots.end {
-                break;
-            }
-        }
-        first_turned.is_some_and(|first| last_other < first)
-    }
-
-    fn judge(&mut self, words: Range<u32>) {
-        let (view, mut strip) = (self.view, Strip::around(self.view, words));
+    /// Makes a strip read as the repairs so far leave it.
+    fn update(&self, strip: &mut Strip) {
         for cell in &mut strip.cells {
             cell.shows = self.decided.get(&cell.slot).copied().unwrap_or(cell.shows);
         }
+    }
+
+    fn guard(&mut self, strip: &mut Strip) {
+        self.update(strip);
+        // A guard would part what a race has formed in one state, and an undo would then not be exact.
+        if self.have_raced(&strip.edits(strip.focus.clone())) {
+            return;
+        }
+        for Guard { after, leads, edit } in guards::missing(strip, self.turned) {
+            let (view, after) = (self.view, strip.cells[after].slot);
+            let names = |target: &&Target| !target.own && holds(view, target, edit);
+            let links: Vec<_> =
+                self.turn.held.iter().find(names).map(|it| (Link::While, it.clone())).into_iter().collect();
+            let needs = self.turn.lifted.iter().find(names).map(|_| Effect::Op(Link::Needs, edit));
+            if (needs.is_some() || !links.is_empty()) && self.guarded.insert(after) {
+                // It sorts next to its word, since whoever races it does not see that.
+                let origins = Origins { lean: u16::from(leads), ..origins_after(view, Some(after), !leads) };
+                let mut operation = Operation::soft_space(origins);
+                operation.effects.extend(needs);
+                self.repairs.push(Decision { operation, links });
+            }
+        }
+    }
+
+    fn judge(&mut self, strip: &mut Strip) {
+        self.update(strip);
+        let (view, strip) = (self.view, &*strip);
         let now = strip.now();
         let is_open = |unit: &&Unit| {
             let inside = *unit.span().start()..*unit.span().end();
@@ -270,22 +286,22 @@ impl Repairer<'_> {
         let latest = edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect);
         let witnesses = [(latest, true), (turned.clone().next(), false), (turned.next_back(), true)];
         for (op, after) in witnesses.into_iter().filter_map(|(op, after)| Some((op?, after))) {
-            let then = if formed.is_empty() { return } else { read(&strip, &self.past, op, after) };
+            let then = if formed.is_empty() { return } else { read(strip, &self.past, op, after) };
             formed.retain(|unit| !then.contains(unit));
         }
-        formed.retain(|unit| !self.is_raced(&strip, strip.with_gaps(unit.span())));
-        if formed.is_empty() || strip.cells.len() * edits.len() > MOST_READING {
+        formed.retain(|unit| !self.is_raced(strip, strip.with_gaps(unit.span())));
+        if formed.is_empty() || !affords(strip.cells.len() + edits.len()) {
             return;
         }
-        let lives = lives(&strip, &self.past);
+        let lives = lives(strip, &self.past);
         formed.retain(|unit| !lives.get(unit).is_some_and(|life| life.is_written(view)));
         // The rest of a word, which a race has deleted, may lie further away.
         let is_part = |unit: &Unit, word: &Unit| matches!(unit, Unit::Word(cells) if cells.iter().all(|it| word.cells().contains(it)));
         formed.retain(|unit| {
-            !lives.keys().any(|word| is_part(unit, word) && self.is_raced(&strip, word.cells().iter().copied()))
+            !lives.keys().any(|word| is_part(unit, word) && self.is_raced(strip, word.cells().iter().copied()))
         });
         if !formed.is_empty() {
-            self.write(&strip, tiling::repair(&strip, &lives, &now, &formed));
+            self.write(strip, tiling::repair(strip, &lives, &now, &formed));
         }
     }
 
@@ -294,6 +310,11 @@ impl Repairer<'_> {
         let mut edits = strip.edits(cells.filter(|&index| strip.cells[index].form != Form::Marker));
         edits
             .retain(|&op| self.view.standing(op) == Standing::InEffect && self.view.history.chain(op.chain).edits_text);
+        self.have_raced(&edits)
+    }
+
+    /// For edits that are in order of age.
+    fn have_raced(&self, edits: &[Op]) -> bool {
         edits.windows(2).any(|pair| !self.past.includes(pair[1], pair[0]))
     }
 

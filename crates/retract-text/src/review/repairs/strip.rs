@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use retract_prose::values;
+use retract_prose::{VALUE_CONTEXT, joins, values};
 use smallvec::SmallVec;
 
 use crate::checkout::{Form, MarkKind, MarkList, OpSet, Point, Standing, View, would_touch};
@@ -12,7 +12,7 @@ use crate::review::lens::Lens;
 static NOBODY: &OpSet = &{ OpSet::EMPTY };
 
 /// A longer row of letters is no word.
-const LONGEST_TOKEN: usize = 64;
+pub(super) const LONGEST_TOKEN: usize = 64;
 /// So many characters on each side show that a place is in text without words.
 const WORDLESS: usize = 8;
 /// How many blanks a strip passes beyond the words at its place.
@@ -36,7 +36,7 @@ pub(super) struct Cell {
     pub form: Form,
     pub shows: Shows,
     /// Hidden slots between this one and the next are left out.
-    elides: bool,
+    pub elides: bool,
 }
 
 /// Something on a page that somebody must have written, by its cells.
@@ -188,6 +188,16 @@ impl<'v> Strip<'v> {
         would_touch(left.char, right.char) && !self.view.history.is_row(left.slot, right.slot)
     }
 
+    /// Whether two cells that show are in one value.
+    pub fn joins(&self, left: usize, right: usize) -> bool {
+        let shown = |cell: &Cell| (cell.shows == Shows::Yes).then_some(cell.char);
+        let mut before: Vec<char> = self.cells[..=left].iter().rev().filter_map(shown).take(VALUE_CONTEXT).collect();
+        before.reverse();
+        let after: Vec<char> = self.cells[right..].iter().filter_map(shown).take(VALUE_CONTEXT).collect();
+        let is_spaced = self.cells[left..right].iter().any(|cell| cell.shows == Shows::IfNeeded);
+        joins(&before, &after) && !(is_spaced && self.takes_space([left, right]))
+    }
+
     pub fn now(&self) -> Vec<Unit> {
         self.read(|cell| cell.shows, |_| false)
     }
@@ -222,6 +232,11 @@ impl<'v> Strip<'v> {
                 Shows::No => {}
                 Shows::IfNeeded => ready = ready.or(Some(index)),
                 Shows::Yes => {
+                    // A marker may have been left inside a word.
+                    let left = shown.iter().rposition(|&at| at != BREAK).filter(|&at| shown[at] != CUT);
+                    let is_row = |at: &usize| self.view.history.is_row(self.cells[shown[*at]].slot, cell.slot);
+                    let left = left.filter(|at| at + 1 < shown.len() && is_row(at));
+                    shown.truncate(left.map_or(shown.len(), |at| at + 1));
                     let touches = |&left: &usize| left < BREAK && self.takes_space([left, index]);
                     shown.extend(ready.take().filter(|_| shown.last().is_some_and(touches)));
                     shown.push(index);
