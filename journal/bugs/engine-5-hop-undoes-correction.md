@@ -9,3 +9,13 @@ Left: the one word that is being typed is still written again. Whoever deletes i
 that race. The random tester showed it once in 2,735 histories. A move there would leave markers for a common key, and a hop cannot cross markers to come back.
 
 **Second try.** The case that is left shows on real peers every time: `engine_hop_loses_racing_deletion.py`, marked as open. Ann types `new` before an agent's word, Bob deletes it as she types the space, and it stays.
+
+**Third try: fixed for a deletion of the word.** A server that holds both the hop and the deletion deletes the new letters too, in a change of its own that needs the deletion (`retries/hops.rs`).
+All servers write the same change. Test: `tests/hops.rs`, and the script has lost its mark.
+
+Making every finished word a move failed. The next word could not cross the markers, and `misplaced` rose from 7 to 37 in 2,400 stories.
+
+Cost: a server looks up the marks under each deletion that had not seen all earlier edits. A laptop shows the word until it hears from a server.
+
+Left, in `hops::open`: a deletion of a whole sentence or line may be a cut, whose paste would not fetch letters that are hidden outside its hole, so it is not followed.
+And a revert of the deletion lists the old letters as not restored, though the new ones show.

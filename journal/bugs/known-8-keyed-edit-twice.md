@@ -1,6 +1,6 @@
 # known-8: what others did to one copy of a keyed edit was lost
 
-Open. The text is right in the common cases, and what is left is listed at the end. Also load-3 and check-2.
+Fixed on servers. What is left on laptops is at the end. Also load-3 and check-2.
 
 **How it showed.** A keyed edit without `run` or `base` becomes a change on each peer that takes it. A lawyer corrected or deleted one
 copy. After the heal the text read `of a valid invoice signed.`, or `sixtysixty-five`, or the deleted words were back. A revert or
@@ -40,10 +40,17 @@ reverts and choices. Three faults showed, and are fixed.
 Carrying `Spares` over in that way failed: outside a run of edits, the format forbids `Needs` beside it. In 2 or 3 of 500 stories with both sides moving or
 copying the same sentences, a later revert left them in another order or spacing than on one change. That was not reduced.
 
-**Still open.** Each has a test in `tests::copies::open` that is expected to fail.
+**Third try.** The five faults that were left are fixed, each with its test in `tests::copies`.
 
-- A `keep` is lost in the revert of a correction that is then written again.
-- Where copies wrote different text, only their common start and end are matched, so a correction between them lands beside the edit.
-- If the edit stands in the other copy's run, a revert's report omits the words that corrections hold there.
-- A revert of a clause or of passages finds the edit only in that run.
-- Where two servers wrote one operation again differently, the redline's `written` can show its letter twice.
+| Fault | Fix |
+| --- | --- |
+| A `keep` was lost when its edits were written again | A server writes a second `Spares` under the same `While`. It names the first by `Judges`, and is released when that ends. |
+| Copies that differ at both ends were matched only at the ends | What lies between is compared by words |
+| The withdrawn copy's run had no passages, and its revert no report | A scope takes in the stand-ins of its targets. A choice about one is written for both copies, and a `keep` releases a tie that raced it. |
+| A redline showed a letter twice | In a lens, an operation is withdrawn once a later form of it is present |
+
+Raising a level on the other copy as well would have been shorter, but would have changed a revert's `runs` and `whole`, and left reverts that came before the copies met without a report.
+`choices_about_either_copy_come_to_what_they_would_on_one_change` holds nine ways of reviewing against one change. Cost: every replica now reads the keys of a document with copies as they arrive.
+
+**Still open.** A laptop may write only in its owner's name, so one that holds both copies shows both until a server's withdrawal reaches it: `known_laptop_shows_both_copies.py`.
+Letting it write the withdrawal needs servers to take a change in another's name from a laptop, and was not tried.
