@@ -40,3 +40,12 @@ A start that was announced but never stored made the next one look like an old d
 `a_start_that_ends_before_…`, `but_it_hides_no_older_disk`. The first now lets the laptop's visit end before the restarts. It costs one more change of the entry at each start.
 
 An empty folder at a moved server's old address took that server's entry for its own lost disk (seed 310007409 at fa1e3b8). It now ignores an entry that is not in its place.
+
+## Open
+
+Each needs two machines to fail together, and has a story that is expected to fail.
+
+| Story | A fix would need |
+| --- | --- |
+| `a_machine_that_was_silent_while_another_was_put_back_…` | `--accept-loss` for every dead machine after any other's restart, since the two look the same. That was not tried. |
+| `a_newcomer_that_has_stood_in_…` | That such a newcomer never saves, which is what stopped seed 500215 |

@@ -423,3 +423,38 @@ fn a_new_disk_is_no_newcomer() {
     cluster.pass(4_000);
     assert_eq!(saves(&mut cluster, "ada"), 8);
 }
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn a_machine_that_was_silent_while_another_was_put_back_to_a_recent_copy_needs_an_explicit_order() {
+    let mut cluster = five();
+    let doc = cluster.create("ada", "Pay.");
+    cluster.pass(15_000);
+    let homes = cluster.holders(doc);
+    let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes[..2].contains(name)));
+    let old = cluster.peer(homes[1]).disk.durable_copy();
+    rest.iter().for_each(|far| homes[..2].iter().for_each(|near| cluster.cut(near, far)));
+    cluster.append_saved(homes[0], doc, " Mine.");
+    cluster.power_off(homes[0]);
+    cluster.restart_with(homes[1], old);
+    cluster.heal();
+    cluster.pass(5_000);
+    assert!(cluster.drain(rest[0], homes[0]).is_err(), "open: known-5");
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn a_newcomer_that_has_stood_in_for_one_of_two_machines_is_not_forgotten() {
+    let mut cluster = Cluster::tuned(&["ada", "ben"], Tuning { grace_ms: 10_000, ..Tuning::default() });
+    cluster.create("ada", "Pay.");
+    cluster.power_off("ben");
+    cluster.add("cyd", |_| {});
+    cluster.pass(25_000);
+    assert_eq!(saves(&mut cluster, "cyd"), 8);
+    cluster.power_off("cyd");
+    cluster.restart_with("ada", MemoryDisk::default());
+    cluster.start("ben");
+    cluster.pass(8_000);
+    assert!(!says_safe(&mut cluster, "ben"));
+    assert!(!is_search_whole(&mut cluster, "ben"), "open: known-5");
+}
