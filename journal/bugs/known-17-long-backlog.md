@@ -7,3 +7,6 @@ Nearly all of it is processor time, on one core. Taking snapshots unchecked and 
 
 A document of over half the memory budget is now caught up by changes, which keeps its peer alive and is slower: 24 s for 60,000 edits on each
 side in `scale_heal_kills_peer.py`, on a busy machine.
+
+**Third try.** At d05207f, on a machine at a load of 80, a million changes took 6.1 s with 5.8 s of processor time. A profile of a second run is flat: 60% is merging snapshots,
+31% the event loop, and no function has over 8%. The only large saving in sight is to take a snapshot without replaying it, which would give up the check of what a peer receives. That was not done.

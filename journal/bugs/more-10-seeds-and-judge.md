@@ -38,7 +38,7 @@ its peer handed the copy on. That is open: the judge of creates in `clients.rs` 
 | 310003342 | Two quick restarts passed for a lost disk | `known-5-losses-misjudged.md` | `a_start_that_ends_before_…` |
 | 310004337 | A guest relied on two homes with full disks, and missed a removal that only another guest and a stopped home had | Such homes vouch for nobody | `a_guest_that_reaches_only_homes_with_full_disks_…` |
 | 310005745 | The reply named the member by the machine that a twin had left in the roster | The judge accepts the name that the answering peer has for that ID | None |
-| 310007409 | An empty peer at a moved server's old address announced a loss before it had given up its guess of that ID | A guess at another's place is no loss | `an_empty_peer_that_guesses_the_id_…` |
+| 310007409 | An empty peer at a moved server's old address announced a loss before it had given up its guess of that ID | A guess at another's place is no loss. Open: the moved server can still take the guesser's entry for a disk that it has lost. | `an_empty_peer_that_guesses_the_id_…` |
 | 310007886 | `pull-from-an-old-copy-never-ends.md` | | `a_pull_from_a_copy_that_is_far_behind_…` |
 | 310009559 | The log was deleted under a running peer, which then wrote unsaved changes to it. The alarm was right. | The judge counts what that process appends as held by the damaged disk | `an_edit_that_goes_to_a_log_which_was_deleted_…` |
 | 320000152 | A founding machine lost power before it had stored the others, and said `ready` as soon as it was back | It is `joining` for the second in which it waits to be dialled. If it is cut off as well, it cannot know. | `a_founder_on_a_disk_from_before_…` |

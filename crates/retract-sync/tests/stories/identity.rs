@@ -245,3 +245,21 @@ fn a_guessed_identity_is_still_a_guess_after_a_restart() {
     assert_eq!((cluster.node("cyd").id(), cluster.node("ada").members().count()), (cyd, 4));
     assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay.");
 }
+
+#[test]
+#[should_panic(expected = "open: guessed-id")]
+fn an_empty_peer_that_guesses_the_id_of_one_that_has_moved_is_no_loss() {
+    let mut cluster = Cluster::of(&THREE);
+    let cyd = cluster.id("cyd");
+    // As at an address that Cyd has left, it derives Cyd's ID. Others join at the same time, so news comes first.
+    for (heir, delay_ms) in [("dot", 0), ("eve", 1), ("fay", 2), ("gus", 3), ("hal", 4)] {
+        cluster.add(format!("{heir}'s seed").leak(), |_| {});
+        cluster.pass(delay_ms);
+        cluster.add(heir, |profile| profile.id = cyd);
+        cluster.pass(3_000);
+    }
+    let lost = cluster.node("ada").members().filter(|member| member.marks.lost > 0);
+    let lost = Vec::from_iter(lost.map(|member| member.profile.name.as_str()));
+    assert!(lost.iter().all(|name| *name == "cyd"), "{lost:?}");
+    assert!(lost.is_empty(), "open: guessed-id");
+}
