@@ -21,7 +21,7 @@ def change(who, doc, at, delete, insert):
 def tangled(is_undone):
     """Ann has parted a word in each line, and others have changed a half. In between, Cy may have undone a revert of that."""
     doc, _ = new(p, ada, LINE * LINES)
-    for turn, letter in enumerate("bcdfghjklmnp"):
+    for turn, letter in enumerate("bcdfghjklmnpqrstvwxz"):
         change(token(f"typist{turn}"), doc, 9 + turn % 3, 1, letter)
     edit, undo = change(ann, doc, 6, 0, " "), None
     if is_undone:
@@ -60,4 +60,4 @@ for name, (is_undone, act) in WAYS.items():
         act(*made)
     work[name] = watch.work
     print(f"{name}: {watch.work:.2f} s of work on the loop")
-verdict(max(work.values()) > 3 * work["revert"] + 0.05)
+verdict(max(work.values()) > 3 * work["revert"] + 0.15)

@@ -62,6 +62,9 @@ impl Document {
     pub fn try_undoing_own(&mut self, first: &ChangeId, last: &ChangeId, redo: bool) -> Result<(), Error> {
         let target = Target { own: true, ..self.span_target(first, last)? };
         let target = self.history.intern(target);
+        if !self.affords_supposing([target].into_iter()) {
+            return Ok(());
+        }
         let operation = match redo {
             true => {
                 Operation::with(withdrawals(self.view(), target).into_iter().map(|op| Effect::Op(Link::Release, op)))

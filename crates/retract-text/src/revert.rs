@@ -6,6 +6,7 @@ use crate::change::Role;
 use crate::checkout::{Standing, View, Watch};
 use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
+use crate::review::meter::affords;
 use crate::{
     Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
     Size, Spot, Version, Written,
@@ -90,7 +91,21 @@ impl Document {
 
     /// As [`Self::try_planning`], for an undo.
     pub fn try_undoing(&mut self, revert: RunId) -> Result<(), Error> {
-        self.undoing(revert, true).map(drop)
+        let levels = self.view().selected_levels(self.view().find_revert(revert)?);
+        if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
+            self.undoing(revert, true)?;
+        }
+        Ok(())
+    }
+
+    /// Counts the steps of supposing that some targets stood otherwise, which cannot be given up halfway.
+    pub(crate) fn affords_supposing(&self, mut targets: impl Iterator<Item = u32>) -> bool {
+        const TARGET_STEPS: usize = 400;
+        const OPERATION_STEPS: usize = 20;
+        targets.all(|target| {
+            let all = self.history.target_ops(&self.history.targets[target as usize]);
+            affords(TARGET_STEPS + OPERATION_STEPS * all.iter().map(|ops| ops.len() as usize).sum::<usize>())
+        })
     }
 
     /// An undo with no repairs, for a copy on which only what it lifts matters.

@@ -59,7 +59,7 @@ pub(super) fn is_spent() -> bool {
 }
 
 /// Counts steps that are about to be taken, and says whether to take them.
-pub(super) fn affords(steps: usize) -> bool {
+pub(crate) fn affords(steps: usize) -> bool {
     spend(steps);
     !is_spent()
 }
