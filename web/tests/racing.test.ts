@@ -235,9 +235,7 @@ test.for(["Remove it", "Put the original back"])(
     await cluster.restart(2);
     await expect.poll(() => ana.text()).toContain("receipt");
     const text = await settled();
-    const check = () => expect(text).toBe("Pay from receipt of a valid invoice.");
-    if (button === "Remove it") return stillFails(check);
-    check();
+    expect(text).toBe("Pay from receipt of a valid invoice.");
     await ana.shows("did not stand", ".settled");
   },
 );
