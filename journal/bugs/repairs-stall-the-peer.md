@@ -19,3 +19,6 @@ write no repairs. With 3,000 tangled places they had held the loop for 0.2 to 0.
 **Cost.** A small revert is planned twice.
 
 **Tests.** That script and that trial, and the three runs of `random_faults` in docs/fault-testing.md.
+
+Trying an undo of 17,000 runs first took 0.6 s on the loop, even one that was then refused, since supposing cannot be given up: `service_undo_of_many_runs_is_quadratic.py` caught it.
+Its edits are now counted beforehand.

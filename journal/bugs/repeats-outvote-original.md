@@ -11,3 +11,6 @@ The oracle of the random histories has the same exceptions.
 **Tests.** `restoring::the_same_decisions_on_both_sides_of_a_partition_stand_after_it` and `promise_repeats_outvote_original.py`.
 
 **Cost.** A run's choices are looked at once more when an `original` comes or goes.
+
+**Still open.** A revert of a whole run votes for `exact` also where its own side had chosen `original` in a revert of a part. It is another target, so it is no repeat.
+That was the one case left of 1,380 in which both sides did the same, and was not tried: `review_wider_revert_outvotes_original.py`.

@@ -11,3 +11,6 @@ A report is given up when its caller has gone. With 180 reverts the peer now tak
 
 **Second try.** The script passes on a release build. The time is open: `review_places_time_grows.py`. Leaving text out of windows made a report panic:
 see [review-report-panics.md](review-report-panics.md).
+
+**Profile.** After 25, 50, 100 and 200 reverts in 4,000 characters, `places` took 0.3, 0.6, 1.6 and 5.6 s, off the event loop. No function had over 8% of that, so only reports
+that are kept and brought up to date would end the growth. They were not built.
