@@ -16,6 +16,7 @@ from _operate import (
     ready,
     safe,
     start,
+    status,
     stop,
     text,
     until,
@@ -44,10 +45,20 @@ for p in P:
     p["key"] = key
 start(P, P)
 ready(*P)
-safe(P[0], 3, ops)
+
+
+def is_only_laptop_missed():
+    """It was linked when the servers stopped, so it is awaited."""
+    now = status(P[0], ops)
+    servers = [peer for peer in now.get("peers", []) if not peer["laptop"] and peer["up"] and not peer["doubt"]]
+    return len(servers) == 3 and now["short_of_copies"] == 0
+
+
+need(until(is_only_laptop_missed, 30), "the servers are not back")
 start([L], P[:1])
 ready(L)
 arrived = until(lambda: text(P[0], D, ops) == "Pay in 45 days. Fee 77.", 10)
 result = cli(P[0], ops, "status")
 print(f"laptop: {text(L, D, lee)!r}\nserver: {text(P[0], D, ops)!r}\n{result.stdout.splitlines()[0]}")
-end("" if arrived or result.returncode == 3 else "the edits are held up, and status says Safe")
+is_named = result.returncode == 3 and "edits refused" in result.stdout
+end("" if arrived or is_named else "the edits are held up, and status does not say so")

@@ -71,7 +71,7 @@ fn verdict(status: &api::ClusterStatus) -> String {
         (status.peers.iter().filter(|peer| peer.unreadable > 0).count() as u64, "peer", "in need of an upgrade"),
         (status.twins.len() as u64, "peer", "under another's identity"),
         (servers().filter(|peer| peer.doubt.is_some()).count() as u64, "peer", "unable to tell"),
-        (status.peers.iter().filter(|peer| peer.awaited).count() as u64, "laptop", "offline since data was lost"),
+        (status.peers.iter().filter(|peer| peer.awaited).count() as u64, "laptop", "awaited after a loss or a restart"),
         (status.peers.iter().map(|peer| peer.refused).sum(), "document", "with a laptop's edits refused"),
         (status.unsaved, "change", "on one machine only"),
         (status.short_of_copies, "document", "short of copies"),
