@@ -97,3 +97,11 @@ Every claim was positive again 5 s after each fault. The long document was not r
    its real writers leaves their words, and the line can be doubled or torn. This breaks promise 3, and needs no fault.
 2. The report of a long run with thousands of contested passages is made on the event loop. The third run, on an earlier build, did revert its
    2,000 edits, and the text was right. But a report with 2,098 spots took 0.9 to 2.2 s, in which that peer answered nobody and lost `in_touch`.
+
+## The three runs on one computer, in the last round
+
+| Commit | `SEED=101` | `SEED=7` | `SEED=102` |
+| --- | --- | --- | --- |
+| `6e18634` | Not run | Not run | Two half-typed words with no mark |
+| `fa1e3b8` | Failed by the checker's own fault, fixed in `d05207f` | Failed by [the padding](bugs/padding-spelt-a-mark.md) | Passed |
+| `f697a0f` | Passed | Passed | Failed by [the checker's own fault](bugs/settlement-taken-for-a-revert.md) |

@@ -45,7 +45,8 @@ def story(dice, record):
 
         for _ in range(4):
             edit = dice.choice(edits)
-            base, edit["stands"] = toggle(edit)["version"], not edit["stands"]
+            made = toggle(edit)
+            base, edit["stands"] = made["version"], not edit["stands"]
             check("U5 own typing", line(edit for edit in edits if edit["stands"]))
 
         if other := next((change for who, change in list(changes.items()) if who != name), None):
@@ -55,7 +56,7 @@ def story(dice, record):
         wanted = line(edit for edit in edits if edit["stands"])
         if dice.random() < 0.5:
             return wanted
-        revert = reviewer.do(doc + "/reverts", {"run": run, "include_unseen": True})
+        revert = reviewer.do(doc + "/reverts", {"run": run, "through": made["change"]})
         base = revert["version"] if dice.random() < 0.7 else base
         again = user.do(doc + "/runs", {"label": "more"})["run"]
         for edit in edits:

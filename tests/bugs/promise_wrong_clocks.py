@@ -3,7 +3,6 @@ sweeps, renames and shares do what they do with right clocks.
 """
 
 # needs: cc, faults
-# open, shows sometimes: sweep-on-a-slow-clock
 
 import itertools
 import random
