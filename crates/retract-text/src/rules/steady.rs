@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use super::claim::{Claim, OpList, in_agreed_order};
 use super::place::burst;
+use super::replacement::is_stop;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
@@ -39,6 +40,11 @@ pub(crate) fn pin_gaps(draft: &mut Draft, gaps: &[SoftGap]) {
 /// between them again. But what this run has just erased must stay on the caret's side, where its replacement goes.
 fn may_swap(sight: Sight, gap: &SoftGap) -> bool {
     let (Some(wanted), [_]) = (gap.wanted, &gap.shown[..]) else { return false };
+    // After a pasted sentence, the space may belong to the original that its author is about to delete.
+    let before = sight.shown_from(sight.offset_of(wanted.first()), false).next();
+    if before.is_some_and(|(c, ..)| is_stop(c)) {
+        return false;
+    }
     let between = sight.walk(sight.view.point_after(wanted.last()), true).take_while(|(it, _)| !it.visible);
     let mut text = between.take_while(|&(_, breaks)| breaks <= MOST_BREAKS).map(|(it, _)| sight.state(&it));
     text.find(|&state| state != State::Dead) != Some(State::Taken)

@@ -214,6 +214,14 @@ async fn old_folders_open_whole_and_their_reverts_can_be_undone(release: &str) {
         }
     }
     undos_give_the_old_texts(&cluster, &record).await;
+
+    // The revert that ab9a881 made of this run gave `paidknown`, and its versions still read so.
+    let stored = &record.docs[0];
+    let run = &stored.runs.as_array().unwrap().iter().find(|run| run["author"] == "agent").unwrap()["run"];
+    let (path, revert) = (format!("/docs/{}/reverts", stored.id), json!({"run": run}));
+    call(&cluster.peers[0].url, &cluster.token("rae"), &path, Some(&revert)).await;
+    let text = cluster.agreed(&stored.id, 0..3, SOON).await.text;
+    assert!(text.contains("capped at the fees paid known"), "{text}");
 }
 
 async fn an_old_backup_restores_whole_and_its_reverts_can_be_undone(release: &str) {

@@ -15,7 +15,7 @@ pub(super) struct Guard {
     pub edit: Op,
 }
 
-/// One at each end of the words that the turned edits bring back, and at the outermost blanks that they hide in a gap.
+/// One at each end of the words that the turned edits bring back, and at each blank that they hide at an end of a gap.
 pub(super) fn missing(strip: &Strip, turned: &OpSet) -> Vec<Guard> {
     let (cells, history, mut guards) = (&strip.cells, strip.view.history, Vec::new());
     // The turned edit because of which a cell shows, or does not.
@@ -63,11 +63,10 @@ pub(super) fn missing(strip: &Strip, turned: &OpSet) -> Vec<Guard> {
         let (first, last) = (solid.clone().next(), solid.next_back());
         let ending = left.filter(|&left| takes_space_after(cells[left].char));
         guards.extend(ending.and_then(|after| Some(Guard { after, leads: false, edit: word(after, first)? })));
-        let is_blank = |index: &usize| cells[*index].form == Form::Text && cells[*index].char.is_whitespace();
-        let mut blanks =
-            gap.clone().filter(is_blank).filter_map(|after| Some(Guard { after, leads: false, edit: turner(after)? }));
-        guards.extend(blanks.next());
-        guards.extend(blanks.next_back());
+        // Someone may be joining the words at a blank further in.
+        let mut text = gap.clone().filter(|&index| cells[index].form == Form::Text);
+        let blanks = [text.next(), text.next_back()].into_iter().flatten().filter(|&it| cells[it].char.is_whitespace());
+        guards.extend(blanks.filter_map(|after| Some(Guard { after, leads: false, edit: turner(after)? })));
         let starting = right.filter(|&right| right > 0 && takes_space_before(cells[right].char));
         guards
             .extend(starting.and_then(|right| Some(Guard { after: right - 1, leads: true, edit: word(right, last)? })));
