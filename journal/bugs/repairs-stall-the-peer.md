@@ -9,9 +9,8 @@ A fault of [the fix of revert-1](revert-1-formed-words.md), found before it was 
 their hidden text, read twice for each of some hundred changes. A profile of the peers had nine tenths of their time there.
 
 **Fix.** Each seam counts as work, and a revert or a sweep whose planning outlasts a glance is planned on a copy. Text without blanks or joining letters has no
-words to repair, and is skipped. A place with too many slots and edits is skipped too, and an undo or a Ctrl-Z looks at 4,000 seams at most.
-
-**Still open.** Past those last two bounds a formed word stays, marked as before.
+words to repair, and is skipped. At first, a place with too many slots and edits was skipped too, and an undo or a Ctrl-Z looked at 4,000 seams at most.
+Both bounds went once all slow planning was on a copy (`a_revert_repairs_a_place_however_much_has_been_typed_there`).
 
 **Undos and Ctrl-Z.** These, and a revert or a sweep that lifts an author's own reverts, are now tried within a glance too, and made on a copy if that runs out. The trial undos that decide what to lift
 write no repairs. With 3,000 tangled places they had held the loop for 0.2 to 0.6 s, against 0.06 s for applying the change: `review_undos_on_the_loop.py`.

@@ -1,6 +1,6 @@
 # revert-1: a revert, undo or Ctrl-Z shows a word that nobody wrote
 
-Open in part. It is cured where the reviewer holds the edits, and not where they race. Also check-3, user-8, engine-14 and known-3.
+Open in part: see the last section, and `retract-traffic/tests/open.rs`. Also check-3, user-8, engine-14 and known-3.
 
 **How it showed.** `30`, `60`, `65`, without the first edit, gave `3 5`. `30+15` corrected to `60+10` left `6010`. Text of ab9a881 gave
 `$250,000,000`. 332 of 28,560 stories ended at such a word.
@@ -51,6 +51,8 @@ The stories of seeds 0 to 11,999 were shrunk and grouped by cause. Each fixed ca
 - Guards at every contested place of every revert. They part a word that a race had formed when an undo comes back to that state, so 13 undos in 2,400 stories were not exact.
 - Covering the new soft space in place of keeping the old: each key then wrote another. Writing no new one: words touched after a racing undo.
 - Letting a space swap across text that the run has just erased. Its replacement then landed inside the erased word.
+- A guard at every outermost hidden blank. It showed inside a word that a racing edit hyphenated there (`Accept -benefit`). Swapping spaces after a pasted sentence kept its paste from being a move.
+  Both were found among the seeds that had been set aside, from 7,000,000 to 7,004,799, so those are no longer unseen.
 - Parting all that `keep` makes neighbours. It split `Deete`, and made `s Surety` of a race's `sSurety`.
 
 **Cost.** A revert of part of an open run, or of a move, writes up to four soft spaces at each seam, and its preview is made on a copy. The format is the same.
@@ -66,4 +68,6 @@ Of the 4 inexact undos, two were the pinned space, one a claim released in a rac
 2. **A Ctrl-Z or an undo races a deletion** of the word whose letters it brings back (2355, 11606, 11723), or two reverts race (`--with reviewers`). A repair after the merge would serve these
    and the first. Servers would have to write it, as `retries/` does for copies, and the judge would have to call that.
 3. **Others' words stand between the halves of a word** (9651, 10809). It would have to be written anew.
-4. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact (10085).
+4. In one long run under faults, `weyiturxhiwibewx` had no `merged` mark at the end, although two runs had formed it and nobody had settled it. The document was not kept, and 900 small
+   histories keep the mark. One of the two edits was keyed and retried, so an edit that was written again for a copy may pass for the word's writer.
+5. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact (10085).
