@@ -5,7 +5,7 @@ use retract_sync::{
     Action, Config, Credential, DocId, EditRequest, Filter, Need, NewDocument, Node, PeerId, Profile, Query,
     RevertScope, Time, Tuning, Writer,
 };
-use retract_text::{AuthorKind, Splice, Unit};
+use retract_text::{AuthorKind, Selection, Splice, Unit};
 
 const DOC: DocId = DocId([7; 16]);
 const ADDRESSES: [&str; 2] = ["a:1", "b:1"];
@@ -55,14 +55,10 @@ impl Pair {
         node.broadcast(DOC, b"cursor".into());
         node.revoke(now, "token").unwrap();
         self.ask(Need::CaughtUp { doc: DOC });
-        self.ask(Need::Revert {
-            doc: DOC,
-            target: RevertScope::Run(run),
-            choices: Default::default(),
-            writer: writer(),
-            reason: "no".into(),
-            key: None,
-        });
+        self.ask(Need::Select { doc: DOC, target: RevertScope::Run(run), choices: Default::default() });
+        let (now, node) = (self.now, &mut self.nodes[1].0);
+        let (selection, signature) = (Selection::Runs(vec![run]), node.sign(now, &writer(), "no"));
+        node.revert(now, DOC, (&RevertScope::Run(run), &selection), &Default::default(), (&signature, None)).unwrap();
         self.ask(Need::Survey(Query::Status));
         self.ask(Need::Survey(Query::Documents(Filter { limit: 9, ..Filter::default() })));
         (0..4).for_each(|_| self.pass(1_000));

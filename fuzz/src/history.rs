@@ -6,7 +6,16 @@ use retract_text::{
 
 fn signature(author: &str, nonce: u64) -> Signature {
     let (label, origin) = ("work".into(), "peer".into());
-    Signature { author: author.into(), kind: AuthorKind::Agent, label, origin, time_ms: nonce, nonce, automatic: false, token: None }
+    Signature {
+        author: author.into(),
+        kind: AuthorKind::Agent,
+        label,
+        origin,
+        time_ms: nonce,
+        nonce,
+        automatic: false,
+        token: None,
+    }
 }
 
 fn edit(document: &mut Document, run: RunId, base: Option<&Version>, splices: &[(usize, usize, &str)]) -> Written {
