@@ -2,8 +2,6 @@
 word twice.
 """
 
-# open: known-4
-
 from _peers import new, ok, token, up, verdict
 
 a = up()[0]

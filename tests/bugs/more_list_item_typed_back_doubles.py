@@ -2,8 +2,6 @@
 twice.
 """
 
-# open: more-3
-
 from _peers import new, ok, token, up, verdict
 
 p = up()[0]

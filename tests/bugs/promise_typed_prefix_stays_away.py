@@ -2,8 +2,6 @@
 overwrites taken back, the word must have its `non-` again.
 """
 
-# open: typed-prefix-stays-away
-
 from _peers import new, ok, token, up, verdict
 
 peer, LEE, BOT = up()[0], token("lee"), token("bot", "agent")

@@ -1,4 +1,4 @@
-use retract_traffic::FaultKind::{self, OriginalMissing, TypingMatters};
+use retract_traffic::FaultKind::{self, TypingMatters};
 use retract_traffic::trace::Trace;
 use retract_traffic::{Ingredient, Pen, Tally, Vocabulary, tell, trial, try_seed};
 
@@ -6,8 +6,8 @@ use retract_traffic::{Ingredient, Pen, Tally, Vocabulary, tell, trial, try_seed}
 /// passes must be taken out, and none may be added.
 type Open = [(FaultKind, &'static [u64])];
 
-const OPEN_IN_TYPING: &Open = &[(OriginalMissing, &[127]), (TypingMatters, &[12, 72, 75, 84, 96, 100, 118, 129])];
-const OPEN_IN_ALL: &Open = &[(TypingMatters, &[90])];
+const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[12, 72, 75])];
+const OPEN_IN_ALL: &Open = &[];
 
 fn no_new_fault_with(ingredients: &[Ingredient], open: &Open) {
     let vocabulary = Vocabulary::built_in();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use retract_prose::{VALUE_CONTEXT, is_letter};
 
 use super::claim::Claim;
-use super::replacement::is_stop;
+use super::replacement::{is_stop, parts_items};
 use super::sight::{NOBODY, Sight, State, Touch, in_order};
 use super::site::{Reach, Site};
 use crate::change::Role;
@@ -31,7 +31,7 @@ enum Scope {
     Word,
     /// A key has erased another's character, and left some of the sentence.
     Sentence,
-    /// The run has typed on in its own words, or erased there.
+    /// A key has erased one of the run's own characters, within its own words.
     Typing,
     Wide,
 }
@@ -51,7 +51,7 @@ impl Scope {
             Some(slot) if !sight.is_own(slot.chain) && leaves_some(slot) => Self::Word,
             Some(slot) if !sight.is_own(slot.chain) && is_within_sentence(sight, slot) => Self::Sentence,
             Some(slot) if !sight.is_own(slot.chain) => Self::Wide,
-            None if deleted.is_some() => Self::Wide,
+            None => Self::Wide,
             _ if goes_on_typing(sight, range.start) => Self::Typing,
             _ => Self::Wide,
         }
@@ -80,7 +80,7 @@ pub(super) fn beside<'a>(
             State::Own => own += stretch.slots.len(),
             State::Shown if sight.own_claims(stretch.marks).next().is_none() => {
                 blanks += stretch.slots.len();
-                if blanks > 2 || !sight.chars(stretch.slots).all(|c| c == ' ') {
+                if blanks > 2 || !sight.chars(stretch.slots).all(|c| c == ' ' || parts_items(c)) {
                     return None;
                 }
             }

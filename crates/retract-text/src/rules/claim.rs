@@ -91,6 +91,12 @@ impl Claim {
         let is_idle = |&(kind, op): &(_, Op)| {
             let standing = view.standing(op);
             let is_others = standing == Standing::Reverted || !sight.is_own(op.chain);
+            // Only a changed value is held against the undo of a third run's deletion.
+            let is_judged = match self.kind {
+                Aside::Replacement => self.judges.is_some_and(|it| sight.run_of(it.chain) == sight.run_of(op.chain)),
+                kind => kind != Aside::Supplied,
+            };
+            let is_others = is_others && (is_judged || view.acts(kind, op));
             is_others && standing != Standing::Absent && (shows || !view.acts(kind, op))
         };
         // A cover that an undo would bring back is among the dead marks, which can be many.
@@ -144,6 +150,14 @@ impl Claim {
                 (if cuts.is_empty() { &mut *self } else { &mut split }).cover(stretch.slots);
                 split.unless.extend(cuts);
             }
+        }
+        // A value's claims are found again by its letters.
+        if self.kind == Aside::Value && !split.effects.is_empty() {
+            let kept =
+                self.effects.iter().filter_map(|it| if let Effect::Keep(slots) = *it { Some(slots) } else { None });
+            let mut kept: Vec<Slots> = kept.collect();
+            kept.dedup_by(|next, last| last.join(*next));
+            split.effects.extend(kept.into_iter().map(Effect::Keep));
         }
         // A cut's own claims end with it.
         let is_of_cut = |op: &Op| split.unless.contains(&Op { seq: history.whole_edits((*op).into()).start, ..*op });

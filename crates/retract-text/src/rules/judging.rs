@@ -78,10 +78,14 @@ fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
     let claims = if mending.is_none() && hop.is_none() {
         claims_of(&spots)
     } else {
+        // The keys may have been part of another value until now.
+        let ended: Vec<Claim> = if hop.is_some() { claims_of(&spots) } else { Vec::new() };
+        let ended = ended.into_iter().filter(Claim::is_empty);
         if let Some((edits, mut operation)) = mending {
             operation.effects.push(Effect::Target(Link::Restates, draft.intern(edits)));
             draft.write(&operation);
         }
+        draft.claim(ended);
         hop.into_iter().for_each(|hop| hop.write(draft));
         draft.confirm_unseen(start);
         window = read(draft);

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::bearing::beside;
 use super::gaps::origins_after;
+use super::replacement::parts_items;
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::Splice;
 use crate::checkout::{Form, MarkKind, Point, Stretch, View, takes_space_after, would_touch};
@@ -216,12 +217,16 @@ impl Caret<'_> {
         let (mut passed, mut past_space, mut hidden) = (0, false, Hidden::default());
         for (stretch, breaks) in sight.walk(self.point, true) {
             passed += if stretch.visible { stretch.slots.len() } else { 0 };
+            let is_gap = || {
+                let mut ahead = sight.chars(stretch.slots).rev().take((passed - erased) as usize);
+                ahead.all(|c| c == ' ' || parts_items(c))
+            };
             match sight.state(&stretch) {
-                // Words that were deleted with the space after them may be typed back before that space.
+                // Words that were deleted with the space or the comma after them may be typed back before that.
+                _ if stretch.visible && (erased + 1..=erased + 2).contains(&passed) && is_gap() => past_space = true,
                 State::Returnable if past_space && breaks <= MOST_BREAKS => hidden.add(sight, &stretch),
                 _ if past_space && (stretch.visible || breaks > MOST_BREAKS) => break,
                 _ if past_space => {}
-                _ if passed == erased + 1 && sight.view.history.char(stretch.slots.last()) == ' ' => past_space = true,
                 _ if passed > erased => break,
                 _ if stretch.visible => {}
                 _ if breaks > MOST_BREAKS && rejoins => return None,
@@ -255,7 +260,7 @@ impl Caret<'_> {
                 }
                 State::Own => {
                     own += stretch.slots.len();
-                    letters += sight.chars(stretch.slots).filter(|&c| is_letter(c)).take(2).count();
+                    letters += sight.chars(stretch.slots).filter(|&c| is_letter(c) && !has_taken).take(2).count();
                     is_one_word = is_one_word && !sight.chars(stretch.slots).any(char::is_whitespace);
                     if is_far && !is_one_word {
                         return Some(false);

@@ -7,7 +7,6 @@ use retract_prose::{Grain, is_line_end};
 use super::attempt::Wanted;
 use super::gaps::{leaning_after, origins_after, slot_before};
 use super::parts::Part;
-use super::window::Window;
 use super::{judging, leans, parts, place, splice};
 use crate::Splice;
 use crate::change::Role;
@@ -55,7 +54,7 @@ pub(super) struct Plan {
 
 /// A destination goes where its text would, and leans as that does.
 pub(super) fn destination(draft: &Draft, to: u32, text: &str) -> Origins {
-    let origins = place::origins(draft.sight(), &Window::at(draft.sight(), to), text);
+    let origins = place::origins(draft.sight(), to, text, draft.last());
     Origins { replaces: origins.replaces && origins.lean == 0, ..origins }
 }
 

@@ -1,66 +1,180 @@
-//! What a replacement stands for. A separate cut beside it is no part of that.
+//! What a replacement stands for. A separate cut beside it is no part of that, and is a site of its own.
 
-use std::ops::Range;
+use rustc_hash::FxHashMap;
 
-use super::sight::{Sight, in_order};
+use super::sight::{LONGEST_WORD, Sight, in_order, joined_len};
 use super::site::{Part, Site};
-use crate::local::{Op, Slot, Slots};
+use crate::AuthorKind;
+use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
+use crate::local::{Effect, Link, Op, Slot, Slots};
+
+/// So many claims, spaces and withdrawn keys may lie between two edits that follow each other.
+const MOST_PASSED: usize = 96;
+/// A cut may go on past so many earlier ones.
+const MOST_ENCLOSED: usize = 8;
+
+/// Some parts that the run deleted in one go: in one splice, or with the caret staying where the last edit left it.
+struct Cut {
+    parts: Vec<usize>,
+    /// The edit that deleted its last slot.
+    end: Op,
+    latest: Op,
+}
 
 impl Site<'_> {
-    pub fn original(&self) -> Vec<Slots> {
-        let (history, mut original) = (self.sight.view.history, Vec::new());
-        let ends_spot = |a: &Part, b: &Part| {
-            a.bridges || (a.touch.is_some_and(|touch| touch.wrote) && b.touch.is_some_and(|touch| !touch.wrote))
-        };
-        let relevant: Vec<&Part> = self.parts.iter().filter(|part| part.touch.is_some() || part.bridges).collect();
-        for spot in relevant.chunk_by(|a, b| !ends_spot(a, b)) {
-            let old: Vec<&Part> = spot.iter().copied().filter(|part| part.is_old()).collect();
-            let written_at = spot.iter().filter(|part| part.is_new()).filter_map(|part| part.touch);
-            let written_at = written_at.map(|touch| self.sight.clock(touch.op)).min();
-            // A row of erasures is one part, so both its ends are listed.
-            let hider = |slot: Slot| {
-                self.sight.touch(slot, self.sight.marks_of(slot), self.run).expect("the run hides its old parts").op
-            };
-            let ends = old.iter().flat_map(|part| [part.stretch.slots.first(), part.stretch.slots.last()]);
-            let ends = replaced(self.sight, &ends.map(hider).collect::<Vec<_>>(), written_at);
-            let (first, end) = (ends.start / 2, ends.end.div_ceil(2));
-            // An original is whole words, also if some of their letters were erased one by one.
-            let is_word = |slot: &Slot| !history.char(*slot).is_whitespace();
-            let rest_of_word = |parts: &mut dyn Iterator<Item = &&Part>, forward| -> Vec<Slot> {
-                parts.flat_map(|part| in_order(part.stretch.slots, forward)).take_while(is_word).collect()
-            };
-            let starts_inside = old.get(first).is_some_and(|part| is_word(&part.stretch.slots.first()));
-            let ends_inside = end > 0 && is_word(&old[end - 1].stretch.slots.last());
-            let before = rest_of_word(&mut old[..first].iter().rev().filter(|_| starts_inside), false);
-            let after = rest_of_word(&mut old[end..].iter().filter(|_| ends_inside), true);
-            original.extend(before.into_iter().rev().map(Slots::from));
-            original.extend(old[first..end].iter().map(|part| part.stretch.slots));
-            original.extend(after.into_iter().map(Slots::from));
+    /// Leaves only the replacement, or if `seed` is in a separate cut, only the cuts there.
+    pub fn part_from_cuts(&mut self, seed: Slot) {
+        let mut is_apart = vec![false; self.parts.len()];
+        let (mut start, mut rewritten) = (0, Vec::new());
+        for spot in self.parts.split_inclusive(|part| part.bridges) {
+            let [room, separate] = self.sort_cuts(spot).map(|cuts| cuts.into_iter().flat_map(|cut| cut.parts));
+            rewritten.extend(room.filter(|&index| spot[index].touch.is_none()).map(|index| start + index));
+            separate.filter(|&index| spot[index].touch.is_some()).for_each(|index| is_apart[start + index] = true);
+            start += spot.len();
         }
-        original
+        rewritten.into_iter().for_each(|index| self.parts[index].is_rewritten = true);
+        let at = self.parts.iter().position(|part| part.stretch.slots.overlap(seed.into()) > 0);
+        if let Some(at) = at.filter(|&at| is_apart[at]) {
+            let is_other = |&index: &usize| self.parts[index].touch.is_some() && !is_apart[index];
+            let first = (0..at).rfind(is_other).map_or(0, |other| other + 1);
+            self.parts.truncate((at..self.parts.len()).find(is_other).unwrap_or(self.parts.len()));
+            self.parts.drain(..first);
+        } else if is_apart.contains(&true) {
+            self.leave_out(&is_apart);
+        } else {
+            return;
+        }
+        self.since = self.parts.iter().filter_map(|part| self.began(part)).min().unwrap_or(self.since);
+    }
+
+    /// The cuts that made room for a spot's words, and the others. The first are those that writing went on from, or
+    /// else the last one before the writing.
+    fn sort_cuts(&self, spot: &[Part]) -> [Vec<Cut>; 2] {
+        let (sight, history) = (self.sight, self.sight.view.history);
+        let cuts = if spot.iter().any(Part::is_written) { self.cuts(spot) } else { Vec::new() };
+        let mut starts = Vec::new();
+        for slots in spot.iter().filter(|part| !cuts.is_empty() && self.wrote(part)).map(|part| part.stretch.slots) {
+            let [first, last] = [slots.first(), slots.last()].map(|slot| history.writer(slot));
+            let is_unbroken = first == last || last.seq - first.seq == slots.len() - 1;
+            starts.extend(slots.each().take(if is_unbroken { 1 } else { usize::MAX }).map(|slot| history.writer(slot)));
+        }
+        starts.dedup();
+        let begun = starts.iter().map(|&op| sight.clock(op)).min();
+        starts
+            .extend(starts.clone().into_iter().filter(|&op| !sight.deletes(op)).filter_map(|op| sight.edit_before(op)));
+        let (mut room, mut separate): (Vec<_>, Vec<_>) = cuts.into_iter().partition(|cut| starts.contains(&cut.latest));
+        let has_original = |cut: &Cut| cut.parts.iter().any(|&index| spot[index].touch.is_some());
+        separate.retain(has_original);
+        if !room.iter().any(has_original) {
+            let time = |index: &usize| sight.clock(separate[*index].latest);
+            match (0..separate.len()).filter(|index| Some(time(index)) < begun).max_by_key(time) {
+                Some(last) => room.push(separate.remove(last)),
+                None => room.append(&mut separate),
+            }
+        }
+        [room, separate]
+    }
+
+    fn cuts(&self, spot: &[Part]) -> Vec<Cut> {
+        let (sight, mut cuts) = (self.sight, Vec::<Cut>::new());
+        let deleter = |slot: Slot| {
+            let deleters = sight.view.marks().live_of_kind(sight.marks_of(slot), slot.n, MarkKind::Delete);
+            deleters.filter(|&op| self.is_its(op)).max_by(|a, b| sight.view.history.by_age(a, b))
+        };
+        // Replicas may cut one row of slots into other parts.
+        let is_one_row = |&a: &usize, &b: &usize| {
+            let (left, right) = (spot[a].stretch, spot[b].stretch);
+            a + 1 == b
+                && sight.view.history.follows(left.slots, right.slots)
+                && sight.are_marked_alike(
+                    (sight.marks_of(left.slots.last()), left.slots.end - 1),
+                    (right.marks, right.slots.start),
+                )
+        };
+        let worked: Vec<usize> = (0..spot.len()).filter(|&index| self.began(&spot[index]).is_some()).collect();
+        let slots = |index: Option<&usize>| Some(spot[*index?].stretch.slots);
+        let pieces = worked
+            .chunk_by(is_one_row)
+            .filter_map(|row| Some((row, deleter(slots(row.first())?.first())?, deleter(slots(row.last())?.last())?)));
+        let pieces: Vec<_> = pieces.collect();
+        let last_pieces: FxHashMap<Op, usize> = pieces.iter().enumerate().map(|(at, piece)| (piece.2, at)).collect();
+        for (passed, &(row, first, last)) in pieces.iter().enumerate() {
+            let encloses = |op: Op| op != first && last_pieces[&op] > passed;
+            let goes_on = |cut: &&mut Cut| sight.are_one_cut(cut.end, first) && !encloses(cut.end);
+            let latest = if sight.clock(last) > sight.clock(first) { last } else { first };
+            match cuts.iter_mut().rev().take(MOST_ENCLOSED).find(goes_on) {
+                Some(cut) => {
+                    cut.parts.extend(row);
+                    cut.end = last;
+                    cut.latest = if sight.clock(latest) > sight.clock(cut.latest) { latest } else { cut.latest };
+                }
+                None => cuts.push(Cut { parts: row.to_vec(), end: last, latest }),
+            }
+        }
+        cuts
+    }
+
+    /// Drops some cuts but for the rest of a word that the original begins or ends in, since that is whole words.
+    fn leave_out(&mut self, is_apart: &[bool]) {
+        let (parts, history) = (&self.parts, self.sight.view.history);
+        let deleted: Vec<usize> = (0..parts.len()).filter(|&at| parts[at].touch.is_some_and(|it| !it.wrote)).collect();
+        let rows: Vec<&[usize]> = deleted.chunk_by(|&a, &b| is_apart[a] == is_apart[b]).collect();
+        let read = |row: &[usize], forward: bool| -> Vec<Slot> {
+            let row = (0..row.len()).map(|step| row[if forward { step } else { row.len() - 1 - step }]);
+            row.flat_map(|at| in_order(parts[at].stretch.slots, forward)).take(LONGEST_WORD).collect()
+        };
+        let spell = |slots: &[Slot]| slots.iter().map(|&slot| history.char(slot)).collect::<Vec<_>>();
+        let mut letters = Vec::new();
+        for pair in rows.windows(2) {
+            let forward = is_apart[pair[1][0]];
+            let (word, cut) = (read(pair[usize::from(!forward)], !forward), read(pair[usize::from(forward)], forward));
+            letters.extend_from_slice(&cut[..joined_len(&spell(&word), &spell(&cut), forward)]);
+        }
+        let (letters, mut left) = (OpSet::of_slots(letters.into_iter().map(Slots::from)), Vec::new());
+        for (&part, &is_apart) in parts.iter().zip(is_apart) {
+            let dropped = OpSet::of_slots(letters.others(part.stretch.slots).filter(|_| is_apart));
+            let stretch = |slots: Slots| Stretch { slots, marks: self.sight.marks_of(slots.first()), ..part.stretch };
+            left.extend(dropped.others(part.stretch.slots).map(|slots| Part { stretch: stretch(slots), ..part }));
+        }
+        self.parts = left;
     }
 }
 
-/// Among the edits that hid a spot's pieces, in document order, those that made room for its words: the splices, or
-/// else the last deletion before the writing, with the keys that led up to it.
-fn replaced(sight: Sight, edits: &[Op], written_at: Option<u32>) -> Range<usize> {
-    let history = sight.view.history;
-    let is_splice = |op: &Op| !history.written((*op).into()).is_empty();
-    if let Some((first, last)) = edits.iter().position(is_splice).zip(edits.iter().rposition(is_splice)) {
-        return first..last + 1;
+impl Sight<'_> {
+    pub fn deletes(&self, op: Op) -> bool {
+        self.is_erasure(op) || self.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Delete(_)))
     }
-    let time = |index: usize| sight.clock(edits[index]);
-    let Some(latest) =
-        (0..edits.len()).filter(|&index| Some(time(index)) <= written_at).max_by_key(|&index| time(index))
-    else {
-        return 0..edits.len();
-    };
-    let leads_to = |earlier: usize, later: usize| {
-        edits[earlier] == edits[later]
-            || (time(earlier) < time(later) && sight.is_erasure(edits[earlier]) && sight.is_erasure(edits[later]))
-    };
-    let end = (latest + 1..edits.len()).find(|&index| !leads_to(index, index - 1)).unwrap_or(edits.len());
-    let is_backwards = edits[end - 1] != edits[latest];
-    let first = (0..latest).rfind(|&index| is_backwards || !leads_to(index, index + 1)).map_or(0, |index| index + 1);
-    first..end
+
+    /// The last operation of a run, up to this one, that wrote or deleted text and was not withdrawn.
+    pub fn edit_up_to(&self, op: Op) -> Option<Op> {
+        let (view, history) = (self.view, self.view.history);
+        let writes = |op: Op| {
+            let written = history.written(op.into());
+            !written.is_empty() && view.fragment(view.point_before(written.last()).at).form() == Form::Text
+        };
+        let mut earlier = std::iter::successors(Some(op), |&op| history.prev(op)).take(MOST_PASSED);
+        earlier.find(|&op| view.standing(op) != Standing::Withdrawn && (self.deletes(op) || writes(op)))
+    }
+
+    fn edit_before(&self, op: Op) -> Option<Op> {
+        self.edit_up_to(self.view.history.prev(op)?)
+    }
+
+    /// Whether an edit that ends where a cut began would go on with that, as one more backspace does.
+    pub fn can_go_on(&self, cut: Op) -> bool {
+        let history = self.view.history;
+        history.run_of(cut.chain).opening.signature.kind != AuthorKind::Agent && history.written(cut.into()).is_empty()
+    }
+
+    /// Whether the deletions of two neighbouring slots were made in one go. A person's two splices count as that if their
+    /// keys would, since nothing tells those from one row of backspaces.
+    pub fn are_one_cut(&self, left: Op, right: Op) -> bool {
+        let history = self.view.history;
+        let follows = |op: Op, earlier: Op| self.edit_before(op) == Some(earlier);
+        let is_next_line = history.effects(right).contains(&Effect::Number(Link::NextLine, 0));
+        let are_keys = self.is_erasure(left) && self.is_erasure(right);
+        left == right
+            || ((is_next_line || are_keys) && follows(right, left))
+            || ((are_keys || self.can_go_on(right)) && follows(left, right))
+    }
 }

@@ -11,14 +11,18 @@ use super::gaps::{origins_after, slot_before};
 use super::halves::is_movable;
 use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
+use super::replacement::is_stop;
 use super::sight::{NOBODY, Sight, State};
-use super::window::{Cell, Window};
+use super::window::{Cell, Focus, Window};
+use crate::AuthorKind;
 use crate::checkout::{Form, MarkKind, Stretch};
 use crate::draft::Draft;
 use crate::local::{Aside, Op, Operation, Origins, RunIx, Slot};
 
 /// So many characters can change sides, when a further key shows that they belong with the other one.
 const LONGEST_HOP: usize = 400;
+/// The end of a cut is looked for past so many breaks.
+const LONGEST_CUT: u32 = 512;
 
 /// A gap in a window, and the text that shows on its two sides.
 struct Gap<'a> {
@@ -29,35 +33,66 @@ struct Gap<'a> {
     after: Vec<char>,
     /// When this run wrote the character after the gap, if it did.
     right_written_at: Option<u32>,
+    /// The last cell in the gap that this run wrote and another has deleted, and when it was written.
+    overwritten: Option<(usize, u32)>,
     /// When the text to place was begun, if it is in the gap already.
     is_typed_at: Option<u32>,
 }
 
-/// The origins for `text` in the window's gap.
-pub(super) fn origins(sight: Sight, window: &Window, text: &str) -> Origins {
-    let gap = Gap::new(sight, window, window.gap.clone());
-    gap.origins(if gap.range.is_empty() { gap.range.start } else { gap.place(text) }, text)
+/// The origins for `text` at an offset. Its run's operation before it is `earlier`.
+pub(super) fn origins(sight: Sight, offset: u32, text: &str, earlier: Op) -> Origins {
+    let mut window = Window::at(sight, offset);
+    // The end of what has just been erased may lie in the part of a long gap that is left out.
+    let is_long = window.cells[window.gap.clone()].iter().any(|cell| cell.elides);
+    if is_long && sight.edit_up_to(earlier).is_some_and(|edit| sight.deletes(edit)) {
+        let gap = sight.gap_start(offset).into_iter().flat_map(|point| sight.walk(point, true));
+        let gap = gap.take_while(|&(stretch, breaks)| !stretch.visible && breaks <= LONGEST_CUT);
+        let last = gap.filter(|(stretch, _)| sight.state(stretch) == State::Taken).last();
+        let deleted = last.map(|(stretch, _)| (stretch.slots.last(), stretch.slots.last()));
+        window = Window::new(sight, Focus { offset, deleted, ..Focus::default() });
+    }
+    let gap = Gap::new(sight, &window, window.gap.clone());
+    let place = || gap.after_repeated(text).unwrap_or_else(|| gap.place(text));
+    gap.origins(if gap.range.is_empty() { gap.range.start } else { place() }, text)
 }
 
-/// The slot that a replacement follows, if it ends at an offset with the slot `last`. What this run has erased from there
-/// on is replaced too, so that the new text does not stand inside the old word when that returns.
-pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot) -> Slot {
+/// The slot that a replacement follows, if it ends at an offset with the slot `last`, and its run's operation before it
+/// is `earlier`.
+pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot, earlier: Op) -> Slot {
     if sight.view.stretch_after(sight.view.point_after(last), NOBODY).is_none_or(|next| next.visible) {
         return last;
     }
-    let window = Window::at(sight, offset);
-    let (gap, mut end) = (Gap::new(sight, &window, window.gap.clone()), last);
-    for (index, cell) in gap.range.clone().zip(&window.cells[gap.range.clone()]) {
-        if cell.state == State::Dead && cell.form != Form::Marker {
-            continue;
+    let (window, earlier) = (Window::at(sight, offset), sight.edit_up_to(earlier));
+    let cells = &window.cells[window.gap.clone()];
+    let goes_on = |op: Op| Some(op) == earlier && sight.can_go_on(op);
+    let first = cells.iter().position(|cell| own_deleter(sight, cell).is_some_and(goes_on));
+    end_of_cut(sight, cells, first, sight.view.history.char(last)).map_or(last, |end| cells[end].slot)
+}
+
+fn own_deleter(sight: Sight, cell: &Cell) -> Option<Op> {
+    let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|op| sight.is_own(op.chain));
+    deleters.filter(|_| cell.form == Form::Text).max_by(|a, b| sight.view.history.by_age(a, b))
+}
+
+/// The last of some hidden cells that this run deleted in one go with the cell `first`. The rest of a word that it has
+/// erased goes with that, or with the character `before` the cells, so that new text does not stand inside the old word.
+fn end_of_cut(sight: Sight, cells: &[Cell], first: Option<usize>, before: char) -> Option<usize> {
+    let (mut end, mut is_lost) = (first, false);
+    let mut cut = first.and_then(|first| own_deleter(sight, &cells[first]));
+    for (index, cell) in cells.iter().enumerate().skip(first.map_or(0, |first| first + 1)) {
+        is_lost |= index > 0 && cells[index - 1].elides && end.is_some();
+        let Some(op) = own_deleter(sight, cell) else { continue };
+        let is_same_word = || {
+            let between = &cells[end.map_or(0, |end| end + 1)..index];
+            between.iter().all(|cell| cell.state == State::Dead && cell.form != Form::Marker)
+                && joins(&[end.map_or(before, |end| cells[end].char)], &[cell.char])
+                && !is_movable(sight.view, op)
+        };
+        if cut.is_some_and(|cut| (is_lost && sight.is_erasure(op)) || sight.are_one_cut(cut, op)) {
+            (end, cut, is_lost) = (Some(index), Some(op), false);
+        } else if cell.state == State::Taken && is_same_word() {
+            end = Some(index);
         }
-        let is_same_word = joins(&[sight.view.history.char(end)], &[cell.char]);
-        let is_erased = |op: Op| sight.is_erasure(op) || (is_same_word && !is_movable(sight.view, op));
-        if gap.replaced_at(index).is_none() || !sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(is_erased)
-        {
-            break;
-        }
-        end = cell.slot;
     }
     end
 }
@@ -114,8 +149,7 @@ pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
     let start = window.shown_before(first).map(|left| left + 1).or(window.starts_text.then_some(0))?;
     let mut gap = Gap::new(sight, window, start..window.gap.end);
     gap.is_typed_at = Some(sight.written_at(cells[first].slot));
-    // Which side of a move the keys are on was decided when they were typed.
-    let hider = gap.last_hider().filter(|_| cells[gap.range.clone()].iter().all(|cell| cell.form != Form::Marker))?;
+    let hider = gap.last_hider()?;
     let text: String = typed.iter().map(|&index| cells[index].char).collect();
     let mut place = gap.place(&text);
     let is_parted = |from: usize, to: usize| gap.returnable(from.min(to)..from.max(to)).next().is_some();
@@ -126,7 +160,11 @@ pub(super) fn hop(sight: Sight, window: &Window, edit: Op) -> Option<Hop> {
             stays.max(typed.iter().rposition(|&index| cells[index].char.is_whitespace()).map_or(0, |blank| blank + 1));
     }
     let moved = &typed[stays..];
-    if !moved.iter().any(|&index| is_parted(index, place)) {
+    // Which side of a move the keys are on was decided when they were typed.
+    let is_marker = |cell: &Cell| cell.form == Form::Marker;
+    let hidden = gap.returnable(gap.range.clone()).chain([first, window.shown_before(end)?]);
+    let (from, to) = hidden.fold((first, first), |(from, to), index| (from.min(index), to.max(index)));
+    if !moved.iter().any(|&index| is_parted(index, place)) || cells[from..to].iter().any(is_marker) {
         return None;
     }
     if let Some(&last) = typed[..stays].last() {
@@ -187,9 +225,12 @@ impl<'a> Gap<'a> {
         let cells = &window.cells[..];
         let right = cells.get(range.end).filter(|right| right.state == State::Own);
         let right_written_at = right.map(|right| sight.written_at(right.slot));
+        let is_overwritten =
+            |&index: &usize| cells[index].state == State::Returnable && sight.is_own(cells[index].slot.chain);
         Self {
             sight,
             cells,
+            overwritten: range.clone().rfind(is_overwritten).map(|index| (index, sight.written_at(cells[index].slot))),
             right_written_at,
             is_typed_at: None,
             before: shown(&cells[..range.start]),
@@ -218,7 +259,9 @@ impl<'a> Gap<'a> {
                 .markers(marks, slot.n, MarkKind::Delete)
                 .any(|op| sight.is_own(op.chain) && sight.clock(op) <= written_at)
         };
-        state == State::Returnable || (state == State::Taken && self.right_written_at.is_some_and(is_replaced))
+        let overwritten = self.overwritten.filter(|&(at, _)| at > index).map(|(_, time)| time);
+        state == State::Returnable
+            || (state == State::Taken && self.right_written_at.max(overwritten).is_some_and(is_replaced))
     }
 
     fn returnable(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
@@ -305,11 +348,35 @@ impl<'a> Gap<'a> {
         deleters.map(|op| sight.clock(op)).max()
     }
 
+    /// An agent that has cut some text may begin by writing its first words again. Those go after the words that they
+    /// repeat, so that a correction of them has its place when the rest returns.
+    fn after_repeated(&self, text: &str) -> Option<usize> {
+        let cells = self.cells;
+        text.chars().filter(|&c| is_letter(c)).nth(1)?;
+        let start = self.range.clone().find(|&index| cells[index].state != State::Dead)?;
+        let mut cut = (start..self.range.end).take_while(|&index| self.replaced_at(index).is_some());
+        let mut last = ' ';
+        for c in text.chars() {
+            last = cut.next().filter(|&index| cells[index].char == c && !cells[index].elides).map(|_| c)?;
+        }
+        cut.next().filter(|&next| !joins(&[last], &[cells[next].char]) && cut.any(|index| is_letter(cells[index].char)))
+    }
+
     /// The cell that `text` goes before.
     fn place(&self, text: &str) -> usize {
         let Range { start, end } = self.range;
         let (head, (joins_left, joins_right)) = (self.head(text), self.joins(text));
-        let taken = |range: Range<usize>| range.rev().find(|&index| self.replaced_at(index).is_some());
+        // It follows the latest cut that it takes the place of, and no separate one after that.
+        let latest = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index))).max();
+        let cut_end = latest.and_then(|(_, at)| end_of_cut(self.sight, &self.cells[..end], Some(at), ' '));
+        let replaced_at = |index: usize| self.replaced_at(index).filter(|_| Some(index) <= cut_end);
+        // An agent's whole line does not take the place of the first words of the next.
+        let is_own_line = self.sight.view.history.run(self.sight.run).opening.signature.kind == AuthorKind::Agent
+            && text.ends_with(is_line_end)
+            && self.after.first().is_some_and(|&c| !is_line_end(c));
+        let ends_line = |index: usize| is_line_end(self.cells[index].char);
+        let replaced_at = |index: usize| replaced_at(index).filter(|_| !is_own_line || ends_line(index));
+        let taken = |range: Range<usize>| range.rev().find(|&index| replaced_at(index).is_some());
         // One backspace too many took the space before a hidden word, and now it is typed again.
         let first = (start..end).find(|&index| self.cells[index].state != State::Dead).map(|index| &self.cells[index]);
         let is_space_again = text == " " && first.is_some_and(|first| first.state == State::Taken && first.char == ' ');
@@ -332,7 +399,7 @@ impl<'a> Gap<'a> {
                         && Some(written_at) > self.right_written_at
                         && (written_at > hidden_at || self.raced(left.slot, hider))
                 });
-                let replaced = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index)));
+                let replaced = (start..end).filter_map(|index| Some((replaced_at(index)?, index)));
                 let replaced = replaced.filter(|&(time, _)| time > hidden_at);
                 match replaced.max_by_key(|&(time, _)| Some(time) == self.is_typed_at) {
                     Some((_, replaced)) => replaced,
@@ -360,14 +427,17 @@ impl<'a> Gap<'a> {
             let (run, is_replaced) =
                 (self.hider(last), place < self.range.end || self.stands_for(self.range.end, self.hider(last)));
             let is_one_cut = |index: usize| {
-                let [one, other] = [index, last].map(|index| self.hiding_edit(index));
-                one == other
-                    || one
-                        .zip(other)
-                        .is_some_and(|(one, other)| self.sight.is_erasure(one) && self.sight.is_erasure(other))
+                let next = self.returnable(index + 1..last).next().unwrap_or(last);
+                let edits = self.hiding_edit(index).zip(self.hiding_edit(next));
+                edits.is_some_and(|(left, right)| self.sight.are_one_cut(left, right))
             };
             let with_it = |&index: &usize| {
-                self.hider(index) == run && (!is_line_end(char_at(index)) || (is_replaced && is_one_cut(index)))
+                let ends_sentence = || {
+                    char_at(index) == ' '
+                        && self.returnable(start..index).next_back().is_some_and(|it| is_stop(char_at(it)))
+                };
+                let may_part = (is_line_end(char_at(index)) || ends_sentence()) && !self.cells[index].elides;
+                self.hider(index) == run && (!may_part || ((is_replaced || char_at(index) == ' ') && is_one_cut(index)))
             };
             place = self.returnable(start..last).rev().take_while(with_it).last().unwrap_or(last);
         }

@@ -15,7 +15,20 @@ use crate::local::{Aside, Effect, Link, Op, Slot};
 /// How far the rest of a sentence is read.
 const LONGEST_SENTENCE: usize = 1_000;
 
-impl Site<'_> {
+/// One of the run's words that someone has deleted, in whose place the same author's words now stand.
+#[derive(Clone, Copy)]
+struct Overwritten {
+    part: Part,
+    letter: Slot,
+    offset: u32,
+    deleted_at: u32,
+    /// When the deletion and the new words had both been made.
+    time: u32,
+    /// The same for the word of the site that was overwritten first.
+    first_time: u32,
+}
+
+impl<'a> Site<'a> {
     /// Only an edit that `has_cut` something can have left an original without its surroundings.
     pub fn claim(&self, has_cut: bool) -> Option<Claim> {
         let (sight, mut claim) = (self.sight, Claim::new(Aside::Replacement));
@@ -24,17 +37,25 @@ impl Site<'_> {
         let touched = self.parts.iter().filter(|part| part.touch.is_some());
         claim.replaces.extend(touched.flat_map(|part| sight.own_claims(part.stretch.marks)).filter(judges));
         claim.judges = Some(opening);
-        match self.reach {
-            Reach::TooFar => return None,
-            Reach::Whole if self.parts.iter().any(Part::is_old) => self.judge(&mut claim, has_cut),
-            Reach::Enough if self.is_typed_back() => self.keep_away(&mut claim),
-            _ => {}
-        }
-        // What was held stays held if the run has only written on since.
-        let last = self.new_parts().filter_map(|part| Some(sight.clock(part.touch?.op))).max();
-        let is_outgrown = |op: &Op| Some(sight.clock(*op)) < last;
-        if claim.is_empty() && claim.replaces.iter().any(is_outgrown) && self.is_changed(self.overwritten().is_some()) {
+        if self.reach == Reach::TooFar {
             return None;
+        }
+        let may_hold = self.reach == Reach::Whole && self.old_parts().next().is_some();
+        let overwritten = (may_hold || !claim.replaces.is_empty()).then(|| self.overwritten()).flatten();
+        let (changed_at, last) = (self.changed_at(overwritten), self.last_touch());
+        // What was held stays held if the run has worked on since, and what it did then is not held with it.
+        let is_outgrown = || {
+            let values = self.parts.iter().filter(|part| part.touch.is_some() && part.state != State::Taken);
+            let values = values.flat_map(|part| self.holders(part)).filter(|op| sight.is_own(op.chain));
+            values.map(|op| sight.clock(op)).chain(overwritten.map(|it| it.first_time)).any(|time| Some(time) < last)
+        };
+        if claim.replaces.iter().any(|&op| Some(sight.clock(op)) < last) && is_outgrown() {
+            claim.replaces.retain(|op| Some(sight.clock(*op)) > last);
+        }
+        if may_hold {
+            self.judge(&mut claim, has_cut, overwritten, changed_at > last);
+        } else if self.is_typed_back() {
+            self.keep_away(&mut claim);
         }
         (!claim.is_empty() || !claim.replaces.is_empty()).then_some(claim)
     }
@@ -51,19 +72,18 @@ impl Site<'_> {
         parts.flat_map(|part| self.sight.chars(part.stretch.slots)).take(most).collect()
     }
 
-    /// Whether the editing run has overwritten or changed one of the run's values.
-    fn is_changed(&self, is_overwritten: bool) -> bool {
-        let is_changed = |part: &Part| {
-            let is_ours = |op: Op| self.sight.is_own(op.chain) && self.sight.clock(op) > self.since;
-            part.state.shows() && self.has_letters(part) && self.holders(part).any(is_ours)
-        };
-        is_overwritten || self.changed_by.is_some() || self.new_parts().any(is_changed)
+    /// When the editing run last overwrote or changed one of the run's values.
+    fn changed_at(&self, overwritten: Option<Overwritten>) -> Option<u32> {
+        let sight = self.sight;
+        let shown = self.new_parts().filter(|part| part.state.shows() && self.has_letters(part));
+        let held = shown.flat_map(|part| self.holders(part)).filter(|op| sight.is_own(op.chain));
+        let held_at = held.chain(self.changed_by).map(|op| sight.clock(op)).filter(|&time| time > self.since);
+        held_at.chain(overwritten.map(|it| it.time)).max()
     }
 
-    fn judge(&self, claim: &mut Claim, has_cut: bool) {
+    fn judge(&self, claim: &mut Claim, has_cut: bool, overwritten: Option<Overwritten>, is_changed: bool) {
         let standing = self.parts.iter().any(|part| self.stands(part));
-        let overwritten = self.overwritten();
-        if self.is_changed(overwritten.is_some()) && (!standing || self.is_short()) {
+        if is_changed && (!standing || self.is_short()) {
             return self.hold(claim, overwritten);
         }
         let mut helpers = Vec::new();
@@ -83,31 +103,47 @@ impl Site<'_> {
     }
 
     /// The replacement stays as it is now, and its original stays away.
-    fn hold(&self, claim: &mut Claim, overwritten: Option<(u32, Slot, &Part)>) {
-        let (sight, short, original) = (self.sight, self.is_short(), self.original());
-        let mut chars: Vec<char> =
-            original.iter().flat_map(|&slots| sight.chars(slots)).take(LONGEST_SENTENCE).collect();
+    fn hold(&self, claim: &mut Claim, overwritten: Option<Overwritten>) {
+        let (sight, short) = (self.sight, self.is_short());
+        let mut chars = self.spell(self.old_parts(), LONGEST_SENTENCE);
         if !chars.iter().copied().any(is_letter) {
             return;
         }
         // A few words do not stand for a whole sentence, unless they are one.
+        let is_long = values(&chars).nth(3).is_some();
         let wrote_sentence = || {
-            overwritten.is_some_and(|(offset, ..)| {
+            overwritten.is_some_and(|Overwritten { offset, .. }| {
                 let (text, at) = self.own_text_at(offset, LONGEST_SENTENCE);
-                sentences(&text).any(|one| one.start <= at && at <= one.end && holds_sentence(&text[one]))
+                sentences(&text).any(|one| {
+                    one.start <= at
+                        && at <= one.end
+                        && holds_sentence(&text[one.clone()])
+                        && (!is_long || values(&text[one]).nth(2).is_some())
+                })
             })
         };
         let mut is_sentence = || {
-            let before = self.side(false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
+            let went_at = self.old_parts().filter_map(|part| self.touched_at(part)).max().unwrap_or(self.since);
+            let before = self.side(false, went_at).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
             chars.extend(
-                self.side(true).map(|(c, ..)| c).next().filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)),
+                self.side(true, went_at)
+                    .map(|(c, ..)| c)
+                    .next()
+                    .filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)),
             );
             // It may have lost its capital to an earlier cut.
             let fills_one = before.is_none_or(is_stop) && chars.last().is_some_and(|&c| is_stop(c));
             chars.len() >= LONGEST_SENTENCE || holds_sentence(&chars) || (fills_one && values(&chars).nth(3).is_some())
         };
         let stays_away = !short || !is_sentence() || wrote_sentence();
-        original.into_iter().filter(|_| stays_away).for_each(|slots| claim.cover(slots));
+        // What the run cut after its word had gone was never replaced by that.
+        let seen_at = self.changed_at(None).max(overwritten.map(|it| it.deleted_at));
+        let is_replaced = |part: &&Part| part.is_rewritten || (part.is_old() && self.touched_at(part) < seen_at);
+        let replaced = self.parts.iter().filter(|_| stays_away).filter(is_replaced);
+        replaced.for_each(|part| claim.cover(part.stretch.slots));
+        if !stays_away {
+            self.repeated().into_iter().for_each(|slot| claim.cover(slot.into()));
+        }
         for part in self.new_parts().filter(|part| part.state != State::Taken && (short || part.state.shows())) {
             let is_loose = |slot: &Slot| {
                 !short && sight.view.history.char(*slot).is_whitespace() && self.holders(part).next().is_none()
@@ -147,11 +183,23 @@ impl Site<'_> {
             }
         }
         claim.inherits.retain(|_| stays_away);
-        if let Some((_, slot, _)) = overwritten.filter(|_| claim.lacks_subject()) {
-            claim.keep(sight, slot);
+        if let Some(Overwritten { letter, .. }) = overwritten.filter(|_| claim.lacks_subject()) {
+            claim.keep(sight, letter);
         }
-        let earlier_deletion = overwritten.into_iter().flat_map(|(.., part)| self.deleters(part));
+        let earlier_deletion = overwritten.into_iter().flat_map(|it| self.deleters(&it.part));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
+    }
+
+    /// The first words of the original, if the run wrote them again and the rest of it comes after those.
+    fn repeated(&self) -> Vec<Slot> {
+        let char = |slot: &Slot| self.sight.view.history.char(*slot);
+        let old = self.old_parts().flat_map(|part| part.stretch.slots.each()).take(LONGEST_SENTENCE);
+        let mut old: Vec<Slot> = old.collect();
+        let (new, text) = (self.spell(self.new_parts(), old.len()), old.iter().map(char).collect::<Vec<_>>());
+        let same = values(&text).zip(values(&new)).take_while(|(a, b)| a == b && text[..a.end] == new[..a.end]);
+        let goes_on = self.parts.iter().rfind(|part| part.touch.is_some()).is_some_and(Part::is_old);
+        old.truncate(same.last().filter(|_| goes_on).map_or(0, |(word, _)| word.end));
+        old
     }
 
     /// Shares the covers that the site's run has here.
@@ -166,7 +214,7 @@ impl Site<'_> {
         ops.into_iter().for_each(|op| claim.inherit(sight, op));
     }
 
-    fn deleters(&self, part: &Part) -> impl Iterator<Item = Op> {
+    fn deleters(&self, part: &Part) -> impl Iterator<Item = Op> + use<'a> {
         self.sight.markers(part.stretch.marks, part.stretch.slots.start, MarkKind::Delete)
     }
 
@@ -187,8 +235,8 @@ impl Site<'_> {
         ops
     }
 
-    /// Where this run's words stand in the place of one of the run's that the same author has deleted, and that word.
-    fn overwritten(&self) -> Option<(u32, Slot, &Part)> {
+    /// The word that was overwritten last.
+    fn overwritten(&self) -> Option<Overwritten> {
         let (sight, mut tried) = (self.sight, None);
         let author = |run| &sight.view.history.run(run).opening.signature.author;
         let is_deleted = |part: &&Part| {
@@ -196,23 +244,32 @@ impl Site<'_> {
                 || (!part.state.shows()
                     && self.deleters(part).any(|op| author(sight.run_of(op.chain)) == author(sight.run)))
         };
-        let mut deleted = self.new_parts().filter(is_deleted);
-        deleted.find_map(|part| {
+        let overwritten = self.new_parts().filter(is_deleted).filter_map(|&part| {
             let letter = part.stretch.slots.each().find(|&slot| is_letter(sight.view.history.char(slot)))?;
             let offset = sight.offset_of(part.stretch.slots.first());
             // Letters that only end or begin an older word are no word in its place.
-            let has_word = |forward| {
+            let word_time = |forward| {
                 let mut side = sight.shown_from(offset, forward).take(LONGEST_SENTENCE).peekable();
                 let mut next_if = |wanted: &dyn Fn(char) -> bool| {
-                    side.next_if(|&(c, slot, _)| self.is_fresh(slot) && wanted(c)).is_some()
+                    side.next_if(|&(c, slot, _)| self.is_fresh(slot) && wanted(c)).map(|(_, slot, _)| slot)
                 };
-                while next_if(&|c| !is_letter(c) && !is_stop(c)) {}
-                let has_letters = next_if(&is_letter);
-                while next_if(&is_letter) {}
-                has_letters && side.next().is_none_or(|(c, slot, _)| !is_letter(c) || !sight.is_own(slot.chain))
+                while next_if(&|c| !is_letter(c) && !is_stop(c)).is_some() {}
+                let first = std::iter::from_fn(|| next_if(&is_letter)).map(|slot| sight.written_at(slot)).min();
+                first.filter(|_| side.next().is_none_or(|(c, slot, _)| !is_letter(c) || !sight.is_own(slot.chain)))
             };
-            (tried.replace(offset) != Some(offset) && (has_word(true) || has_word(false)))
-                .then_some((offset, letter, part))
+            if tried.is_none_or(|(known, _)| known != offset) {
+                tried = Some((offset, word_time(true).max(word_time(false))));
+            }
+            let ends = [part.stretch.slots.first(), part.stretch.slots.last()];
+            let deleters = ends.into_iter().flat_map(|end| sight.markers(sight.marks_of(end), end.n, MarkKind::Delete));
+            let deleted_at = deleters.map(|op| sight.clock(op)).max().unwrap_or(0);
+            let time = tried?.1?.max(deleted_at);
+            Some(Overwritten { part, letter, offset, deleted_at, time, first_time: time })
+        });
+        overwritten.reduce(|one, other| Overwritten {
+            deleted_at: one.deleted_at.max(other.deleted_at),
+            first_time: one.first_time.min(other.first_time),
+            ..if other.time > one.time { other } else { one }
         })
     }
 
@@ -237,11 +294,56 @@ impl Site<'_> {
         (text, at)
     }
 
+    /// What this run has typed on both sides of the original, also if others have since changed that. An item of a list
+    /// can be typed back on either side of the comma that it left.
+    fn typed_around(&self, first: Slot, most: usize) -> Vec<char> {
+        let sight = self.sight;
+        let is_in_original =
+            |c: char| self.old_parts().flat_map(|part| sight.chars(part.stretch.slots)).any(|it| it == c);
+        let went_at = self.old_parts().filter_map(|part| self.touched_at(part)).max();
+        let side = |forward| {
+            let (mut text, mut passed) = (Vec::new(), 0);
+            let from = if forward { self.old_parts().last().map(|part| part.stretch.slots.first()) } else { None };
+            for (stretch, breaks) in sight.walk(sight.view.point_before(from.unwrap_or(first)), forward) {
+                let counts = stretch.visible
+                    || (sight.is_own(stretch.slots.chain)
+                        && (sight.state(&stretch), stretch.writer) == (State::Returnable, Standing::InEffect));
+                if breaks > SITE_BREAKS[0] {
+                    break;
+                }
+                for slot in in_order(stretch.slots, forward).take_while(|_| counts) {
+                    let c = sight.view.history.char(slot);
+                    let is_bridge = || c == ' ' || (text.len() < 2 && parts_items(c) && is_in_original(c));
+                    let is_typed = self.is_fresh(slot) && (stretch.visible || Some(sight.written_at(slot)) > went_at);
+                    if is_typed || (stretch.visible && is_bridge()) {
+                        text.push(if is_typed { c } else { ' ' });
+                    } else if stretch.visible && sight.written_at(slot) < self.since {
+                        return text;
+                    }
+                    passed += 1;
+                    if passed == most {
+                        return text;
+                    }
+                }
+            }
+            text
+        };
+        let mut text = side(false);
+        text.reverse();
+        let among = self.parts.iter().skip_while(|part| !part.is_old()).map(|part| &part.stretch);
+        let last = self.old_parts().last().map(|part| part.stretch.slots);
+        let among = among.take_while(|one| Some(one.slots) != last).filter(|one| one.visible);
+        let among = among.flat_map(|one| one.slots.each()).map(|slot| (slot, sight.view.history.char(slot)));
+        text.extend(among.take(most).map(|(slot, c)| if self.is_fresh(slot) { c } else { ' ' }));
+        text.extend(side(true));
+        text
+    }
+
     fn is_typed_back(&self) -> bool {
         const SLACK: usize = 200;
         let len: usize = self.old_parts().map(|part| part.stretch.slots.len() as usize).sum();
         let Some(first) = self.old_parts().next() else { return false };
-        let (typed, _) = self.own_text_at(self.sight.offset_of(first.stretch.slots.first()), len + SLACK);
+        let typed = self.typed_around(first.stretch.slots.first(), len + SLACK);
         let old = self.spell(self.old_parts(), 2 * typed.len() + SLACK);
         let [old_words, typed_words] =
             [&old, &typed].map(|text| values(text).map(|value| &text[value]).collect::<Vec<_>>());
@@ -254,7 +356,7 @@ impl Site<'_> {
 
     /// Whether the words on both sides are deleted, or at a sentence's edge the rest of it. Lists those who did that.
     fn has_lost_its_sides(&self, deleters: &mut Vec<Op>) -> bool {
-        let mut sides = [false, true].map(|forward| self.side(forward).peekable());
+        let mut sides = [false, true].map(|forward| self.side(forward, self.since).peekable());
         // Each side from the original's last letter to the next one, and whether a sentence ends on the way.
         let mut stop_stands = false;
         let at_edge = [false, true].map(|forward| {
@@ -292,8 +394,8 @@ impl Site<'_> {
         deleters.iter().any(|op| self.sight.is_own(op.chain))
     }
 
-    /// The characters that stood on one side of the site once the run had left it, nearest first.
-    fn side(&self, forward: bool) -> impl Iterator<Item = (char, Slot, Stretch)> {
+    /// The characters that stood on one side of the site at some time, with the run's words, nearest first.
+    fn side(&self, forward: bool, time: u32) -> impl Iterator<Item = (char, Slot, Stretch)> {
         let (sight, mut touched) = (self.sight, self.touched());
         let edge = if forward { touched.next_back() } else { touched.next() };
         let from = edge.map(|slots| {
@@ -307,10 +409,7 @@ impl Site<'_> {
         let slots = text.flat_map(move |stretch| {
             let touch = sight.touch(stretch.slots.first(), stretch.marks, self.run);
             let stood = move |slot: &Slot| {
-                touch.map_or_else(
-                    || self.was_there(*slot, &stretch, self.since),
-                    |touch| touch.shows_it && stretch.visible,
-                )
+                touch.map_or_else(|| self.was_there(*slot, time), |touch| touch.shows_it && stretch.visible)
             };
             in_order(stretch.slots, forward)
                 .filter(stood)
@@ -325,6 +424,10 @@ impl Site<'_> {
             Some((if c == '.' && is_inside { ',' } else { c }, slot, stretch))
         })
     }
+}
+
+pub(super) fn parts_items(c: char) -> bool {
+    matches!(c, ',' | ';')
 }
 
 pub(super) fn is_stop(c: char) -> bool {

@@ -5,15 +5,14 @@ use smallvec::SmallVec;
 
 use super::sight::{Sight, State, Touch, in_order};
 use crate::checkout::{Form, MarkKind, Point, Standing, Stretch};
-use crate::local::{Aside, Op, RunIx, Slot, Slots};
+use crate::local::{Aside, Op, RunIx, Slot, Slots, Target};
 
 /// A replacement of up to this many words is held whole when one of its values changes.
 const SHORT: usize = 3;
 /// So many spaces and punctuation marks of the older text do not break a row, as in `two (2) months`.
 const LONGEST_BRIDGE: u32 = 3;
-/// Past this many pieces of earlier overwritten text, which are inherited and not listed, the site has ended.
-const MOST_BURIED: u32 = 16;
-const MOST_LAYERS: u32 = 4;
+/// More of the run's work is looked for past so many breaks of other text, and so many characters of it that show.
+const MOST_PASSED: (u32, u32) = (40, 400);
 const PROBE_BREAKS: u32 = 64;
 
 #[derive(Clone, Copy)]
@@ -24,12 +23,18 @@ pub(super) struct Part {
     pub touch: Option<Touch>,
     /// It is older text between two stretches of the row.
     pub bridges: bool,
+    /// The run wrote it, and then wrote over it. It returns if only the later edit is taken back.
+    pub is_rewritten: bool,
 }
 
 impl Part {
     /// It shows because of the run, unless someone has deleted it since.
     pub fn is_new(&self) -> bool {
         self.touch.is_some_and(|touch| touch.shows_it)
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.touch.is_some_and(|touch| touch.wrote)
     }
 
     /// The run hides it.
@@ -58,6 +63,9 @@ pub(super) struct Site<'a> {
     pub changed_by: Option<Op>,
     /// That of the edit from which the site was found.
     seed_time: u32,
+    seed_edit: Op,
+    /// That edit's.
+    standing: Standing,
 }
 
 impl<'a> Site<'a> {
@@ -72,20 +80,28 @@ impl<'a> Site<'a> {
             since,
             changed_by: None,
             seed_time: since,
+            seed_edit: touch.op,
+            standing: sight.view.standing(touch.op),
         };
         // Backspacing through a long passage leaves its words standing just before the caret, and far away after it.
-        site.extend(point, false, (since, touch.wrote), PROBE_BREAKS);
+        site.since = if sight.run_of(seed.chain) == touch.run { sight.written_at(seed) } else { since };
+        site.extend(point, false, touch.wrote, PROBE_BREAKS);
         if site.reach == Reach::Enough && touch.wrote {
             return site;
         }
+        let has_row = touch.wrote || site.parts.iter().take_while(|part| !part.bridges).any(Part::is_written);
         site.parts.clear();
-        (site.reach, site.since) = (Reach::Whole, since);
-        site.extend(point, true, (since, touch.wrote), most_breaks);
+        site.reach = Reach::Whole;
+        site.extend(point, true, has_row, most_breaks);
         // Even a long replacement's original can be typed back, so all of that is needed.
         if site.reach == Reach::Whole || (site.reach == Reach::Enough && !touch.wrote) {
+            let has_row = site.parts.iter().any(Part::is_written);
             site.parts.reverse();
-            site.extend(point, false, (since, touch.wrote), most_breaks);
+            site.extend(point, false, has_row, most_breaks);
             site.parts.reverse();
+        }
+        if site.reach != Reach::TooFar {
+            site.part_from_cuts(seed);
         }
         site
     }
@@ -101,10 +117,39 @@ impl<'a> Site<'a> {
 
     /// The claims of other runs that hold a part as a changed value, or as supplied by a paste.
     pub fn holders(&self, part: &Part) -> impl Iterator<Item = Op> {
-        let holds = |op| self.sight.is_claim(op, Aside::Value) || self.sight.is_claim(op, Aside::Supplied);
+        let is_written = part.is_written();
+        let holds =
+            move |op| self.sight.is_claim(op, Aside::Value) || (is_written && self.sight.is_claim(op, Aside::Supplied));
         self.sight
             .markers(part.stretch.marks, 0, MarkKind::Keep)
             .filter(move |&op| self.sight.run_of(op.chain) != self.run && holds(op))
+    }
+
+    /// Whether the editing run has a claim on a part that is older than another part. It takes all of them to judge that.
+    fn is_outgrown(&self) -> bool {
+        let sight = self.sight;
+        let claims = self.parts.iter().flat_map(|part| sight.own_claims(part.stretch.marks));
+        let first = claims.filter(|&op| sight.is_claim(op, Aside::Replacement)).map(|op| sight.clock(op)).min();
+        first.is_some() && first < self.last_touch()
+    }
+
+    /// The Lamport time of the run's latest edit here.
+    pub fn last_touch(&self) -> Option<u32> {
+        self.parts.iter().filter_map(|part| self.touched_at(part)).max()
+    }
+
+    /// When the run last wrote or deleted some of a part.
+    pub fn touched_at(&self, part: &Part) -> Option<u32> {
+        self.times(part).max()
+    }
+
+    /// When the run touched the two ends of a part. Replicas may cut a row of keys into other parts, so neither end
+    /// speaks for all of it.
+    fn times(&self, part: &Part) -> impl Iterator<Item = u32> {
+        let (sight, last) = (self.sight, part.stretch.slots.last());
+        let other = part.touch.filter(|_| part.stretch.slots.len() > 1);
+        let other = other.and_then(|_| sight.touch(last, sight.marks_of(last), self.run));
+        part.touch.into_iter().chain(other).map(move |touch| sight.clock(touch.op))
     }
 
     pub fn is_short(&self) -> bool {
@@ -112,98 +157,148 @@ impl<'a> Site<'a> {
     }
 
     /// How many words the run wrote in the parts so far, counted only a little past `SHORT`.
-    fn words(&self, in_order: bool) -> usize {
+    fn words(&self, forward: bool) -> usize {
         const MOST_CHARS: usize = 160;
-        let row = self.parts.iter().filter(|part| part.is_new() || part.bridges).map(|part| part.stretch.slots);
-        let slots = row.flat_map(|slots| super::sight::in_order(slots, in_order));
-        let mut chars: SmallVec<[char; MOST_CHARS]> =
-            slots.take(MOST_CHARS).map(|slot| self.sight.view.history.char(slot)).collect();
-        if !in_order {
+        // A word that someone changed still counts after the run has written over their change.
+        let is_outlived = |part: &Part| {
+            let (slot, writer) = (part.stretch.slots.last(), part.stretch.writer);
+            (self.sight.run_of(slot.chain), writer) == (self.run, Standing::InEffect)
+                && (!part.is_new() && part.state != State::Dead && self.sight.written_at(slot) >= self.since)
+        };
+        let (mut chars, mut was_outlived) = (SmallVec::<[char; MOST_CHARS]>::new(), false);
+        for part in &self.parts {
+            let mut own = in_order(part.stretch.slots, forward).map(|slot| self.sight.view.history.char(slot));
+            let is_outlived = is_outlived(part);
+            if part.is_new() || part.bridges || is_outlived {
+                let is_apart = std::mem::replace(&mut was_outlived, is_outlived) != is_outlived;
+                chars.extend(is_apart.then_some(' ').into_iter().chain(own).take(MOST_CHARS - chars.len()));
+            } else if part.state.shows() && chars.last().is_some_and(|&c| c != ' ') && chars.len() < MOST_CHARS {
+                chars.extend(own.any(char::is_whitespace).then_some(' '));
+            }
+        }
+        if !forward {
             chars.reverse();
         }
         if chars.len() == MOST_CHARS { SHORT + 1 } else { retract_prose::values(&chars).take(SHORT + 1).count() }
     }
 
-    /// Adds the parts on one side. A row goes on while each spot in it has words that the run wrote.
-    fn extend(&mut self, from: Point, forward: bool, (mut since, mut wrote): (u32, bool), most_breaks: u32) {
-        let (sight, mut bridge, mut buried, mut layers) = (self.sight, 0, None, 0);
-        // The parts up to `sure` belong to the site. Those after it do if more of the run's words follow.
-        let (mut sure, mut is_unsure, mut stands) =
-            (self.parts.len(), false, self.parts.iter().any(|part| self.stands(part)));
-        let mut has_row = self.parts.iter().any(|part| part.touch.is_some_and(|touch| touch.wrote));
-        'walk: for (stretch, breaks) in sight.walk(from, forward) {
+    /// Whether an operation is one of the run's edits. Those that a revert of a passage has parted from the site count as someone else's.
+    pub fn is_its(&self, op: Op) -> bool {
+        let (view, history) = (self.sight.view, self.sight.view.history);
+        let parts = |&target: &u32| {
+            let Target { edits, own, .. } = &history.targets[target as usize];
+            let holds = |op: Op| edits.iter().any(|ops| ops.overlap(op.into()) > 0);
+            !own && holds(op) != holds(self.seed_edit) && view.level(target) > 0
+        };
+        self.sight.run_of(op.chain) == self.run
+            && view.standing(op) == self.standing
+            && !history.run(self.run).targets.iter().any(parts)
+    }
+
+    fn part(&self, stretch: Stretch) -> Part {
+        let (sight, state) = (self.sight, self.sight.state(&stretch));
+        let is_text = state != State::Dead && stretch.form == Form::Text;
+        let touch = is_text.then(|| sight.touch(stretch.slots.first(), stretch.marks, self.run)).flatten();
+        // What was written over before is a layer of its own. The run inherits it, and it is not listed again.
+        let covers = sight.markers(stretch.marks, 0, MarkKind::Cover).filter(|_| !state.shows());
+        let is_buried = |touch: &Touch| {
+            (touch.wrote && covers.clone().any(|op| sight.run_of(op.chain) == self.run))
+                || (covers.clone().any(|op| sight.clock(op) < self.seed_time) && sight.is_built_on(stretch.marks))
+        };
+        let touch = touch.filter(|touch| self.is_its(touch.op) && !is_buried(touch));
+        Part { stretch, state, touch, bridges: false, is_rewritten: false }
+    }
+
+    /// Whether the run wrote a part of the site, even if it has deleted that again.
+    pub fn wrote(&self, part: &Part) -> bool {
+        (part.touch.is_some() || (part.state, part.stretch.form) == (State::Dead, Form::Text))
+            && self.is_its(self.sight.view.history.writer(part.stretch.slots.first()))
+    }
+
+    /// When the run first worked on a part, if it did.
+    pub fn began(&self, part: &Part) -> Option<u32> {
+        let first = part.stretch.slots.first();
+        if self.wrote(part) { Some(self.sight.written_at(first)) } else { self.times(part).min() }
+    }
+
+    /// How many characters of a part that the run left alone showed at some time. Past `LONGEST_BRIDGE` they end a row.
+    fn width_at(&self, part: &Part, time: u32) -> u32 {
+        let is_its_own =
+            (self.sight.run_of(part.stretch.slots.chain), part.stretch.writer) == (self.run, self.standing);
+        if part.touch.is_some() || (is_its_own && !part.state.shows()) || !self.may_be_flank(&part.stretch) {
+            return 0;
+        }
+        // A stretch was written in order, and erased from one of its ends.
+        let there = |forward| in_order(part.stretch.slots, forward).take_while(|&slot| self.was_there(slot, time));
+        let breaks_row = |c| is_letter(c) || is_line_end(c) || matches!(c, '.' | '!' | '?' | '|' | '\t');
+        let width = |slot| if breaks_row(self.sight.view.history.char(slot)) { LONGEST_BRIDGE + 1 } else { 1 };
+        let from = |forward| there(forward).take(LONGEST_BRIDGE as usize + 1).map(width).sum::<u32>();
+        Some(from(true)).filter(|&width| width > 0).unwrap_or_else(|| from(false))
+    }
+
+    /// Adds the parts on one side. Two pieces of the run's work are one spot if nothing stood between them when the later
+    /// was made, whatever others have put there since. A row goes on over a bridge while each spot has words of the run's.
+    fn extend(&mut self, from: Point, forward: bool, mut has_row: bool, most_breaks: u32) {
+        let sight = self.sight;
+        // The parts up to `sure` belong to the site. Those up to `tied` do if more of the run's words follow.
+        let (mut sure, mut tied, mut tied_at) = (self.parts.len(), self.parts.len(), 0);
+        let (mut shown, mut firm, mut stands) = (0, 0, self.parts.iter().any(|part| self.stands(part)));
+        for (stretch, breaks) in sight.walk(from, forward) {
+            let part = self.part(stretch);
+            let Some(began) = self.began(&part) else {
+                if stretch.visible {
+                    (shown, firm) = (shown + stretch.slots.len(), firm + self.width_at(&part, self.since));
+                }
+                if firm > LONGEST_BRIDGE || breaks > tied_at + MOST_PASSED.0 || shown > MOST_PASSED.1 {
+                    break;
+                }
+                self.parts.push(part);
+                continue;
+            };
             if breaks > most_breaks {
                 self.reach = Reach::TooFar;
                 return;
             }
-            let (state, slots) = (sight.state(&stretch), stretch.slots);
-            let is_text = state != State::Dead && stretch.form == Form::Text;
-            let mut touch = is_text.then(|| sight.touch(slots.first(), stretch.marks, self.run)).flatten();
-            // What was written over before is a layer of its own. The run inherits it, and it is not listed again.
-            let mut covers = sight.markers(stretch.marks, 0, MarkKind::Cover).filter(|_| !state.shows());
-            if !forward && sight.is_built_on(stretch.marks) && covers.clone().any(|op| sight.clock(op) < self.seed_time)
-            {
-                self.parts.extend((!is_unsure).then_some(Part { stretch, state, touch: None, bridges: false }));
-                (sure, layers) = (sure + usize::from(!is_unsure), layers + 1);
-                // The letters of a changed value lie on both sides of those that it has lost.
-                if touch.is_some() || layers > MOST_LAYERS {
+            let (time, mut width, mut bridges) = (began.max(self.since), 0, SmallVec::<[usize; 4]>::new());
+            for index in tied..self.parts.len() {
+                let more = if width > LONGEST_BRIDGE { 0 } else { self.width_at(&self.parts[index], time) };
+                width += more;
+                bridges.extend((more > 0).then_some(index));
+            }
+            // Whole new lines are no part of a replacement at the start of the next.
+            let near = self.parts[..tied].iter().rfind(|part| part.touch.is_some());
+            let (left, right) = if forward { (near, Some(&part)) } else { (Some(&part), near) };
+            let ends_lines =
+                |left: &Part| left.is_written() && is_line_end(sight.view.history.char(left.stretch.slots.last()));
+            let starts_spot = width > 0 || right.is_some_and(|right| right.touch.is_some_and(|touch| !touch.wrote));
+            if starts_spot && left.is_some_and(ends_lines) {
+                break;
+            }
+            self.parts.push(part);
+            if width > LONGEST_BRIDGE || (width > 0 && !has_row) {
+                if breaks > tied_at + MOST_PASSED.0 {
                     break;
                 }
                 continue;
             }
-            touch = touch.filter(|touch| !touch.wrote || !covers.any(|op| sight.run_of(op.chain) == self.run));
-            let mut part = Part { stretch, state, touch, bridges: false };
-            if let Some(touch) = touch {
-                // Deleted text lies before what replaced it, so the other order starts another spot.
-                let starts_spot = bridge > 0 || (wrote != touch.wrote && wrote == forward);
-                // Whole new lines are no part of a replacement at the start of the next.
-                let left = if forward { self.parts.iter().rfind(|part| part.touch.is_some()) } else { Some(&part) };
-                let after_lines = left.is_some_and(|left| {
-                    left.is_new() && is_line_end(sight.view.history.char(left.stretch.slots.last()))
-                });
-                if starts_spot && (!has_row || after_lines || (!forward && !touch.wrote)) {
-                    break;
-                }
-                is_unsure = (is_unsure || starts_spot) && !touch.wrote;
-                since = since.min(sight.clock(touch.op));
-                let stood = |part: &Part| self.was_there(part.stretch.slots.first(), &part.stretch, since);
-                let mut passed = self.parts.iter().rev().take_while(|part| part.touch.is_none());
-                if passed.any(|part| {
-                    !part.bridges && self.may_be_flank(&part.stretch) && stood(part) && self.has_letters(part)
-                }) {
-                    break;
-                }
-                (wrote, has_row, bridge, buried) = (touch.wrote, has_row || touch.wrote, 0, None);
-            } else if self.may_be_flank(&stretch) {
-                let is_flank = |slot: Slot| self.was_there(slot, &stretch, since);
-                if is_flank(slots.first()) || is_flank(slots.last()) {
-                    let breaks_row = |c| is_letter(c) || is_line_end(c) || matches!(c, '.' | '!' | '?' | '|' | '\t');
-                    for slot in in_order(slots, forward).filter(|&slot| is_flank(slot)) {
-                        bridge += 1;
-                        if bridge > LONGEST_BRIDGE || breaks_row(sight.view.history.char(slot)) {
-                            break 'walk;
-                        }
-                    }
-                    (part.bridges, is_unsure) = (true, true);
-                } else if sight.markers(stretch.marks, 0, MarkKind::Cover).next().is_some() {
-                    buried.get_or_insert(breaks);
-                }
-            } else if stretch.form != Form::Text {
-                buried.get_or_insert(breaks);
-            }
-            if buried.is_some_and(|from| breaks > from + MOST_BURIED) {
-                break;
-            }
-            self.parts.push(part);
-            if !is_unsure {
-                (sure, self.since, stands) = (self.parts.len(), self.since.min(since), stands || self.stands(&part));
-                if stands && part.is_new() && self.words(forward) > SHORT {
+            bridges.into_iter().for_each(|index| self.parts[index].bridges = true);
+            let is_unsure = width > 0 || sure < tied;
+            has_row = part.is_written() || (has_row && width == 0);
+            (tied, tied_at, shown, firm) = (self.parts.len(), breaks, 0, 0);
+            if has_row || !is_unsure {
+                let added = &self.parts[sure..];
+                let began = added.iter().filter_map(|part| self.began(part)).min();
+                stands = stands || added.iter().any(|part| self.stands(part));
+                (sure, self.since) = (tied, self.since.min(began.unwrap_or(u32::MAX)));
+                if stands && part.is_new() && self.words(forward) > SHORT && !self.is_outgrown() {
                     self.reach = Reach::Enough;
                     return;
                 }
             }
         }
-        self.parts.truncate(sure);
+        let is_buried = |part: &&Part| part.touch.is_none() && !part.bridges && self.width_at(part, self.since) == 0;
+        let buried = self.parts[sure..].iter().take_while(is_buried).count();
+        self.parts.truncate(sure + buried);
     }
 
     /// Whether it is text that the run may have seen, leaving out the run's own slips.
@@ -213,13 +308,29 @@ impl<'a> Site<'a> {
     }
 
     /// Whether a slot that the run left alone showed at Lamport time `time`.
-    pub fn was_there(&self, slot: Slot, stretch: &Stretch, time: u32) -> bool {
-        let (sight, view) = (self.sight, self.sight.view);
-        let hid = |&(kind, op): &(_, _)| view.acts(kind, op) && sight.clock(op) < time;
-        sight.written_at(slot) < time
-            && (stretch.visible
-                || (stretch.writer == Standing::InEffect
-                    && !view.marks().live_hiders(stretch.marks, stretch.slots.start).any(|one| hid(&one))))
+    pub fn was_there(&self, slot: Slot, time: u32) -> bool {
+        self.sight.written_at(slot) < time
+            && self.sight.view.shows_if(slot, self.sight.marks_of(slot), |kind, op| self.acted_at(kind, op, time))
+    }
+
+    /// Whether a mark or a writer counted at a Lamport time, as far as reverts and undos go.
+    fn acted_at(&self, kind: MarkKind, op: Op, time: u32) -> bool {
+        let (sight, view, history) = (self.sight, self.sight.view, self.sight.view.history);
+        let is_earlier = |op: Op| view.standing(op) != Standing::Absent && sight.clock(op) < time;
+        let holds = |target: &&u32| {
+            let edits = &history.targets[**target as usize].edits;
+            edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
+        };
+        let level = |&target: &u32| {
+            let writes = history.uses(target).levels.iter().filter(|&&(by, _)| is_earlier(by));
+            (writes.map(|&(_, level)| level).max().unwrap_or(0) % 2, view.level(target) % 2)
+        };
+        let levels = history.run_of(op.chain).targets.iter().filter(holds).map(level);
+        let (then, now) = levels.fold((0, 0), |all, one| (all.0 | one.0, all.1 | one.1));
+        // Which of the claims that do not act are still listed differs between replicas.
+        let is_as_now = then == now || kind != MarkKind::Delete;
+        is_earlier(op)
+            && if is_as_now { view.acts(kind, op) } else { then == 0 && view.standing(op) != Standing::Withdrawn }
     }
 
     /// The parts that the run wrote or deleted.

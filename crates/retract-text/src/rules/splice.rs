@@ -5,7 +5,6 @@ use retract_prose::{VALUE_CONTEXT, is_line_end};
 use super::attempt::Wanted;
 use super::gaps::origins_after;
 use super::sight::{LONGEST_WORD, Sight, joined_len};
-use super::window::Window;
 use super::{judging, place};
 use crate::Splice;
 use crate::change::Role;
@@ -142,9 +141,10 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
     if !splice.insert.is_empty() {
         operation.origins = match ends {
             Some((_, last)) => {
-                origins_after(sight.view, Some(place::end_of_replaced(sight, at + splice.delete as u32, last)), true)
+                let end = place::end_of_replaced(sight, at + splice.delete as u32, last, draft.last());
+                origins_after(sight.view, Some(end), true)
             }
-            None => place::origins(sight, &Window::at(sight, at), splice.insert),
+            None => place::origins(sight, at, splice.insert, draft.last()),
         };
     }
     (operation, ends)

@@ -88,7 +88,10 @@ pub(super) fn spots<'a>(
         let mut spot = Spot { sight, window, extent: seed.clone(), since: first, was: Vec::new(), now: Vec::new() };
         // What the value was may take in letters that were touched later, and then it is judged from that time.
         let was = loop {
-            let was = window.read(&spot.extent, |cell| spot.showed(cell));
+            let was = window.read(&spot.extent, |cell| {
+                // What this run has deleted in the part of a gap that is left out stood between its two ends.
+                spot.showed(cell) || (cell.is_cut && spot.recent_deleters(cell).next().is_some())
+            });
             spot.extent = seed.clone();
             for _ in 0..2 {
                 widen(&mut spot.extent, was.values().iter());
@@ -337,9 +340,11 @@ impl Spot<'_> {
             sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| sight.run_of(op.chain) == run)
         };
         for (run, time) in hiders {
+            let was_apart = |cell: &Cell| stood_at(cell, time) || is_deleted_by(cell, run);
             // The text as that run found it or left it, as far as it still stands.
             let flipped: Reading = self.window.read(&self.extent, |cell| match cell.state {
-                _ if cell.form == Form::Text && cell.char.is_whitespace() && stood_at(cell, time) => true,
+                _ if !beside.as_ptr_range().contains(&std::ptr::from_ref(cell)) && !cell.shows() => false,
+                _ if cell.form == Form::Text && cell.char.is_whitespace() && was_apart(cell) => true,
                 State::Returnable => self.sole_hider(cell).is_some_and(|(hider, _)| hider == run),
                 _ if cell.is_soft() && sight.run_of(cell.slot.chain) == run => {
                     sight.view.standing(sight.view.history.writer(cell.slot)) == Standing::Reverted
