@@ -59,17 +59,17 @@ impl Scope {
 }
 
 /// The stretches that an edit at `offset` can have a bearing on, nearest first: up to the first word on that side which
-/// this run has neither written nor claimed.
+/// this run has neither written nor claimed. Each says whether it [goes on](Sight::walk_on) from the last.
 pub(super) fn beside<'a>(
     sight: Sight<'a>,
     offset: u32,
     forward: bool,
     (most_own, most_taken): (u32, usize),
-) -> impl Iterator<Item = (Stretch, State)> + 'a {
+) -> impl Iterator<Item = (Stretch, State, bool)> + 'a {
     let (mut own, mut blanks, mut layers, mut taken) = (0, 0, 0, 0);
-    let walk = sight.gap_start(offset).into_iter().flat_map(move |point| sight.walk(point, forward));
-    walk.map_while(move |(stretch, breaks)| {
-        if breaks > NEAR_BREAKS || own > most_own || layers > NEAR_LAYERS || taken >= most_taken {
+    let walk = sight.gap_start(offset).into_iter().flat_map(move |point| sight.walk_on(point, forward));
+    walk.map_while(move |(stretch, breaks, goes_on)| {
+        if !goes_on && (breaks > NEAR_BREAKS || own > most_own || layers > NEAR_LAYERS || taken >= most_taken) {
             return None;
         }
         let state = sight.state(&stretch);
@@ -87,31 +87,44 @@ pub(super) fn beside<'a>(
             State::Returnable | State::Taken if sight.is_built_on(stretch.marks) => layers += stretch.slots.len(),
             _ => {}
         }
-        Some((stretch, state))
+        Some((stretch, state, goes_on))
     })
 }
 
 /// The stretches near an edit that wrote `range` and deleted the slots `deleted`, and how many breaks lie among those.
 fn near(sight: Sight, scope: Scope, range: Range<u32>, deleted: Option<(Slot, Slot)>) -> (Vec<(Stretch, State)>, u32) {
     let reach = (NEAR_OWN, if scope == Scope::Wide { usize::MAX } else { NEAR_TAKEN });
-    let mut near: Vec<(Stretch, State)> = beside(sight, range.start, false, reach).collect();
+    let mut tails = Vec::new();
+    let mut beside = |offset, forward| {
+        let (mut last, mut all) = (None, Vec::new());
+        for (stretch, state, goes_on) in beside(sight, offset, forward, reach) {
+            let tail = last.replace(stretch).filter(|_| goes_on).map(|last| if forward { stretch } else { last });
+            tails.extend(tail.map(|tail| tail.slots));
+            all.push((stretch, state));
+        }
+        all
+    };
+    let mut near: Vec<(Stretch, State)> = beside(range.start, false);
     near.reverse();
-    near.extend(beside(sight, range.start, true, reach));
+    near.extend(beside(range.start, true));
     let is_missed = |(first, _): &(Slot, Slot)| near.iter().all(|(one, _)| one.slots.overlap((*first).into()) == 0);
     let mut spent = 0;
     if let Some((first, last)) = deleted.filter(|ends| scope == Scope::Wide || is_missed(ends)) {
         let mut ended = false;
-        for (stretch, breaks) in sight.walk(sight.view.point_before(first), true) {
+        for (stretch, breaks, goes_on) in sight.walk_on(sight.view.point_before(first), true) {
             if ended && (stretch.visible || breaks > spent + NEAR_BREAKS) {
                 break;
             }
             (spent, ended) = (if ended { spent } else { breaks }, ended || stretch.slots.overlap(last.into()) > 0);
-            near.push((stretch, sight.state(&stretch)));
+            near.extend((!goes_on).then(|| (stretch, sight.state(&stretch))));
         }
     }
     if range.len() as u32 > NEAR_OWN {
-        near.extend(beside(sight, range.end, true, reach));
+        near.extend(beside(range.end, true));
     }
+    // A site is found from the start of a stretch.
+    tails.sort_unstable();
+    near.retain(|(stretch, _)| tails.binary_search(&stretch.slots).is_err());
     (near, spent)
 }
 
@@ -162,9 +175,9 @@ pub(super) fn claims(sight: Sight, range: Range<u32>, deleted: Option<(Slot, Slo
 fn goes_on_typing(sight: Sight, offset: u32) -> bool {
     let own = sight.shown_from(offset, false).take(VALUE_CONTEXT).take_while(|(_, slot, _)| sight.is_own(slot.chain));
     let Some((_, slot, _)) = own.filter(|&(c, ..)| is_letter(c)).nth(1) else { return false };
-    let between = sight.walk(sight.view.point_after(slot), true).take_while(|&(_, breaks)| breaks <= NEAR_BREAKS);
-    let near = between.take_while(|(stretch, _)| sight.state(stretch) != State::Shown).take(VALUE_CONTEXT);
-    near.into_iter().all(|(stretch, _)| sight.state(&stretch) != State::Taken)
+    let between = sight.rows(sight.view.point_after(slot), true).take_while(|&(_, breaks)| breaks <= NEAR_BREAKS);
+    let near = between.map(|(row, _)| sight.state(&row[0])).take_while(|&state| state != State::Shown);
+    near.take(VALUE_CONTEXT).all(|state| state != State::Taken)
 }
 
 /// Whether a word of someone else's still stands next to an erased slot, in its sentence.

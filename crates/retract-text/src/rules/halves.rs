@@ -96,10 +96,13 @@ pub(crate) fn is_movable(view: View, op: Op) -> bool {
     let (history, half) = (view.history, Half { ops: op.into(), len: 0, goes_on: false });
     let (slots, written) = (half.slots(view), history.written(op.into()).len());
     let len: u32 = slots.iter().map(|slots| slots.len()).sum();
-    let is_line = |slots: &Slots| [slots.first(), slots.last()].iter().any(|&slot| is_line_end(history.char(slot)));
+    // Replicas may cut a row of slots into other spans.
+    let mut rows = slots.chunk_by(|&left, &right| history.follows(left, right));
+    let is_line =
+        |row: &[Slots]| [row[0].first(), row[row.len() - 1].last()].iter().any(|&it| is_line_end(history.char(it)));
     (len > 1 && (written == 0 || written == len) && history.chain(op.chain).format > 1)
         && history.run_of(op.chain).opening.role == Role::Edits
-        && (len > LONG || slots.iter().any(is_line) || can_move(&half.text(view)))
+        && (len > LONG || rows.any(is_line) || can_move(&half.text(view)))
 }
 
 /// The lines that a run has cut, or else pasted, in the last so many edits up to `last`, newest first. Takes the edits

@@ -215,7 +215,7 @@ impl Caret<'_> {
     fn hidden(&self, Bearing { is_latest, changes_value, rejoins, parts, .. }: Bearing) -> Option<Hidden> {
         let (sight, erased) = (self.sight, u32::from(self.text.is_empty()));
         let (mut passed, mut past_space, mut hidden) = (0, false, Hidden::default());
-        for (stretch, breaks) in sight.walk(self.point, true) {
+        for (stretch, breaks, goes_on) in sight.walk_on(self.point, true) {
             passed += if stretch.visible { stretch.slots.len() } else { 0 };
             let is_gap = || {
                 let mut ahead = sight.chars(stretch.slots).rev().take((passed - erased) as usize);
@@ -224,7 +224,7 @@ impl Caret<'_> {
             match sight.state(&stretch) {
                 // Words that were deleted with the space or the comma after them may be typed back before that.
                 _ if stretch.visible && (erased + 1..=erased + 2).contains(&passed) && is_gap() => past_space = true,
-                State::Returnable if past_space && breaks <= MOST_BREAKS => hidden.add(sight, &stretch),
+                State::Returnable if past_space && breaks <= MOST_BREAKS => hidden.add(sight, &stretch, goes_on, true),
                 _ if past_space && (stretch.visible || breaks > MOST_BREAKS) => break,
                 _ if past_space => {}
                 _ if passed > erased => break,
@@ -235,11 +235,11 @@ impl Caret<'_> {
                 State::Dead if stretch.form == Form::Text => {}
                 _ if rejoins => return None,
                 State::Taken if changes_value => return None,
-                State::Taken if erased == 0 && !is_latest => {
+                State::Taken if erased == 0 && !is_latest && !goes_on => {
                     (sight.deleted_at(&stretch) <= Some(sight.written_at(self.left))).then_some(())?;
                 }
                 State::Returnable if (!is_latest && erased == 0) || parts => return None,
-                State::Returnable => hidden.add(sight, &stretch),
+                State::Returnable => hidden.add(sight, &stretch, goes_on, true),
                 _ => {}
             }
         }
@@ -251,10 +251,12 @@ impl Caret<'_> {
     /// If the start `is_far`, only the last word is looked at.
     fn watch(&self, mut hidden: Hidden, key: Bearing, ends: Option<[&[char]; 2]>, is_far: bool) -> Option<bool> {
         let (sight, mut own, mut letters, mut has_taken, mut is_one_word) = (self.sight, 0, 0, false, true);
-        for (stretch, state) in beside(sight, self.at, false, (LONGEST_TYPED_BACK + TYPED_BACK_SLACK, usize::MAX)) {
+        for (stretch, state, goes_on) in
+            beside(sight, self.at, false, (LONGEST_TYPED_BACK + TYPED_BACK_SLACK, usize::MAX))
+        {
             match state {
                 // What it wrote before the text went is not that text typed back.
-                State::Own if hidden.len > 0 && sight.written_at(stretch.slots.last()) < hidden.since => {
+                State::Own if !goes_on && hidden.went_after(sight.written_at(stretch.slots.last())) => {
                     letters += 1;
                     break;
                 }
@@ -268,7 +270,7 @@ impl Caret<'_> {
                 }
                 State::Returnable | State::Taken if is_one_word && key.rejoins => return None,
                 State::Taken if is_one_word && key.changes_value => return None,
-                State::Returnable => hidden.add(sight, &stretch),
+                State::Returnable => hidden.add(sight, &stretch, goes_on, false),
                 State::Taken => has_taken = true,
                 _ => {}
             }
@@ -298,24 +300,32 @@ struct Bearing {
 #[derive(Default)]
 struct Hidden {
     len: u32,
-    /// When the first of it was deleted.
-    since: u32,
-    /// The last letters of each piece, last first.
-    tails: SmallVec<[SmallVec<[char; 3]>; 8]>,
+    /// When the start of each piece was deleted, and its last characters, last first.
+    pieces: SmallVec<[(u32, SmallVec<[char; VALUE_CONTEXT]>); 4]>,
 }
 
 impl Hidden {
-    fn add(&mut self, sight: Sight, stretch: &Stretch) {
-        let went = sight.deleted_at(stretch).unwrap_or(0);
-        self.since = if self.len == 0 { went } else { self.since.min(went) };
+    fn add(&mut self, sight: Sight, stretch: &Stretch, goes_on: bool, forward: bool) {
+        let (went, chars) = (sight.deleted_at(stretch).unwrap_or(0), sight.chars(stretch.slots).rev());
         self.len += stretch.slots.len();
-        self.tails.push(last_letters(sight.chars(stretch.slots).rev()));
+        let piece = match goes_on.then(|| self.pieces.pop()).flatten() {
+            None => (went, chars.take(VALUE_CONTEXT).collect()),
+            Some((first_went, start)) if forward => (first_went, chars.chain(start).take(VALUE_CONTEXT).collect()),
+            Some((_, end)) => (went, end.into_iter().chain(chars).take(VALUE_CONTEXT).collect()),
+        };
+        self.pieces.push(piece);
+    }
+
+    /// Whether there is some, and all of it was deleted after a time.
+    fn went_after(&self, time: u32) -> bool {
+        self.len > 0 && self.pieces.iter().all(|&(went, _)| time < went)
     }
 
     /// Whether a text's last word may be the last word of some of this.
     fn ends_like(&self, text: &[char]) -> bool {
         let last = last_letters(text.iter().rev().copied());
-        self.tails.iter().any(|tail| !tail.is_empty() && last.starts_with(tail))
+        let mut tails = self.pieces.iter().map(|(_, end)| last_letters(end.iter().copied()));
+        tails.any(|tail| !tail.is_empty() && last.starts_with(&tail))
     }
 }
 

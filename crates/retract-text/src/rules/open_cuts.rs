@@ -33,8 +33,9 @@ impl<'a> OpenCuts<'a> {
     }
 
     fn nearest(&mut self, from: Point, forward: bool) -> Option<(Slot, OpList)> {
-        let hidden = self.sight.walk(from, forward).take_while(|(one, breaks)| !one.visible && *breaks <= MOST_BREAKS);
-        hidden.map(|(one, _)| (one.slots.first(), self.deleting(&one))).find(|(_, cuts)| !cuts.is_empty())
+        let hidden =
+            self.sight.rows(from, forward).take_while(|(row, breaks)| !row[0].visible && *breaks <= MOST_BREAKS);
+        hidden.map(|(row, _)| (row[0].slots.first(), self.deleting(&row[0]))).find(|(_, cuts)| !cuts.is_empty())
     }
 
     fn deleting(&mut self, stretch: &Stretch) -> OpList {

@@ -3,6 +3,8 @@
 //! The tree's stretches are also cut by changes that the edit's base lacks, and by the order in which changes came. A
 //! rule that looked at those would write other bytes for a retry on another peer.
 
+use smallvec::SmallVec;
+
 use super::sight::{NOBODY, Sight};
 use crate::checkout::{Mark, MarkKind, MarkList, Point, Standing, Stretch};
 use crate::local::{Op, Slot, Slots};
@@ -49,6 +51,31 @@ impl<'a> Sight<'a> {
                 (whole, near) = (Stretch { slots: Slots { end, ..first.slots }, ..first }, far);
             }
             Some((whole, passed))
+        })
+    }
+
+    /// The same walk, in which each piece also says whether it is only more of the one before. Such pieces are apart
+    /// because a chain ends between them, and may be one on another replica. So a rule must take them as one.
+    pub fn walk_on(self, from: Point, forward: bool) -> impl Iterator<Item = (Stretch, u32, bool)> + 'a {
+        let mut last = None;
+        self.walk(from, forward).map(move |(piece, breaks)| {
+            let edge = if forward { piece.slots.start } else { piece.slots.end };
+            let is_cut_anyway = piece.visible && edge.is_multiple_of(SHOWN_A_PIECE);
+            (piece, breaks, last.replace(breaks) == Some(breaks) && !is_cut_anyway)
+        })
+    }
+
+    /// The same walk, with those pieces together, in the order of the text.
+    pub fn rows(self, from: Point, forward: bool) -> impl Iterator<Item = (SmallVec<[Stretch; 1]>, u32)> + 'a {
+        let mut walk = self.walk_on(from, forward).peekable();
+        std::iter::from_fn(move || {
+            let (first, breaks, _) = walk.next()?;
+            let rest = std::iter::from_fn(|| walk.next_if(|&(.., goes_on)| goes_on)).map(|(piece, ..)| piece);
+            let mut row: SmallVec<[Stretch; 1]> = [first].into_iter().chain(rest).collect();
+            if !forward {
+                row.reverse();
+            }
+            Some((row, breaks))
         })
     }
 

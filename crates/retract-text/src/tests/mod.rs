@@ -4,6 +4,7 @@ mod cases;
 mod choosing;
 mod copies;
 mod crowd;
+mod forks;
 mod formed;
 mod heal;
 mod hops;
