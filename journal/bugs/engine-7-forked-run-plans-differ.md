@@ -14,3 +14,10 @@ It now asks each letter (`has_lost_its_sides`). Test: `a_deletion_beside_backspa
 
 Still open, with no test: in 1 of about 3,500 new histories, a space typed after `!` just past a fork was a plain key on one replica and was planned by the rules on the other.
 That history would not shrink below about 100 steps, and 58,000 short ones of its shape did not show it. `hidden` and `watch` in `keystroke.rs` judge whole stretches, and are the likely cause.
+
+**Third try.** `tests/forks.rs` plans every edit on two replicas, of which one has another branch before each edit, so that its chains are cut everywhere. 29 of 4,000 histories differed,
+nearly all because `keystroke.rs` took the last letters of each piece for the end of a hidden word. `Sight::walk_on` now says which pieces are only more of the last, and `keystroke.rs`, `bearing.rs`
+and `open_cuts.rs` take those as one. That changes no plan in a run without forks.
+
+Still open, in `forks::open`: 5 of 16,000 differ in a claim on a replacement. `site.rs` and `replacement.rs` judge a part by its first slot, and a part cannot span two chains.
+Cutting every piece at each change would end that, but makes every walk over typed text go letter by letter, and was not tried.
