@@ -1,35 +1,33 @@
 # revert-5: a claim holds too much
 
-Open. With revert-6 and revert-7 this is known-4. The letters are those of the causes that were found by reading shrunk stories.
+Partly fixed. With revert-6 and revert-7 this is known-4. [testing.md](../../docs/testing.md#generated-drafting) has the counts.
 
-**How it showed.** An original stayed away, or a run's word stayed, outside rules 3 and 4.
+**How it showed.** An original stayed away, or a run's word stayed, outside rules 3 and 4, or the result depended on the way of typing.
 
-## The family: built, and taken out again
+## Causes that are fixed
 
-The commit "Repair words that nobody wrote, and hold only what a replacement's edits made" has it, and the commit that takes the family out can be reverted.
-
-| Cause | What it did |
+| Cause | Fix |
 | --- | --- |
-| E, I. The walk of `Site` took separate edits for one replacement, stopped at others' words, and read keys and splices differently. | `rules/family.rs` follows what the edits name, from marks and origins near them, up to 400 edits. It decides whether a replacement is short, whether a word still stands, and what the original is. `original.rs` is gone. |
-| An unrelated key judged an old overwrite again, and held what the run had written since. | `Site::is_outgrown` leaves the claims alone if the run has worked there after its words were changed. |
-| F. What stood beside an original was read with today's reverts, so a whole sentence was not seen to be one. | `Site::was_there` takes the levels of that time. |
+| The walk of `Site` stopped at others' later words, and so took a long replacement for a short one. | Two pieces of a run's work are one spot if nothing stood between them when the later was made (`Site::extend`). Words that others changed still count. |
+| Keys and splices gave different originals, and put new text in different places. | Deletions are grouped into *cuts* by the order of their edits (`original.rs`). New text follows the latest cut, and a separate cut is a site of its own. |
+| An unrelated key judged an old overwrite again, and held what the run had written since. | A claim that is older than the run's last edit there is left alone, and covers nothing that was cut later. |
+| A hold or a paste excused a third run's reverted deletion, so its undo did nothing. | Only a changed value does that. |
+| Typing judged fewer sites than a splice did, and missed a first letter after the typist's own word. | Every typed key that reaches the rules judges as widely as a splice. |
+| Words that backspaces joined for a moment left claims behind. | `value.rs` no longer joins across a deleted blank or the unread middle of a gap, and a hop ends the old place's claims. |
+| `6. Mutual Compliance mutual.` | Words that repeat the start of their run's cut go after what they repeat, and a hold covers that. Only an insertion of whole words is seen so, not keys. |
 
-Of the 9,600 stories from seed 0, those that had failed by a missing original or a word that stays fell from 89 to 63, and by the way of typing from 143 to 100.
-Seven of the 13 excused seeds passed, as did all drafting cases. **But typed words were lost more often on unseen seeds:** 6 in 2,400 from 5,000,000, where
-the first 1,700 had shown 1. No harmful kind may rise, so it is out. In seed 5001618 a whole line does not return with an undo. The likely cause is that
-`has_lost_its_sides` now takes a neighbour that is only taken back for a deleted one. Use the new `was_there` for the test of a sentence alone, and count again.
-Seed 5000476 also lost a word only with the family, and was not traced.
+The tests are `known_doubled_word.py` and the later stories of `retract-traffic/tests/stories.txt`. Two older stories there expected an original beside its overwrite, and now expect the overwrite alone.
 
-**Wrong guesses.** Reading covers at an earlier time made a resend build other bytes, since digests leave out different dead marks on each replica.
-Only writers and deletions are read so. The new texts also showed that the outcome of `keep` missed an original on an earlier line (`Scene::take_in_originals`).
+**Cost.** No format changes. A site is read up to 40 breaks past its last edit, and a hold covers a little more. Speed was not measured, but the bounds of `tests/work.rs` hold.
 
-## Next, after the family is back
+**Failed tries.** An earlier *family* followed what the edits name, and was taken out because more typed words were lost. Counting a typist's hidden words as typed back kept away every word of theirs that the
+run had deleted, until only words typed after that deletion counted. Judging a walk's pieces one by one made a resend build other bytes in forked runs, three times over.
 
-1. **G, H: lost words.** `Claim::keep` excuses every idle deletion, also a third person's that is only taken back, so its undo does nothing (seeds 7530, 8426, 8117).
-   Let holds and supplies excuse only the judged run. That alone formed words before, which repairs now cure.
-2. A paste supplies the letters that show of a changed word, and not its other spelling (2038, 5846, 8223), and is judged again for later words (5041, 8179).
-3. A hold keeps all the site's words, and not only the family's. A run that wrote over a third person's correction loses that (8479, 8440, 8578).
-4. Lost surroundings and typing back still use the walk (4421, 6130). **more-3** belongs here: `is_typed_back` reads only at the hidden text's own offset, and must also look past the shared `,`.
-5. **`6. Mutual Compliance mutual.`** The streamed `Mutual` sits after all the hidden text, so covering the old word gives `6. Compliance mutual.` The agent's word must be placed after the one that it repeats.
-6. **editor-21**, and revert-6's misplaced lines (4715, 7516, 5019), are about placement and were not tried.
-7. A slip beside a soft space that shows can pin it, and leave two spaces (1401, 9023, 12050).
+## Left
+
+1. Lost surroundings are judged by which deletion comes last, so backspaces and a splice can differ (seeds 12, 72 and 75 of plain typing).
+2. A person's cut and their replacement just before it are one cut, since their keys are. The judge parts them once the run has worked on.
+3. A paste supplies the letters that show of a changed word, and not its other spelling (2038).
+4. An edit that races a revert of a passage holds the whole row (2201, 4045).
+5. A sentence that is typed key by key before a long hidden text can land inside it (1326 of plain typing).
+6. Keys and a splice can give different passages (4663).
