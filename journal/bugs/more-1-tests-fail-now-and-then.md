@@ -24,3 +24,6 @@ A first timing of the table, at 20 ms, seemed to clear the relay too, but it was
 **A wrong test.** `a_removed_user_stays_out_after_a_partition_heals` failed once at a load of 150. It ran four `share` commands on two peers that were cut apart,
 but a command may leave a slow peer. Lee's reached the importer's peer, and was rightly told that the list had changed. The four changes now go through clients that
 keep to one peer, with the same expectations. The command's `--add`, `--remove` and exit status are checked after them, where no other change races it.
+
+**Ports of the editor's tests.** One run failed with "machine0 did not start" when a peer was restarted. Those tests let the system choose each port, so any
+connection could take it while the peer was down. That is the likely cause: the peer's message was not kept. They now claim blocks of ports as the tests in Rust do.

@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { expect } from "vitest";
 import { Client } from "../src/api/client";
 import type { AuthorKind, Doc, DocCreated, EditReply, RunOpened, Splice } from "../src/api/types";
+import { freeAddress } from "./ports";
 
 interface Peer {
   name: string;
@@ -126,7 +127,7 @@ export class Cluster {
   }
 
   async addMachine(name = `machine${this.peers.length}`, key = this.key): Promise<void> {
-    const peer = { name, machine: name, url: "", listen: "127.0.0.1:0", dir: join(this.dir, name), pid: 0, key };
+    const peer = { name, machine: name, url: "", listen: await freeAddress(), dir: join(this.dir, name), pid: 0, key };
     await this.run(peer);
     this.peers.push(peer);
   }
@@ -136,15 +137,13 @@ export class Cluster {
    * they dial it closes, and they move to addresses that it does not know.
    */
   async addSeverable(): Promise<() => Promise<void>> {
-    const [others, sockets, spare] = [[...this.peers], new Set<Socket>(), createServer()];
-    const port = await listening(spare);
+    const [others, sockets, listen] = [[...this.peers], new Set<Socket>(), await freeAddress()];
     const relay = createServer((near) => {
-      const far = connect(port, "127.0.0.1");
+      const far = connect(Number(listen.split(":")[1]), "127.0.0.1");
       for (const socket of [near, far]) sockets.add(socket.setNoDelay().on("error", String).unref());
       near.pipe(far).pipe(near);
     }).unref();
-    const [name, advertise, listen] = ["severable", `127.0.0.1:${await listening(relay)}`, `127.0.0.1:${port}`];
-    await once(spare.close(), "close");
+    const [name, advertise] = ["severable", `127.0.0.1:${await listening(relay)}`];
     const peer = { name, machine: name, url: "", listen, advertise, dir: join(this.dir, name), pid: 0, key: this.key };
     await this.run(peer);
     this.peers.push(peer);
@@ -154,7 +153,7 @@ export class Cluster {
       for (const socket of sockets) socket.destroy();
       await Promise.all(others.map((_, index) => this.kill(index)));
       for (const [index, other] of others.entries())
-        await this.run(Object.assign(other, { listen: "127.0.0.1:0" }), others.slice(0, index));
+        await this.run(Object.assign(other, { listen: await freeAddress() }), others.slice(0, index));
     };
   }
 
@@ -172,7 +171,7 @@ export class Cluster {
 
   private async run(peer: Peer, known = this.peers): Promise<void> {
     const { dir, name, machine, listen, url, key, advertise } = peer;
-    const http = url ? new URL(url).host : "127.0.0.1:0";
+    const http = url ? new URL(url).host : await freeAddress();
     const servers = known.filter((other) => other.key === this.key);
     const others: Record<string, string> = servers.length ? { join: servers.map((other) => other.listen).join() } : {};
     const flags = {
