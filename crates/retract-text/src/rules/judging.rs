@@ -50,10 +50,20 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     for (window, focus) in windows.into_iter().zip(edges) {
         let window = if is_current { window } else { Window::new(draft.sight(), focus) };
         write_spaces(draft, &window, rewrite);
-        draft.claim(steady::needless_keeps(draft.sight(), &window));
+        claim(draft, steady::needless_keeps(draft.sight(), &window));
     }
     held.into_iter().for_each(|slot| set_apart(draft, draft.sight().offset_of(slot)));
     steady::note_outgrown(draft, written, deleted);
+}
+
+/// Writes claims, and withdraws them if they hide text that shows. What is judged next goes by the edit's offsets.
+fn claim(draft: &mut Draft, claims: impl IntoIterator<Item = Claim>) -> bool {
+    let (start, size) = (draft.progress(), draft.view().size().chars);
+    let has_written = draft.claim(claims);
+    if draft.view().size().chars < size {
+        draft.confirm_unseen(start);
+    }
+    has_written
 }
 
 /// Returns the window as it is afterwards, and whether the edit has changed a value there.
@@ -85,13 +95,13 @@ fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
             operation.effects.push(Effect::Target(Link::Restates, draft.intern(edits)));
             draft.write(&operation);
         }
-        draft.claim(ended);
+        claim(draft, ended);
         hop.into_iter().for_each(|hop| hop.write(draft));
         draft.confirm_unseen(start);
         window = read(draft);
         claims_of(&value::spots(draft.sight(), &window, edited(&window), edit, false).unwrap_or_default())
     };
-    (if draft.claim(claims) { read(draft) } else { window }, has_changed)
+    (if claim(draft, claims) { read(draft) } else { window }, has_changed)
 }
 
 /// Returns the ends of what it has held or let go, where soft spaces may now be missing.
@@ -108,12 +118,12 @@ fn judge_replacements<'a>(
     let claims = bearing::claims(sight, range.clone(), deleted, &claimed);
     let mut held: Vec<Slot> = claims.iter().flat_map(|claim| claim.ends(sight)).collect();
     let may_need_less = claims.len() > 1 && claims.iter().any(Claim::has_needs);
-    if !draft.claim(claims) {
+    if !claim(draft, claims) {
         return Vec::new();
     }
     // One of these claims may have made sure of what another needed a third run for.
     if may_need_less {
-        draft.claim(bearing::claims(draft.sight(), range, deleted, &claimed));
+        claim(draft, bearing::claims(draft.sight(), range, deleted, &claimed));
     }
     held.dedup();
     held
