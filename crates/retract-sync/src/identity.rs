@@ -208,7 +208,9 @@ impl Node {
             self.knowledge.losses.note_lost_disk();
         }
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);
-        if !self.roster.is_news(&theirs) || is_undecided {
+        let is_news = self.roster.is_news(&theirs);
+        let own = self.with_doubts_of(&theirs, own);
+        if !is_news || is_undecided {
             return self.adopt(Member { marks: Marks { is_known, ..own.marks }, ..own });
         }
         // An order raises the incarnation. And an empty folder where one has left is a new member.

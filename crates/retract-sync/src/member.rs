@@ -75,7 +75,7 @@ pub struct Marks {
     pub is_known: bool,
     /// It was given up because no other loss was known, so the order is void if there was one.
     pub is_provisional: bool,
-    /// The number that the laptops in `awaits` have to show.
+    /// The number that the laptops in `awaits` and `asks` have to show.
     pub doubted: u64,
 }
 
@@ -100,6 +100,8 @@ pub struct Member {
     pub marks: Marks,
     /// The laptops that it knew to be with another server when that one's life ended.
     pub awaits: Vec<PeerId>,
+    /// Those that were with a server which it has lost touch with. They show their copies in case that life has ended.
+    pub asks: Vec<PeerId>,
     /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
     /// passes on unread.
     pub more: Vec<u8>,
@@ -107,9 +109,24 @@ pub struct Member {
 
 impl Member {
     pub fn new(profile: Profile, joined_ms: u64) -> Self {
-        let (down, disk, life, start, rival, twin_of, marks, awaits, more) = Default::default();
+        let (down, disk, life, start, rival, twin_of, marks, awaits, asks, more) = Default::default();
         let state = MemberState::Active;
-        Self { incarnation: 0, state, down, joined_ms, profile, disk, life, start, rival, twin_of, marks, awaits, more }
+        Self {
+            incarnation: 0,
+            state,
+            down,
+            joined_ms,
+            profile,
+            disk,
+            life,
+            start,
+            rival,
+            twin_of,
+            marks,
+            awaits,
+            asks,
+            more,
+        }
     }
 
     /// It was removed without handing anything on, so what only it held is lost.

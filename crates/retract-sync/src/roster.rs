@@ -37,6 +37,8 @@ pub(crate) struct Roster {
     /// The greatest number that any server has asked each laptop to show, and any at all.
     doubts: BTreeMap<PeerId, u64>,
     latest_doubt: u64,
+    /// The numbers that nobody waits for.
+    asks: BTreeMap<PeerId, u64>,
     latest_loss: u64,
     latest_laptop_loss: u64,
     members_digest: u64,
@@ -68,6 +70,11 @@ impl Roster {
     /// The greatest number that this laptop has to show.
     pub fn latest_asked_of(&self, laptop: PeerId) -> u64 {
         self.latest_loss.max(self.doubts.get(&laptop).copied().unwrap_or(0))
+    }
+
+    /// The greatest that it is to show, whether or not anyone waits for that.
+    pub fn latest_wanted_of(&self, laptop: PeerId) -> u64 {
+        self.latest_asked_of(laptop).max(self.asks.get(&laptop).copied().unwrap_or(0))
     }
 
     /// The same for any laptop.
@@ -104,9 +111,11 @@ impl Roster {
         if !member.is_laptop() {
             self.has_known |= member.marks.is_known;
             self.latest_doubt = self.latest_doubt.max(member.marks.doubted);
-            for laptop in &member.awaits {
-                let asked = self.doubts.entry(*laptop).or_default();
-                *asked = member.marks.doubted.max(*asked);
+            for (numbers, laptops) in [(&mut self.doubts, &member.awaits), (&mut self.asks, &member.asks)] {
+                for laptop in laptops {
+                    let asked = numbers.entry(*laptop).or_default();
+                    *asked = member.marks.doubted.max(*asked);
+                }
             }
         }
         let replaced = self.members.insert(member.id(), (member, hash));

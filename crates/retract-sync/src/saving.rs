@@ -107,7 +107,9 @@ impl Node {
         }
         if let Some(home) = self.confirmer(from) {
             self.with(doc, |replica, cx| replica.on_confirmed(cx, home, stamp));
-            if home.is_elsewhere {
+            // Or a server that is cut off could clear a laptop of the doubt about that very server.
+            let is_only_one = |replica: &Replica| home.is_unwitnessed && replica.other_homes > 2;
+            if home.is_elsewhere && !self.docs.get(&doc).is_some_and(is_only_one) {
                 self.note_shown(doc, stamp);
             }
         }

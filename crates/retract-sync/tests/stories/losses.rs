@@ -6,7 +6,7 @@ use retract_sync::*;
 use crate::cluster::{Cluster, Name, creation};
 use crate::laptops::office;
 
-fn says_safe(cluster: &mut Cluster, name: Name) -> bool {
+pub fn says_safe(cluster: &mut Cluster, name: Name) -> bool {
     cluster.survey(name, Query::Status).is_safe()
 }
 
@@ -16,7 +16,7 @@ fn is_search_whole(cluster: &mut Cluster, name: Name) -> bool {
 }
 
 /// The laptop saves an edit with Ada alone, and is switched off.
-fn strand(cluster: &mut Cluster, doc: DocId) {
+pub fn strand(cluster: &mut Cluster, doc: DocId) {
     for (near, far) in ["laptop", "ada"].into_iter().flat_map(|near| [(near, "ben"), (near, "cyd")]) {
         cluster.cut(near, far);
     }
@@ -25,7 +25,7 @@ fn strand(cluster: &mut Cluster, doc: DocId) {
     cluster.power_off("laptop");
 }
 
-fn assert_waits_for_the_laptop(cluster: &mut Cluster, doc: DocId) {
+pub fn assert_waits_for_the_laptop(cluster: &mut Cluster, doc: DocId) {
     cluster.heal();
     cluster.pass(6_000);
     assert!(!says_safe(cluster, "ben") && !is_search_whole(cluster, "ben"));
@@ -363,7 +363,7 @@ fn but_it_hides_no_older_disk() {
 }
 
 /// How many of some new documents are saved at once.
-fn saves(cluster: &mut Cluster, name: Name) -> usize {
+pub fn saves(cluster: &mut Cluster, name: Name) -> usize {
     let is_saved = |_: &u32| {
         let new = cluster.node(name).new_doc_id();
         let change = cluster.written(name, creation(new, "New.", None), 3_000).unwrap();

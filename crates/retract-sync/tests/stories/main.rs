@@ -25,3 +25,4 @@ mod saving;
 mod sharing;
 mod sick_disks;
 mod slow_links;
+mod waits;

@@ -51,7 +51,7 @@ impl Action for Status {
 fn is_unfinished(status: &api::ClusterStatus) -> bool {
     status.short_of_copies > 0
         || status.at_risk.iter().any(|doc| doc.unsaved)
-        || status.peers.iter().any(|peer| peer.doubt.is_some())
+        || status.peers.iter().any(|peer| peer.doubt.is_some() || peer.awaited)
 }
 
 fn verdict(status: &api::ClusterStatus) -> String {
@@ -155,7 +155,8 @@ fn advise_on_the_dead(peers: &[api::PeerStatus]) {
 
 fn advise_on_doubts(peers: &[api::PeerStatus]) {
     if peers.iter().any(|peer| peer.awaited) {
-        say!("\nAn awaited laptop may hold the only copy of a saved edit. Bring it online, or drain it if it is gone.");
+        say!("\nAn awaited laptop may hold the only copy of a saved edit. Bring it online for a moment.");
+        say!("If it is gone for good, this gives such edits up: retract drain MACHINE --accept-loss");
     }
     if peers.iter().any(|peer| peer.refused > 0) {
         say!("\nA laptop's edits are refused until each of their authors has used a valid token on it.");

@@ -4,14 +4,19 @@
 //! laptops. A laptop is a server's *visitor* from when they link until other machines have all that it brought. The
 //! server's neighbours store who its visitors are, and until one has, the laptop saves only with two homes. When they
 //! find the server in another life, they have those laptops show their copies as after a loss.
+//!
+//! While that server is out of reach they ask the same, but wait for nobody. So a laptop that has worked on without it is
+//! not awaited when it returns.
 
 use std::collections::BTreeMap;
 
 use crate::wire::{Message, Stamp, Visitors};
-use crate::{MemberState, Node, PeerId};
+use crate::{Member, MemberState, Node, PeerId};
 
 /// How often the homes are asked whether they have what a laptop left here.
 const ROLL_CALL_MS: u64 = 1_000;
+/// After so many link timeouts without a link, neither a server nor its visitors rely on what this peer has stored.
+const TIMEOUTS: u64 = 3;
 
 struct Visit {
     since: Stamp,
@@ -25,6 +30,8 @@ pub(super) struct Visits {
     next_call_ms: u64,
     /// The servers whose visitors the stored roster lacks, each with the store that will have them.
     unstored: BTreeMap<PeerId, u64>,
+    /// The servers out of reach, each with the number that its visitors were asked to show.
+    asked: BTreeMap<PeerId, u64>,
 }
 
 impl Node {
@@ -32,16 +39,10 @@ impl Node {
 
     /// Call it when a link has been opened.
     pub(crate) fn begin_visit(&mut self, peer: PeerId) {
-        if !self.links.is_laptop(peer) {
-            return;
-        }
-        match self.knowledge.losses.visits.own.get_mut(&peer) {
-            Some(visit) => visit.unlinked = None,
-            None => {
-                let since = self.stamp();
-                self.knowledge.losses.visits.own.insert(peer, Visit { since, unlinked: None });
-                self.tell_of_visitors();
-            }
+        if self.links.is_laptop(peer) {
+            let since = self.stamp();
+            self.knowledge.losses.visits.own.insert(peer, Visit { since, unlinked: None });
+            self.tell_of_visitors();
         }
     }
 
@@ -49,6 +50,7 @@ impl Node {
         for host in Vec::from_iter(self.roster.visitors.keys().copied()) {
             // Without a link, it could not say that they have left.
             self.want(host);
+            self.ask_visitors_if_absent(host);
         }
         if self.knowledge.losses.visits.own.keys().all(|laptop| self.links.is_laptop(*laptop)) {
             return;
@@ -124,6 +126,7 @@ impl Node {
         if !is_present || !is_news || self.own_entry().is_laptop() {
             return;
         }
+        self.knowledge.losses.visits.asked.remove(&from);
         if visitors.laptops.is_empty() {
             self.roster.visitors.remove(&from);
         } else {
@@ -147,24 +150,78 @@ impl Node {
         }
     }
 
+    fn ask_visitors_if_absent(&mut self, host: PeerId) {
+        let is_absent = self.contacts.absent_ms(host, self.now.steady_ms) >= TIMEOUTS * self.tuning.link_timeout_ms;
+        if is_absent && !self.links.is_server(host) && !self.knowledge.losses.visits.asked.contains_key(&host) {
+            let mut own = self.doubting(self.own_entry().clone(), self.next_loss());
+            let visitors = self.roster.visitors.get_mut(&host).expect("it has visitors");
+            // The list is no longer the server's own, so it has to send that again.
+            visitors.stamp = Stamp::default();
+            add(&mut own.asks, &visitors.laptops);
+            self.knowledge.losses.visits.asked.insert(host, own.marks.doubted);
+            self.adopt(own);
+        }
+    }
+
     /// A server that has left has handed on what it had, or is a loss of its own.
     pub(crate) fn await_visitors_of_ended_lives(&mut self) {
         let mut laptops = Vec::new();
-        for (host, visitors) in std::mem::take(&mut self.roster.visitors) {
-            match self.member(host) {
+        for (host, mut visitors) in std::mem::take(&mut self.roster.visitors) {
+            if let Some(&number) = self.knowledge.losses.visits.asked.get(&host) {
+                let count = visitors.laptops.len();
+                visitors.laptops.retain(|laptop| self.has_yet_to_show(*laptop, number));
+                if visitors.laptops.len() < count {
+                    self.gossip.store_in_time();
+                }
+            }
+            match self.member(host).filter(|_| !visitors.laptops.is_empty()) {
                 Some(member) if member.life != visitors.life => laptops.extend(visitors.laptops),
                 Some(member) if member.state != MemberState::Left => _ = self.roster.visitors.insert(host, visitors),
                 _ => {}
             }
         }
+        self.knowledge.losses.visits.asked.retain(|host, _| self.roster.visitors.contains_key(host));
         if !laptops.is_empty() {
-            let mut own = self.own_entry().clone();
-            own.awaits.retain(|laptop| self.member(*laptop).is_none_or(|it| it.marks.shown < own.marks.doubted));
-            own.awaits.extend(laptops);
-            own.awaits.sort_unstable();
-            own.awaits.dedup();
-            own.marks.doubted = self.next_loss();
+            let mut own = self.doubting(self.own_entry().clone(), self.next_loss());
+            add(&mut own.awaits, &laptops);
             self.adopt(own);
         }
     }
+
+    /// The others go on waiting for what an entry of this server has said, also if its folder has forgotten that. A laptop
+    /// that was off meanwhile can learn of it only from the present entry.
+    pub(crate) fn with_doubts_of(&self, theirs: &Member, mut own: Member) -> Member {
+        if own.is_laptop() {
+            return own;
+        }
+        own.marks.lost = own.marks.lost.max(theirs.marks.lost);
+        let number = theirs.marks.doubted;
+        let is_forgotten = |laptop: &PeerId| number > own.marks.doubted || !own.awaits.contains(laptop);
+        let unshown = theirs.awaits.iter().copied().filter(|laptop| self.has_yet_to_show(*laptop, number));
+        let forgotten = Vec::from_iter(unshown.filter(is_forgotten));
+        if !forgotten.is_empty() {
+            let number = number.max(own.marks.doubted.saturating_add(1));
+            own = self.doubting(own, number);
+            add(&mut own.awaits, &forgotten);
+        }
+        own
+    }
+
+    /// The entry with a greater number, which is not for those that have shown the last.
+    fn doubting(&self, mut own: Member, number: u64) -> Member {
+        let last = std::mem::replace(&mut own.marks.doubted, number);
+        own.awaits.retain(|laptop| self.has_yet_to_show(*laptop, last));
+        own.asks.retain(|laptop| self.has_yet_to_show(*laptop, last));
+        own
+    }
+
+    fn has_yet_to_show(&self, laptop: PeerId, number: u64) -> bool {
+        self.member(laptop).is_none_or(|it| it.marks.shown < number)
+    }
+}
+
+fn add(laptops: &mut Vec<PeerId>, more: &[PeerId]) {
+    laptops.extend(more);
+    laptops.sort_unstable();
+    laptops.dedup();
 }

@@ -1,0 +1,210 @@
+//! The waits that guard against a loss all end: clusters form, and restarts leave no laptop awaited without ground.
+
+use retract_store::MemoryDisk;
+use retract_sync::*;
+
+use crate::cluster::{Cluster, Name};
+use crate::laptops::{office, restrict};
+use crate::losses::{assert_waits_for_the_laptop, saves, says_safe, strand};
+
+fn names(count: usize) -> Vec<Name> {
+    (0..count).map(|number| &*format!("m{number:02}").leak()).collect()
+}
+
+fn restart(cluster: &mut Cluster, name: Name) {
+    cluster.power_off(name);
+    cluster.start(name);
+}
+
+#[test]
+fn clusters_form_at_once_or_one_by_one() {
+    for (count, gap_ms) in [2, 3, 5, 20, 70].into_iter().flat_map(|count| [0, 3, 40].map(|gap_ms| (count, gap_ms))) {
+        let (mut cluster, names) = (Cluster::default(), names(count));
+        for name in &names {
+            cluster.add(name, |_| {});
+            cluster.pass(gap_ms);
+        }
+        cluster.pass(3_000);
+        for name in &names {
+            assert_eq!(cluster.node(name).hindrance(), None, "{name} of {count}, {gap_ms} ms apart");
+        }
+        assert_eq!(saves(&mut cluster, names[count - 1]), 8);
+    }
+}
+
+#[test]
+fn a_cluster_of_one_grows_to_two() {
+    let mut cluster = Cluster::of(&["ada"]);
+    assert_eq!(saves(&mut cluster, "ada"), 0);
+    restart(&mut cluster, "ada");
+    cluster.add("ben", |_| {});
+    cluster.pass(3_000);
+    assert_eq!(["ada", "ben"].map(|name| saves(&mut cluster, name)), [8; 2]);
+    assert_eq!(cluster.node("ada").status().unsaved_changes, 0);
+}
+
+#[test]
+fn a_newcomer_joins_while_a_machine_is_dead_or_full() {
+    for (count, is_full) in [(3, false), (3, true), (20, false), (20, true)] {
+        let names = names(count);
+        let mut cluster = Cluster::of(&names);
+        cluster.create(names[0], "Pay.");
+        if is_full {
+            cluster.peer(names[1]).disk.set_full(true)
+        } else {
+            cluster.power_off(names[1])
+        }
+        cluster.add("new", |_| {});
+        cluster.pass(3_000);
+        assert_eq!((cluster.node("new").hindrance(), saves(&mut cluster, "new")), (None, 8));
+    }
+}
+
+#[test]
+fn a_newcomer_finds_the_last_two_machines_of_twenty() {
+    let names = names(20);
+    let mut cluster = Cluster::of(&names);
+    names[1..19].iter().for_each(|name| cluster.power_off(name));
+    cluster.add("new", |_| {});
+    cluster.pass(60_000);
+    assert_eq!(cluster.node("new").hindrance(), None);
+}
+
+#[test]
+fn rolling_restarts_end_safe_whenever_the_laptop_is_there_for_the_last() {
+    let (mut cluster, doc) = office();
+    let other = cluster.create("ada", "Other.");
+    cluster.written("laptop", Need::Pin { doc: other, pinned: true }, 1_000).unwrap();
+    cluster.pass(1_000);
+    restrict(&mut cluster, other, "max");
+    for (round, name) in ["ada", "ben", "cyd"].into_iter().cycle().take(9).enumerate() {
+        cluster.append("laptop", doc, "lou", None, " More.");
+        cluster.pass(round as u64 * 3);
+        cluster.power_off("laptop");
+        restart(&mut cluster, name);
+        cluster.pass(round as u64 * 200);
+        cluster.start("laptop");
+        cluster.pass(3_000);
+        assert!(says_safe(&mut cluster, "ben"), "round {round}");
+    }
+}
+
+/// Ada is off for a minute. The laptop works on for half of that.
+fn is_safe_after_an_outage(meanwhile: impl Fn(&mut Cluster)) -> bool {
+    let (mut cluster, doc) = office();
+    cluster.power_off("ada");
+    cluster.pass(30_000);
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    assert!(cluster.is_saved("laptop", doc, change));
+    cluster.power_off("laptop");
+    cluster.pass(3_000);
+    meanwhile(&mut cluster);
+    cluster.pass(30_000);
+    cluster.start("ada");
+    cluster.pass(5_000);
+    says_safe(&mut cluster, "ben")
+}
+
+#[test]
+fn a_laptop_that_has_worked_on_without_a_server_is_not_awaited_when_that_returns() {
+    assert!(is_safe_after_an_outage(|_| {}));
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn a_server_that_was_off_while_another_restarted_awaits_no_laptop_that_has_left_since() {
+    assert!(is_safe_after_an_outage(|cluster| restart(cluster, "ben")), "open: known-5");
+}
+
+#[test]
+fn a_laptop_that_left_during_a_partition_is_not_awaited() {
+    let (mut cluster, _) = office();
+    cluster.isolate("ada");
+    cluster.power_off("laptop");
+    cluster.pass(30_000);
+    cluster.heal();
+    cluster.pass(5_000);
+    assert!(says_safe(&mut cluster, "ben"));
+}
+
+#[test]
+fn but_it_is_if_it_was_off_all_that_time_or_has_come_back_to_that_server() {
+    for was_released in [false, true] {
+        let (mut cluster, doc) = office();
+        if was_released {
+            cluster.isolate("ada");
+            cluster.pass(30_000);
+            cluster.heal();
+            cluster.pass(3_000);
+        }
+        let old = cluster.peer("ada").disk.durable_copy();
+        strand(&mut cluster, doc);
+        cluster.power_off("ada");
+        cluster.pass(30_000);
+        cluster.restart_with("ada", old);
+        assert_waits_for_the_laptop(&mut cluster, doc);
+    }
+}
+
+#[test]
+fn and_if_only_that_server_has_confirmed_its_copy() {
+    let names = names(5);
+    let mut cluster = Cluster::of(&names);
+    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+    let doc = cluster.create(names[0], "Pay.");
+    cluster.pass(15_000);
+    let homes = cluster.holders(doc);
+    cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
+    cluster.pass(3_000);
+    let old = cluster.peer(homes[0]).disk.durable_copy();
+    names.iter().for_each(|far| cluster.cut(homes[0], far));
+    homes[1..].iter().for_each(|far| cluster.cut("laptop", far));
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    assert!(cluster.is_saved("laptop", doc, change));
+    for _ in 0..10 {
+        cluster.survey("laptop", Query::Status);
+        cluster.pass(3_000);
+    }
+    cluster.power_off("laptop");
+    cluster.restart_with(homes[0], old);
+    cluster.heal();
+    cluster.pass(6_000);
+    assert!(!says_safe(&mut cluster, homes[1]));
+}
+
+#[test]
+fn a_disk_that_is_put_back_forgets_no_number_that_a_laptop_has_to_show() {
+    for name in ["ben", "cyd"] {
+        let (mut cluster, _) = office();
+        cluster.peer(name).receives_late_ms = 50;
+        cluster.power_off("laptop");
+        cluster.pass(3_000);
+        let before_its_visit = cluster.peer(name).disk.durable_copy();
+        ["ben", "cyd"].into_iter().for_each(|far| cluster.cut("laptop", far));
+        cluster.start("laptop");
+        cluster.pass(3_000);
+        cluster.power_off("laptop");
+        restart(&mut cluster, "ada");
+        cluster.pass(3_000);
+        cluster.restart_with(name, before_its_visit);
+        cluster.heal();
+        cluster.pass(3_000);
+        cluster.start("laptop");
+        cluster.pass(5_000);
+        assert!(says_safe(&mut cluster, "ada"), "{name}");
+    }
+}
+
+#[test]
+fn a_new_disk_while_laptops_come_and_go_ends_safe() {
+    let (mut cluster, _) = office();
+    for name in ["ada", "ben", "cyd"] {
+        cluster.peer(name).config.join = vec!["ada".into(), "ben".into(), "cyd".into()];
+        cluster.power_off("laptop");
+        cluster.restart_with(name, MemoryDisk::default());
+        cluster.pass(2_000);
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        assert!(says_safe(&mut cluster, name));
+    }
+}
