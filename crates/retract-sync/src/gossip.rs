@@ -114,6 +114,7 @@ impl Node {
         self.gossip.hasten_store();
         self.found_if_alone();
         self.follow_roster();
+        self.doubt_partners();
     }
 
     pub(crate) fn found_if_alone(&mut self) {

@@ -201,10 +201,12 @@ impl Node {
             // Its ID is that of a server which has moved away, and it is about to take another.
             return;
         }
+        // An empty folder at an address that this server has left, which has saved nothing under this ID.
+        let is_guesser = is_other_disk && own.marks.is_known && !theirs.marks.is_known && !self.has_own_place(&theirs);
         let Identity { is_new, last_life, .. } = &mut self.gossip.identity;
         let is_later = |last: &Life| theirs.life > *last && theirs.start != Start::Unstored(last.nonce);
         let is_forgotten = |last: &mut Life| theirs.life != own.life && (is_later(last) || *is_new || is_other_disk);
-        if last_life.take_if(is_forgotten).is_some() {
+        if !is_guesser && last_life.take_if(is_forgotten).is_some() {
             self.knowledge.losses.note_lost_disk();
         }
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);

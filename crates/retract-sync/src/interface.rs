@@ -327,8 +327,10 @@ pub struct Status {
     pub unreachable: Vec<PeerId>,
     /// Linked processes that have stepped aside for another of the same identity.
     pub twins: Vec<PeerId>,
-    /// Laptops with pins here that have not been online since a server lost data, and may have saved changes with it.
+    /// Laptops with pins here that may have saved changes with a server which has since lost data or restarted.
     pub awaited: Vec<PeerId>,
+    /// Servers that it has not caught up with since a start, which may have been on a disk that was put back.
+    pub unmet: Vec<PeerId>,
     /// The documents in which a linked laptop has changes whose author this peer cannot believe.
     pub refused: Vec<(PeerId, DocId)>,
     /// Copies may be on their way here, so its counts may rise.

@@ -90,6 +90,7 @@ impl Node {
             unreachable: self.neighbours().into_iter().filter(failing).collect(),
             twins: self.linked_twins(),
             awaited: self.awaited_laptops(|_, _| true),
+            unmet: self.unmet_partners(),
             refused: self.refused_work(),
             is_filling: self.is_filling(),
         }

@@ -193,8 +193,10 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
         sim.world().destroy_for_good(machine);
         machine
     });
+    let (died_us, mut is_with_a_restart) = (sim.now(), false);
     sim.sleep(0..if sim.chance(0.7) { 100 * MS } else { grace.min(6 * SECOND) + 2 * SECOND }).await;
     if sim.chance(0.3) {
+        is_with_a_restart = sim.now() < died_us + SETTLING;
         for peer in pick_machine().1 {
             sim.world().stop(peer, true);
             sim.world().start(peer);
@@ -207,8 +209,9 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
     }
     if sim.world().server_machines().len() >= 3 && sim.chance(0.5) {
         sim.sleep_until(sim.now() + SETTLING).await;
-        // Nothing is lost here, which the operator has to vouch for only if other disks went after that one fell silent.
-        let accept_loss = sim.world().audit.dead.is_some();
+        // Nothing is lost here, which the operator has to vouch for only if other disks went after that one fell silent,
+        // or another machine stopped just then.
+        let accept_loss = sim.world().audit.dead.is_some() || is_with_a_restart;
         let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
         let give_up = Request::post("/v1/cluster/drain", order);
         // It may have been drained before it died.

@@ -5,6 +5,7 @@
 //! entry. Until it has, giving it up needs an explicit order, and if it is a laptop, its pinned documents are not safe.
 
 mod newcomers;
+pub(super) mod partners;
 mod visits;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ pub(crate) struct Losses {
     is_of_disk: bool,
     showing: Option<Showing>,
     newcomers: newcomers::Newcomers,
+    partners: partners::Partners,
     visits: visits::Visits,
 }
 
@@ -70,6 +72,7 @@ impl Node {
 
     pub(crate) fn review_losses(&mut self) {
         self.review_visits();
+        self.review_partners();
         self.seek_known_servers();
         if !self.gossip.joined || !self.has_read_its_disk() {
             return;

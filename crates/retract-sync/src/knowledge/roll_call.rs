@@ -114,6 +114,9 @@ impl Node {
                 return self.now.steady_ms - owed.since_ms < self.tuning.link_timeout_ms + RECEIPT_MS;
             };
             let lacking = self.lacking(peer, told, owed);
+            if lacking.as_ref().is_some_and(Vec::is_empty) {
+                self.forget_partner(peer);
+            }
             lacking.map(|lacking| self.links.send(peer, &Message::Receipt { stamp: owed.stamp, lacking })).is_none()
         });
         self.knowledge.callers.extend((!owed.is_empty()).then_some(peer));

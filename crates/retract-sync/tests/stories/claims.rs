@@ -297,7 +297,9 @@ fn with_a_machine_dead_every_document_works_and_names_it_only_if_it_was_a_home()
         }
     }
     assert!(!says_safe(&mut cluster, "ada"));
-    cluster.drain("ada", "eve").unwrap();
+    // It died with the first power cut, after which any disk may have been put back.
+    assert!(matches!(cluster.drain("ada", "eve"), Err(Error::Refused(_))));
+    cluster.order_drain("ada", "eve", true).unwrap();
     cluster.pass(5_000);
     assert_every_claim_is_positive(&mut cluster, &FIVE[..4], &docs);
 }

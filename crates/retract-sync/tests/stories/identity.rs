@@ -247,7 +247,6 @@ fn a_guessed_identity_is_still_a_guess_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "open: guessed-id")]
 fn an_empty_peer_that_guesses_the_id_of_one_that_has_moved_is_no_loss() {
     let mut cluster = Cluster::of(&THREE);
     let cyd = cluster.id("cyd");
@@ -256,10 +255,12 @@ fn an_empty_peer_that_guesses_the_id_of_one_that_has_moved_is_no_loss() {
         cluster.add(format!("{heir}'s seed").leak(), |_| {});
         cluster.pass(delay_ms);
         cluster.add(heir, |profile| profile.id = cyd);
+        // With the same seed it would also derive the name of Cyd's folder.
+        cluster.peer(heir).config.seed = 10 + delay_ms;
+        cluster.restart_with(heir, MemoryDisk::default());
         cluster.pass(3_000);
     }
     let lost = cluster.node("ada").members().filter(|member| member.marks.lost > 0);
     let lost = Vec::from_iter(lost.map(|member| member.profile.name.as_str()));
-    assert!(lost.iter().all(|name| *name == "cyd"), "{lost:?}");
-    assert!(lost.is_empty(), "open: guessed-id");
+    assert!(lost.is_empty(), "{lost:?}");
 }

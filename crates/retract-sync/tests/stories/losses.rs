@@ -424,22 +424,84 @@ fn a_new_disk_is_no_newcomer() {
     assert_eq!(saves(&mut cluster, "ada"), 8);
 }
 
-#[test]
-#[should_panic(expected = "open: known-5")]
-fn a_machine_that_was_silent_while_another_was_put_back_to_a_recent_copy_needs_an_explicit_order() {
+/// Two homes save an edit alone. The first dies, and the second is put back to a copy that was made before `meanwhile`.
+/// Gives the first, and the machines that are no homes of that edit.
+fn lose_one_and_put_one_back(
+    before: impl Fn(&mut Cluster, Name),
+    meanwhile: impl Fn(&mut Cluster, Name),
+) -> (Cluster, Name, Vec<Name>) {
     let mut cluster = five();
     let doc = cluster.create("ada", "Pay.");
     cluster.pass(15_000);
     let homes = cluster.holders(doc);
     let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes[..2].contains(name)));
+    before(&mut cluster, homes[0]);
     let old = cluster.peer(homes[1]).disk.durable_copy();
+    meanwhile(&mut cluster, homes[0]);
     rest.iter().for_each(|far| homes[..2].iter().for_each(|near| cluster.cut(near, far)));
     cluster.append_saved(homes[0], doc, " Mine.");
     cluster.power_off(homes[0]);
     cluster.restart_with(homes[1], old);
     cluster.heal();
     cluster.pass(5_000);
-    assert!(cluster.drain(rest[0], homes[0]).is_err(), "open: known-5");
+    cluster.power_off(homes[1]);
+    cluster.start(homes[1]);
+    cluster.pass(5_000);
+    (cluster, homes[0], rest)
+}
+
+#[test]
+fn a_machine_that_was_silent_while_another_was_put_back_to_a_recent_copy_needs_an_explicit_order() {
+    let (mut cluster, dead, rest) = lose_one_and_put_one_back(|_, _| {}, |_, _| {});
+    assert!(matches!(cluster.drain(rest[0], dead), Err(Error::Refused(_))));
+    cluster.order_drain(rest[0], dead, true).unwrap();
+    cluster.pass(6_000);
+    assert!(says_safe(&mut cluster, rest[0]));
+}
+
+#[test]
+fn so_does_one_that_was_off_when_that_copy_was_made() {
+    let (mut cluster, dead, rest) = lose_one_and_put_one_back(
+        |cluster, name| (cluster.power_off(name), cluster.pass(5_000)).1,
+        |cluster, name| (cluster.start(name), cluster.pass(3_000)).1,
+    );
+    assert!(matches!(cluster.drain(rest[0], dead), Err(Error::Refused(_))));
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn and_one_that_was_cut_off_then() {
+    let (mut cluster, dead, rest) = lose_one_and_put_one_back(
+        |cluster, name| (cluster.isolate(name), cluster.pass(8_000)).1,
+        |cluster, _| (cluster.heal(), cluster.pass(3_000)).1,
+    );
+    assert!(cluster.drain(rest[0], dead).is_err(), "open: known-5");
+}
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn no_list_is_whole_without_a_machine_that_was_silent_while_another_was_put_back() {
+    let (mut cluster, _, rest) = lose_one_and_put_one_back(|_, _| {}, |_, _| {});
+    let list = cluster.survey(rest[0], Query::Documents(Filter { limit: 99, ..Filter::default() }));
+    assert!(list.may_hide, "open: known-5");
+}
+
+#[test]
+fn restarts_well_before_or_after_a_machine_has_died_need_no_explicit_order() {
+    let mut cluster = five();
+    let restart = |cluster: &mut Cluster, names: &[Name]| {
+        names.iter().for_each(|name| cluster.power_off(name));
+        names.iter().for_each(|name| cluster.start(name));
+    };
+    restart(&mut cluster, &FIVE);
+    assert!((0..100).any(|_| says_safe(&mut cluster, "ada")));
+    cluster.power_off("eve");
+    cluster.pass(5_000);
+    for names in [&FIVE[..1], &FIVE[..4]] {
+        restart(&mut cluster, names);
+        cluster.pass(3_000);
+    }
+    cluster.drain("ada", "eve").unwrap();
 }
 
 #[test]

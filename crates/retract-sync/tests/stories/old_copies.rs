@@ -98,7 +98,10 @@ fn assert_old_text_is_doubted(cluster: &mut Cluster, docs: &[DocId], for_ms: u64
         for (doc, name) in Vec::from_iter(docs.iter().flat_map(|doc| Some(*doc).zip(cluster.holders(*doc).pop()))) {
             let now = cluster.now();
             if cluster.node(name).replicas(now, doc).iter().all(|it| it.in_touch) {
-                assert_eq!(cluster.node(name).summary(doc).unwrap().chars as usize, "Old and new".len());
+                // The summary trails a copy that is in memory.
+                let summed = cluster.node(name).summary(doc).unwrap().chars as usize;
+                let chars = cluster.node(name).read(now, doc, |it| it.text().len()).unwrap_or(summed);
+                assert_eq!(chars, "Old and new".len());
                 in_touch += 1;
             }
         }
