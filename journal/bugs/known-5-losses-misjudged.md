@@ -41,11 +41,36 @@ A start that was announced but never stored made the next one look like an old d
 
 An empty folder at a moved server's old address took that server's entry for its own lost disk (seed 310007409 at fa1e3b8). It now ignores an entry that is not in its place.
 
+The moved server could still take that guesser's entry for a disk that it had lost. An entry of another disk and place that is not known has saved nothing, so it is no loss.
+The story `an_empty_peer_that_guesses_…` never reached this code: with one seed, both folders drew the same ID. They now differ.
+
+## Waits that did not end
+
+A breaker wrote `waits.rs`. Clusters of 2 to 70 formed, and newcomers joined past dead and full machines. Two stories failed.
+
+- A server's return had every laptop awaited that was linked when it died, however long it had worked on since. Its neighbours now have those laptops show
+  their copies after three link timeouts, by when nobody relies on what they stored, and drop each that does. A server that is cut off cannot confirm such a copy alone.
+  Tests: `a_laptop_that_has_worked_on_…`, `operate_outage_leaves_laptop_awaited.py`. Cost: a list in the entry, and a store of the visitors at each new link of a laptop.
+- A neighbour whose disk was put back dropped its number from its entry. The others went on waiting for it, and the laptop could never learn it, so it was awaited
+  even while online. A server now takes back the numbers in its earlier entries. Test: `a_disk_that_is_put_back_forgets_no_number_…`.
+
+## A machine that is dead while another is put back
+
+**Fix.** `knowledge/losses/partners.rs`. After a start, a server reports each neighbour that it has not caught up with, and `drain` needs the flag for those.
+So that an ordinary restart does not cause that, it stores which silent neighbours it no longer depends on.
+
+**Tests.** `a_machine_that_was_silent_while_…`, `so_does_one_that_was_off_…`, `restarts_well_before_or_after_…`.
+
+**Costs.** A machine that dies in a power cut needs the flag, since that looks the same. `with_a_machine_dead_every_document_works_…` and the simulator's operator
+now pass it in that case. A field in the roster and in a status, and a roll call each second until a silent neighbour is cleared.
+
 ## Open
 
-Each needs two machines to fail together, and has a story that is expected to fail.
+Each has a story that is expected to fail.
 
 | Story | A fix would need |
 | --- | --- |
-| `a_machine_that_was_silent_while_another_was_put_back_…` | `--accept-loss` for every dead machine after any other's restart, since the two look the same. That was not tried. |
-| `a_newcomer_that_has_stood_in_…` | That such a newcomer never saves, which is what stopped seed 500215 |
+| `and_one_that_was_cut_off_then` | The flag for every dead machine after any later restart. The old copy says that the machine is cleared, and nothing else differs. |
+| `no_list_is_whole_without_…` | That no list is whole after a power cut which kills one machine, since the two look the same |
+| `a_newcomer_that_has_stood_in_…` | That such a newcomer never saves, which is what stopped seed 500215. Or that a pair's lists are never whole again once a disk was replaced while the other was off, since the two machines then hold the same bytes as if nobody had stood in. |
+| `a_server_that_was_off_while_another_restarted_…` | That the others tell it which visits ended while it was off. Its own list is all that it has, and may be the only one. |

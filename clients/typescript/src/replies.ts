@@ -258,7 +258,7 @@ export interface DocAtRisk {
 }
 export interface PeerStatus {
   /**
-   * A laptop that has not been online since a server lost data, and may hold the only copy of a saved edit.
+   * A laptop that may hold the only copy of a saved edit, since a server has lost data or was restarted under it.
    */
   awaited: boolean;
   /**

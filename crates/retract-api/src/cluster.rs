@@ -115,7 +115,7 @@ pub struct PeerStatus {
     #[serde(default)]
     #[schema(required = true)]
     pub unreadable: u64,
-    /// A laptop that has not been online since a server lost data, and may hold the only copy of a saved edit.
+    /// A laptop that may hold the only copy of a saved edit, since a server has lost data or was restarted under it.
     #[serde(default)]
     #[schema(required = true)]
     pub awaited: bool,
@@ -187,7 +187,7 @@ pub struct Drain {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancel: bool,
     /// Gives up a machine that does not answer although saved edits may be on its disk alone. That is so if it has
-    /// been out of reach since another was given up or lost data, and is otherwise refused.
+    /// been out of reach since another was given up, lost data or stopped, and is otherwise refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accept_loss: bool,
 }
