@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { RevertReply } from "../src/api/types";
-import { stillFails, type Tab, World } from "./browser";
+import { type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 const PAY = "The Hirer will pay each invoice within 30 days.";
@@ -206,7 +206,7 @@ test("editor-21: a revert does not join a clause to the line before", async () =
   await ana.button(/^Take back \d/).click();
   await ana.shows(/./, ".receipt");
   const text = await settled();
-  stillFails(() => expect(text.split("\n")).toContain(clause));
+  expect(text.split("\n")).toContain(clause);
 });
 
 test.for(["Remove it", "Put the original back"])(

@@ -9,7 +9,7 @@ use super::scene::{Scene, Touched};
 use super::survey::{Survey, Traced};
 use super::window::{Cell, Cells, Window};
 use crate::checkout::{MarkKind, Standing};
-use crate::local::{Op, Slots};
+use crate::local::{Aside, Op, Slots};
 use crate::{KeptKind, Size};
 
 /// A kept place, before it is named.
@@ -37,6 +37,14 @@ impl Scene<'_> {
     /// Whether the revert or undo has shown or hidden a stretch.
     pub fn has_flipped(&self, one: &Touched) -> bool {
         one.wrote != one.deleted && one.stretch.visible == self.comes(one) && !self.is_lost(one)
+    }
+
+    /// Whether a stretch is a line end that stays only to set others' words apart, as a soft space would.
+    fn only_parts_lines(&self, one: &Touched) -> bool {
+        let (view, stretch) = (self.view, &one.stretch);
+        let keeps = view.marks().of_kind(stretch.marks, stretch.slots.start, MarkKind::Keep);
+        let mut keeps = keeps.filter(|&op| view.acts(MarkKind::Keep, op)).peekable();
+        keeps.peek().is_some() && keeps.all(|op| view.history.is_claim(op, Aside::Pin))
     }
 
     /// Whether a stretch is hidden, and would be whichever way the edits stood.
@@ -72,7 +80,7 @@ impl Scene<'_> {
 
     fn departure(&self, one: &Touched, blame: &mut Blame) -> Option<(KeptKind, Vec<Op>)> {
         let (view, stretch, comes) = (self.view, &one.stretch, self.comes(one));
-        if if stretch.visible { comes } else { one.wrote == one.deleted } {
+        if if stretch.visible { comes || self.only_parts_lines(one) } else { one.wrote == one.deleted } {
             return None;
         }
         let mut by = Vec::new();
@@ -213,7 +221,7 @@ impl Survey<'_> {
             spend(1);
             if let Some(one) = self.touched(cell).filter(|_| last != cell.part()) {
                 let (goes, comes) = (self.scene.goes(one), self.scene.comes(one));
-                gap.holds |= if cell.visible { goes } else { comes };
+                gap.holds |= if cell.visible { goes && !self.scene.only_parts_lines(one) } else { comes };
                 if goes && !cell.visible {
                     (gap.gone, gap.overwritten) =
                         (gap.gone.or(cell.part()), gap.overwritten || self.scene.is_lost(one));

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::claim::Claim;
 use super::sight::State;
 use super::window::{Cell, Focus, Window};
-use super::{bearing, place, spaces, steady, value};
+use super::{bearing, line_ends, place, spaces, steady, value};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Slot};
 
@@ -53,6 +53,7 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
         claim(draft, steady::needless_keeps(draft.sight(), &window));
     }
     held.into_iter().for_each(|slot| set_apart(draft, draft.sight().offset_of(slot)));
+    draft.claim(line_ends::claim(draft.sight(), [written.start, written.end], deleted.map(|(first, _)| first)));
     steady::note_outgrown(draft, written, deleted);
 }
 

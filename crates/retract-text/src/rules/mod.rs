@@ -16,6 +16,7 @@ mod holes;
 mod judging;
 mod keystroke;
 mod leans;
+mod line_ends;
 mod moves;
 mod open_cuts;
 mod original;

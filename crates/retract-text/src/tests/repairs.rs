@@ -116,7 +116,7 @@ fn ctrl_z_of_a_last_key_leaves_the_word_as_it_was_before_that_key() {
 fn numbers_that_a_sign_parted_stay_apart() {
     for (text, by_agent, by_lawyer, wanted) in [
         ("Pay in days.", "in [|30+15 ]days", ["[30|60]+", "+[15|10]"], "Pay in 60 10 days."),
-        ("Fees:\nEnd.", "Fees:\n[|#500#80#\n]", ["[500|600]", "[80|90]"], "Fees:\n600 90 End."),
+        ("Fees:\nEnd.", "Fees:\n[|#500#80#\n]", ["[500|600]", "[80|90]"], "Fees:\n600 90\nEnd."),
     ] {
         let (mut document, agent, _) = story(text, &[by_agent], &by_lawyer);
         document.take_back(agent);
@@ -207,4 +207,20 @@ fn a_revert_repairs_a_place_however_much_has_been_typed_there() {
     document.change(lawyer, "days[|!]");
     document.take_back(agent);
     assert_eq!(document.agreed_text(), "Pay in 60 10 days!.");
+}
+
+#[test]
+fn a_corrected_word_of_a_new_line_stays_on_a_line_of_its_own() {
+    let text = "4. Fees. Pay each quarter.\n5. Notices. Write.\n";
+    for by_agent in ["[|4A. Audit. It is due every year.\n]5.", "quarter.[|\n4A. Audit. It is due every year.]"] {
+        let (mut document, agent, _) = story(text, &[by_agent], &["[year|month]"]);
+        let revert = document.take_back(agent);
+        assert_eq!(document.agreed_text(), "4. Fees. Pay each quarter.\nmonth\n5. Notices. Write.\n");
+        let kept = document.report(revert).unwrap().kept;
+        assert!(kept.iter().all(|it| !it.text.contains('\n')) && kept.iter().any(|it| it.text == "month"), "{kept:?}");
+    }
+    // A line end that only parted an older line goes.
+    let (mut document, agent, _) = story("Pay now and later.", &["now[| or never\n] and"], &["[never|soon]"]);
+    document.take_back(agent);
+    assert!(!document.agreed_text().contains('\n'));
 }

@@ -1,6 +1,6 @@
 //! Soft spaces that do not show yet. They part the words of a revert or an undo from those of a change that races it.
 
-use retract_prose::is_letter;
+use retract_prose::{is_letter, is_line_end};
 
 use super::strip::{Cell, Shows, Strip};
 use crate::checkout::{Form, MarkKind, OpSet, Standing, takes_space_after, takes_space_before, would_touch};
@@ -67,6 +67,14 @@ pub(super) fn missing(strip: &Strip, turned: &OpSet) -> Vec<Guard> {
         let mut text = gap.clone().filter(|&index| cells[index].form == Form::Text);
         let blanks = [text.next(), text.next_back()].into_iter().flatten().filter(|&it| cells[it].char.is_whitespace());
         guards.extend(blanks.filter_map(|after| Some(Guard { after, leads: false, edit: turner(after)? })));
+        // A line end that stays for someone's word goes when that is taken back too.
+        let is_held = |cell: &Cell| {
+            is_line_end(cell.char)
+                && turned.holds(cell.writer)
+                && strip.view.standing(cell.writer) == Standing::Reverted
+        };
+        let held = right.filter(|&right| is_held(&cells[right]));
+        guards.extend(held.map(|after| Guard { after, leads: false, edit: cells[after].writer }));
         let starting = right.filter(|&right| right > 0 && takes_space_before(cells[right].char));
         guards
             .extend(starting.and_then(|right| Some(Guard { after: right - 1, leads: true, edit: word(right, last)? })));

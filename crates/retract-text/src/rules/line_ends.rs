@@ -1,0 +1,87 @@
+//! A word that someone has put into another run's new line keeps that line's end.
+//!
+//! Otherwise the word would run into the next line when the rest of its own is taken back, and a clause there would lose
+//! its number.
+
+use retract_prose::{is_letter, is_line_end};
+
+use super::claim::Claim;
+use super::sight::{LONGEST_WORD, Sight, in_order};
+use crate::change::Role;
+use crate::checkout::Form;
+use crate::local::{Aside, RunIx, Slot};
+
+/// How far a line is read on each side of an edit, and a run's lines are followed back.
+const LONGEST_LINE: usize = 2_000;
+const LONGEST_PASSAGE: u32 = 20_000;
+
+/// The claim on the end of the line at an offset, if an edit there has another run's text beside it or has `deleted` some.
+pub(super) fn claim(sight: Sight, edges: [u32; 2], deleted: Option<Slot>) -> Option<Claim> {
+    let history = sight.view.history;
+    let is_theirs = |slot: &Slot| !sight.is_own(slot.chain) && history.run_of(slot.chain).opening.role != Role::Import;
+    let beside = edges.into_iter().zip([false, true]).filter_map(|(at, forward)| sight.shown_from(at, forward).next());
+    beside.map(|(_, slot, _)| slot).chain(deleted).find(is_theirs)?;
+
+    // A space counts, since the letters after it are plain keys. `oldest` has the first slot of each run in the line.
+    let (mut has_word, mut oldest) = (false, Vec::<Slot>::new());
+    let mut side = |forward| {
+        for ((c, slot, stretch), passed) in sight.shown_from(edges[1], forward).take(LONGEST_LINE).zip(0..) {
+            let run = sight.run_of(slot.chain);
+            if is_line_end(c) {
+                return Some(Some((slot, if forward { edges[1] + passed } else { edges[1] - passed })));
+            } else if history.run(run).opening.role == Role::Import {
+                return None;
+            }
+            let is_held = || stretch.marks != 0 && sight.own_claims(stretch.marks).next().is_some();
+            has_word = has_word || (stretch.form == Form::Text && run == sight.run) || (is_letter(c) && is_held());
+            match oldest.iter_mut().find(|known| sight.run_of(known.chain) == run) {
+                _ if stretch.form != Form::Text => {}
+                Some(known) if slot.n < known.n => *known = slot,
+                Some(_) => {}
+                None => oldest.push(slot),
+            }
+        }
+        Some(None)
+    };
+    let (end, start) = (side(true)?, side(false)?);
+    let oldest = || oldest.iter().map(|&slot| (sight.run_of(slot.chain), sight.written_at(slot)));
+    let mut claim = Claim::new(Aside::Pin);
+    for (side, forward) in [(start, false), (end, true)] {
+        let Some((first, offset)) = side.filter(|(slot, _)| is_theirs(slot)) else { continue };
+        let (run, time) = (sight.run_of(first.chain), sight.written_at(first));
+        let pins = sight.own_claims(sight.marks_of(first));
+        let began = oldest().find(|known| known.0 == run).map_or(time, |known| known.1.min(time));
+        // A line end that parts an older line goes with its run.
+        let is_new_line = oldest().all(|(_, written_at)| written_at >= began);
+        if !is_new_line || starts_line(sight, offset, run, began) != forward {
+            continue;
+        }
+        claim.replaces.extend(pins.filter(|&op| sight.is_claim(op, Aside::Pin)));
+        let ends = sight.shown_from(offset, forward).take(LONGEST_WORD);
+        let ends = ends.take_while(|&(c, slot, _)| has_word && is_line_end(c) && sight.run_of(slot.chain) == run);
+        let mut ends: Vec<Slot> = ends.map(|(_, slot, _)| slot).collect();
+        ends.sort_unstable_by_key(|slot| slot.n);
+        ends.into_iter().for_each(|slot| claim.keep(sight, slot));
+    }
+    Some(claim)
+}
+
+/// Whether the lines that a run has written before an offset began at the start of a line. Each then has its end after
+/// it. If they began at the end of one, each has it before it.
+fn starts_line(sight: Sight, offset: u32, run: RunIx, began: u32) -> bool {
+    let mut passed = 0;
+    for stretch in sight.shown_stretches(None, offset, false) {
+        if sight.run_of(stretch.slots.chain) != run && stretch.form == Form::Text {
+            let mut slots = in_order(stretch.slots, false).take((LONGEST_PASSAGE - passed) as usize);
+            let is_older = |slot: &Slot| sight.written_at(*slot) < began;
+            if let Some(slot) = is_older(&stretch.slots.first()).then(|| slots.find(is_older)).flatten() {
+                return is_line_end(sight.view.history.char(slot));
+            }
+        }
+        passed += stretch.slots.len();
+        if passed >= LONGEST_PASSAGE {
+            break;
+        }
+    }
+    true
+}
