@@ -9,5 +9,6 @@ An undo lifted both, and a third request took the span back again. The settlemen
 
 **Fix.** A report in the record says whether it is a settlement's, and such a report makes no claim about the run. The text is judged as before.
 `only_a_revert_that_was_written_as_a_settlement_may_be_lifted_alone` tests both sides.
+At first the peer's word was enough, which would have excused a plain revert that was written as a settlement. A reviewer must now have made a choice for that run.
 
 **Not fixed.** The checker still expects an undo of such a reply's `revert` to restore the run, though it lifts only the settlement. No run has shown that.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use crate::history::{History, Write, marks_of};
-use crate::{Action, Outcome, Promise, Revert, Verdict};
+use crate::{Action, Deed, Outcome, Promise, Revert, Verdict};
 
 /// Ordered so that `min` is "and" and `max` is "or".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,8 +138,10 @@ fn claimed_states(history: &History, run: &str, taken: &[&Write<Revert>], whole:
     let reports = history.reports.iter().filter(|it| history.is_final(&it.call) && names.contains(it.revert.as_str()));
     let listings = history.listings.iter().filter(|listing| whole && history.is_final(&listing.call));
     let listed = listings.flat_map(|listing| &listing.runs).filter(|listed| listed.run == run);
+    // Only a choice is written as a settlement. Any other request's report answers for the run, whatever it is called.
+    let has_choice = history.notes.iter().any(|note| matches!(&note.deed, Deed::Choice { run: of } if of == run));
     reports
-        .filter(|report| !report.settles)
+        .filter(|report| !(report.settles && has_choice))
         .map(|report| report.reverted)
         .chain(listed.map(|listed| listed.reverted))
         .collect()

@@ -269,8 +269,10 @@ fn only_a_revert_that_was_written_as_a_settlement_may_be_lifted_alone() {
             kept,
         }))
     };
-    assert_eq!(lifted(true).verdict().status(Promise::Undo), Status::Passed);
-    lifted(false).breaks(Promise::Undo);
+    let choice = || Event::Note(Note { call: call("p0", 20), deed: Deed::Choice { run: "a".into() } });
+    assert_eq!(lifted(true).with(choice()).verdict().status(Promise::Undo), Status::Passed);
+    lifted(false).with(choice()).breaks(Promise::Undo);
+    lifted(true).breaks(Promise::Undo);
 }
 
 #[test]
