@@ -99,11 +99,16 @@ impl Drop for Peer {
 }
 
 /// Lowers the calling thread's priority, so that on one core the event loop runs first. Only Linux sets it per thread.
-/// A thread that has the core keeps it for a slice of some milliseconds, so this also asks for the shortest slice,
-/// which kernels before 6.12 ignore.
 pub(crate) fn yield_to_typing() {
+    take_short_slices(10);
+}
+
+/// A thread that has the core keeps it for a slice of some milliseconds. This asks for the shortest slice, which kernels
+/// before 6.12 ignore, and lowers the thread's priority by `nicer`.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn take_short_slices(nicer: i32) {
     #[cfg(target_os = "linux")]
-    if let Ok(sched_nice) = rustix::process::nice(10) {
+    if let Ok(sched_nice) = rustix::process::nice(nicer) {
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,

@@ -1,6 +1,7 @@
 //! What a running peer has around its service, and lends to it: links, disk, threads and tasks.
 
 use std::ops::Deref;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use retract_service::live::Socket;
 use retract_service::{Core, Failure, ForwardError, Host, Repeat, Response, Task};
 use retract_sync::{Action, Job, Node, PeerId};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::clock::{Clock, random};
 use crate::disk::Disk;
@@ -49,10 +50,7 @@ impl Shell {
     async fn work(self, job: Job) {
         let result = if job.is_urgent() {
             let _turn = self.0.urgent_workers.acquire().await;
-            // A worker that has lowered its priority cannot get it back.
-            let thread = std::thread::Builder::new().name("urgent".into()).spawn(|| job.run());
-            let thread = thread.expect("the system can start a thread");
-            on_worker(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
+            on_urgent_thread(|| job.run()).await
         } else {
             let _turn = self.0.workers.acquire().await;
             on_worker(|| job.run()).await
@@ -97,8 +95,14 @@ impl Host for Tokio {
         Box::pin(tokio::task::yield_now())
     }
 
-    fn off_loop(&self, work: Box<dyn FnOnce() + Send>) -> Task {
-        Box::pin(on_worker(work))
+    fn off_loop(&self, is_urgent: bool, work: Box<dyn FnOnce() + Send>) -> Task {
+        if !is_urgent {
+            return Box::pin(on_worker(work));
+        }
+        Box::pin(on_urgent_thread(|| {
+            crate::peer::take_short_slices(0);
+            work()
+        }))
     }
 
     fn random(&self) -> [u8; 16] {
@@ -135,10 +139,18 @@ impl Host for Tokio {
     }
 }
 
+/// At the event loop's priority, which a worker cannot get back.
+async fn on_urgent_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (done, result) = oneshot::channel();
+    let run = move || drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+    std::thread::Builder::new().name("urgent".into()).spawn(run).expect("the system can start a thread");
+    result.await.expect("the thread always answers").unwrap_or_else(|panic| resume_unwind(panic))
+}
+
 async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Ok(panic)) => resume_unwind(panic),
         // Cancelled, so the runtime is stopping and is about to drop this task too.
         Err(Err(_)) => std::future::pending().await,
     }

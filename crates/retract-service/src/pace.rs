@@ -102,21 +102,24 @@ impl Pace {
 
     /// Waits for the caller's turn to run work whose cost grows with a document's size.
     pub async fn turn(&self, caller: &Caller) -> Turn {
-        let lane = if caller.0.kind == Kind::Agent { &self.agents_lane } else { &self.peoples_lane };
-        Turn { permit: lane.enter().await, core: self.core.clone() }
+        let is_persons = caller.0.kind != Kind::Agent;
+        let lane = if is_persons { &self.peoples_lane } else { &self.agents_lane };
+        Turn { permit: lane.enter().await, is_persons, core: self.core.clone() }
     }
 }
 
 pub struct Turn {
     permit: Permit,
+    is_persons: bool,
     core: Core,
 }
 
 impl Turn {
     /// The other thread holds the turn, since it goes on even if the client hangs up.
     pub async fn off_loop<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-        let (Self { permit, core }, (done, result)) = (self, oneshot::channel());
-        core.host().off_loop(Box::new(move || drop((done.send(retract_sync::contain(work)), permit)))).await;
+        let (Self { permit, is_persons, core }, (done, result)) = (self, oneshot::channel());
+        let work = Box::new(move || drop((done.send(retract_sync::contain(work)), permit)));
+        core.host().off_loop(is_persons, work).await;
         Ok(result.await.expect("the work has run")?)
     }
 }

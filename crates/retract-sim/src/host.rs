@@ -71,10 +71,10 @@ impl Host for Mailbox {
     }
 
     fn yield_now(&self) -> Task {
-        self.off_loop(Box::new(|| {}))
+        self.off_loop(false, Box::new(|| {}))
     }
 
-    fn off_loop(&self, work: Box<dyn FnOnce() + Send>) -> Task {
+    fn off_loop(&self, _: bool, work: Box<dyn FnOnce() + Send>) -> Task {
         let (end, ended) = oneshot::channel::<()>();
         self.leave(Effect::OffLoop(Box::new(|| drop((work(), end)))));
         Box::pin(async { ended.await.unwrap_or(()) })
