@@ -1,6 +1,6 @@
 //! Stored bytes that rot, on one disk or on several.
 
-use retract_store::{Disk, DiskFile};
+use retract_store::{Disk, DiskFile, MemoryDisk};
 use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
@@ -247,7 +247,7 @@ fn nor_for_one_that_was_stored_together_with_an_edit_that_had_not_seen_it() {
     cluster.append("cyd", doc, "cat", None, " and a good deal more than was lost");
     cluster.append("cyd", doc, "cal", None, " and more again");
     wipe_from(&mut cluster, "ada", "first");
-    cluster.restart_with("ben", retract_store::MemoryDisk::default());
+    cluster.restart_with("ben", MemoryDisk::default());
     cluster.heal();
     cluster.start("ada");
     cluster.pass(10_000);
@@ -287,4 +287,52 @@ fn whatever_damage_one_disk_takes_again_and_again_raises_no_alarm() {
             cluster.pass(500);
         }
     }
+}
+
+/// Ada's damaged log has lost " first". Cyd was cut off when that was written, and so was Ben unless it `is_saved`.
+fn lose_last_edit(is_saved: bool, meanwhile: impl Fn(&mut Cluster, MemoryDisk)) -> (Cluster, DocId) {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", &"Pay".repeat(50));
+    cluster.pass(10_000);
+    let bens_old_disk = cluster.peer("ben").disk.durable_copy();
+    cluster.isolate(if is_saved { "cyd" } else { "ada" });
+    let first = cluster.append("ada", doc, "amy", None, " first");
+    assert_eq!(cluster.is_saved("ada", doc, first), is_saved);
+    cluster.pass(50);
+    wipe_from(&mut cluster, "ada", "first");
+    meanwhile(&mut cluster, bens_old_disk);
+    cluster.heal();
+    cluster.start("ada");
+    cluster.pass(15_000);
+    assert_eq!(cluster.read("ada", doc).unwrap(), "Pay".repeat(50));
+    (cluster, doc)
+}
+
+#[test]
+fn damage_to_an_edit_that_was_never_saved_is_no_alarm() {
+    let (mut cluster, doc) = lose_last_edit(false, |_, _| {});
+    cluster.append_saved("ada", doc, " anew");
+    for _ in 0..2 {
+        cluster.pass(3_000);
+        assert!(!cluster.node("ada").has_lost_changes(doc) && is_safe(&mut cluster));
+        assert!(TRIO.iter().all(|name| cluster.read(name, doc).unwrap().ends_with("Pay anew")));
+        restart_all(&mut cluster);
+    }
+}
+
+#[test]
+fn but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit() {
+    let put_back = |cluster: &mut Cluster, old| cluster.restart_with("ben", old);
+    let emptied = |cluster: &mut Cluster, _| cluster.restart_with("ben", MemoryDisk::default());
+    for (mut cluster, doc) in [lose_last_edit(true, put_back), lose_last_edit(true, emptied)] {
+        assert!(cluster.node("ada").has_lost_changes(doc) && !is_safe(&mut cluster));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open: lost-edits-alarm")]
+fn damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm() {
+    let (mut cluster, doc) =
+        lose_last_edit(false, |cluster, _| cluster.peer("ada").disk.remove("blob-roster").unwrap());
+    assert!(!cluster.node("ada").has_lost_changes(doc), "open: lost-edits-alarm");
 }
