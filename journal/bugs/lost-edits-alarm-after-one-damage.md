@@ -3,8 +3,20 @@
 Open in part. It breaks Y6.
 
 **How it shows.** One machine's files are damaged under load, and the other homes are whole. It mends its copies, and has the same version and text as they do, but says `lost_changes` for a few documents.
-`status` is never Safe again. No saved edit is missing. The black-box checker saw it in seed 3 at fa1e3b8, and in seed 7303 at c61bac5.
+`status` is never Safe again. No saved edit is missing. The black-box checker saw it in seed 3 at fa1e3b8, in seed 7303 at c61bac5, and in seed 1 at fa90aed. 49cbb37 had fixed the case without load.
 
-**Tried.** 49cbb37 fixed the case without load, which `promise_damage_is_mended.py` shows. Seed 1 then failed in the same way at fa90aed, after one damage: a snapshot's bits flipped, the roster removed, and the log cut short and flipped.
+**Cause.** Damage to a change that was on that disk alone raised the same alarm as the loss of a saved one. That this is what seed 1 met is likely, but not shown: its disks were not kept.
+The machine had been cut off until a second before the damage, and lost the last 184 KB of its log. No client had written to the four documents there in that time, but each had automatic runs of that
+peer, which it closes by itself. Five more runs of the checker with a trace of each verdict, three of them with about ten damages, raised no alarm.
 
-**Cause.** Not traced. The damage may have hit unsaved changes that only this machine had, and then the alarm is the documented one. There is no test of this case.
+**Fix.** `replica/unsaved_loss.rs`. A saved change is on a second machine. So there is no alarm if every possible holder has answered, no laptop pins the document, and no other server has restarted
+or lost data since this peer stored its roster. The bytes are set aside as before. Tests: `damage_to_an_edit_that_was_never_saved_is_no_alarm`, and
+`but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit`.
+
+**Ruled out.** Going by the roster's losses alone. A disk that is put back to a recent copy announces none, so a real loss would have been silent.
+
+**Costs.** An edit that got 202 and is then damaged goes with only a line in the log. So would changes that a restore brought to one server of a running cluster, if they are damaged before they spread,
+and the edits of a laptop whose pin was lost with them, if its disk goes too.
+
+**Open.** Where that proof is lacking, the alarm stays. Seed 1 is such a case, since the roster was removed too: `damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm` is expected to fail.
+A fix would have each holder say that it has run without a break since it last had all of this peer's changes.
