@@ -22,3 +22,4 @@ At a load of 230, the same two calls then took 24 s each. `promise_report_starve
 **The revert at 3 million operations.** `LONG=1` of `random_faults` never counted it, so the recorder ran with `--long` and no faults at cda160e. It is no hang. Writing the history took 154 s and the run 106 s,
 which is more than those fault runs last. Then all 402 attempts at the revert ran out of the recorder's 1.5 s, though 39 reverts were written: the reply waits for a report of 2,469 places.
 One more revert, with those 39 standing, answered after 10.7 s of the peer's processor time and 72 s by the clock. The recorder's limit is unchanged, and the run was not repeated with the fix.
+On a copy of those disks, the fixed peer answered after 5.1 s and 27 s. Half of that time is in `Chain::stroke_of`.
