@@ -148,28 +148,20 @@ fn but_it_is_if_it_was_off_all_that_time_or_has_come_back_to_that_server() {
 
 #[test]
 fn and_if_only_that_server_has_confirmed_its_copy() {
-    let names = names(5);
-    let mut cluster = Cluster::of(&names);
-    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
-    let doc = cluster.create(names[0], "Pay.");
-    cluster.pass(15_000);
-    let homes = cluster.holders(doc);
-    cluster.written("laptop", Need::Pin { doc, pinned: true }, 1_000).unwrap();
-    cluster.pass(3_000);
-    let old = cluster.peer(homes[0]).disk.durable_copy();
-    names.iter().for_each(|far| cluster.cut(homes[0], far));
-    homes[1..].iter().for_each(|far| cluster.cut("laptop", far));
+    let (mut cluster, doc) = office();
+    let old = cluster.peer("ada").disk.durable_copy();
+    ["ada", "laptop"].into_iter().for_each(|near| cluster.cut(near, "cyd"));
+    // Ben keeps up with Ada and passes the roster on, but stores nothing.
+    cluster.peer("ben").disk_stalled = true;
     let change = cluster.append("laptop", doc, "lou", None, " Mine.");
     assert!(cluster.is_saved("laptop", doc, change));
-    for _ in 0..10 {
-        cluster.survey("laptop", Query::Status);
-        cluster.pass(3_000);
-    }
-    cluster.power_off("laptop");
-    cluster.restart_with(homes[0], old);
+    restart(&mut cluster, "laptop");
+    cluster.pass(30_000);
+    ["laptop", "ben"].into_iter().for_each(|name| cluster.power_off(name));
+    cluster.restart_with("ada", old);
     cluster.heal();
     cluster.pass(6_000);
-    assert!(!says_safe(&mut cluster, homes[1]));
+    assert_eq!(cluster.node("cyd").status().awaited, [cluster.id("laptop")]);
 }
 
 #[test]
@@ -207,4 +199,46 @@ fn a_new_disk_while_laptops_come_and_go_ends_safe() {
         cluster.pass(4_000);
         assert!(says_safe(&mut cluster, name));
     }
+}
+
+#[test]
+fn a_visit_ends_under_load_and_past_a_machine_that_is_dead_or_full() {
+    for is_full in [false, true] {
+        let (mut cluster, doc) = office();
+        if is_full {
+            cluster.peer("cyd").disk.set_full(true)
+        } else {
+            cluster.power_off("cyd")
+        }
+        cluster.pass(if is_full { 0 } else { 15_000 });
+        cluster.power_off("laptop");
+        for _ in 0..1_000 {
+            ["ada", "ben"].into_iter().for_each(|name| _ = cluster.append(name, doc, name, None, "."));
+            cluster.pass(4);
+        }
+        restart(&mut cluster, "ada");
+        cluster.pass(3_000);
+        assert_eq!(cluster.node("ben").status().awaited, []);
+    }
+}
+
+#[test]
+fn in_a_large_cluster_restarts_await_no_laptop_that_has_left_and_hinder_no_later_drain() {
+    let names = names(70);
+    let mut cluster = Cluster::of(&names);
+    cluster.add("laptop", |profile| profile.owner = Some("lou".into()));
+    cluster.pass(5_000);
+    let doc = cluster.create(names[0], "Pay.");
+    cluster.written("laptop", Need::Pin { doc, pinned: true }, 3_000).unwrap();
+    cluster.pass(3_000);
+    let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+    assert!(cluster.is_saved("laptop", doc, change));
+    cluster.power_off("laptop");
+    cluster.pass(4_000);
+    names.iter().for_each(|name| (restart(&mut cluster, name), cluster.pass(30)).1);
+    cluster.pass(6_000);
+    assert!(says_safe(&mut cluster, names[0]));
+    cluster.power_off(names[9]);
+    cluster.pass(3_000);
+    cluster.drain(names[0], names[9]).unwrap();
 }
