@@ -20,5 +20,10 @@ was open marks each agent that is revoked in a healthy cluster. A time or a toke
 **Cost.** 14 bytes in each run's opening, a second entry in the roster for each revocation, and one more change whenever a run's token changes. A load of a restricted
 document, or of any once a token is revoked, looks at each run. An honest edit that races its author's removal is marked too.
 
-**Still open.** Edits have no time, so a revocation is compared with a run's end by two clocks, and a slow one hides the run. If no holder heard in time and all have
+**A breaker's round** found three false marks, each with a story now. A server that lacked a readmission marked the rest of an old run, and an edit on an old base
+that reached it first. So such an edit now begins a stint. The first server to hear of a revocation marked an open run's earlier edits if it was behind. So whatever
+any server held that heard within a second is trusted too. Cost: one more change for a run that spans a readmission, and a walk back to it for each run of that author.
+
+**Still open.** An open run's earlier edits are marked if a holder that lacks them takes the revocation while it is cut off.
+Edits have no time, so a revocation is compared with a run's end by two clocks, and a slow one hides the run. If no holder heard in time and all have
 restarted, nothing says that a run which was open went on. Titles and new documents have no mark.

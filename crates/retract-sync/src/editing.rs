@@ -53,13 +53,16 @@ impl Node {
         writer: &Writer,
         make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
     ) -> Result<ChangeId, Error> {
-        let mut begins_stint = false;
+        let (mut is_new, mut begins_stint) = (false, false);
         let id = self.write(now, doc, |document| {
             let written = make(document)?;
-            begins_stint = written.change.is_some() && document.needs_handover(written.id, writer.token);
+            is_new = written.change.is_some();
+            begins_stint = is_new && document.needs_handover(written.id, writer.token);
             Ok(written)
         })?;
-        if begins_stint {
+        if begins_stint
+            || is_new && self.docs.get_mut(&doc).is_some_and(|it| it.follows_readmission(id, &writer.author))
+        {
             let signature = self.sign(now, writer, "");
             self.write_after(doc, |document| document.hand_over(id, &signature));
         }

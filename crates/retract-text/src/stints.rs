@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `handover/RUN/NUMBER/CHANGE` | When the stint began, at the operation of that number. The attribute's writer has its token. |
 //! | `lapse/RUN/CHANGE/removed/DIGEST` | `0`, and the last changes that the removal had seen. All of these count. |
-//! | `lapse/RUN/CHANGE/revoked/HEARD` | When the token was revoked, and the last changes that a server held when it heard of that. Only the first to hear counts. |
+//! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. |
 
 use std::collections::BTreeSet;
 
@@ -49,6 +49,17 @@ pub struct Seen(Cuts);
 pub struct Revoked {
     pub at_ms: u64,
     pub heard_ms: u64,
+}
+
+impl Revoked {
+    fn is_prompt(self) -> bool {
+        self.heard_ms <= self.at_ms.saturating_add(PROMPT_MS)
+    }
+}
+
+/// From what follows [`REVOKED`] in a lapse's name.
+fn heard_in(name: &str) -> u64 {
+    name.split('/').next().and_then(|ms| ms.parse().ok()).unwrap_or(u64::MAX)
 }
 
 impl History {
@@ -162,13 +173,20 @@ impl Stint {
     /// Its operations that had outlasted their access.
     pub(crate) fn lapsed(&self, history: &History) -> Vec<Ops> {
         let under = |kind| history.attributes_under(self.prefix(history) + kind);
-        let beyond = |(_, value, _): (_, &str, _)| {
+        let read = |(name, value, _): (&str, &str, _)| {
             let mut words = value.split(' ');
-            let revoked_ms = words.next()?.parse().ok()?;
+            let revoked_ms: u64 = words.next()?.parse().ok()?;
             let trusted = words.filter_map(|change| Some(history.find_change(&change.parse().ok()?).ok()?.0));
-            Some(self.beyond(history, &trusted.collect::<Vec<_>>(), revoked_ms))
+            Some((heard_in(name), revoked_ms, trusted.collect::<Vec<_>>()))
         };
-        Ops::normalize(under(REMOVED).chain(under(REVOKED).take(1)).filter_map(beyond).flatten()).into_vec()
+        let mut revocations = under(REVOKED).filter_map(read);
+        let revocation = revocations.next().map(|(heard_ms, at_ms, mut trusted)| {
+            let prompt = revocations.take_while(|&(heard_ms, ..)| Revoked { at_ms, heard_ms }.is_prompt());
+            trusted.extend(prompt.flat_map(|(.., held)| held));
+            (heard_ms, at_ms, trusted)
+        });
+        let all = under(REMOVED).filter_map(read).chain(revocation);
+        Ops::normalize(all.flat_map(|(_, revoked_ms, trusted)| self.beyond(history, &trusted, revoked_ms))).into_vec()
     }
 
     /// In each chain, the last of the leading operations that pass a test.
@@ -229,6 +247,18 @@ impl Document {
         stint.by.token != token || (has_lapsed(format!("{LAPSE}{}/", change.run)) && has_lapsed(stint.prefix(history)))
     }
 
+    /// Whether the stint that a change is in began without having seen another. Costs in proportion to the changes between.
+    pub fn stint_predates(&self, change: ChangeId, other: ChangeId) -> bool {
+        let history = &self.history;
+        let (Ok((op, _)), Ok((_, other))) = (history.find_change(&change), history.find_change(&other)) else {
+            return false;
+        };
+        // An opening has no parents, so the first edit speaks for it.
+        let Stint { first, told, .. } = history.stint_at(op);
+        let start = if first.seq > 0 { told } else { Op { chain: history.holder::<true>(op.chain, 1), seq: 1 } };
+        history.lv(told) < other || !history.graph.reaches(&[history.graph.change_of(history.lv(start)).end - 1], other)
+    }
+
     /// Says that a run is written with the signature's token from this change on.
     pub fn hand_over(&mut self, change: ChangeId, signature: &Signature) -> Result<Written, Error> {
         let (graph, (op, last)) = (&self.history.graph, self.history.find_change(&change)?);
@@ -275,11 +305,16 @@ impl Document {
         if stint.beyond(history, &[], at_ms).is_empty() {
             return None;
         }
-        let (prefix, heard) = (stint.prefix(history) + REVOKED, format!("{heard_ms:020}"));
+        let prefix = stint.prefix(history) + REVOKED;
         let was_held = |op: Op| u64::from(history.lv(op)) < held && u64::from(history.lv(stint.told)) < held;
+        // The first to hear may have been behind.
+        let clears_some = || {
+            let lapsed = stint.lapsed(history);
+            stint.last_where(was_held).into_iter().any(|op| lapsed.iter().any(|ops| ops.covers(op.into())))
+        };
         let stands = |(other, _, run): (&str, _, _)| {
-            other <= &heard[..]
-                || history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
+            history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
+                || heard_in(other) <= heard_ms && !(revoked.is_prompt() && clears_some())
         };
         if history.attributes_under(prefix.clone()).any(stands) {
             return None;
@@ -289,8 +324,8 @@ impl Document {
         let is_last = |ops: &Ops| ops.end == history.chain(ops.chain).next_seq;
         let changed_ms = changed_ms.filter(|_| stint.ops.iter().any(is_last));
         let went_on = stint.by.time_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
-        let trusted =
-            if went_on && heard_ms > at_ms.saturating_add(PROMPT_MS) { Vec::new() } else { stint.last_where(was_held) };
-        Some((prefix + &heard, lapse_value(history, at_ms, &trusted)))
+        let trusted = if went_on && !revoked.is_prompt() { Vec::new() } else { stint.last_where(was_held) };
+        let value = lapse_value(history, at_ms, &trusted);
+        Some((format!("{prefix}{heard_ms:020}/{:08x}", short_digest(value.as_bytes())), value))
     }
 }

@@ -200,11 +200,27 @@ impl Access {
         }
         // One that came after another had seen at least as much.
         let is_first = |&at: &usize| !removals.iter().any(|&other| other != at && self.order.saw(at, other));
-        let write = |at: usize| match document.attribute_writer(&attribute_name(self.ids[at])) {
+        removals.iter().copied().filter(is_first).filter_map(|at| self.write_of(document, at)).collect()
+    }
+
+    /// The document's latest changes that let an author in again. Nobody had access before the list that it began with.
+    pub fn readmissions_of(&self, document: &Document, author: &String) -> Vec<ChangeId> {
+        let (mut removals, mut grants) = (Vec::new(), Vec::new());
+        for (at, change) in self.changes.iter().enumerate().filter(|(_, change)| !change.after.is_empty()) {
+            if change.shuts_out(author) {
+                removals.push(at);
+            } else if change.admits(author) && removals.iter().any(|&removal| self.order.saw(at, removal)) {
+                self.order.keep_latest(&mut grants, at);
+            }
+        }
+        grants.into_iter().filter_map(|at| self.write_of(document, at)).collect()
+    }
+
+    fn write_of(&self, document: &Document, at: usize) -> Option<ChangeId> {
+        match document.attribute_writer(&attribute_name(self.ids[at])) {
             Some(writer) => document.copies_of(writer).into_iter().find(|copy| copy.run == writer),
             None => Lists::of(document).write_of(self.ids[at]),
-        };
-        removals.iter().copied().filter(is_first).filter_map(write).collect()
+        }
     }
 
     /// The list before the first recorded change. `None` if the document was open.

@@ -3,7 +3,7 @@
 //! A peer that is cut off has to take those, and a saved edit is never dropped. So each server looks at what it gains, and
 //! writes what it finds as a change. [`retract_text::Stint`] has the form of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retract_text::{AuthorKind, ChangeId, Document, Lapse, Revoked, RunId, Seen, Signature};
 
@@ -21,6 +21,10 @@ pub(crate) struct Vigil {
     revocations: Option<usize>,
     /// When the copy was last seen incomplete. What it held before then says nothing.
     partial_ms: u64,
+    /// Since access last changed: what let each author who has written here in again.
+    readmissions: BTreeMap<String, Vec<ChangeId>>,
+    /// The runs whose present stint is known to come after those.
+    renewed: BTreeSet<RunId>,
 }
 
 impl Vigil {
@@ -29,12 +33,13 @@ impl Vigil {
     }
 
     pub fn note_access_changed(&mut self) {
-        self.revocations = None;
+        (self.revocations, self.readmissions, self.renewed) = Default::default();
     }
 
     /// A copy that was made at so many operations has taken the document's place.
     pub fn note_merge(&mut self, copied: u64) {
-        (self.operations, self.revocations) = (self.operations.min(copied), None);
+        self.operations = self.operations.min(copied);
+        self.note_access_changed();
     }
 }
 
@@ -58,6 +63,18 @@ impl Removals {
 }
 
 impl Replica {
+    /// Whether an edit just written here must begin a stint because its author has been let in again. A server that
+    /// lacks that news may mark the stint that it would otherwise be in.
+    pub fn follows_readmission(&mut self, edit: ChangeId, author: &String) -> bool {
+        let Some(loaded) = self.loaded_mut() else { return false };
+        let (document, Vigil { readmissions, renewed, .. }) = (&loaded.document, &mut loaded.vigil);
+        if !readmissions.contains_key(author) {
+            readmissions.insert(author.clone(), Access::of(document).readmissions_of(document, author));
+        }
+        let grants = &readmissions[author];
+        !grants.is_empty() && renewed.insert(edit.run) && grants.iter().any(|&it| document.stint_predates(edit, it))
+    }
+
     /// A laptop may write only in its owner's name, so it leaves this to the servers.
     #[inline]
     pub(super) fn mark_lapses(&mut self, cx: &mut Context) {
@@ -66,7 +83,7 @@ impl Replica {
         let Some(loaded) = self.loaded.as_deref_mut() else { return };
         let (vigil, operations) = (&mut loaded.vigil, loaded.document.operations());
         if !is_whole {
-            *vigil = Vigil { operations, revocations: None, partial_ms: cx.now.unix_ms };
+            *vigil = Vigil { operations, partial_ms: cx.now.unix_ms, ..Vigil::default() };
         } else if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
             vigil.operations = operations;
         } else if cx.is_writable() {

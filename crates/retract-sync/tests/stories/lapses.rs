@@ -223,6 +223,75 @@ fn what_someone_writes_once_they_are_let_in_again_is_not_marked() {
 }
 
 #[test]
+fn a_server_that_lacks_a_readmission_marks_nothing_that_came_after_it() {
+    let mut story = Story::new();
+    let run = story.open("cyd", &eve());
+    story.cluster.isolate("cyd");
+    story.shut_out("removal");
+    story.replace("cyd", &eve(), run, "100", "999");
+    story.cluster.isolate("ada");
+    story.cluster.mend("ben", "cyd");
+    story.cluster.pass(8_000);
+    story.share("ada", "clerk", Some(&["clerk", "eve"]));
+    story.replace("ada", &eve(), run, "records", "books");
+    assert_eq!(story.marks(), ["eve: 999"]);
+}
+
+#[test]
+fn an_edit_on_an_old_base_is_not_marked_if_it_overtakes_its_authors_readmission() {
+    for in_old_run in [false, true] {
+        let mut story = Story::new();
+        let run = in_old_run.then(|| story.open("ben", &eve())).flatten();
+        story.replace("ben", &eve(), run, "notice", "word");
+        let now = story.cluster.now();
+        let base = story.cluster.node("ben").read(now, story.doc, |document| document.version()).unwrap();
+        story.shut_out("removal");
+        story.cluster.isolate("cyd");
+        story.share("ada", "clerk", Some(&["clerk", "eve"]));
+        story.cluster.mend("ben", "cyd");
+        let steps = [Step::Typed(Splice { at: 4, delete: 3, insert: "200" })];
+        let edit = EditRequest { run, base: Some(&base), steps: &steps, unit: Unit::Scalar, key: None };
+        let now = story.cluster.now();
+        story.cluster.node("ben").edit(now, story.doc, &eve(), &edit).unwrap();
+        story.cluster.pass(200);
+        assert_eq!(story.marks(), [""; 0], "{in_old_run}");
+    }
+}
+
+#[test]
+fn earlier_work_is_not_marked_because_the_first_server_to_hear_was_behind() {
+    for how in ["token", "name"] {
+        let mut story = Story::new();
+        story.cluster.isolate("ada");
+        let run = story.open("ben", &eve());
+        story.replace("ben", &eve(), run, "100", "200");
+        story.cluster.pass(30_000);
+        story.cluster.heal();
+        story.shut_out(how);
+        assert_eq!(story.marks(), [""; 0], "{how}");
+    }
+}
+
+#[test]
+fn earlier_work_is_not_marked_by_a_server_that_heard_first_and_gets_its_copy_later() {
+    let mut story = Story::new();
+    story.cluster.add("dan", |_| {});
+    story.cluster.pass(20_000);
+    let holders = story.cluster.holders(story.doc);
+    let apart = story.cluster.names().into_iter().find(|name| !holders.contains(name)).unwrap();
+    let run = story.open(holders[0], &eve());
+    story.replace(holders[0], &eve(), run, "100", "200");
+    holders.iter().for_each(|name| story.restart(name));
+    story.revoke(apart, Revocation::Id(format!("{:016x}", 1)));
+    holders.iter().for_each(|name| story.restart(name));
+    story.cluster.drain(apart, holders[2]).unwrap();
+    story.cluster.pass(30_000);
+    story.cluster.read(apart, story.doc).unwrap();
+    let now = story.cluster.now();
+    assert_eq!(story.cluster.node(apart).read(now, story.doc, |document| document.places().check).unwrap(), []);
+}
+
+#[test]
 fn the_guest_of_someone_who_was_being_removed_is_marked() {
     for opens in [false, true] {
         let mut story = Story::new();
@@ -315,4 +384,14 @@ fn a_slow_clock_hides_no_run_of_a_revoked_token() {
     let run = story.replace("cyd", &eve(), run, "100", "999");
     story.write("cyd", &eve(), |document, _| document.close_run(run, before_ms));
     assert_eq!(story.marks(), ["eve: 999"], "open: known-10");
+}
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn a_title_that_a_revoked_token_set_is_marked() {
+    let mut story = Story::new();
+    story.cluster.isolate("cyd");
+    story.shut_out("token");
+    story.write("cyd", &eve(), |document, by| document.set_attributes(&[(attribute::TITLE, "Void")], by, None));
+    assert!(!story.marks().is_empty(), "open: known-10");
 }
