@@ -10,3 +10,5 @@
 
 **Second try.** Feet and inches, an elision, a code span and an address in one replacement. The code and the address stayed straight. The prose took curly marks, and so did `5' 10"`.
 A mark after a digit now stays as it was sent, unless it closes a quotation or is an apostrophe. The same test has the cases.
+
+That left a straight closing mark on a quotation that ends in a digit and is wrapped, or longer than 300 characters. Its opening is now looked for in the whole paragraph, up to 2,000.

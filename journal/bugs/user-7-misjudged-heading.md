@@ -25,3 +25,7 @@ So a true title of three or four words in lower case is refused too, where no cl
 **Third try.** A sentence of two words, or of up to four among titles in lower case, still passed for a title. Counting words cannot tell `Buyer pays.` from
 `Governing law.`, and no list of verbs is complete. `may_be_sentence` asks for evidence the other way round: each word in lower case must be a joining word or a
 known noun. All other such captions are refused, so `Late filing.` now needs the whole clause. Tests: new cases in the same test, and `user_short_sentence_kept_as_title.py`.
+
+**A breaker's round.** `Supplier services the property.` and `We document compliance.` have only known nouns, and stayed as titles. A subject pronoun, or a
+word in -s before an object, now makes a caption doubtful. In the Bonterms contract, `Liability Definitions.The following` lost its title, and is now refused.
+`Buyer Pays.` in title case still counts as a title.

@@ -20,8 +20,12 @@ const VERBS: [&str; 19] = [
 ];
 /// Verbs that are too short for their small letter to tell against a caption.
 const SHORT_VERBS: [&str; 6] = ["pay", "own", "owe", "buy", "use", "get"];
-/// Words in lower case that leave no doubt about a caption: they join its words, or are nouns. A plural counts too.
-const CAPTION_WORDS: &str = "a an and by for from in of on or the to with law fee term date price period notice data tax taxes \
+/// A caption that begins with one of these is a sentence.
+const SUBJECTS: [&str; 5] = ["I", "We", "You", "They", "It"];
+/// Words that follow a noun in a caption.
+const JOINERS: [&str; 10] = ["and", "by", "for", "from", "in", "of", "on", "or", "to", "with"];
+/// Other words in lower case that leave no doubt about a caption: articles and nouns. A plural counts too.
+const CAPTION_WORDS: &str = "a an the law fee term date price period notice data tax taxes \
     interest delivery property remedies parties warranties warranty right party service good expense majeure insurance \
     compliance acceptance performance maintenance title licence";
 /// So do words with these endings.
@@ -115,7 +119,7 @@ fn is_plain(caption: &str, line: &Line) -> bool {
 
 /// Whether a caption that is not set off has a word that may be a verb, as "Buyer pays" has and "Governing law" has not.
 fn may_be_sentence(caption: &str, line: &Line) -> bool {
-    let is_known = |word: &str| CAPTION_WORDS.split_whitespace().any(|known| known == word);
+    let is_known = |word: &str| CAPTION_WORDS.split_whitespace().chain(JOINERS).any(|known| known == word);
     let is_no_verb = |word: &str| {
         let stem = word.strip_suffix('s').unwrap_or(word);
         let is_noun = NOUN_ENDINGS.iter().any(|end| stem.strip_suffix(end).is_some_and(|start| start.len() > 2));
@@ -123,13 +127,23 @@ fn may_be_sentence(caption: &str, line: &Line) -> bool {
     };
     let words: Vec<&str> = caption.unicode_words().collect();
     let has_short_verb = words.iter().rev().skip(1).any(|word| SHORT_VERBS.contains(word));
-    has_short_verb && !is_set_off(line, caption) || is_plain(caption, line) && !words.into_iter().all(is_no_verb)
+    // Many nouns are verbs too, as in "Supplier services the property".
+    let takes_object =
+        |two: &[&str]| two[0].starts_with(char::is_lowercase) && two[0].ends_with('s') && !JOINERS.contains(&two[1]);
+    let reads_as_one =
+        words.first().is_some_and(|first| SUBJECTS.contains(first)) || words.windows(2).any(takes_object);
+    has_short_verb && !is_set_off(line, caption)
+        || is_plain(caption, line) && (reads_as_one || !words.into_iter().all(is_no_verb))
 }
 
 /// The first words of a line that has no caption for certain, if they may be one.
 fn doubtful_caption<'a>(line: &Line<'a>) -> Option<&'a str> {
     let rest = after_number(line);
-    let stop = rest.find(['。', '：']).into_iter().chain(first_stop(rest)).min()?;
+    // A converter may have lost the space after a caption's stop.
+    let is_tight =
+        |&at: &usize| rest[..at].ends_with(char::is_lowercase) && rest[at + 1..].starts_with(char::is_uppercase);
+    let stop =
+        rest.find(['。', '：']).into_iter().chain(first_stop(rest)).chain(rest.find('.').filter(is_tight)).min()?;
     let (start, mut after) = (&rest[..stop], rest[stop..].chars());
     let is_short = match is_caseless(start) {
         true => start.chars().count() <= LONGEST_DOUBTFUL,

@@ -179,6 +179,9 @@ fn only_prose_takes_the_documents_quotation_marks() {
     ] {
         assert_eq!(replaced(text, "TBD", sent), text.replace("TBD", wanted));
     }
+    for quoted in ["the works of\nPhase 2".to_owned(), format!("{}Phase 2", "the works of ".repeat(40))] {
+        assert_eq!(replaced(text, "TBD", &format!("\"{quoted}\"")), text.replace("TBD", &format!("“{quoted}”")));
+    }
     assert_eq!(replaced("The “Fee” for “Phase TBD today.", "TBD", "2\""), "The “Fee” for “Phase 2” today.");
     for around in ["The “Fee” is `f(TBD)`.", "The “Fee”:\n\n```\nx = TBD\n```\n"] {
         assert_eq!(replaced(around, "TBD", "\"a\""), around.replace("TBD", "\"a\""));

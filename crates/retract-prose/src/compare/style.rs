@@ -41,7 +41,7 @@ pub(super) fn with_line_ends<'a>(new: &'a str, samples: &[&str]) -> Cow<'a, str>
 const DOUBLE: [[char; 2]; 3] = [['"', '"'], ['“', '”'], ['„', '“']];
 const SINGLE: [[char; 2]; 2] = [['\'', '\''], ['‘', '’']];
 /// In characters. An opening mark is looked for only so far back.
-const LONGEST_QUOTATION: usize = 300;
+const LONGEST_QUOTATION: usize = 2_000;
 
 /// `new`, which is to stand between `before` and `after`, with the quotation marks of the first of `samples` that has
 /// any. Code, addresses, feet and inches keep theirs.
@@ -77,11 +77,17 @@ pub(super) fn with_quotes(new: &str, [before, after]: [&str; 2], samples: &[&str
     styled + &new[copied..]
 }
 
-/// Whether a text, in two parts, ends inside a quotation that began on its last line.
+/// Whether a text, in two parts, ends inside a quotation that began in its last paragraph.
 fn is_in_quotation(parts: [&str; 2], [opening, closing]: [char; 2]) -> bool {
-    let line = parts.iter().rev().flat_map(|part| part.chars().rev()).take_while(|&c| !is_line_end(c));
+    let mut is_blank = false;
+    let is_in_paragraph = |&c: &char| {
+        let ends = is_blank && c == '\n';
+        is_blank = c == '\n' || is_blank && c.is_whitespace();
+        !ends
+    };
+    let paragraph = parts.iter().rev().flat_map(|part| part.chars().rev()).take_while(is_in_paragraph);
     let mut next = ' ';
     // A closing mark before a letter is an apostrophe.
     let is_mark = |&c: &char| c == opening || !std::mem::replace(&mut next, c).is_alphabetic() && c == closing;
-    line.take(LONGEST_QUOTATION).find(is_mark) == Some(opening)
+    paragraph.take(LONGEST_QUOTATION).find(is_mark) == Some(opening)
 }
