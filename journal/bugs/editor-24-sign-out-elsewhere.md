@@ -19,3 +19,7 @@ kept versions: see editor-27. The open part has the test "a tab at an unrelated 
 cluster records also signs that user out on their other computers, where they would need their link again, and it misses a sign-out that is made offline.
 Leading a window through the peers' addresses reaches only the names that the cluster knows, stops at a peer that is down, and needs the editor's
 `Cross-Origin-Opener-Policy` to go. Neither was built. Peers under one domain do not have the fault.
+
+**Fourth look: a window that visits each peer.** Not built. Peers send no referrer, so a peer cannot tell that visit from a link on any site, which could
+then sign people out. A peer that fails after the probe strands the window on an error page, and the later peers are missed in silence. The top-level
+window would also lose typing that only its memory holds. An alias, like the marked test's `localhost`, is in no list of members, so that test would still fail.

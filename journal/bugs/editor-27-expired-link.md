@@ -30,3 +30,6 @@ so the note of hearsay is gone.
 Tests: the last eight of web/tests/restoring.test.ts. Cost: Sign out takes a second click while a document is offline. After a sign-out
 at another address during an outage, the text stays in storage until someone can ask, or the token expires. A full storage no longer
 makes room by dropping other documents' texts.
+
+**A breaker's round.** A tab that was still signed in with an author's earlier token dropped all her texts when that token ended, though she
+was at work with a later one. Only the end of the latest token now counts. Test: "the end of an author's earlier token".

@@ -14,3 +14,6 @@ Tests: the two `editor-9` in web/tests/writing.test.ts.
 can know. Such a paste now writes nothing until a dialog has been given the first number of each list that it begins in. The notice is gone.
 The marked test asked for 3 and 4 unaided, which no editor can give. It and the notice's test are replaced by two that answer the dialog.
 Cost: one more key, also for a whole list that is copied with nothing before it.
+
+**A breaker's round.** Where an inner list follows its item, as some word processors write it, the outer list was numbered from 1 unasked.
+A list now asks as it opens. Test: "an inner list which follows its item".

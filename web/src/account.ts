@@ -4,7 +4,7 @@ import { signal } from "@preact/signals";
 import { Client, messageOf } from "./api/client";
 import type { ClusterStatus, Me } from "./api/types";
 import { endEra, type Era, isPresent, presentEra } from "./era";
-import { forget, forgetExpired, forgetStrangers, isReader, noteReader, seeOff, tidyUp } from "./readers";
+import { forget, forgetExpired, forgetStrangers, isReader, isSuperseded, noteReader, seeOff, tidyUp } from "./readers";
 import { local, perTab, type Store } from "./storage";
 import { Courier, type Ending } from "./sync/courier";
 import { clearNotices, warn } from "./ui/notices";
@@ -55,11 +55,14 @@ function enter({ token, me, peers }: Stored): void {
       for (const storage of stores) if (read(storage)?.token === token) store(storage, known);
     },
     refused(reason) {
-      const isCurrent = account.value?.client === client;
+      const [isCurrent, hasLater] = [account.value?.client === client, isSuperseded(me.author, token)];
       // First, since other tabs look at that when they see the account go.
-      if (isCurrent) void forget(me.author);
+      if (isCurrent && !hasLater) void forget(me.author);
       for (const storage of stores) if (read(storage)?.token === token) storage.remove(KEY);
-      if (isCurrent) leave("left", reason);
+      if (isCurrent) leave(hasLater ? "displaced" : "left", reason);
+      // The later token may have ended with this one.
+      const later = isCurrent && hasLater ? read(local) : undefined;
+      if (later?.me.author === me.author) void seeOff(later);
     },
   });
   for (const storage of stores) store(storage, peers);

@@ -1,6 +1,6 @@
 // Whose texts this browser may hold, and until when. It outlasts their accounts, which the next sign-in replaces.
 //
-// All of an author's texts go when they sign out here, or their token ends. On anyone else's act, only those go that the
+// All of an author's texts go when they sign out here, or their latest token ends. On anyone else's act, only those go that the
 // cluster is known to have.
 
 import { Client } from "./api/client";
@@ -17,8 +17,23 @@ function accessUntil(author: string): number {
   return local.read<number>(KEY + author) ?? 0;
 }
 
+/** Of a token, or of its claims. */
+function issuedMs(token = ""): number {
+  try {
+    const json = atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/"));
+    return (JSON.parse(json) as { issued_ms: number }).issued_ms;
+  } catch {
+    return 0;
+  }
+}
+
+/** Its author has signed in here with a later token, so the end of this one is not the end of their access. */
+export function isSuperseded(author: string, token: string): boolean {
+  return isReader(author) && issuedMs(local.text(CLAIMS + author)) > issuedMs(token);
+}
+
 export function noteReader({ author, expires_ms }: Me, token: string): void {
-  local.write(CLAIMS + author, token.slice(0, token.lastIndexOf(".")));
+  if (!isSuperseded(author, token)) local.write(CLAIMS + author, token.slice(0, token.lastIndexOf(".")));
   local.write(KEY + author, String(Math.max(accessUntil(author), expires_ms ?? Number.MAX_SAFE_INTEGER)));
 }
 
@@ -48,7 +63,7 @@ export async function forgetStrangers(): Promise<void> {
 /** The last use of a token whose account has ended without its author's word. */
 export async function seeOff({ token, me, peers }: { token: string; me: Me; peers: string[] }): Promise<void> {
   const client = new Client(token, [...new Set([location.origin, ...peers])], {
-    refused: () => void forget(me.author),
+    refused: () => void (isSuperseded(me.author, token) || forget(me.author)),
   });
   await Promise.all([client.get("/me").catch(String), dropSpare(me.author, client, true)]);
 }

@@ -236,3 +236,29 @@ test("editor-25: a text that the cluster has lost goes when its author is revoke
   await world.cluster.author("Olga", "admin").client.post("/tokens/revoke", { author: "Ana" });
   await expect.poll(() => ana.storage(), { timeout: 60_000 }).not.toContain("in writing");
 });
+
+test("the end of an author's earlier token leaves the version that they keep under a later one", async () => {
+  const earlier = world.cluster.token("Ana");
+  const { doc, ana, typed } = await typeAndLose();
+  await world.cluster.restore();
+  await ana.shows(BEHIND, "main");
+  const old = await ana.sibling(`${address(0)}#token=${earlier}&doc=${doc}`);
+  await old.shows(BEHIND, "main");
+  await world.cluster.author("Olga", "admin").client.post("/tokens/revoke", { token: earlier });
+  await old.shows("Sign in to Retract");
+  await old.signIn(world.cluster.token("Ben"));
+  await old.page.getByRole("link", { name: "All documents" }).click();
+  await old.askToSignOut();
+  for (const tab of [old, ana]) await tab.shows("Sign in to Retract");
+  await findsHerVersion(old, doc, typed);
+});
+
+test("Sign out asks nothing while the cluster has the open text", async () => {
+  const ana = await world.open("Ana", 0, { doc: await create() });
+  await ana.place("notice.");
+  await ana.type(" Do so in writing.");
+  await ana.saved();
+  await ana.askToSignOut();
+  await ana.shows("Sign in to Retract");
+  await expect.poll(() => ana.storage()).not.toContain("writing");
+});

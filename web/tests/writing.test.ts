@@ -153,6 +153,17 @@ test("editor-9: a paste that begins inside an inner list asks about each, and ca
   await expect.poll(async () => (await ana.text()).trimEnd()).toBe("2. b. There\n3. Pay");
 });
 
+test("editor-9: a paste that begins in an inner list which follows its item asks about the outer one too", async () => {
+  const { ana } = await opened("End.");
+  await copyFrom("<ol><li>Hire</li><ol type=a><li>Here<li id=from>There</ol><li>Pay</ol>", ana, "#from");
+  await ana.place("End.", "select");
+  await ana.press("Control+v");
+  await ana.shows("inside it", "dialog");
+  for (const field of await ana.page.getByLabel("First number").all()) await field.fill("2");
+  await ana.button("Paste").click();
+  await expect.poll(() => ana.text()).toMatch(/^b\. There\s+2\. Pay/);
+});
+
 test("editor-10: a line that is cut with no selection is pasted as a line, in a Windows file", async () => {
   const { doc, ana } = await opened("First.\r\nSecond.\r\nThird line.\r\n");
   await ana.place("Fir");

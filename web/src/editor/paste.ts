@@ -123,6 +123,12 @@ class Writer {
     const items = [...list.children].filter((child) => child.localName === "li");
     const step = list.hasAttribute("reversed") ? -1 : 1;
     let n = parseInt(list.getAttribute("start") ?? "") || (step < 0 ? items.length : 1);
+    const style = (element: Element) =>
+      styleOf(element, "list-style-type") ?? LIST_TYPES[element.getAttribute("type") ?? ""];
+    const typeOf = (item: Element) => style(item) ?? style(list) ?? "";
+    const isNumbered = (item: Element) => list.localName === "ol" && !typeOf(item).includes("none");
+    if (!this.text && items[0] && isNumbered(items[0]) && !items[0].hasAttribute("value"))
+      this.starts.push((n = this.given[this.starts.length] ?? n));
     let indent = look.indent;
     for (const child of list.children) {
       if (child.localName !== "li") {
@@ -131,13 +137,8 @@ class Writer {
         continue;
       }
       n = parseInt(child.getAttribute("value") ?? "") || n;
-      const style = (element: Element) =>
-        styleOf(element, "list-style-type") ?? LIST_TYPES[element.getAttribute("type") ?? ""];
-      const type = style(child) ?? style(list) ?? "";
-      const isNumbered = list.localName === "ol" && !type.includes("none");
-      if (isNumbered && !this.text && child === items[0] && !child.hasAttribute("value"))
-        this.starts.push((n = this.given[this.starts.length] ?? n));
-      const marker = isNumbered ? `${numeral(n, type)}. ` : type.includes("none") ? "" : "- ";
+      const type = typeOf(child);
+      const marker = isNumbered(child) ? `${numeral(n, type)}. ` : type.includes("none") ? "" : "- ";
       n += step;
       this.endLine(1);
       this.lead = (this.lead || look.indent) + marker;

@@ -138,8 +138,8 @@ export class LiveDocument {
 
   private shutOut(obstacle: Obstacle): void {
     this.conceal();
-    void this.shelf.flush().then(() => Shelf.dropCopies(this.courier.author, this.id));
     if (obstacle.code === "unauthorized") this.client.hooks.refused?.(messageOf(obstacle));
+    else void this.shelf.flush().then(() => Shelf.dropCopies(this.courier.author, this.id));
   }
 
   /** Takes the text off the screen and out of memory. Unsaved keys stay, and go out if access returns. */
