@@ -395,3 +395,15 @@ fn a_title_that_a_revoked_token_set_is_marked() {
     story.write("cyd", &eve(), |document, by| document.set_attributes(&[(attribute::TITLE, "Void")], by, None));
     assert!(!story.marks().is_empty(), "open: known-10");
 }
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn a_revocation_on_a_cut_off_holder_marks_no_earlier_work() {
+    let mut story = Story::new();
+    story.cluster.isolate("ada");
+    let run = story.open("ben", &eve());
+    story.replace("ben", &eve(), run, "100", "200");
+    story.cluster.pass(30_000);
+    story.shut_out("token");
+    assert_eq!(story.marks(), [""; 0], "open: known-10");
+}
