@@ -81,7 +81,7 @@ function Peers({ peers }: { peers: PeerStatus[] }) {
               )}
               {peer.awaited && (
                 <p class="minus">
-                  It has not been online since a server lost data, and may hold the only copy of a saved edit.
+                  It may hold the only copy of a saved edit, since a server has lost data or was restarted under it.
                 </p>
               )}
               {peer.refused > 0 && (
