@@ -23,3 +23,8 @@ in short ones, which gives its texts and whether it is contested. The script's r
 
 **Left.** Two refusals bound memory: `original` for one contested passage of over 4 million characters, and the redline of a run of over 4 million characters in over a million lines. Such a passage has no
 readings, and a report marks as `unread` the pieces past its 4 million cells. Where a piece ends in the middle of a line, a correction between two passages can count for both.
+
+**Both refusals are regressions.** Release 099a588 served both on one peer that could allocate 12 GiB: `original` for 4.8 million characters, and the redline of 1.1 million lines.
+`review_original_refused_for_huge_passage.py` and `review_redline_refused_for_million_lines.py` show them.
+
+**A passage that is too long for a window ignores its edges.** Only edits inside it make it contested: `review_huge_passage_ignores_keep.py`.
