@@ -14,5 +14,5 @@ A pinned line end also needed a guard of its own (`review/repairs/guards.rs`), f
 
 **Test.** `editor-21` in `web/tests/racing.test.ts`, and `a_corrected_word_of_a_new_line_stays_on_a_line_of_its_own`.
 
-**Cost.** One small claim for each such line and run, and a scan of the line, up to 2,000 characters each way, that ends at the first imported character. If someone else then deletes the word,
+**Cost.** One small claim for each such line and run, and a scan of the line, up to 2,000 characters each way, that ends at the first imported character or the ninth run. Without that last bound, a test that types 3 million keys into one line took five times as long. If someone else then deletes the word,
 or a reviewer removes it, an empty line stays. Edits that earlier releases stored have no such pin.

@@ -14,6 +14,8 @@ use crate::local::{Aside, RunIx, Slot};
 /// How far a line is read on each side of an edit, and a run's lines are followed back.
 const LONGEST_LINE: usize = 2_000;
 const LONGEST_PASSAGE: u32 = 20_000;
+/// A line in which more runs have written is no longer one run's.
+const MOST_RUNS: usize = 8;
 
 /// The claim on the end of the line at an offset, if an edit there has another run's text beside it or has `deleted` some.
 pub(super) fn claim(sight: Sight, edges: [u32; 2], deleted: Option<Slot>) -> Option<Claim> {
@@ -39,6 +41,9 @@ pub(super) fn claim(sight: Sight, edges: [u32; 2], deleted: Option<Slot>) -> Opt
                 Some(known) if slot.n < known.n => *known = slot,
                 Some(_) => {}
                 None => oldest.push(slot),
+            }
+            if oldest.len() > MOST_RUNS {
+                return None;
             }
         }
         Some(None)
