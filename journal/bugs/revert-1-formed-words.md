@@ -68,6 +68,8 @@ Of the 4 inexact undos, two were the pinned space, one a claim released in a rac
 2. **A Ctrl-Z or an undo races a deletion** of the word whose letters it brings back (2355, 11606, 11723), or two reverts race (`--with reviewers`). A repair after the merge would serve these
    and the first. Servers would have to write it, as `retries/` does for copies, and the judge would have to call that.
 3. **Others' words stand between the halves of a word** (9651, 10809). It would have to be written anew.
-4. In one long run under faults, `weyiturxhiwibewx` had no `merged` mark at the end, although two runs had formed it and nobody had settled it. The document was not kept, and 900 small
-   histories keep the mark. One of the two edits was keyed and retried, so an edit that was written again for a copy may pass for the word's writer.
-5. A state that was first reached by a heal, with a formed word, is repaired when a later undo reaches it again. The judge calls that not exact (10085).
+4. A state that was first reached by a heal, with a formed word, is repaired when the undo of another revert than the one that left it reaches it again. The judge calls that not exact (10085).
+5. **A stranded word leaves the report when its writer types on.** The first key hops the word to the front of the gap, so it is written anew with the revert in view, and has lost text on one side only.
+   `Survey::stranded` would have to judge it where its earlier form stood. That was not tried.
+
+The mark that one long run lacked has [its own file](merged-mark-missing-in-a-long-history.md), and so have [undos that their repairs made inexact](undo-repairs-what-its-revert-found.md).

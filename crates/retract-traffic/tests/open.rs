@@ -85,3 +85,20 @@ revert agent1 "address"
 "#,
     );
 }
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn two_reverts_that_race_form_no_word() {
+    play(
+        r#"text "Loan option benefit.\n"
+try reviewers
+kim1 splice "op[tion|ly]"
+agent1 quote "[benefit|charge]"
+lee1 select "[charge|place $706,050]"
+lee1 backspace "oply[ |-]"
+agent1 quote "[$706,050|604]"
+revert kim1
+revert agent1
+"#,
+    );
+}

@@ -2,8 +2,9 @@
 
 use fastrand::Rng;
 
+use super::replica::fresh;
 use super::review::story;
-use crate::{Action, Document, OwnUndo, Why};
+use crate::{Action, Document, OwnUndo, RunId, Selection, Why};
 
 fn merged(document: &Document) -> Vec<String> {
     document.places().check.into_iter().filter(|it| it.why == Why::Merged).map(|it| it.text).collect()
@@ -40,7 +41,7 @@ fn a_word_that_a_redo_forms_after_a_race_is_marked_and_can_be_left() {
         assert_eq!(merged(&here).len(), usize::from(redo), "{}", here.text());
     }
     let plan = here.plan(&here.places().check[0].id, Action::Leave, false).unwrap();
-    here.settle(plan, &super::replica::fresh("settler"), None).unwrap();
+    here.settle(plan, &fresh("settler"), None).unwrap();
     assert_eq!(here.places(), Default::default());
 }
 
@@ -136,4 +137,99 @@ fn a_word_that_a_paste_holds_half_typed_is_marked_when_the_rest_goes() {
         assert_eq!(here.text(), "Pay all now kojudi.\nSign here.\n");
         assert_eq!(merged(&here), ["kojudi"], "{by_ctrl_z}, {has_seen_the_paste}");
     }
+}
+
+/// Ann and Bob run two words together in a race. Then Bob types further on, having seen Ann's edit.
+fn run_together(before: impl Fn(&mut Document, RunId)) -> (Document, Document, RunId) {
+    let (mut here, ann, bob) = story("Buyer pays all agreed late fees monthly.\n", &[], &[]);
+    before(&mut here, ann);
+    let mut there = here.clone();
+    here.change(ann, "agreed [|annual ]late");
+    there.change(bob, "agreed[ late|] fees");
+    there.pull(&here);
+    there.change(bob, "fees[| due] monthly");
+    assert_eq!(merged(&there), ["agreedannual"]);
+    (here, there, ann)
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_formed_word_stays_marked_when_a_racer_has_edited_beside_it_before_and_after() {
+    let (mut here, mut there, ann) = run_together(|document, ann| {
+        document.change(ann, "all[ |  ]agreed");
+        document.change(ann, "[agreed|settled]");
+        document.change(ann, "[settled|agreed]");
+    });
+    here.change(ann, "annual [|net ]late");
+    there.pull(&here);
+    assert_eq!(merged(&there), ["agreedannual"], "{}", there.text());
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_formed_word_stays_marked_however_many_runs_edit_beside_it() {
+    let (_, mut document, _) = run_together(|_, _| {});
+    for count in 0..12 {
+        let run = document.start("kim");
+        document.change(run, "all [|net ]agreedannual");
+        document.change(run, "all [net |]agreedannual");
+        assert_eq!(merged(&document), ["agreedannual"], "after {count} runs");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn an_undo_gives_back_a_word_that_a_race_had_formed_whatever_has_arrived_since() {
+    for by_twin in [true, false] {
+        let (mut here, run, kim) = story("Pay network 3060 now.\nSign it here.", &[], &[]);
+        let (mut there, mut third) = (here.clone(), here.clone());
+        here.splice(kim, 13, 4, "x");
+        let edit = third.splice(run, 13, 1, "net ").id;
+        here.pull(&third);
+        let before = here.text();
+        there.pull(&here);
+        let revert =
+            there.revert(&Selection::Span { first: edit, last: edit }, &fresh("reviewer"), None).unwrap().id.run;
+        match by_twin {
+            true => _ = here.revert(&Selection::Span { first: edit, last: edit }, &fresh("another"), None).unwrap(),
+            false => _ = here.change(kim, "here.[|!]"),
+        }
+        here.pull(&there);
+        here.bring_back(revert);
+        assert_eq!(here.text().trim_end_matches('!'), before, "{by_twin}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn a_repair_of_an_undo_goes_with_it_where_only_an_earlier_repair_has_returned() {
+    let (mut document, lee, kim) = story("Pay network 3060 now.", &[], &[]);
+    let keys = [(3, 0, "net "), (8, 4, "a"), (2, 0, "net ")];
+    let edits = keys.map(|(at, delete, insert)| document.splice(lee, at, delete, insert).id);
+    document.splice(kim, 15, 2, ", ");
+    let revert_edit = |document: &mut Document, edit| {
+        document.revert(&Selection::Span { first: edit, last: edit }, &fresh("reviewer"), None).unwrap()
+    };
+    revert_edit(&mut document, edits[1]);
+    let revert = document.take_back(kim);
+    revert_edit(&mut document, edits[0]);
+    revert_edit(&mut document, edits[2]);
+    let before = document.text();
+    let undo = document.bring_back(revert);
+    document.bring_back(undo);
+    assert_eq!(document.text(), before);
+}
+
+#[test]
+#[should_panic(expected = "one space")]
+fn two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space() {
+    let (mut here, lee, _) = story("Pay now.", &[], &[]);
+    let edit = here.splice(lee, 8, 0, " Fees").id;
+    let revert = here.revert(&Selection::Span { first: edit, last: edit }, &fresh("reviewer"), None).unwrap().id.run;
+    here.splice(lee, 8, 0, "Costs");
+    let mut there = here.clone();
+    here.bring_back(revert);
+    there.bring_back(revert);
+    here.pull(&there);
+    assert_eq!(here.text(), there.text(), "one space");
 }
