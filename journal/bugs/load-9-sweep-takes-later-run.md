@@ -24,3 +24,11 @@ Nothing can order a later run on a slow peer that did not answer. A replica that
 Now a sweep that hears from no more than half the servers records each clock that it read. A resume adds how far those are behind the median by then. Tests:
 `a_sweep_that_is_begun_alone_on_a_slow_clock_takes_all_earlier_work_and_no_later` and `promise_sweep_on_slow_clock_misses_work.py`. If that clock is put right before the resume, or its
 server is given up, nothing shows that it was slow, and the work is still left.
+
+**Clocks that are set.** That correction also took later runs if a right clock was set back before the resume. Each peer now holds its wall clock against its steady one, and reports how
+far it has been set and when last. A sweep that misses a server names a clock near the median as its witness, in its record or in its name (`s2`). While that process runs, it tells how long ago
+the sweep began. That gives the cluster's time then, and what each silent server's clock read. A slow one's runs are held to that reading, or to the moment that its clock was last set or its
+process began if that is later, since until then it may have been right. Tests: `stories/clocks.rs` in `retract-sim`. It costs about 20 bytes in each answer to a survey and 35 in such a name.
+
+**Still open.** A steady clock does not outlast its process. If the witness restarts with its clock put right, nothing shows that it was slow. The start of the new process is a bound, but
+using it would take later runs after every ordinary restart. A slow silent server that has restarted cannot show that it was slow before. Both have a story.

@@ -23,3 +23,9 @@ with an older date can still move its document past the reader.
 document that is dated after the slowest clock has one rank on the first page and a lower one afterwards. The cursor now carries marks of those, and a first page ends after 200 of them.
 Tests: the story above, which now restarts a peer between pages, and `documents_that_are_dated_after_the_slowest_clock_come_once`.
 It costs 8 bytes for each idle copy, up to 4 KB for a busy one, and a cursor of up to 3.5 KB.
+
+**Fourth try.** The rank went by dates alone, so an offline edit with an older date that arrived between pages moved its document to a page that had been read. Each copy now
+also keeps when it got each date, by its own clock, and later pages go by what it knew at the first. A copy that was merely behind would then repeat a document, so such an entry
+counts as doubtful, and a copy that knew in time objects. A server that an earlier page missed may not object, and the cursor has a bit for each of those.
+Tests: `stories/paging.rs` in `retract-sim`. It costs about 100 bytes for each copy, up to 8 KB for a busy one, and a second round for a page with such an entry.
+A holder's clock that is set back between pages, past the first page's time, can still hide a document that is then edited.

@@ -4,8 +4,8 @@ mod cursor;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, Query, SURVEY_PAGE,
-    SlowClock, Survey, Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerClock, Query,
+    SURVEY_PAGE, SlowClock, Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -117,12 +117,14 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
         id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
         before: cursor.as_ref().map(|cursor| cursor.before),
         as_of_ms: cursor.as_ref().map(|cursor| cursor.as_of_ms),
+        missed: cursor.as_ref().map_or(0, |cursor| cursor.missed),
         limit: limit as u32 + 1,
         ..Filter::default()
     };
-    let Found { docs: mut found, resume, unreachable, may_hide, slowest_clock_ms, .. } =
+    let Found { docs: mut found, resume, unreachable, may_hide, missed, slowest_clock_ms, .. } =
         find(&api, &caller, filter).await?;
-    let next = Cursor::end_page(cursor, &mut found, (limit, resume), slowest_clock_ms).map(|next| next.to_string());
+    let next =
+        Cursor::end_page(cursor, &mut found, (limit, resume), (slowest_clock_ms, missed)).map(|next| next.to_string());
     let view = |(doc, listing): (DocId, Listing)| DocSummary {
         id: doc.to_string(),
         restricted: listing.restricted,
@@ -141,7 +143,11 @@ pub struct Found {
     pub unreachable: Vec<String>,
     /// As in [`Survey`].
     may_hide: bool,
+    /// The same peers as `unreachable`, for [`Filter::missed`].
+    missed: u64,
     pub clock_ms: u64,
+    pub clocks: Vec<PeerClock>,
+    pub clocks_within_ms: u64,
     pub slowest_clock_ms: u64,
     pub slow_clocks: Vec<SlowClock>,
 }
@@ -150,7 +156,16 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
     let reader = (!caller.is_admin()).then(|| caller.author().to_owned());
     let only = caller.0.docs.as_ref().map(|docs| docs.iter().filter_map(|doc| doc.parse().ok()).collect());
     let Survey {
-        documents: mut docs, resume, mut silent, mut may_hide, clock_ms, slowest_clock_ms, slow_clocks, ..
+        documents: mut docs,
+        resume,
+        mut silent,
+        mut may_hide,
+        clock_ms,
+        slowest_clock_ms,
+        slow_clocks,
+        clocks,
+        clocks_within_ms,
+        ..
     } = survey(api, caller, Query::Documents(Filter { reader, only, ..filter })).await?;
     if api.core.peek(|node| is_guest(node, caller)) {
         // No server took the call, and any that answered now did so with the owner's rights.
@@ -162,7 +177,19 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
             may_hide = true;
         });
     }
-    Ok(Found { docs, resume, unreachable: peer_names(api, &silent), may_hide, clock_ms, slowest_clock_ms, slow_clocks })
+    let missed = silent.iter().fold(0, |missed, peer| missed | Filter::bit_of(*peer));
+    Ok(Found {
+        docs,
+        resume,
+        unreachable: peer_names(api, &silent),
+        may_hide,
+        missed,
+        clocks,
+        clocks_within_ms,
+        clock_ms,
+        slowest_clock_ms,
+        slow_clocks,
+    })
 }
 
 /// Every document that passes the filter, fetched a page at a time. The clocks are read with the first.

@@ -51,7 +51,7 @@ pub(crate) struct Audit {
     dropped: Vec<(usize, DocId, u64, Rc<Document>)>,
     /// The peers whose files a fault has damaged.
     pub tampered: BTreeSet<usize>,
-    /// The documents that their disks held just before, and what a process that ran then went on to write.
+    /// The documents that their disks held just before, and what a process went on to write after damage to a log.
     before_damage: Vec<(DocId, Version)>,
     /// Those processes, each as its peer and its start.
     writing_to_damage: BTreeSet<(usize, u64)>,
@@ -203,7 +203,6 @@ impl World {
     /// A fault is about to damage one of the peer's files.
     pub fn note_tampering(&mut self, peer: usize) {
         self.audit.tampered.insert(peer);
-        self.audit.writing_to_damage.extend(self.peers[peer].process.as_ref().map(|it| (peer, it.started_us)));
         // What is not synced yet counts too, since a start after a kill finds it.
         let _ = retract_store::for_each_document(&self.peers[peer].disk, |doc, stored| {
             self.audit.before_damage.push((DocId(doc), stored.rebuild().0.version()));
@@ -211,7 +210,11 @@ impl World {
         });
     }
 
-    /// The file that they go to may be gone already.
+    /// That file is a log, so what the running process goes on to append can be lost with it.
+    pub fn note_damaged_log(&mut self, peer: usize) {
+        self.audit.writing_to_damage.extend(self.peers[peer].process.as_ref().map(|it| (peer, it.started_us)));
+    }
+
     fn note_appends_to_damage(&mut self, peer: usize, doc: DocId, changes: &[Vec<u8>]) {
         let process = self.peers[peer].process.as_ref();
         if process.is_some_and(|it| self.audit.writing_to_damage.contains(&(peer, it.started_us))) {

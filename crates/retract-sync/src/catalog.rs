@@ -136,7 +136,9 @@ impl Replica {
         if cx.agenda.changes.unsummed.remove(&cx.doc)
             && let Some(loaded) = &self.loaded
         {
+            let old_ms = self.summary.changed_ms;
             self.summary.read_state(&loaded.document);
+            self.summary.note_learnt(old_ms, cx.now.unix_ms);
             self.count_in_digests(cx);
             cx.agenda.changes.unannounced.insert(cx.doc);
         }

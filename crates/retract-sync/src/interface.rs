@@ -216,6 +216,8 @@ pub struct Filter {
     pub before: Option<(u64, DocId)>,
     /// When the first page was read. Later changes do not count in `rank_ms`.
     pub as_of_ms: Option<u64>,
+    /// The [bits](Filter::bit_of) of the servers that were silent on an earlier page.
+    pub missed: u64,
     /// Takes every `rank_ms` for 0, so that no change at all moves a document.
     pub by_id: bool,
     /// Only these.
@@ -231,6 +233,8 @@ pub struct Listing {
     pub changed_ms: u64,
     /// Its place in the list: `changed_ms`, as far as the filter lets that count.
     pub rank_ms: u64,
+    /// When the copy got the change of `changed_ms`, by its peer's clock.
+    pub learnt_ms: u64,
     pub restricted: bool,
     /// When the filter's `author` last began a run or a revert.
     pub author_ms: u64,
@@ -257,6 +261,10 @@ pub struct Survey {
     /// The few that are furthest behind the median, if that is by more than answers take. Unless most servers have
     /// answered, the median may be slow itself, so then any counts.
     pub slow_clocks: Vec<SlowClock>,
+    /// Those of all that answered, slowest first.
+    pub clocks: Vec<crate::PeerClock>,
+    /// They were read no further apart than this.
+    pub clocks_within_ms: u64,
     /// The servers that did not answer, those of `doubts`, and for a search by author any laptop that
     /// [is awaited](Status::awaited). Without any, nothing that was saved is left out.
     pub silent: Vec<PeerId>,

@@ -86,4 +86,4 @@ pub use node::Node;
 pub use placement::Ring;
 pub use provenance::{Grant, Notary};
 pub use summary::{MAX_REPLICAS, MIN_REPLICAS, Summary, attribute};
-pub use survey::SURVEY_PAGE;
+pub use survey::{CLOCK_SLACK_MS, PeerClock, Reading, SURVEY_PAGE};

@@ -49,9 +49,21 @@ pub struct Summary {
     pub(crate) earlier: Option<Box<Earlier>>,
 }
 
-/// The latest times that later ones have replaced in [`Summary::authors`], in order.
+/// What a list's later pages need, to tell where its first had the document.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Earlier(Vec<u64>);
+pub(crate) struct Earlier {
+    /// The latest times that later ones have replaced in [`Summary::authors`], in order.
+    times: Vec<u64>,
+    /// When by this peer's clock its copy got each of its latest values of `changed_ms`, and that value.
+    learnt: Vec<(u64, u64)>,
+}
+
+/// Keeps the entries of the latest period. The last one before it is the answer for its start.
+fn keep_latest<T>(entries: &mut Vec<T>, time_ms: impl Fn(&T) -> u64) {
+    let last_ms = entries.last().map_or(0, &time_ms);
+    let too_old = entries.partition_point(|it| last_ms.saturating_sub(time_ms(it)) > EARLIER_MS).saturating_sub(1);
+    entries.drain(..too_old.max(entries.len().saturating_sub(MOST_EARLIER)));
+}
 
 impl Summary {
     pub fn may_read(&self, author: &str) -> bool {
@@ -130,17 +142,55 @@ impl Summary {
     }
 
     fn earlier_ms(&self) -> impl Iterator<Item = &u64> {
-        self.earlier.iter().flat_map(|earlier| &earlier.0)
+        self.earlier.iter().flat_map(|earlier| &earlier.times)
     }
 
     fn note_earlier(&mut self, time_ms: u64) {
-        let times = &mut self.earlier.get_or_insert_default().0;
+        let times = &mut self.earlier.get_or_insert_default().times;
         if let Err(at) = times.binary_search(&time_ms) {
             times.insert(at, time_ms);
         }
-        // The last one before the period is the answer for its start.
-        let too_old = times.partition_point(|earlier| times[times.len() - 1] - earlier > EARLIER_MS).saturating_sub(1);
-        times.drain(..too_old.max(times.len().saturating_sub(MOST_EARLIER)));
+        keep_latest(times, |time_ms| *time_ms);
+    }
+
+    /// For when `changed_ms` has been read again, and was `old_ms` until now.
+    pub(crate) fn note_learnt(&mut self, old_ms: u64, now_ms: u64) {
+        if self.changed_ms == old_ms {
+            return;
+        }
+        let learnt = &mut self.earlier.get_or_insert_default().learnt;
+        if learnt.is_empty() && old_ms > 0 {
+            learnt.push((0, old_ms));
+        }
+        // An older change may have come just after a first page that was read in this millisecond.
+        let now_ms = now_ms.saturating_add((self.changed_ms < now_ms).into());
+        learnt.push((now_ms, self.changed_ms));
+        keep_latest(learnt, |(at_ms, _)| *at_ms);
+    }
+
+    /// For a summary that has been made anew, to replace `old`.
+    pub(crate) fn succeed(&mut self, old: &Self, now_ms: u64) {
+        if !old.learnt().is_empty() {
+            self.earlier.get_or_insert_default().learnt = old.learnt().to_vec();
+        }
+        self.note_learnt(old.changed_ms, now_ms);
+    }
+
+    fn learnt(&self) -> &[(u64, u64)] {
+        self.earlier.as_ref().map_or(&[], |earlier| &earlier.learnt)
+    }
+
+    /// When this copy got its `changed_ms`.
+    pub(crate) fn learnt_ms(&self) -> u64 {
+        self.learnt().last().map_or(0, |(at_ms, _)| *at_ms)
+    }
+
+    /// What `changed_ms` was in this copy when this peer's clock read so.
+    pub(crate) fn known_as_of(&self, as_of_ms: u64) -> u64 {
+        if self.learnt_ms() <= as_of_ms {
+            return self.changed_ms;
+        }
+        self.learnt().iter().rfind(|(at_ms, _)| *at_ms <= as_of_ms).map_or(0, |(_, changed_ms)| *changed_ms)
     }
 
     /// What `changed_ms` was without the runs and reverts that are dated after this time.

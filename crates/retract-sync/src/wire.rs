@@ -272,7 +272,7 @@ pub(crate) struct Report {
     pub is_empty: bool,
     pub is_founder: bool,
     pub authors: Names,
-    pub unix_ms: u64,
+    pub clock: crate::Reading,
     /// The sender has a copy of the document that is searched for, or has stored the revocation.
     pub holds: bool,
     pub roster_trust: RosterTrust,

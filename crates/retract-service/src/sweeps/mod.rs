@@ -3,6 +3,7 @@
 //! No peer keeps a sweep's progress. Its name says what it selects, and each document's revert carries a key made from
 //! that name. So any peer can report on it, resume it or undo it, whatever became of the one that began it.
 
+mod clocks;
 mod document;
 mod plan;
 
@@ -52,7 +53,7 @@ pub(super) async fn start(
     let nonce = key
         .as_ref()
         .map_or_else(|| api.core.random(), |key| DocId::for_key(caller.author(), &format!("sweep {key}")).0);
-    let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason };
+    let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason, witness: None };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
     let found = sweeper.find().await?;

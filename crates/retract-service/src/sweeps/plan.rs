@@ -10,6 +10,7 @@ use retract_text::{ChangeId, Document, Key, RunId, Signature, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::clocks::Witness;
 use crate::Api;
 use crate::docs::Found;
 use crate::extract::{Caller, check_name, parse_doc, parse_run, to_json, wait_ms};
@@ -18,6 +19,7 @@ use crate::handle::written;
 
 /// Each starts a kind of packed text, and carries its format's version.
 const NAME: &str = "s1";
+const NAME_WITH_WITNESS: &str = "s2";
 const SCOPE: &str = "r2";
 const SCOPE_WITHOUT_CLOCKS: &str = "r1";
 const CUT: &str = "c1";
@@ -92,11 +94,14 @@ pub struct Scope {
     /// Those of every [`Cut`], which are recorded once.
     #[serde(skip)]
     slow_clocks: Vec<(PeerId, u64)>,
+    /// If a server was silent.
+    #[serde(skip)]
+    witness: Option<Witness>,
 }
 
 impl Scope {
     pub fn until(time_ms: u64) -> Self {
-        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms), slow_clocks: Vec::new() }
+        Self { docs: BTreeMap::new(), elsewhere_ms: Some(time_ms), slow_clocks: Vec::new(), witness: None }
     }
 
     /// All that the author has done so far, whatever the clocks say. Nothing begun from now on is stamped before the
@@ -113,16 +118,39 @@ impl Scope {
             let (seen, latest_ms) = (listing.seen.clone(), listing.author_ms.max(floor_ms));
             (*doc, Bound::Cut(Cut { seen, latest_ms, ..Cut::at(floor_ms) }))
         });
-        Self { docs: later.collect(), elsewhere_ms: Some(floor_ms), slow_clocks }
+        let witness = Witness::choose(found).filter(|_| !found.unreachable.is_empty());
+        Self { docs: later.collect(), elsewhere_ms: Some(floor_ms), slow_clocks, witness }
     }
 
-    /// The servers that were silent when the sweep began may have been ahead of all that answered. How far those are
-    /// behind the median now tells what the cluster's time was then.
+    /// The servers that were silent when the sweep began may have been ahead of all that answered, or behind.
     pub fn correct_clocks(&mut self, found: &Found) {
+        if let Some(floor_ms) = self.corrected_floor_ms(found) {
+            self.raise_floor(floor_ms);
+        }
+        if let (Some(witness), Some(floor_ms)) = (self.witness, self.elsewhere_ms) {
+            let mut slow = witness.slow_clocks(found, floor_ms);
+            slow.retain(|(peer, _)| self.slow_clocks.iter().all(|(known, _)| known != peer));
+            self.slow_clocks.extend(slow);
+        }
+    }
+
+    /// What the cluster's time was when the sweep began, if the clocks that it read may have been slow.
+    fn corrected_floor_ms(&self, found: &Found) -> Option<u64> {
+        if let Some(witness) = self.witness {
+            // Its clock is recorded only if too few answered to trust their median.
+            self.slow_clocks.iter().find(|(peer, _)| *peer == witness.peer)?;
+            if let Some(began_ms) = witness.began_ms(found) {
+                return Some(began_ms);
+            }
+        }
+        // After a restart, all that shows is how far they are behind now.
         let corrected = |(peer, read_ms): &(PeerId, u64)| {
             Some(read_ms.saturating_add(found.slow_clocks.iter().find(|clock| clock.peer == *peer)?.behind_ms))
         };
-        let Some(floor_ms) = self.slow_clocks.iter().filter_map(corrected).max() else { return };
+        self.slow_clocks.iter().filter_map(corrected).max()
+    }
+
+    fn raise_floor(&mut self, floor_ms: u64) {
         self.elsewhere_ms = self.elsewhere_ms.map(|until_ms| until_ms.max(floor_ms));
         for bound in self.docs.values_mut() {
             if let Bound::Cut(cut) = bound {
@@ -135,7 +163,7 @@ impl Scope {
     pub fn preview(author: &str, docs: &[SweptDoc]) -> String {
         let listed = |it: &SweptDoc| Some((parse_doc(&it.doc).ok()?, Bound::Only([&it.runs[..], &it.lifts].concat())));
         let docs = docs.iter().filter_map(listed).collect();
-        pack(PREVIEW, &(author, Self { docs, elsewhere_ms: None, slow_clocks: Vec::new() }))
+        pack(PREVIEW, &(author, Self { docs, elsewhere_ms: None, slow_clocks: Vec::new(), witness: None }))
     }
 
     pub fn previewed(author: &str, preview: &str) -> Result<Self> {
@@ -170,15 +198,19 @@ pub struct Plan {
     /// The scope, as a time. Zero where it takes more to say, and is in the sweep's record.
     pub began_ms: u64,
     pub reason: String,
+    /// Goes with `began_ms`.
+    #[serde(skip)]
+    pub witness: Option<Witness>,
 }
 
 impl Plan {
     pub fn name(&self) -> String {
-        pack(NAME, self)
+        self.witness.map_or_else(|| pack(NAME, self), |witness| pack(NAME_WITH_WITNESS, &(self, witness)))
     }
 
     pub fn parse(name: &str) -> Result<Self> {
-        let plan: Self = unpack(NAME, name).ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
+        let plan = unpack(NAME_WITH_WITNESS, name).map(|(plan, witness)| Self { witness: Some(witness), ..plan });
+        let plan = plan.or_else(|| unpack(NAME, name)).ok_or_else(|| Failure::new(Code::NotFound, "no such sweep"))?;
         check_name("author", &plan.author)?;
         check_name("reason", &plan.reason).map(|()| plan)
     }
@@ -218,7 +250,7 @@ impl Plan {
         wait: u64,
     ) -> Result<(Scope, Option<ChangeId>)> {
         if let (Some(time_ms), None) = (scope.as_time(), key) {
-            self.began_ms = time_ms;
+            (self.began_ms, self.witness) = (time_ms, scope.witness);
             return Ok((scope, None));
         }
         // Servers take a document from a laptop only if its owner is listed.
@@ -240,19 +272,20 @@ impl Plan {
             created => drop(created?),
         }
         // The scope is a change of its own, since two tries must build the same first change.
-        let (stored, once) = (pack(SCOPE, &(&scope, &scope.slow_clocks)), Some(Key::new("", RECORDED_SCOPE, &[])));
+        let (stored, once) =
+            (pack(SCOPE, &(&scope, &scope.slow_clocks, scope.witness)), Some(Key::new("", RECORDED_SCOPE, &[])));
         let (change, scope) = api.core.with(|node, now| {
             let signature = node.sign(now, &caller.writer(), "");
             let write = |record: &mut Document| record.set_attributes(&[(RECORDED_SCOPE, &stored)], &signature, once);
             Ok::<_, Failure>((node.write(now, doc, write)?, node.read(now, doc, |record| recorded(record))??))
         })?;
-        self.began_ms = scope.as_time().unwrap_or(0);
+        (self.began_ms, self.witness) = scope.as_time().map_or((0, None), |time_ms| (time_ms, scope.witness));
         Ok((scope, Some(change)))
     }
 
     pub(super) async fn scope(&self, api: &Api) -> Result<Scope> {
         if self.began_ms > 0 {
-            return Ok(Scope::until(self.began_ms));
+            return Ok(Scope { witness: self.witness, ..Scope::until(self.began_ms) });
         }
         let doc = self.record();
         match api.core.request(Need::Open { doc, stale: false }, wait_ms(None)).await {
@@ -265,7 +298,11 @@ impl Plan {
 
 fn recorded(record: &Document) -> Result<Scope> {
     let stored = record.attribute(RECORDED_SCOPE).ok_or_else(unrecorded)?;
-    let scope = unpack(SCOPE, stored).map(|(scope, slow_clocks): (Scope, _)| Scope { slow_clocks, ..scope });
+    let scope = unpack(SCOPE, stored).map(|(scope, slow_clocks, witness): (Scope, _, _)| Scope {
+        slow_clocks,
+        witness,
+        ..scope
+    });
     scope.or_else(|| unpack(SCOPE_WITHOUT_CLOCKS, stored)).ok_or_else(unrecorded)
 }
 

@@ -66,7 +66,10 @@ impl World {
             let Some(machine) = self.peers[exchange.by].peek(machine).flatten() else { return false };
             // A later process may have been given an old disk.
             let is_same = peer.process.as_ref().is_some_and(|process| process.started_us + SECOND < exchange.sent_us);
-            is_same && !unconfirmed.contains(&peer.config.me.machine) && !unconfirmed.contains(&machine)
+            let is_twins =
+                |twin: &Peer| twin.is_twin && twin.machine == peer.machine && twin.config.me.machine == machine;
+            let is_named_as_twin = unconfirmed.contains(&machine) && self.peers.iter().any(is_twins);
+            is_same && !unconfirmed.contains(&peer.config.me.machine) && !is_named_as_twin
         };
         let is_ignorant = |&peer: &usize| is_confirmed(&self.peers[peer]) && !self.knows_of(peer, &bar);
         let ignorant = self.evidence.founders.iter().copied().find(is_ignorant).filter(|_| !self.has_twin());

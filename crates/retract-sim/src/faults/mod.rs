@@ -129,6 +129,9 @@ impl World {
         let (kind, place, len) = (self.rng.u8(..8), self.rng.f64(), self.rng.usize(1..200));
         trace!(self, "p{peer} has {name} damaged in way {kind}");
         self.note_tampering(peer);
+        if name.starts_with("log-") {
+            self.note_damaged_log(peer);
+        }
         if kind == 0 {
             return drop(disk.remove(&name).and_then(|()| disk.sync_names()));
         }

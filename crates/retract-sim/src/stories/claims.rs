@@ -89,7 +89,7 @@ fn reads(docs: &[DocId]) -> Vec<Request> {
 }
 
 /// Parts these machines from the rest with a `change` of 1, and ends that with -1.
-fn cut_off(sim: &Sim, side: &[usize], change: i32) {
+pub(super) fn cut_off(sim: &Sim, side: &[usize], change: i32) {
     let rest = || (0..16).filter(|machine| !side.contains(machine));
     let directions = Vec::from_iter(side.iter().flat_map(|&a| rest().flat_map(move |b| [(a, b), (b, a)])));
     sim.world().block(&directions, change);
@@ -368,6 +368,7 @@ fn an_edit_that_goes_to_a_log_which_was_deleted_is_a_real_loss() {
         cut_off(sim, &[0], 1);
         pass(sim, 5).await;
         sim.world().note_tampering(0);
+        sim.world().note_damaged_log(0);
         let disk = sim.world().peers[0].disk.clone();
         let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
         logs.for_each(|log| disk.remove(&log).and_then(|()| disk.sync_names()).unwrap());

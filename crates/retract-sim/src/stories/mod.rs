@@ -1,7 +1,9 @@
 //! Faults that take a partition, a clock or a change of machines to show, each played on its own.
 
 mod claims;
+mod clocks;
 mod links;
+mod paging;
 mod service;
 
 use fastrand::Rng;

@@ -18,6 +18,7 @@ use crate::catalog::noted_version;
 use crate::catch_up::CatchUp;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
+use crate::wire::Quality;
 use crate::{DocId, Node, PeerId};
 
 /// Starts a stored summary that has a [`Damage`] before it.
@@ -49,7 +50,7 @@ pub(crate) struct Damage {
     standstill: Option<Standstill>,
 }
 
-/// Every holder has answered, and the copy has had no more than this since.
+/// Every holder has answered, and no partial copy can have given this one more since.
 #[derive(Clone, Copy)]
 struct Standstill {
     operations: u64,
@@ -218,7 +219,9 @@ impl Replica {
         };
         let (operations, now_ms) = (loaded.document.operations(), cx.now.steady_ms);
         let fresh = Standstill { operations, since_ms: now_ms, has_asked_again: false };
-        damage.standstill.take_if(|standstill| standstill.operations != operations);
+        // Whole copies give all that they have in one answer. What comes later is new work, which may never pause.
+        let may_be_filling = loaded.answers.values().any(|answer| answer.quality == Some(Quality::Partial));
+        damage.standstill.take_if(|standstill| may_be_filling && standstill.operations != operations);
         let standstill = damage.standstill.get_or_insert(fresh);
         if now_ms - standstill.since_ms < SECOND_ASKING_MS {
             return true;

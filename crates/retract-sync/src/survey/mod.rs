@@ -4,11 +4,14 @@
 //! new connections. The result covers every saved document unless it names a server: one that was silent, that had a
 //! [`Doubt`], or that is on another ring, and so may know of servers that were not asked.
 
+mod clocks;
 mod page;
 mod report;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::clocks::Watch;
+pub use self::clocks::{CLOCK_SLACK_MS, PeerClock, Reading};
 use self::page::Gathered;
 pub use self::page::SURVEY_PAGE;
 pub(crate) use self::page::{Offer, Wanted};
@@ -27,8 +30,7 @@ const STRAGGLER_MS: u64 = 100;
 /// A list is asked for again while copies disagree about it. After so many rounds, the page ends where they do.
 const MOST_ROUNDS: u8 = 5;
 
-/// A clock that is further behind the median is named in the result, up to this many.
-const SLOW_CLOCK_MS: u64 = 250;
+/// The result names no more of the clocks that are behind the median.
 const MOST_SLOW_CLOCKS: usize = 64;
 
 /// How long a search for a document waits for answers, and how long its result is of use.
@@ -91,7 +93,7 @@ struct Inquiry {
     documents: Gathered,
     authors: Names,
     /// How far each peer's clock is ahead of this one's, and what it read.
-    clocks: BTreeMap<PeerId, (i64, u64)>,
+    clocks: BTreeMap<PeerId, (i64, Reading)>,
     slowest_clock_ms: u64,
     found: Found,
 }
@@ -117,6 +119,7 @@ pub(crate) struct Surveys {
     pub answering: Answering,
     inquiries: BTreeMap<Asker, Inquiry>,
     found: BTreeMap<DocId, Found>,
+    clock: Watch,
 }
 
 impl Surveys {
@@ -249,8 +252,8 @@ impl Node {
         let roster_trust = if inquiry.working.len() < 2 { roster_trust } else { RosterTrust::Remembered };
         inquiry.found.roster_trust = inquiry.found.roster_trust.max(roster_trust);
         inquiry.statuses.extend(report.status.map(|status| (from, status)));
-        inquiry.clocks.insert(from, (report.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed(), report.unix_ms));
-        inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.unix_ms);
+        inquiry.clocks.insert(from, (report.clock.unix_ms.wrapping_sub(self.now.unix_ms).cast_signed(), report.clock));
+        inquiry.slowest_clock_ms = inquiry.slowest_clock_ms.min(report.clock.unix_ms);
         for (name, issued_ms) in report.authors {
             let latest = inquiry.authors.entry(name).or_default();
             *latest = issued_ms.max(*latest);
@@ -295,14 +298,20 @@ impl Node {
             (documents, resume) = inquiry.documents.into_page(wanted);
         }
         let mut clocks = Vec::from_iter(inquiry.clocks.into_iter().map(|(peer, (lead, read))| (lead, peer, read)));
-        clocks.sort_unstable();
+        clocks.sort_unstable_by_key(|(lead_ms, peer, _)| (*lead_ms, *peer));
         let median_lead_ms = clocks.get(clocks.len() / 2).map_or(0, |(lead_ms, ..)| *lead_ms);
         let is_minority = clocks.len() <= inquiry.unheard.len();
-        let slow = clocks.into_iter().map(|(lead_ms, peer, read_ms)| {
-            let behind_ms = median_lead_ms.saturating_sub(lead_ms).try_into().unwrap_or(0);
-            SlowClock { peer, read_ms, behind_ms }
+        let clocks = Vec::from_iter(clocks.into_iter().map(|(lead_ms, peer, reading)| PeerClock {
+            peer,
+            reading,
+            behind_ms: median_lead_ms.saturating_sub(lead_ms),
+        }));
+        let slow = clocks.iter().map(|&PeerClock { peer, reading, behind_ms }| SlowClock {
+            peer,
+            read_ms: reading.unix_ms,
+            behind_ms: behind_ms.try_into().unwrap_or(0),
         });
-        let slow = slow.take_while(|clock| is_minority || clock.behind_ms > SLOW_CLOCK_MS);
+        let slow = slow.take_while(|clock| is_minority || clock.behind_ms > CLOCK_SLACK_MS);
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_asked();
@@ -316,6 +325,8 @@ impl Node {
             holders: inquiry.found.holders,
             clock_ms: self.now.unix_ms.saturating_add_signed(median_lead_ms),
             slow_clocks: slow.take(MOST_SLOW_CLOCKS).collect(),
+            clocks,
+            clocks_within_ms: self.now.steady_ms - inquiry.started_ms,
             slowest_clock_ms: inquiry.slowest_clock_ms,
             silent: inquiry.unheard.into_iter().collect(),
             doubts,
@@ -344,6 +355,7 @@ impl Node {
 
     pub(crate) fn review_surveys(&mut self) {
         let now_ms = self.now.steady_ms;
+        self.surveys.clock.read(self.now);
         self.surveys.answering.expire(now_ms);
         self.surveys.found.retain(|_, found| now_ms - found.ended_ms < FOUND_MS);
         self.send_due_reports();

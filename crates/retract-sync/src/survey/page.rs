@@ -2,6 +2,9 @@
 //!
 //! Every copy is listed, since a guest's or a partial one may be the only one. But such a copy may be old, and show a
 //! document to a reader who has since been removed. So the cluster is asked again about what no current copy listed.
+//!
+//! On later pages, a copy ranks a document by what it knew at the first, so a change that arrives late moves none to a
+//! page that has been read. The cluster is asked again about those too, since another copy may have known in time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +12,7 @@ use retract_prose::title_key;
 use retract_text::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, Filter, Listing, Summary};
+use crate::{DocId, Filter, Listing, PeerId, Summary};
 
 /// The most documents that one survey gives.
 pub const SURVEY_PAGE: usize = 2_000;
@@ -73,17 +76,31 @@ fn ahead_of((rank_ms, doc): Place) -> Place {
 }
 
 impl Filter {
+    /// The peer's bit in [`Filter::missed`]. Peers may share one, which at worst repeats a document.
+    pub fn bit_of(peer: PeerId) -> u64 {
+        1 << (peer.0 % 64)
+    }
+
     fn page_size(&self) -> usize {
         (self.limit as usize).min(SURVEY_PAGE)
     }
 
-    /// A change after `as_of_ms` never raises it, so no document moves to a page that has been read.
+    /// A change that is dated or arrives after `as_of_ms` never raises it, so no document moves to a page that has been read.
     fn rank_ms(&self, summary: &Summary) -> u64 {
         match self.as_of_ms {
             _ if self.by_id => 0,
-            Some(as_of_ms) => summary.changed_as_of(as_of_ms),
+            Some(as_of_ms) => summary.changed_as_of(as_of_ms.min(summary.known_as_of(as_of_ms))),
             None => summary.changed_ms,
         }
+    }
+
+    /// Whether the rank leaves out a change that other copies may have had at the first page.
+    fn came_late(&self, summary: &Summary) -> bool {
+        self.as_of_ms.is_some_and(|as_of_ms| self.rank_ms(summary) < summary.changed_as_of(as_of_ms))
+    }
+
+    fn is_past(&self, doc: DocId, summary: &Summary) -> bool {
+        self.before.is_some_and(|before| (self.rank_ms(summary), doc) >= before)
     }
 
     /// Whether the asker may be told of the document.
@@ -104,6 +121,7 @@ impl Filter {
             title,
             changed_ms,
             rank_ms: self.rank_ms(summary),
+            learnt_ms: summary.learnt_ms(),
             restricted,
             author_ms: self.author_ms(summary).unwrap_or(0),
             seen: if self.author.is_some() { summary.version.clone() } else { Version::default() },
@@ -113,8 +131,7 @@ impl Filter {
     fn matches(&self, words: &[&str], doc: DocId, summary: &Summary) -> bool {
         let wrote = |(_, since_ms): &(String, u64)| self.author_ms(summary) >= Some(*since_ms);
         let has_words = |title: String| words.iter().all(|word| title.contains(word));
-        self.before.is_none_or(|before| (self.rank_ms(summary), doc) < before)
-            && self.covers(doc, summary)
+        self.covers(doc, summary)
             && self.author.as_ref().is_none_or(wrote)
             && prints_with(doc, &self.id_prefix)
             && (words.is_empty() || has_words(title_key(&summary.title)))
@@ -134,21 +151,28 @@ impl Wanted {
 
     pub fn offer<'a>(
         &self,
+        me: PeerId,
         copies: impl Iterator<Item = (DocId, &'a Summary)>,
         standing: impl Fn(DocId) -> Standing,
     ) -> Offer {
         let title = title_key(&self.filter.title);
         let words: Vec<&str> = title.split_whitespace().collect();
         let (mut found, mut objections) = (Vec::new(), Vec::new());
+        // An earlier page that lacks this peer's answer may lack what it would have put there.
+        let was_missed = self.filter.missed & Filter::bit_of(me) != 0;
         for (doc, summary) in copies.filter(|(doc, _)| !self.barred.contains(doc)) {
-            if self.filter.matches(&words, doc, summary) {
+            let matches = || self.filter.matches(&words, doc, summary);
+            if !self.filter.is_past(doc, summary) && matches() {
                 found.push((doc, summary));
-            } else if self.doubted.contains(&doc) {
+            } else if self.doubted.contains(&doc) && !(was_missed && matches()) {
                 objections.push((doc, (summary.changed_ms, standing(doc))));
             }
         }
         cut(&mut found, self.filter.page_size(), |summary| self.filter.rank_ms(summary));
-        let listed = found.into_iter().map(|(doc, summary)| (doc, self.filter.listing(summary), standing(doc)));
+        let listed = found.into_iter().map(|(doc, summary)| {
+            let at_best = if self.filter.came_late(summary) { Standing::Behind } else { Standing::Current };
+            (doc, self.filter.listing(summary), standing(doc).min(at_best))
+        });
         Offer { listed: listed.collect(), objections }
     }
 }

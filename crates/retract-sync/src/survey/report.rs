@@ -165,7 +165,7 @@ impl Node {
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
-        let handed_on = &self.surveys.answering.handed_on;
+        let (clock, handed_on) = (self.surveys.clock.read(self.now), &self.surveys.answering.handed_on);
         Report {
             from: self.me,
             epoch: self.ring.epoch(),
@@ -189,7 +189,7 @@ impl Node {
                 }
                 _ => Names::new(),
             },
-            unix_ms: self.now.unix_ms,
+            clock,
             holds: match question {
                 Question::WhoHolds(doc) => self.summary(*doc).is_some() || self.needs_upgrade(*doc),
                 Question::Client(Query::Revocation(credential)) => {
@@ -212,7 +212,7 @@ impl Node {
         };
         // A document that came twice would take two places on the page.
         let gone: BTreeMap<DocId, &Summary> = handed_on.filter(|(doc, _)| self.summary(*doc).is_none()).collect();
-        wanted.offer(self.summaries().chain(gone), standing)
+        wanted.offer(self.me, self.summaries().chain(gone), standing)
     }
 
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {

@@ -330,6 +330,26 @@ fn but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit() {
 }
 
 #[test]
+fn a_loss_is_reported_while_others_go_on_editing() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", &"Pay".repeat(50));
+    cluster.pass(10_000);
+    cluster.isolate("cyd");
+    cluster.append_saved("ada", doc, " first");
+    cluster.pass(50);
+    wipe_from(&mut cluster, "ada", "first");
+    cluster.restart_with("ben", MemoryDisk::default());
+    cluster.heal();
+    cluster.pass(10_000);
+    cluster.start("ada");
+    for _ in 0..30 {
+        cluster.append("cyd", doc, "cy", None, " more");
+        cluster.pass(300);
+    }
+    assert!(cluster.node("ada").has_lost_changes(doc));
+}
+
+#[test]
 #[should_panic(expected = "open: lost-edits-alarm")]
 fn damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm() {
     let (mut cluster, doc) =

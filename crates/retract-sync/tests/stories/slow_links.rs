@@ -219,3 +219,20 @@ fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_peers_repairs() {
     assert!(pass_until_caught_up(&mut cluster, "cyd", &large, 60_000).is_some());
     assert!(pass_until_caught_up(&mut cluster, "ben", &large, 5_000).is_some());
 }
+
+#[test]
+#[should_panic(expected = "open: it waits")]
+fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one() {
+    let tuning = Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&TRIO, tuning);
+    let large = [0, 1].map(|seed| cluster.create("ada", &noise(seed, 4_000_000)));
+    cluster.pass(70_000);
+    cluster.power_off("ben");
+    cluster.slow_down("ada", "cyd", THIN);
+    cluster.restart_with("cyd", retract_store::MemoryDisk::default());
+    cluster.pass(5_000);
+    cluster.cut("ben", "cyd");
+    cluster.restart_with("ben", retract_store::MemoryDisk::default());
+    let took_ms = pass_until_caught_up(&mut cluster, "ben", &large, 60_000).unwrap();
+    assert!(took_ms <= 5_000, "open: it waits {took_ms} ms");
+}

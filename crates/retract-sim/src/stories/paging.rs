@@ -1,0 +1,113 @@
+//! Lists of documents while changes with older dates arrive between the pages.
+
+use http::Method;
+use retract_api::{DocList, EditReply};
+use retract_store::Options;
+use retract_sync::{DocId, Tuning};
+use serde_json::json;
+
+use super::claims::cut_off;
+use super::{TERMS, add_machine, create, pass, play, play_on, setup};
+use crate::calls::{Client, Request, name};
+use crate::tasks::Sim;
+
+/// Seven documents, oldest first.
+async fn documents(sim: &Sim, ada: &Client) -> Vec<DocId> {
+    let mut docs = Vec::new();
+    for _ in 0..7 {
+        docs.push(create(ada, json!({"title": "Terms", "text": TERMS})).await.0);
+        pass(sim, 1).await;
+    }
+    docs
+}
+
+async fn edit(ada: &Client, peer: usize, doc: DocId) {
+    let edit = json!({"edits": [{"find": "30", "replace": "60"}], "wait_ms": 0});
+    ada.require::<EditReply>(peer, &Request::post_in(doc, "/edits?stale=true", edit)).await.unwrap();
+}
+
+/// `between` runs after the first page.
+async fn assert_each_comes_once(ada: &Client, docs: &[DocId], between: impl AsyncFnOnce()) {
+    let (mut seen, mut cursor, mut between) = (Vec::<DocId>::new(), Some(String::new()), Some(between));
+    while let Some(query) = cursor {
+        let page: DocList = ada.require(0, &Request::get(&format!("/v1/docs?limit=2{query}"))).await.unwrap();
+        seen.extend(page.docs.iter().map(|doc| name::<DocId>(&doc.id)));
+        cursor = page.next.map(|next| format!("&cursor={next}"));
+        if let Some(between) = between.take() {
+            between().await;
+        }
+    }
+    let counts = Vec::from_iter(docs.iter().map(|doc| seen.iter().filter(|it| *it == doc).count()));
+    assert_eq!(counts, [1; 7]);
+}
+
+#[test]
+fn an_offline_edit_that_arrives_between_pages_hides_no_document() {
+    for restarts in [false, true] {
+        play(async move |sim, ada| {
+            let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
+            let docs = documents(sim, ada).await;
+            let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{}", docs[0])) };
+            ada.require::<serde_json::Value>(laptop, &pin).await.unwrap();
+            pass(sim, 3).await;
+            cut_off(sim, &[laptop], 1);
+            pass(sim, 10).await;
+            edit(ada, laptop, docs[0]).await;
+            pass(sim, 1).await;
+            let arrive = async || {
+                cut_off(sim, &[laptop], -1);
+                pass(sim, 30).await;
+                if restarts {
+                    (0..3).for_each(|peer| sim.world().stop(peer, true));
+                    (0..3).for_each(|peer| sim.world().start(peer));
+                    pass(sim, 10).await;
+                }
+            };
+            assert_each_comes_once(ada, &docs, arrive).await;
+        });
+    }
+}
+
+#[test]
+fn a_server_that_is_back_between_pages_neither_hides_nor_repeats_a_document() {
+    play(async |sim, ada| {
+        let docs = documents(sim, ada).await;
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        edit(ada, 0, docs[1]).await;
+        pass(sim, 1).await;
+        edit(ada, 2, docs[0]).await;
+        pass(sim, 1).await;
+        let heal = async || {
+            cut_off(sim, &[2], -1);
+            pass(sim, 10).await;
+        };
+        assert_each_comes_once(ada, &docs, heal).await;
+    });
+}
+
+#[test]
+fn copies_that_are_made_between_pages_repeat_no_document() {
+    play(async |sim, ada| {
+        let docs = documents(sim, ada).await;
+        let grow = async || {
+            (0..2).for_each(|_| _ = add_machine(sim, &setup(Tuning::default(), Options::default()), None));
+            pass(sim, 60).await;
+        };
+        assert_each_comes_once(ada, &docs, grow).await;
+    });
+}
+
+#[test]
+fn edits_that_were_made_on_a_slow_clock_repeat_no_document() {
+    play_on(4, setup(Tuning::default(), Options::default()), async |sim, ada| {
+        let docs = documents(sim, ada).await;
+        pass(sim, 60).await;
+        sim.world().peers[2].set_skew(-30_000);
+        for doc in &docs {
+            edit(ada, 2, *doc).await;
+            pass(sim, 1).await;
+        }
+        assert_each_comes_once(ada, &docs, async || {}).await;
+    });
+}
