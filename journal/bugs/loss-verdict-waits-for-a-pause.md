@@ -9,3 +9,7 @@
 **Test.** `a_loss_is_reported_while_others_go_on_editing`.
 
 **Cost.** None known. If two holders are damaged at once, the verdict still waits for a pause.
+
+**Three more seeds of that run** lost nothing that was saved. In 930005225, a disk broke while a snapshot was being stored. The peer gave the snapshot up and later dropped the copy as empty,
+and the judge found the snapshot on the disk, with a change that no other machine had. In 930008004, `status` was asked while a peer mended a copy, which the scrub had presumably just found: it had been damaged 11 s before.
+In 930008662, a drain was rightly refused, since a damaged server had restarted as the other died. The judges of the first two are unchanged.
