@@ -19,3 +19,8 @@ Cost: a server looks up the marks under each deletion that had not seen all earl
 
 Left, in `hops::open`: a deletion of a whole sentence or line may be a cut, whose paste would not fetch letters that are hidden outside its hole, so it is not followed.
 And a revert of the deletion lists the old letters as not restored, though the new ones show.
+
+**A deletion in the hop's own run.** Seed 1075 of the engine's random histories left a deleted letter in the text. Its run had forked: one edit made the word hop, and the other deleted a letter of it.
+Only pairs from two runs were followed. Now any concurrent pair is. Test: `a_deletion_follows_a_hop_of_its_own_run`. Cost: a server also checks the pairs within a run.
+
+Seed 60 lost a letter after a Ctrl-Z of an earlier edit, with no hop. That is the repair of a word that nobody wrote, where a letter that is left over goes. A redo brings it back.

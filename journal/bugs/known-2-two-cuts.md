@@ -36,3 +36,14 @@ Tests: `a_line_that_one_of_two_cutters_had_corrected_shows_once` and `a_sentence
 The judge of `letters.rs` changed in two ways. All of a deleted line may come back with another's paste of it, since a deletion cannot be told from a cut. A few words that end no line count as typed again.
 
 Cost: someone who corrects a line and then deletes it sees the correction come back with a colleague's paste of that line. A revert of only the overruled cut, and not of its run, leaves its scraps deleted.
+
+**Still open, in `pastes::open`.** Neither has had a try at a fix.
+
+- Two people cut a sentence, and a third its section. The larger cut has enough left to be pasted, so it does not yield, and each paste that has seen it is a copy.
+  Of 12,000 random races of two or three cuts with ten ranges, 297 doubled text, all with three cutters. None lost a letter, and a revert of all runs always gave the first text.
+- The scraps are deleted again in the paster's run, by an operation that needs only the opening of the cutter's run. A revert of a span leaves that in effect, and the cutter's redline has no passage for them.
+
+`(a) ` with a line end counts as a line that can move, so it is no scrap. `a_sentence_shows_once_when_one_of_two_cutters_takes_its_number_too` therefore tests a copy, and not scraps.
+
+The judge of `letters.rs` is weaker in both of its changes. Of its 600 seeds, only 378 needs the first, and none the second. It has never required that a line which is deleted while it moves stays deleted.
+Such a line does stay deleted, unless the deletion reaches the mover between the cut and the paste.

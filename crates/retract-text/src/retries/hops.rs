@@ -37,7 +37,7 @@ impl View<'_> {
                 let has_hop = |&n: &u32| deleters(n).nth(1).is_some() && deleters(n).any(|op| self.is_upkeep(op));
                 for n in (one.slots.start..one.slots.end).take_while(has_hop) {
                     let both = deleters(n).flat_map(|hop| deleters(n).map(move |deletion| (hop, deletion)));
-                    pairs.extend(both.filter(|(a, b)| history.chain(a.chain).run != history.chain(b.chain).run));
+                    pairs.extend(both.filter(|(hop, deletion)| hop != deletion));
                 }
             }
         });

@@ -51,6 +51,21 @@ fn a_word_that_is_deleted_as_its_typist_presses_space_stays_deleted() {
     }
 }
 
+#[test]
+fn a_deletion_follows_a_hop_of_its_own_run() {
+    let mut here = created("Send a correct invoice.");
+    let [agent, ann] = ["agent", "ann"].map(|author| here.start(author));
+    rewrite(&mut here, agent, "[correct|valid]");
+    type_keys(&mut here, ann, AT, "new");
+    let mut there = here.clone();
+    type_keys(&mut here, ann, AT + 3, " ");
+    there.splice(ann, AT + 1, 1, "");
+    let mut both = meet([here, there]);
+    assert_eq!(both.text(), "Send a nw valid invoice.");
+    both.take_back(ann);
+    assert_eq!(both.text(), "Send a valid invoice.");
+}
+
 /// Faults that are known. Each test states what is right, and loses its mark with the fault.
 mod open {
     use super::*;

@@ -2,6 +2,7 @@
 
 mod cases;
 mod choosing;
+mod claims;
 mod copies;
 mod crowd;
 mod forks;

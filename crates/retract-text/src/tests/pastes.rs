@@ -5,7 +5,7 @@ use fastrand::Rng;
 use super::oracle::Oracle;
 use super::replica::{created, fresh};
 use super::splices::{exactly, rewrite, type_keys};
-use crate::{AuthorKind, Document, Edit, OwnUndo, RunId, Signature, Splice, Step, Unit};
+use crate::{AuthorKind, Document, Edit, OwnUndo, RunId, Selection, Signature, Splice, Step, Unit};
 
 const FEES: &str = "Fees. Pay in 30 days.\n";
 const DATA: &str = "Data. Keep backups.\n";
@@ -325,4 +325,43 @@ fn a_sentence_shows_once_when_one_of_two_cutters_takes_its_number_too() {
     paste_at_end(&mut kim, runs[1], sentence);
     kim.undo_own(&OwnUndo { run: runs[0], base: None, first: cut, last: cut, redo: false, key: None }).unwrap();
     assert_eq!(kim.text(), ["(a) \n", DATA, LAW, sentence].concat(), "Ctrl-Z gives back what was not pasted");
+}
+
+/// Faults that are known. Each test states what is right, and loses its mark with the fault.
+mod open {
+    use super::*;
+
+    #[test]
+    #[should_panic = "known-2"]
+    fn a_sentence_shows_once_when_two_cut_it_and_a_third_cuts_its_section() {
+        let sentence = "Pay in 30 days.";
+        let mut lee = created(&[FEES, DATA, LAW].concat());
+        let runs = ["lee", "kim", "max"].map(|author| lee.start(author));
+        let (mut kim, mut max) = (lee.clone(), lee.clone());
+        rewrite(&mut max, runs[2], &format!("[{FEES}{DATA}|]"));
+        for (document, run) in [(&mut lee, runs[0]), (&mut kim, runs[1])] {
+            rewrite(document, run, &format!("[{sentence}|]"));
+            document.pull(&max);
+            document.splice(run, LAW.len(), 0, sentence);
+        }
+        max.splice(runs[2], LAW.len(), 0, &[FEES, DATA].concat());
+        lee.pull(&max);
+        assert_eq!(merged(lee, &kim).text().matches(sentence).count(), 1, "known-2");
+    }
+
+    #[test]
+    #[should_panic = "known-2"]
+    fn a_revert_of_only_an_overruled_cut_gives_back_what_was_not_pasted() {
+        let (sentence, line) = ("Pay in 30 days.", "(a) Pay in 30 days.");
+        let mut lee = created(&[line, "\n", DATA, LAW].concat());
+        let mut kim = lee.clone();
+        let runs = [lee.start("lee"), kim.start("kim")];
+        let cut = rewrite(&mut lee, runs[0], &format!("[{line}|]")).id;
+        rewrite(&mut lee, runs[0], "[English|Irish]");
+        rewrite(&mut kim, runs[1], &format!("[{sentence}|]"));
+        kim.pull(&lee);
+        paste_at_end(&mut kim, runs[1], sentence);
+        kim.revert(&Selection::Span { first: cut, last: cut }, &fresh("reviewer"), None).unwrap();
+        assert_eq!(kim.text(), ["(a) \n", DATA, &LAW.replace("English", "Irish"), sentence].concat(), "known-2");
+    }
 }
