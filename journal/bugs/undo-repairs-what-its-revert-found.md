@@ -1,6 +1,6 @@
 # An undo is not exact because of its repairs
 
-Faults of [the fix of revert-1](revert-1-formed-words.md), found before it was released. All three are open.
+Faults of [the fix of revert-1](revert-1-formed-words.md), found before it was released. Two are fixed, and one is open.
 
 They showed in short random histories of edits inside words on up to three replicas. Each revert and undo was also made by a second reviewer at once, and then undone.
 
@@ -10,7 +10,7 @@ They showed in short random histories of edits inside words on up to three repli
 
 **Cause.** An undo skipped its repairs only if nothing but reverts had arrived since its revert, in this replica's order. A second reviewer's revert, or a key anywhere in the document, was enough to have it judge the old words.
 
-**A fix that is not merged.** The version before the revert is one more witness, so a word that stood there stays, with its mark. That costs one reading for a word that the other witnesses do not clear.
+**Fix.** The version before the revert is one more witness, so a word that stood there stays, with its mark. That costs one reading for a word that the other witnesses do not clear.
 
 **Test.** `formed::an_undo_gives_back_a_word_that_a_race_had_formed_whatever_has_arrived_since`.
 
@@ -20,7 +20,7 @@ They showed in short random histories of edits inside words on up to three repli
 
 **Cause.** A repair of an undo needed only the edits at its place. None of those need be among the ones that came back, since an earlier repair can come back with an edit further away.
 
-**A fix that is not merged.** Such a repair also needs the oldest operation that came back.
+**Fix.** Such a repair also needs the oldest operation that came back.
 
 **Test.** `formed::a_repair_of_an_undo_goes_with_it_where_only_an_earlier_repair_has_returned`.
 

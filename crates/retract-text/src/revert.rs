@@ -135,7 +135,8 @@ impl Document {
         };
         let (held, lifted) = (flipped(true), flipped(false));
         let needs_none = !repairs || self.view().leads_back(run, &levels);
-        let repairs = if needs_none { Vec::new() } else { self.repairs_at(&levels, &held, &lifted) };
+        let undone = self.history.opening(run);
+        let repairs = if needs_none { Vec::new() } else { self.repairs_at(undone, &levels, &held, &lifted) };
         let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
         Ok([Operation::with(effects)].into_iter().chain(repairs).collect())
     }

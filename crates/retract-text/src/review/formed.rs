@@ -156,8 +156,8 @@ impl<'a> Trial<'a> {
         edits.windows(2).filter(|pair| !self.past.includes(pair[1], pair[0])).flatten().copied().collect()
     }
 
-    /// The first and the last edit of each unbroken row of edits in some `context` that comes near its `cells`.
-    fn bursts(&self, cells: &Cells, context: &Cells) -> Vec<[Op; 2]> {
+    /// Each unbroken row of edits in some `context` that comes near its `cells`, with the latest edit first.
+    fn bursts(&self, cells: &Cells, context: &Cells) -> Vec<Vec<Op>> {
         let (view, history) = (self.past.view, self.past.view.history);
         let edit = |op: Op| Op { seq: history.whole_edits(op.into()).start, ..op };
         // Letters that a claim holds against a Ctrl-Z are a word only if that is all which was typed.
@@ -194,11 +194,11 @@ impl<'a> Trial<'a> {
             let keys: Vec<Op> = std::iter::successors(Some(last), before).collect();
             let wrote = keys.iter().any(|key| writers.contains(key));
             let could_have = wrote || (keys.iter().any(|key| near.contains(key)) && !interrupted.contains(&last));
-            could_have.then(|| (wrote, [keys[keys.len() - 1], last]))
+            could_have.then_some((wrote, keys))
         };
         let mut bursts: Vec<_> = edits.difference(&followed).filter_map(burst).collect();
-        bursts.sort_by(|a, b| b.0.cmp(&a.0).then_with(|| history.by_age(&b.1[1], &a.1[1])));
-        bursts.into_iter().take(MOST_BURSTS).map(|(_, ends)| ends).collect()
+        bursts.sort_by(|a, b| b.0.cmp(&a.0).then_with(|| history.by_age(&b.1[0], &a.1[0])));
+        bursts.into_iter().take(MOST_BURSTS).map(|(_, keys)| keys).collect()
     }
 
     /// The work at some cells, and the reverts and undos of it. A burst ends where its author sees someone else's.
@@ -238,7 +238,19 @@ impl<'a> Trial<'a> {
             self.is_in(unit, &self.window.read_as_arranged(&context, &Lens::new(self.past, when)), after)
         };
         let bursts = if affords(8 * context.len()) { self.bursts(&own, &context) } else { Vec::new() };
-        bursts.into_iter().take_while(|_| !is_spent()).any(|[first, last]| stands(last, true) && !stands(first, false))
+        let close = std::cell::LazyCell::new(|| self.edits(&self.window.around(&own, PARTING, &context)));
+        // An edit that arrives between two keys need not be news, and may still be what formed the word.
+        let has_arrived = |keys: &[Op]| {
+            let (last, first) = (keys[0], keys[keys.len() - 1]);
+            let run = |op: Op| self.past.view.history.chain(op.chain).run;
+            let is_new = |&op: &Op| run(op) != run(last) && self.past.saw(last, op) && !self.past.saw(first, op);
+            first != last
+                && close.iter().any(is_new)
+                && stands(keys[keys[1..].partition_point(|&key| stands(key, true))], false)
+        };
+        let wrote =
+            |keys: &Vec<Op>| stands(keys[0], true) && !stands(keys[keys.len() - 1], false) && !has_arrived(keys);
+        bursts.iter().take_while(|_| !is_spent()).any(wrote)
     }
 
     /// `after` an edit its spelling at that place will do. Before one it takes the very characters, since an edit may

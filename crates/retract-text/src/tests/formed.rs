@@ -153,7 +153,6 @@ fn run_together(before: impl Fn(&mut Document, RunId)) -> (Document, Document, R
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_formed_word_stays_marked_when_a_racer_has_edited_beside_it_before_and_after() {
     let (mut here, mut there, ann) = run_together(|document, ann| {
         document.change(ann, "all[ |  ]agreed");
@@ -166,7 +165,6 @@ fn a_formed_word_stays_marked_when_a_racer_has_edited_beside_it_before_and_after
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_formed_word_stays_marked_however_many_runs_edit_beside_it() {
     let (_, mut document, _) = run_together(|_, _| {});
     for count in 0..12 {
@@ -178,7 +176,6 @@ fn a_formed_word_stays_marked_however_many_runs_edit_beside_it() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn an_undo_gives_back_a_word_that_a_race_had_formed_whatever_has_arrived_since() {
     for by_twin in [true, false] {
         let (mut here, run, kim) = story("Pay network 3060 now.\nSign it here.", &[], &[]);
@@ -201,7 +198,6 @@ fn an_undo_gives_back_a_word_that_a_race_had_formed_whatever_has_arrived_since()
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_repair_of_an_undo_goes_with_it_where_only_an_earlier_repair_has_returned() {
     let (mut document, lee, kim) = story("Pay network 3060 now.", &[], &[]);
     let keys = [(3, 0, "net "), (8, 4, "a"), (2, 0, "net ")];

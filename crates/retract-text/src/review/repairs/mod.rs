@@ -41,6 +41,8 @@ type Decided = FxHashMap<Slot, Shows>;
 struct Turn<'a> {
     held: &'a [Target],
     lifted: &'a [Target],
+    /// For an undo, the opening of what it undoes.
+    undone: Option<Op>,
 }
 
 impl Turn<'_> {
@@ -67,7 +69,7 @@ impl Document {
             let shows = view.fragment(view.point_before(slot).at).visible();
             decided.insert(slot, if shows { Shows::Yes } else { Shows::No });
         }
-        let (history, turn) = (&self.history, Turn { held, lifted });
+        let (history, turn) = (&self.history, Turn { held, lifted, undone: None });
         let repairs = self.present.repairs_after(history, turn, decided, supposing(history, [held, lifted]));
         holds.into_iter().chain(repairs).map(|repair| repair.intern(&mut self.history)).collect()
     }
@@ -75,6 +77,7 @@ impl Document {
     /// The repairs of an undo, which writes some levels.
     pub(crate) fn repairs_at(
         &mut self,
+        undone: Op,
         levels: &[(u32, u32)],
         held: &[Target],
         lifted: &[Target],
@@ -85,7 +88,8 @@ impl Document {
         let suppose = |present: &mut Checkout, begins: bool, watch: &mut Watch| {
             present.suppose_levels(history, if begins { &raised } else { &before }, watch);
         };
-        let repairs = present.repairs_after(history, Turn { held, lifted }, Decided::default(), suppose);
+        let turn = Turn { held, lifted, undone: Some(undone) };
+        let repairs = present.repairs_after(history, turn, Decided::default(), suppose);
         repairs.into_iter().map(|repair| repair.intern(&mut self.history)).collect()
     }
 }
@@ -107,7 +111,8 @@ impl Checkout {
         supposed: [&[Target]; 2],
         [held, lifted]: [&[Target]; 2],
     ) -> Vec<Decision> {
-        self.repairs_after(history, Turn { held, lifted }, Decided::default(), supposing(history, supposed))
+        let turn = Turn { held, lifted, undone: None };
+        self.repairs_after(history, turn, Decided::default(), supposing(history, supposed))
     }
 
     /// `suppose` begins to show the text as the turn leaves it, or ends that.
@@ -285,7 +290,9 @@ impl Repairer<'_> {
         let mut turned = edits.iter().copied().filter(|&op| self.turned.holds(op));
         let latest = edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect);
         let witnesses = [(latest, true), (turned.clone().next(), false), (turned.next_back(), true)];
-        for (op, after) in witnesses.into_iter().filter_map(|(op, after)| Some((op?, after))) {
+        // An undo gives back the words that its revert found, also those that nobody wrote.
+        let witnesses = witnesses.into_iter().chain([(self.turn.undone, false)]);
+        for (op, after) in witnesses.filter_map(|(op, after)| Some((op?, after))) {
             let then = if formed.is_empty() { return } else { read(strip, &self.past, op, after) };
             formed.retain(|unit| !then.contains(unit));
         }
@@ -360,6 +367,14 @@ impl Repairer<'_> {
         let mut edits = strip.edits(repair.grounds.iter().copied());
         if !edits.iter().any(|&op| self.turned.holds(op)) {
             edits.extend(strip.edits(strip.focus.clone()).into_iter().rfind(|&op| self.turned.holds(op)));
+        }
+        // It must go when the turn is undone, although what came back may be far away and act here only through a repair.
+        let is_lifted = |&op: &Op| self.turned.holds(op) && view.standing(op) == Standing::InEffect;
+        if self.turn.held.is_empty() && !edits.iter().any(is_lifted) {
+            let parts = self.turned.ops.iter().flat_map(|&ops| view.standings_of(ops));
+            let lifted = parts.filter(|(standing, _)| *standing == Standing::InEffect);
+            let lifted = lifted.map(|(_, ops)| Op { chain: ops.chain, seq: ops.start });
+            edits.extend(lifted.min_by(|a, b| history.by_age(a, b)));
         }
         let latest =
             || edits.iter().copied().rfind(|&op| view.standing(op) == Standing::InEffect && !self.turned.holds(op));
