@@ -26,5 +26,3 @@ readings, and a report marks as `unread` the pieces past its 4 million cells. Wh
 
 **Both refusals are regressions.** Release 099a588 served both on one peer that could allocate 12 GiB: `original` for 4.8 million characters, and the redline of 1.1 million lines.
 `review_original_refused_for_huge_passage.py` and `review_redline_refused_for_million_lines.py` show them.
-
-**A passage that is too long for a window ignores its edges.** Only edits inside it make it contested: `review_huge_passage_ignores_keep.py`.

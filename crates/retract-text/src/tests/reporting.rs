@@ -173,6 +173,31 @@ fn a_passage_that_is_too_long_for_a_window_is_listed_and_can_be_kept_and_its_lin
 }
 
 #[test]
+fn a_run_of_more_erased_drafts_than_a_window_holds_can_be_listed_kept_and_taken_back() {
+    let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|60]"], &[]);
+    let draft = "The fee is due. ".repeat(10_000);
+    for number in 0..5 {
+        let draft = draft.replace("due", &format!("{number:03}"));
+        let splices = [Splice { at: 5, delete: 0, insert: &draft }, Splice { at: 5, delete: draft.len(), insert: "" }];
+        splices.into_iter().for_each(|splice| _ = document.splices(agent, None, &[splice]));
+    }
+    document.change(lawyer, "60[| business]");
+    let [passage] = &document.redline(agent).unwrap()[..] else { panic!() };
+    assert_eq!([&passage.original, &passage.written], ["Pay within 30", "Pay within 60"]);
+    let mut kept = document.clone();
+    kept.choose(agent, Choice::Keep);
+    assert_eq!(kept.text(), document.text());
+    document.take_back(agent);
+    assert_eq!(document.text(), "One.\nPay within 30 business days.\nTwo.\n");
+    let steps = work(|| {
+        let check = document.places().check;
+        let [mark] = &check[..] else { panic!("{check:?}") };
+        assert!(mark.why == Why::Unread && mark.text.contains("Pay within 30 business days."), "{mark:?}");
+    });
+    assert!(steps < 2 * 5 * draft.len() as u64, "{steps}");
+}
+
+#[test]
 fn a_run_across_more_text_than_a_window_holds_has_its_redline_choices_and_spots() {
     const LINES: usize = 3_000;
     for (end, deletes) in [("\n", false), (" ", false), ("\n", true)] {
