@@ -1,5 +1,9 @@
-# Taking back a clause leaves a table without its head
+# A clause came back without the head of its table
 
-**Cause.** A whole text drops one table and adds another with the same head, so the comparison takes those lines for a move from one clause to the other. Release 099a588 does the same.
+**How it showed.** A whole text replaced a clause that had a table, and added a table elsewhere. Taking back the first clause restored its rows, but not its head.
 
-**Test.** `review_clause_loses_table_head.py`.
+**Cause.** The two tables had the same head, so the comparison took those lines for a move from one clause to the other.
+
+**Fix.** Table rows that also stay elsewhere in the text are not moved on their own. They still move with any other line beside them.
+
+**Test.** `the_head_that_tables_share_is_not_moved_from_one_that_goes_to_one_that_comes` in `retract-prose`.

@@ -200,6 +200,18 @@ fn lines_that_are_put_elsewhere_are_moved() {
 }
 
 #[test]
+fn the_head_that_tables_share_is_not_moved_from_one_that_goes_to_one_that_comes() {
+    let table = |row: &str| format!("| Item | Fee |\n| --- | --- |\n| {row} |\n");
+    let (setup, audit, visit) = (table("Setup | $1,000"), table("Audit | $2,000"), table("Visit | $300"));
+    let middle = "3. Term.\n4. Notices.\n5. Law.\n6. Audits.\n";
+    let old = format!("1. Fees.\n{setup}2. Travel.\n{middle}{audit}7. End.\n");
+    let new = format!("1. Fees.\n{setup}2. Travel.\n{visit}{middle}7. End.\n");
+    let differences = compare(&old, &new, Styles::Keep);
+    assert_eq!(apply(&old, &differences), new);
+    assert!(!differences.iter().any(|it| matches!(it, Difference::Move { .. })), "{}", redline(&old, &differences));
+}
+
+#[test]
 fn a_passage_is_compared_in_its_document() {
     for (text, new, wanted) in [
         ("The “cap” is $^250^,000.", "1", "The “cap” is [$250,000|$1,000]."),
@@ -220,6 +232,22 @@ fn folded(text: &str) -> Vec<String> {
     let text = text.replace(['‘', '’'], "'").replace(['“', '”'], "\"");
     let lines = text.split(['\r', '\n']).map(|line| line.split_whitespace().collect::<Vec<_>>().join(" "));
     lines.filter(|line| !line.is_empty()).collect()
+}
+
+#[test]
+fn clauses_in_any_order_and_with_doubled_numbers_are_bridged() {
+    let lines = [
+        "1. Fées are due in full.\n",
+        "2. Audit the books.\n",
+        "\n",
+        "3. Law of Ohio.\n",
+        "2. Tax is extra.\n",
+        "3. Venue.\n",
+    ];
+    let text = |n: usize| (0..4).map(|place| lines[n / 6usize.pow(place) % 6]).collect::<String>();
+    for (old, new) in (0..1_296).step_by(7).flat_map(|a| (0..1_296).step_by(31).map(move |b| (text(a), text(b)))) {
+        assert_eq!(apply(&old, &compare(&old, &new, Styles::Take)), new);
+    }
 }
 
 #[test]
