@@ -12,5 +12,9 @@ The oracle of the random histories has the same exceptions.
 
 **Cost.** A run's choices are looked at once more when an `original` comes or goes.
 
-**Still open.** A revert of a whole run votes for `exact` also where its own side had chosen `original` in a revert of a part. It is another target, so it is no repeat.
-That was the one case left of 1,380 in which both sides did the same, and was not tried: `review_wider_revert_outvotes_original.py`.
+**A second cause.** A revert of a whole run voted for `exact` also where its own side had chosen `original` in a revert of a part, or the other way round. It is another target, so it is no repeat,
+and it cannot store a choice for edits that are taken back already. Now a revert has no vote where an `original` that it saw still stands. One that a decision has released does not stand.
+Tests: `review_wider_revert_outvotes_original.py`, and `restoring::votes`, which makes the same random decisions on two replicas. It also reads every version of a dispute in three orders of arrival and after a reload.
+
+**Left.** Undoing an earlier revert can bring back a `keep` that a later `original` never ended. That `keep` stands, so it beats the other side's `original`, though its own side showed both.
+It took four decisions on each side, in 2 of 3,000 stories. The test leaves out stories with a `keep` and an undo of an earlier decision.

@@ -1,7 +1,5 @@
 """On each side of a partition, an edit is taken back with `original`, and then its whole run. After the heal it is `exact`."""
 
-# open: repeats-outvote-original
-
 from _known import cluster, cut, heal, settle, text
 from _peers import new, ok, token, verdict
 

@@ -63,6 +63,25 @@ impl History {
         releases.filter(|release| !self.chain(release.chain).edits_text).collect()
     }
 
+    /// The concurrent choices for some of a choice's `edits` that write the same value again at the same place.
+    pub(crate) fn twins_of(&self, choice: Op, edits: u32) -> Vec<Op> {
+        let value = |op: Op| {
+            let wrote = !self.written(op.into()).is_empty();
+            let operation = wrote.then(|| self.chain(op.chain).operation(op.chain, op.seq))?;
+            Some((operation.origins.left, operation.text.trim_end().to_owned())).filter(|(_, text)| !text.is_empty())
+        };
+        let Some(own) = value(choice) else { return Vec::new() };
+        let is_twin =
+            |&op: &Op| op.chain != choice.chain && value(op).as_ref() == Some(&own) && self.are_concurrent(op, choice);
+        let all = self.choices(self.targets[edits as usize].run).iter().copied();
+        all.inspect(|_| spend(1)).filter(is_twin).collect()
+    }
+
+    /// Those of them that are older. While one is in effect, the choice's own value is not.
+    pub(crate) fn elder_twins_of(&self, choice: Op, edits: u32) -> impl Iterator<Item = Op> {
+        self.twins_of(choice, edits).into_iter().filter(move |twin| self.by_age(twin, &choice).is_lt())
+    }
+
     /// Whether a reviewer's operation stands by the levels alone, so that no standing can depend on itself.
     pub(crate) fn stands_by_levels(&self, op: Op, is_odd: impl Fn(u32) -> bool) -> bool {
         let fails = |effect: &Effect| matches!(*effect, Effect::Target(Link::While, target) if !is_odd(target));
@@ -90,7 +109,11 @@ impl Checkout {
             }
             _ => false,
         };
-        let is_outvoted = |effect: &Effect| matches!(*effect, Effect::Target(Link::Original, target) if self.outvoter(history, op, target).is_some());
+        let is_outvoted = |effect: &Effect| {
+            let Effect::Target(Link::Original, edits) = *effect else { return false };
+            self.outvoter(history, op, edits).is_some()
+                || history.elder_twins_of(op, edits).any(|twin| self.standing(twin) == Standing::InEffect)
+        };
         let unmet =
             self.standing(op) != Standing::Absent && (effects.iter().any(fails) || effects.iter().any(is_outvoted));
         if if unmet { self.unmet.insert(op) } else { self.unmet.remove(&op) } {
@@ -100,8 +123,12 @@ impl Checkout {
             let original =
                 |effect: &Effect| if let Effect::Target(Link::Original, edits) = *effect { Some(edits) } else { None };
             let edits = effects.iter().find_map(original)?;
-            let has_changed =
-                if self.is_decided(history, op) { self.acting.insert(op) } else { self.acting.remove(&op) };
+            // One that writes matters only to its twins.
+            let counts = match history.written(op.into()).is_empty() {
+                true => self.is_upheld(history, op),
+                false => self.standing(op) == Standing::InEffect,
+            };
+            let has_changed = if counts { self.acting.insert(op) } else { self.acting.remove(&op) };
             return has_changed.then_some(edits);
         }
         let lasts = || effects.iter().any(|effect| matches!(effect, Effect::Target(Link::Restates, _)));
@@ -143,6 +170,11 @@ impl Checkout {
         self.standing(op) != Standing::Absent && history.stands_by_levels(op, |it| self.level(it) % 2 == 1)
     }
 
+    /// The same, and no such operation has released it.
+    fn is_upheld(&self, history: &History, choice: Op) -> bool {
+        self.is_decided(history, choice) && !history.releasing(choice).any(|op| self.is_decided(history, op))
+    }
+
     /// Shows the text as if a choice spared some edits and released some other choices, or ends that.
     pub fn suppose_decided(&mut self, history: &History, spared: &[Ops], released: &[Op], holds: bool) {
         let mut unsettled = Unsettled::new();
@@ -152,7 +184,8 @@ impl Checkout {
     }
 
     /// The concurrent decision that beats the choice `original` for some edits: a `keep` of one of them, or a standing
-    /// revert of one that did not choose `original` there too, repeats no other, and was not so overruled by its own side.
+    /// revert of one that did not choose `original` there too, repeats no other, and has no `original` before or after it
+    /// on its own side.
     /// Only a `keep` beats a removal. Of several, the oldest.
     pub fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
         let edits = &history.targets[edits as usize];
@@ -172,9 +205,10 @@ impl Checkout {
             targets.flat_map(|&target| history.uses(target).levels.iter().map(move |&(op, level)| (op, target, level)));
         let agrees = |revert: Op| racing().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
         let is_overruled = |revert: Op| {
-            let is_later =
-                |op: Op| history.builds_on(op, revert) && self.is_decided(history, op) && !history.is_removal(op);
-            racing().any(|op| chooses(op, Link::Original) && is_later(op))
+            let is_in_line = |op: Op| history.builds_on(op, revert) || history.builds_on(revert, op);
+            let counts = |op: Op| history.written(op.into()).is_empty() && !history.is_removal(op);
+            racing()
+                .any(|op| chooses(op, Link::Original) && counts(op) && is_in_line(op) && self.is_upheld(history, op))
         };
         let is_void = |revert: Op, target, level| {
             history.repeats(revert, target, level)

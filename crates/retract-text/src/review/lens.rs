@@ -278,8 +278,10 @@ impl<'a> Lens<'a> {
                 let stands =
                     |&release: &Op| self.has(release) && history.stands_by_levels(release, |it| self.is_odd(it));
                 let outvoter = || self.past.view.outvoter(history, op, edits);
+                let is_doubled =
+                    || history.elder_twins_of(op, edits).any(|twin| self.standing(twin) == Standing::InEffect);
                 history.releases_of_copies(op, edits).iter().any(stands)
-                    || (link == Link::Original && outvoter().is_some_and(|rival| self.has(rival)))
+                    || (link == Link::Original && (outvoter().is_some_and(|rival| self.has(rival)) || is_doubled()))
             }
             _ => false,
         }

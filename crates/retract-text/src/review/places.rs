@@ -340,10 +340,14 @@ impl Findings<'_> {
         spend(view.history.choices(edits.run).len());
         let marking = survey.window(passage).cells[passage.reach.clone()].iter().flat_map(|cell| cell.ops(view));
         let named = view.history.choices(edits.run).iter().copied().filter(is_about_it);
-        let standing = marking
+        let mut standing: Vec<Op> = marking
             .filter(|&op| survey.scene.is_choice(op))
             .chain(named)
-            .filter(|&op| view.standing(op) == Standing::InEffect);
-        Decision::releasing(view, standing.collect(), target)
+            .filter(|&op| view.standing(op) == Standing::InEffect)
+            .collect();
+        // A value that was written again twice would come back as its twin.
+        let twins = |&op: &Op| Some(view.history.twins_of(op, chosen_edits(view.history, op)?.1));
+        standing.extend(Vec::from_iter(standing.iter().filter_map(twins).flatten()));
+        Decision::releasing(view, standing, target)
     }
 }

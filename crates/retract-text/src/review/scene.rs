@@ -37,7 +37,7 @@ pub(super) struct Scope {
     redone: OpSet,
     /// For each operation whose covers the edits inherit, at any remove, its heirs on the way to them.
     heirs: FxHashMap<Op, Edits>,
-    /// The covers that they write, each with its operation.
+    /// The covers that they write or would bring into effect, each with its operation.
     covers: Vec<(Op, Slots)>,
 }
 
@@ -82,19 +82,19 @@ impl Scope {
             view.history.chain(chain).each_effect(start..end, |seq, effect| {
                 links.extend(inheritance(Op { chain, seq }, effect));
                 ties.extend(effect.binds().then_some((Op { chain, seq }, effect)));
-                if let Effect::Cover(slots) = effect {
-                    self.covers.push((Op { chain, seq }, slots));
-                }
+                self.covers.extend(cover(Op { chain, seq }, effect));
             });
         }
         // A claim that needs one of the edits comes into effect with it.
         for heir in self.named.ops.iter().flat_map(|&ops| view.history.needing(ops)) {
             links.extend(view.history.effects(heir).iter().filter_map(|&effect| inheritance(heir, effect)));
+            self.covers.extend(view.history.effects(heir).iter().filter_map(|&effect| cover(heir, effect)));
         }
         while let Some((from, heir)) = links.pop() {
             let heirs = self.heirs.entry(from).or_default();
             if heirs.is_empty() && !self.named.holds(from) && !view.acts(MarkKind::Cover, from) {
                 links.extend(view.history.effects(from).iter().filter_map(|&effect| inheritance(from, effect)));
+                self.covers.extend(view.history.effects(from).iter().filter_map(|&effect| cover(from, effect)));
             }
             heirs.push(heir);
         }
@@ -229,6 +229,10 @@ impl Scope {
 /// The operation whose covers an effect inherits, and the heir.
 fn inheritance(op: Op, effect: Effect) -> Option<(Op, Op)> {
     if let Effect::Inherit(from) = effect { Some((from, op)) } else { None }
+}
+
+fn cover(op: Op, effect: Effect) -> Option<(Op, Slots)> {
+    if let Effect::Cover(slots) = effect { Some((op, slots)) } else { None }
 }
 
 /// The parts of some spans that are not among others. Both are normalized.
@@ -453,18 +457,39 @@ impl<'v> Scene<'v> {
         zones
     }
 
-    /// Widens zones over the earlier lines that have come back because the edits' claims no longer cover them.
+    /// Widens zones over the lines that a `keep` would change too: those that have come back because the claims that the
+    /// edits made or upheld no longer cover them, and those that a standing choice has rewritten.
     fn take_in_originals(&self, zones: &mut [Zone]) {
-        for (_, slots) in self.scope.covers.iter().filter(|&&(op, _)| self.taken && self.scope.edits.holds(op)) {
-            let point = self.view.point_before(slots.first());
-            if !self.view.fragment(point.at).visible() {
-                continue;
-            }
-            let at = self.view.offset_of(point).chars;
+        if !self.taken {
+            return;
+        }
+        let (view, Scope { covers, edits, named, runs, .. }, nobody) = (self.view, &self.scope, OpSet::EMPTY);
+        let ended = covers.iter().filter(|&&(op, _)| edits.holds(op) || !named.holds(op)).map(|&(_, slots)| slots);
+        let choices = runs.keys().flat_map(|&run| view.history.choices(run)).inspect(|_| spend(1));
+        let standing = choices.filter(|&&op| view.standing(op) == Standing::InEffect);
+        let kept = standing.flat_map(|&op| view.history.effects(op).to_vec()).filter_map(|effect| match effect {
+            Effect::Keep(slots) => Some(slots),
+            _ => None,
+        });
+        let stretches = Slots::normalize(ended.chain(kept)).into_iter().flat_map(|it| view.stretches_in(it, &nobody));
+        let mut shown: Vec<(u32, u32)> = (stretches.inspect(|_| spend(1)).filter(|one| one.visible))
+            .map(|one| (view.offset_of(one.start()).chars, one.slots.len()))
+            .collect();
+        shown.sort_unstable();
+        for (at, len) in shown {
             let next = zones.partition_point(|zone| zone.text.end < at);
             let floor = zones[..next].last().map_or(0, |before| before.text.end + 1);
-            if let Some(zone) = zones.get_mut(next).filter(|zone| zone.text.start.saturating_sub(at) <= LINE_REACH) {
-                zone.text.start = zone.text.start.min(at.max(floor));
+            let is_near = zones.get(next).is_some_and(|zone| zone.text.start.saturating_sub(at) <= LINE_REACH);
+            let index = match is_near {
+                true => next,
+                false if next > 0 && at - zones[next - 1].text.end <= LINE_REACH => next - 1,
+                false => continue,
+            };
+            let ceiling = zones.get(index + 1).map_or(u32::MAX, |after| after.text.start.saturating_sub(1));
+            let text = &mut zones[index].text;
+            text.start = text.start.min(at.max(floor));
+            if text.end < at + len {
+                text.end = text.end.max(self.line_edge(at + len.min(LINE_REACH), true).min(ceiling));
             }
         }
     }

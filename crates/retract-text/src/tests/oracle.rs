@@ -308,14 +308,32 @@ impl Oracle {
                 let races = !saw(op, choice) && !saw(choice, op);
                 !self.effects[op].original.is_disjoint(edits)
                     && races
-                    && saw(op, rival)
+                    && (saw(op, rival) || saw(rival, op))
                     && is_decided(op)
+                    && !ops().any(|other| self.effects[other].withdraws.contains(&op) && is_decided(other))
                     && !is_removal(op)
             };
             (!its.spares.is_disjoint(edits) && self.standing(rival) == Standing::InEffect)
                 || (its.levels.iter().any(reverts) && !agrees() && !is_removal(choice) && !ops().any(overrules))
         };
-        !edits.is_empty() && ops().any(|rival| !saw(rival, choice) && !saw(choice, rival) && beats(rival))
+        let value = |op: usize| {
+            let first = self.characters.iter().find(|it| it.writer == op)?;
+            let text: String = self.characters.iter().filter(|it| it.writer == op).map(|it| it.value).collect();
+            Some((first.left, text.trim_end().to_owned())).filter(|(_, text)| !text.is_empty())
+        };
+        let doubles = |rival: usize| {
+            !self.effects[rival].original.is_empty()
+                && value(choice).is_some_and(|own| value(rival) == Some(own))
+                && self.age(rival) < self.age(choice)
+                && self.standing(rival) == Standing::InEffect
+        };
+        let wins = |rival: usize| !saw(rival, choice) && !saw(choice, rival) && (beats(rival) || doubles(rival));
+        !edits.is_empty() && ops().any(wins)
+    }
+
+    fn age(&self, op: usize) -> impl Ord {
+        let one = &self.numbered[OPS][op];
+        (self.clocks[op], one.run, one.number, &self.changes[one.change].path)
     }
 
     fn move_of(&self, op: usize) -> Option<Move> {
@@ -333,10 +351,7 @@ impl Oracle {
     /// The slots in shown order. A move that would leave any out has put text inside itself.
     fn arranged(&self, order: &[usize], in_effect: &[usize]) -> Vec<usize> {
         let mut ops = in_effect.to_vec();
-        ops.sort_by_key(|&op| {
-            let one = &self.numbered[OPS][op];
-            (self.clocks[op], one.run, one.number, &self.changes[one.change].path)
-        });
+        ops.sort_by_key(|&op| self.age(op));
         let markers =
             |(to, parts): &Move| parts.iter().flat_map(|&(a, b)| [a, b]).chain([*to]).collect::<BTreeSet<_>>();
         let mut applied: Vec<Move> = Vec::new();

@@ -1,5 +1,7 @@
 //! Choices and settlements in seeded tangled stories: they form no word, and give what they showed.
 
+mod votes;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -210,6 +212,11 @@ fn each_tangle(stories: u64, test: impl Fn(&mut Tangle, RunId) -> Result<(), Str
     assert!(failures.is_empty(), "{} fail\n{}", failures.len(), failures[..failures.len().min(4)].join("\n"));
 }
 
+fn one_tangle(seed: u64, test: impl Fn(&mut Tangle, RunId) -> Result<(), String>) {
+    let mut tangle = Tangle::new(seed);
+    tangle.runs.clone().into_iter().for_each(|run| test(&mut tangle, run).unwrap_or_else(|wrong| panic!("{wrong}")));
+}
+
 fn settled(document: &Document, place: &str, action: Action) -> Document {
     let (mut copy, plan) = (document.clone(), document.plan(place, action, true).unwrap());
     copy.settle(plan, &fresh("settler"), None).unwrap();
@@ -233,34 +240,34 @@ fn original_and_restore_form_no_word_in_tangled_stories() {
     });
 }
 
-#[test]
-fn each_outcome_of_a_spot_is_what_settling_it_gives_in_tangled_stories() {
-    each_tangle(1_000, |tangle, run| {
-        for choice in [Choice::Exact, Choice::Original] {
-            let mut document = tangle.document.clone();
-            document.choose(run, choice);
-            let text = document.text();
-            for spot in document.places().spots {
-                for outcome in &spot.outcomes {
-                    let (start, end) = (spot.at.chars as usize, (spot.at + spot.len).chars as usize);
-                    let shown = [
-                        &text[..start - outcome.spaces[0] as usize],
-                        &outcome.text,
-                        &text[end + outcome.spaces[1] as usize..],
-                    ]
-                    .concat();
-                    let given = settled(&document, &spot.ids[0], outcome.action).text();
-                    if given != shown {
-                        return Err(format!(
-                            "{choice:?} {text:?}, {:?}\nshows {shown:?}\ngives {given:?}",
-                            outcome.action
-                        ));
-                    }
+/// Fails if settling a spot gives another text than it shows, to the space, after a revert of a run.
+fn require_exact_outcomes(tangle: &mut Tangle, run: RunId) -> Result<(), String> {
+    for choice in [Choice::Exact, Choice::Original] {
+        let mut document = tangle.document.clone();
+        document.choose(run, choice);
+        let text = document.text();
+        for spot in document.places().spots {
+            for outcome in &spot.outcomes {
+                let (start, end) = (spot.at.chars as usize, (spot.at + spot.len).chars as usize);
+                let shown = [
+                    &text[..start - outcome.spaces[0] as usize],
+                    &outcome.text,
+                    &text[end + outcome.spaces[1] as usize..],
+                ]
+                .concat();
+                let given = settled(&document, &spot.ids[0], outcome.action).text();
+                if given != shown {
+                    return Err(format!("{choice:?} {text:?}, {:?}\nshows {shown:?}\ngives {given:?}", outcome.action));
                 }
             }
         }
-        Ok(())
-    });
+    }
+    Ok(())
+}
+
+#[test]
+fn each_outcome_of_a_spot_is_what_settling_it_gives_in_tangled_stories() {
+    each_tangle(1_000, require_exact_outcomes);
 }
 
 #[test]
@@ -425,9 +432,7 @@ fn the_same_decisions_on_both_sides_of_a_partition_stand_after_it() {
     }
 }
 
-/// Open. About one story in 700 is like it.
 #[test]
-#[should_panic(expected = "Keep\nshows")]
 fn an_outcome_is_true_where_later_runs_cut_the_passage_and_one_is_taken_back() {
     let mut tangle = Tangle::new(7019);
     tangle.document.take_back(tangle.runs[1]);
@@ -562,16 +567,40 @@ fn a_preview_has_the_spots_and_outcomes_of_its_revert_in_tangled_stories() {
     });
 }
 
+fn require_true_outcomes_later(tangle: &mut Tangle, run: RunId) -> Result<(), String> {
+    let mut later = tangle.branch();
+    later.document.take_back(run);
+    later.log.push("revert".into());
+    later.note();
+    later.go_on();
+    later.require_true_outcomes(true)
+}
+
 #[test]
 fn outcomes_are_true_after_later_edits_in_tangled_stories() {
-    each_tangle(1_000, |tangle, run| {
-        let mut later = tangle.branch();
-        later.document.take_back(run);
-        later.log.push("revert".into());
-        later.note();
-        later.go_on();
-        later.require_true_outcomes(true)
-    });
+    each_tangle(1_000, require_true_outcomes_later);
+}
+
+#[test]
+fn an_outcome_holds_the_later_lines_that_keep_would_change() {
+    for seed in [1001, 7019, 7966] {
+        one_tangle(seed, require_exact_outcomes);
+        one_tangle(seed, require_true_outcomes_later);
+    }
+}
+
+/// Open.
+#[test]
+#[should_panic(expected = "Restore forms")]
+fn restore_parts_no_word_in_which_a_letter_raced_a_deletion() {
+    one_tangle(7449, require_true_outcomes_later);
+}
+
+/// Open.
+#[test]
+#[should_panic(expected = "Keep\nshows")]
+fn the_outcome_of_keep_is_true_where_typing_raced_a_deletion_and_the_sentence_moved() {
+    one_tangle(5607, |tangle, run| tangle.moved_and_taken_back(run).require_true_outcomes(false));
 }
 
 #[test]
