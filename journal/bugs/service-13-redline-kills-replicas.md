@@ -26,3 +26,6 @@ readings, and a report marks as `unread` the pieces past its 4 million cells. Wh
 
 **Both refusals are regressions.** Release 099a588 served both on one peer that could allocate 12 GiB: `original` for 4.8 million characters, and the redline of 1.1 million lines.
 `review_original_refused_for_huge_passage.py` and `review_redline_refused_for_million_lines.py` show them.
+
+**A passage that is too long for a window ignored its edges.** Only edits inside it made it contested, so `keep` or `original` for all contested passages silently gave `exact` where a lawyer had typed against it.
+The test that would have shown it had been given another story. Edits against either edge now count: `reporting::a_run_of_more_erased_drafts_than_a_window_holds_can_be_listed_kept_and_taken_back`.

@@ -181,6 +181,11 @@ fn a_run_of_more_erased_drafts_than_a_window_holds_can_be_listed_kept_and_taken_
         let splices = [Splice { at: 5, delete: 0, insert: &draft }, Splice { at: 5, delete: draft.len(), insert: "" }];
         splices.into_iter().for_each(|splice| _ = document.splices(agent, None, &[splice]));
     }
+    for (edit, is_contested) in [("60[ days|]", true), ("[|Do ]Pay", true), ("[Two|Six]", false)] {
+        let mut other = document.clone();
+        other.change(lawyer, edit);
+        assert_eq!(other.redline(agent).unwrap()[0].contested, is_contested, "{edit}");
+    }
     document.change(lawyer, "60[| business]");
     let [passage] = &document.redline(agent).unwrap()[..] else { panic!() };
     assert_eq!([&passage.original, &passage.written], ["Pay within 30", "Pay within 60"]);

@@ -6,7 +6,7 @@ use retract_prose::is_line_end;
 
 use super::{Survey, Traced};
 use crate::checkout::{Fragment, MarkKind};
-use crate::local::Slots;
+use crate::local::{Op, Slot, Slots};
 use crate::review::lens::When;
 use crate::review::passages::Group;
 use crate::review::scene::{Scene, Touched, Zone};
@@ -114,6 +114,7 @@ impl Survey<'_> {
                 );
             }
         }
+        rivals.extend(self.rivals_beside(&traced, at.chars..last.end()));
         let mut own: Vec<(Size, Size)> = Vec::new();
         for one in parts.iter().filter(|one| one.wrote && one.stretch.visible) {
             match own.last_mut() {
@@ -129,6 +130,21 @@ impl Survey<'_> {
             traced,
             Passage { id, at, len, original, written, present, reverted, own, contested, readings, moved_from },
         ))
+    }
+
+    /// The others' edits against the edges of a passage's `text`: those that wrote a character there, or deleted old ones.
+    fn rivals_beside(&self, passage: &Traced, text: Range<u32>) -> Vec<Op> {
+        let view = self.scene.view;
+        let writer = |Slot { chain, n }| Op { chain, seq: view.history.chain(chain).writer(n) };
+        let shown = text.start.checked_sub(1).into_iter().chain(Some(text.end).filter(|&at| at < view.size().chars));
+        let mut ops: Vec<Op> = shown.map(|at| writer(view.slot_at(at).0)).collect();
+        for fragment in [text.start, text.end].into_iter().flat_map(|at| view.fragments_in(at..at)) {
+            if !fragment.visible() && !self.is_later(passage, writer(fragment.slots.first())) {
+                ops.extend(view.marks().of_kind(fragment.marks(), fragment.slots.start, MarkKind::Delete));
+            }
+        }
+        ops.retain(|&op| self.is_rival(passage, op));
+        ops
     }
 
     /// The fragments from one touched stretch to another, cut so that none is longer than a piece.
