@@ -4,6 +4,6 @@
 
 **Cause.** The two tables had the same head, so the comparison took those lines for a move from one clause to the other.
 
-**Fix.** Table rows that also stay elsewhere in the text are not moved on their own. They still move with any other line beside them.
+**Fix.** A table's head is not moved on its own. It still moves with any other line beside it. A first try asked whether each row starts with a `|` token and also stays elsewhere, and failed its test.
 
 **Test.** `the_head_that_tables_share_is_not_moved_from_one_that_goes_to_one_that_comes` in `retract-prose`.

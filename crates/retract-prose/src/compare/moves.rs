@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::align::{Point, align, longest_rising, pair};
 use super::style::line_ends;
@@ -31,17 +31,14 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
         (lines.split_off(lines.len().min(is_open(0).into())), end)
     };
     let ((old_lines, end), (new_lines, _)) = (whole(old), whole(new));
-    let keys = old.keys(&old_lines);
-    let same = pair(&keys, &new.keys(&new_lines));
+    let same = pair(&old.keys(&old_lines), &new.keys(&new_lines));
     let staying = staying(&same, &changed((old, &old_lines), (new, &new_lines), &same));
     let start = |line: usize| line_start(old, old_lines.get(line).map_or(end, |line| line.start));
     let blocks = blocks(&same, &staying, old_lines.len()).into_iter();
     let has_words =
         |lines: &Range<usize>| old.values(old_lines[lines.start].start..old_lines[lines.end - 1].end).next().is_some();
-    // Tables share their heads, so one that goes and one that comes would be tied together by those alone.
-    let stay: FxHashSet<u64> = staying.iter().map(|&(x, _)| keys[x]).collect();
-    let is_common_row = |x: usize| stay.contains(&keys[x]) && old.text[old.bytes(old_lines[x].start)].starts_with('|');
-    let moves = blocks.filter(|(lines, _)| has_words(lines) && !lines.clone().all(is_common_row));
+    let moves =
+        blocks.filter(|(lines, _)| has_words(lines) && !is_table_head(&old.text[start(lines.start)..start(lines.end)]));
     let mut moves: Vec<_> = moves
         .map(|(lines, to)| Move { lines: start(lines.start)..start(lines.end), to: start(to) })
         .enumerate()
@@ -50,6 +47,13 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
     moves.truncate(MOST_MOVES);
     moves.sort_by_key(|&(order, _)| order);
     moves.into_iter().map(|(_, each)| each).collect()
+}
+
+/// Tables share their heads, so one that goes and one that comes would be tied together by a move of that alone.
+fn is_table_head(lines: &str) -> bool {
+    let is_rule = |row: &str| row.contains('|') && row.contains('-') && row.chars().all(|c| "|-: ".contains(c));
+    let mut rows = lines.trim().lines();
+    rows.nth(1).is_some_and(is_rule) && rows.next().is_none()
 }
 
 /// The byte at which the line of a token starts, or the end of the text for the token after the last.

@@ -138,7 +138,7 @@ impl Survey<'_> {
         let writer = |Slot { chain, n }| Op { chain, seq: view.history.chain(chain).writer(n) };
         let shown = text.start.checked_sub(1).into_iter().chain(Some(text.end).filter(|&at| at < view.size().chars));
         let mut ops: Vec<Op> = shown.map(|at| writer(view.slot_at(at).0)).collect();
-        for fragment in [text.start, text.end].into_iter().flat_map(|at| view.fragments_in(at..at)) {
+        for (_, fragment) in [text.start, text.end].into_iter().flat_map(|at| view.fragments_in(at..at)) {
             if !fragment.visible() && !self.is_later(passage, writer(fragment.slots.first())) {
                 ops.extend(view.marks().of_kind(fragment.marks(), fragment.slots.start, MarkKind::Delete));
             }
