@@ -1,6 +1,5 @@
 """A passage of over 4 million characters, hidden ones included, is not contested by typing against its edge. `keep` gives `exact`."""
 
-# open: service-13
 # needs: release, memory
 
 from _user import Cases, Firm, quote

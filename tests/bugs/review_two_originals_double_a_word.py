@@ -1,7 +1,5 @@
 """`original` writes again a word that has someone's sentence inside it. Chosen on both sides of a partition, it shows twice."""
 
-# open: two-originals-double-a-word
-
 from _known import cluster, cut, heal, settle, text
 from _peers import new, ok, token, verdict
 
