@@ -1,6 +1,6 @@
 # One damaged disk can raise an alarm of lost edits that never ends
 
-Open in part. It breaks Y6.
+Open. It breaks Y6.
 
 **How it shows.** One machine's files are damaged under load, and the other homes are whole. It mends its copies, and has the same version and text as they do, but says `lost_changes` for a few documents.
 `status` is never Safe again. No saved edit is missing. The black-box checker saw it in seed 3 at fa1e3b8, in seed 7303 at c61bac5, and in seed 1 at fa90aed. 49cbb37 had fixed the case without load.
@@ -9,14 +9,15 @@ Open in part. It breaks Y6.
 The machine had been cut off until a second before the damage, and lost the last 184 KB of its log. No client had written to the four documents there in that time, but each had automatic runs of that
 peer, which it closes by itself. Five more runs of the checker with a trace of each verdict, three of them with about ten damages, raised no alarm.
 
-**Fix.** `replica/unsaved_loss.rs`. A saved change is on a second machine. So there is no alarm if every possible holder has answered, no laptop pins the document, and no other server has restarted
-or lost data since this peer stored its roster. The bytes are set aside as before. Tests: `damage_to_an_edit_that_was_never_saved_is_no_alarm`, and
-`but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit`.
+**A fix that was undone,** in 943c695. A saved change is on a second machine. So it raised no alarm if every possible holder has answered, no laptop pins the document, and no other server has restarted
+or lost data since this peer stored its roster.
 
 **Ruled out.** Going by the roster's losses alone. A disk that is put back to a recent copy announces none, so a real loss would have been silent.
 
-**Costs.** An edit that got 202 and is then damaged goes with only a line in the log. So would changes that a restore brought to one server of a running cluster, if they are damaged before they spread,
-and the edits of a laptop whose pin was lost with them, if its disk goes too.
+**Why it was undone.** Changes that a restore brought to one server, and the edits of a laptop whose pin was lost, would then have gone with only a line in the log.
+A silent loss is worse than a false alarm. Nor did it cover seed 1, where the roster was removed too.
 
-**Open.** Where that proof is lacking, the alarm stays. Seed 1 is such a case, since the roster was removed too: `damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm` is expected to fail.
-A fix would have each holder say that it has run without a break since it last had all of this peer's changes.
+**Tests.** `damage_to_an_edit_that_was_never_saved_is_no_alarm` and `damage_to_an_unsaved_edit_and_to_the_roster_is_no_alarm` are expected to fail.
+`but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit` holds any fix to the other side.
+
+**Left to try.** Each holder could say that it has run without a break since it last had all of this peer's changes.

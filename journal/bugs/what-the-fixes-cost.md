@@ -22,3 +22,22 @@ may well be a fifth to a half slower, and the ranges are too wide to say.
 
 Not measured: the revert in the document of 3 million keystrokes, reports, and heals. `compare heal` did not end within its 100 s on either commit.
 On a busy machine `scale_heal_kills_peer.py` took about 24 s to converge, where 099a588 lost the peer under a cap and took 8 s without one.
+
+## At 2d9c829
+
+The same method, with each run ended after 95 s. This adds the second fsync of a commit, and the search for replacements by when their edits were made.
+
+| Work | 099a588 | 2d9c829 |
+| --- | --- | --- |
+| Local edits, thousands/s | 639 (452–641) | 439 (414–458) |
+| Remote changes, thousands/s | 2,355 (2,258–2,394) | 1,769 (1,428–2,035) |
+| Two authors overwrite one spot 10,000 times, ms; heap, MB | 1,146 (1,131–1,260); 10.4 | **2,332** (2,056–3,336); **16.3** |
+| 10,000 edits beside a million deleted characters, ms | 940 (882–1,016) | **1,968** (1,766–2,746) |
+| A 40,000-edit run, ms | 1,030 (1,005–1,107) | **1,409** (1,360–2,729) |
+| 1,000 reverts and undos of a 200-edit run, ms | 76 (75–84) | **243** (198–331) |
+| Three one-core peers at 1,000 keys/s: p50; p99, ms | 5.3 (5.1–5.6); 8.7 (8.6–9.1) | **6.4** (6.3–6.4); **9.6** (9.6–9.7) |
+| The same at 24,000 keys/s: p99, ms; cores busy | 12.0 (11.9–12.5); 50% | **14.6** (14.1–15.2); **66%** |
+| A 2,000-edit revert after 3 million keystrokes, ms | 1.9 (1.8–2.5) | Not reached |
+| The same over HTTP, with its report | 14.4 (13.8–15.0) | Not reached |
+
+Typing the 3 million keystrokes did not end in time at 2d9c829. A profile has that time spread over the policy's walks around each edit.

@@ -14,7 +14,7 @@ use crate::gossip::Gossip;
 use crate::knowledge::{Knowledge, Order};
 use crate::links::Links;
 use crate::provenance::{self, Keeping, Notary};
-use crate::replica::{Clock, Company, Context, DiskState, Loaded, Pushed, Replica};
+use crate::replica::{Clock, Context, DiskState, Loaded, Pushed, Replica};
 use crate::requests::Requests;
 use crate::roster::{self, Roster};
 use crate::survey::Surveys;
@@ -37,7 +37,6 @@ pub struct Node {
     pub(crate) started_ms: u64,
     /// The disk held no document, or no roster, at the start.
     pub(crate) started_bare: bool,
-    pub(crate) company: Option<Company>,
     random: blake3::OutputReader,
     pub(crate) clock: Clock,
     ticked_ms: u64,
@@ -81,7 +80,6 @@ impl Node {
             now,
             started_ms: now.steady_ms,
             started_bare: recovered.docs.is_empty() || !recovered.blobs.contains_key(roster::BLOB),
-            company: None,
             random: blake3::Hasher::new().update(&seed.to_le_bytes()).update(&me.id.0.to_le_bytes()).finalize_xof(),
             clock: Clock::default(),
             ticked_ms: now.steady_ms,
@@ -107,7 +105,6 @@ impl Node {
             keeping: recovered.blobs.get(provenance::BLOB).and_then(|bytes| Keeping::decode(bytes)).unwrap_or_default(),
         };
         node.clock = Clock::starting_at(node.random() >> 9);
-        node.company = node.stored_company();
         recovered.docs.into_iter().for_each(|listed| node.recover_entry(listed));
         retract_store::restored_revocations(&recovered.blobs).iter().for_each(|name| _ = node.roster.revoke(name));
         node.roster.is_founded |= founds;

@@ -3,8 +3,7 @@
 //! | The copy | Is served | Its bytes |
 //! | --- | --- | --- |
 //! | Lacks something, and a possible holder has yet to say that it does too | No | Stay as they are |
-//! | Lacks only what is certain never to have been saved | Yes | Are set aside, and replaced by a snapshot |
-//! | Lacks anything else that no holder has: a *loss* | Yes, with an alarm | Stay until the log needs the room, and are set aside |
+//! | Lacks something that no holder has: a *loss* | Yes, with an alarm | Stay until the log needs the room, and are set aside |
 //! | Has it all again, by whatever way and however late | Yes | Are replaced by a snapshot |
 
 use std::collections::BTreeSet;
@@ -41,9 +40,6 @@ pub(crate) struct Damage {
     is_nameless: bool,
     /// The disk refused to read the bytes, and they are still in place.
     pub may_be_intact: bool,
-    /// It was found since this peer's start.
-    #[serde(skip)]
-    is_new: bool,
     #[serde(skip)]
     is_accepted: bool,
     #[serde(skip)]
@@ -110,12 +106,7 @@ impl Replica {
         }
         let was_whole = self.state.is_whole() || (self.state.condition() == Condition::Damaged && self.is_created());
         let access = self.summary.access.clone();
-        let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage {
-            was_whole,
-            access,
-            is_new: true,
-            ..Damage::default()
-        });
+        let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, ..Damage::default() });
         let (missing, unnamed) = if summary_was_old { (built.missing, built.unnamed) } else { (0, 0) };
         let had = retract_store::operations_with(&built.document, &built.salvage) + u64::from(unnamed);
         damage.operations = damage.operations.max(had);
@@ -213,7 +204,7 @@ impl Replica {
     }
 
     /// Every holder that may still answer has. Says whether the copy has to wait all the same.
-    fn waits_for_holders(&mut self, cx: &mut Context, was_unsaved: bool) -> bool {
+    fn waits_for_holders(&mut self, cx: &mut Context) -> bool {
         let (Some(loaded), Some(damage)) = (&mut self.loaded, cx.knowledge.damage.get_mut(&cx.doc)) else {
             return false;
         };
@@ -231,11 +222,6 @@ impl Replica {
             return true;
         }
         (damage.is_loss, damage.standstill) = (true, None);
-        if was_unsaved && damage.is_new && damage.was_whole && !damage.may_be_intact {
-            damage.is_accepted = true;
-            self.end_damage(cx);
-            return false;
-        }
         damage.is_nameless |= loaded.document.is_created()
             && loaded.document.holds(&damage.expected)
             && loaded.salvage.as_ref().is_none_or(|salvage| salvage.changes.is_empty());
@@ -284,8 +270,7 @@ impl Node {
         if unreachable.iter().any(|peer| !self.is_down(*peer)) {
             return Some(CatchUp::CutOff);
         }
-        let was_unsaved = unreachable.is_empty() && self.lacks_only_unsaved_changes(doc);
-        self.with(doc, |replica, cx| replica.waits_for_holders(cx, was_unsaved))?.then_some(CatchUp::Waiting)
+        self.with(doc, Replica::waits_for_holders)?.then_some(CatchUp::Waiting)
     }
 
     /// The copy here lacks changes that it once stored, and no other holder had them.

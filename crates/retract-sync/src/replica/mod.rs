@@ -17,7 +17,6 @@ mod saving;
 mod serve;
 mod snapshots;
 mod transfer;
-mod unsaved_loss;
 
 use std::collections::BTreeSet;
 
@@ -32,7 +31,6 @@ pub(crate) use self::mending::Damage;
 pub(crate) use self::merge::{MergePlan, Merged, merge};
 pub(crate) use self::pull::{Answer, Progress};
 pub(crate) use self::saving::Wait;
-pub(crate) use self::unsaved_loss::Company;
 use crate::anti_entropy::Part;
 use crate::catalog::CopyRole;
 use crate::handoff::Offer;

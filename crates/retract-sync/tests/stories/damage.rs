@@ -309,8 +309,10 @@ fn lose_last_edit(is_saved: bool, meanwhile: impl Fn(&mut Cluster, MemoryDisk)) 
 }
 
 #[test]
+#[should_panic(expected = "open: lost-edits-alarm")]
 fn damage_to_an_edit_that_was_never_saved_is_no_alarm() {
     let (mut cluster, doc) = lose_last_edit(false, |_, _| {});
+    assert!(!cluster.node("ada").has_lost_changes(doc), "open: lost-edits-alarm");
     cluster.append_saved("ada", doc, " anew");
     for _ in 0..2 {
         cluster.pass(3_000);

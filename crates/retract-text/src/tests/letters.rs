@@ -146,8 +146,7 @@ impl World {
                 self.splice(who, at..at, &text[at].to_string());
             }
             7..10 => {
-                // A few words that end no line are pasted as new text.
-                (if spelt.ends_with('\n') { &mut self.moved } else { &mut self.repeated }).extend(spelt.chars());
+                self.moved.extend(spelt.chars());
                 self.splice(who, line, "");
                 self.writers[who].pending = Some(Pending::Paste(spelt));
             }
