@@ -7,3 +7,6 @@
 **Fix.** A table's head is not moved on its own. It still moves with any other line beside it. A first try asked whether each row starts with a `|` token and also stays elsewhere, and failed its test.
 
 **Test.** `the_head_that_tables_share_is_not_moved_from_one_that_goes_to_one_that_comes` in `retract-prose`.
+
+**Still open.** `review_clause_loses_table_head.py` shows it on real peers, and is marked as expected to fail. For that text the comparison now gives two plain splices and no move,
+so the head is tied later. The likely place is the policy, which takes a deletion and an insertion of the same lines in one run for a cut and a paste.

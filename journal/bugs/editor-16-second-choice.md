@@ -10,3 +10,7 @@
 
 **Second try.** Over HTTP, 254 second choices gave the text of a first one, and their undos were exact. But their dry runs and receipts listed no marks, although `places` then had some: a settlement has no
 targets, so it had no findings. Its report now has those of the reverts that it adds to (`restoring::choosing_anew_previews_and_reports_the_marks_that_it_leaves`).
+
+**Third try.** The editor's test failed now and then. A second choice that was sent before the preview had reloaded named the old preview as `previewed`, so the reviewer lost to their own `keep`.
+Until a newer preview shows, the editor now names the version of their last revert. Test: "a second choice stands although the preview has yet to catch up with the reviewer's own first one".
+A first form of that test held the wrong request, passed without the fix, and made a dropped choice look like the cause.

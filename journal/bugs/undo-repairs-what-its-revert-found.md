@@ -30,3 +30,5 @@ A run types ` Fees`, that edit is taken back, and the run types `Costs` at the s
 Two undos at once each write theirs, and neither can name the other. The edit would have to break the row, and it is on the fast path. That was not tried.
 
 **Test.** `formed::two_undos_at_once_part_two_words_that_were_typed_in_a_row_by_one_space`.
+
+**The folders of ab9a881.** An undo there gives `neverliable` again, which stood before its revert. `tests/released` is back to expecting exactly the text that the release gave.

@@ -41,3 +41,4 @@ The same method, with each run ended after 95 s. This adds the second fsync of a
 | The same over HTTP, with its report | 14.4 (13.8–15.0) | Not reached |
 
 Typing the 3 million keystrokes did not end in time at 2d9c829. A profile has that time spread over the policy's walks around each edit.
+One run without a limit, at 28e0854 on a busy machine, typed them in 134 s and took the 2,000-edit run back in 35 to 56 ms. That is only a sign, but it is some twenty times 099a588's figure.

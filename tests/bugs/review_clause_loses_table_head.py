@@ -1,5 +1,7 @@
 """A whole text drops one clause's table and adds another elsewhere. Taking back that clause leaves one of the two without its head."""
 
+# open: clause-loses-table-head
+
 from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()

@@ -184,6 +184,18 @@ test.for([
   await loser.shows("1 choice of yours did not stand", ".receipt");
 });
 
+test("a second choice stands although the preview has yet to catch up with the reviewer's own first one", async () => {
+  const { ana, settled } = await opened("Pay within 30 days.", [["30 days", "60 weeks"]], [["60", "45"]]);
+  await ana.page.route(/\/passages/, () => {});
+  await choose(ana, /^Keep as/);
+  await ana.button("Take back this change").click();
+  await ana.button("Close the receipt").click();
+  await choose(ana, /^Put the original/);
+  await ana.button("Take back this change").click();
+  await ana.shows(/./, ".receipt");
+  expect(await settled()).toBe("Pay within 30 days.");
+});
+
 test("editor-16: a second choice for one change does what its preview shows", async () => {
   const { ana, settled } = await opened("Pay within 30 days.", [["30 days", "60 weeks"]], [["60", "45"]]);
   await choose(ana, /^Keep as/);

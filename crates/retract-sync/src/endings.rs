@@ -14,7 +14,7 @@ const DATE: &str = "at:";
 /// Withdraws tokens and laptop credentials for good. Peers spread and store it in its printed form.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Revocation {
-    /// The one with this [`Claims::id`].
+    /// The one with this ID in its claims.
     Id(String),
     /// All of an author's that were issued up to a time, for when nobody knows their IDs. The digest is of the name
     /// in any case and spacing, and is as short for a long name.

@@ -288,10 +288,15 @@ impl Plan {
             return Ok(Scope { witness: self.witness, ..Scope::until(self.began_ms) });
         }
         let doc = self.record();
-        match api.core.request(Need::Open { doc, stale: false }, wait_ms(None)).await {
+        let read = async |stale| match api.core.request(Need::Open { doc, stale }, wait_ms(None)).await {
             Err(retract_sync::Error::NoSuchDocument) => Err(unrecorded()),
             Err(error) => Err(error.into()),
             Ok(_) => api.core.with(|node, now| node.read(now, doc, |record| recorded(record)))?,
+        };
+        // A scope is written once, so this peer's copy will do while the record's homes are out of reach.
+        match read(false).await {
+            Err(failure) if failure.code() != Code::NotFound => read(true).await.or(Err(failure)),
+            scope => scope,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The client commands, as people and scripts use them.
 
+use futures_util::StreamExt;
+use retract_client::api;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, SOON, fail, replace, succeed};
@@ -268,6 +270,25 @@ async fn a_previewed_sweep_spares_later_runs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_sweep_resumes_where_it_began_although_all_homes_of_its_record_are_down() {
+    let mut cluster = Cluster::start(5).await;
+    let id = cluster.import("Contract", TERMS).await.id().to_owned();
+    replace(&cluster.client(0, "agent").doc(&id), "post", "fax").await;
+    let homes = cluster.agreed(&id, 0..5, SOON).await.replicas;
+    let is_home = |peer: &usize| homes.iter().any(|home| home.url == cluster.peers[*peer].url);
+    let left: Vec<_> = (0..5).filter(is_home).take(2).collect();
+    cluster.kill((0..5).filter(|peer| !left.contains(peer)));
+    // One record in ten has those three for its homes.
+    let sweeps = (0..50).map(async |number| {
+        let rosa = cluster.client(left[0], &format!("Rosa{number}")).fixed().patience(SOON);
+        let request = api::SweepRequest { author: "agent".into(), wait_ms: Some(1_000), ..Default::default() };
+        let name = rosa.start_sweep(request).await.unwrap().sweep.unwrap();
+        assert!(!rosa.resume_sweep(&name, &api::Wait { wait_ms: Some(0) }).await.unwrap().complete);
+    });
+    futures_util::stream::iter(sweeps).buffer_unordered(25).count().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sweep_that_could_not_reach_every_document_says_so_and_resumes() {
     let mut cluster = Cluster::start(5).await;
     let mut docs = Vec::new();
@@ -281,7 +302,7 @@ async fn a_sweep_that_could_not_reach_every_document_says_so_and_resumes() {
     cluster.kill(lost.clone());
     let output = cluster.command(left[0], "Rosa", &["sweep", "start", "agent"]).output().unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
-    assert_eq!(output.status.code(), Some(3), "{report}");
+    assert_eq!(output.status.code(), Some(3), "{report}{}", String::from_utf8_lossy(&output.stderr));
     let suggested: Vec<_> = report.split_once("To go on: retract").expect(&report).1.split_whitespace().collect();
 
     for &peer in &lost {

@@ -155,11 +155,6 @@ async fn is_as_recorded(cluster: &Cluster, peer: usize, stored: &Stored) {
     assert_eq!(*places != json!([]), stored.has_places, "{title} on peer {peer} has the unsettled places {places}");
 }
 
-/// What an undo gives now, where ab9a881's joined two words. The versions that it stored still read as they did.
-fn without_formed_words(then: &str) -> String {
-    then.replace("neverliable", "never liable")
-}
-
 async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
     let token = cluster.token("rae");
     for stored in &record.docs {
@@ -168,7 +163,7 @@ async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
             call(&cluster.peers[index % 3].url, &token, &path, Some(&json!({}))).await;
             assert_eq!(
                 cluster.agreed(&stored.id, 0..3, SOON).await.text,
-                without_formed_words(text),
+                *text,
                 "{}, undo {index}",
                 stored.doc["title"]
             );
@@ -177,7 +172,7 @@ async fn undos_give_the_old_texts(cluster: &Cluster, record: &Record) {
     let undone = call(&cluster.peers[1].url, &token, &format!("/sweeps/{}/undo", record.sweep), Some(&json!({}))).await;
     assert_eq!(undone["complete"], true, "{undone}");
     for (doc, text) in &record.after_its_undo {
-        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, without_formed_words(text));
+        assert_eq!(cluster.agreed(doc, 0..3, SOON).await.text, *text);
     }
 }
 
