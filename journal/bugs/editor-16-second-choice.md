@@ -11,6 +11,10 @@
 **Second try.** Over HTTP, 254 second choices gave the text of a first one, and their undos were exact. But their dry runs and receipts listed no marks, although `places` then had some: a settlement has no
 targets, so it had no findings. Its report now has those of the reverts that it adds to (`restoring::choosing_anew_previews_and_reports_the_marks_that_it_leaves`).
 
-**Third try.** The editor's test failed now and then. A second choice that was sent before the preview had reloaded named the old preview as `previewed`, so the reviewer lost to their own `keep`.
-Until a newer preview shows, the editor now names the version of their last revert. Test: "a second choice stands although the preview has yet to catch up with the reviewer's own first one".
-A first form of that test held the wrong request, passed without the fix, and made a dropped choice look like the cause.
+**Open.** A second choice that is sent before the preview has reloaded names the old preview as `previewed`, so the reviewer loses to their own `keep`. The receipt says so, and a repeat works.
+That made the editor's test fail now and then. It now waits for the preview, and "a second choice stands although the preview has yet to catch up…" shows the race, marked as expected to fail.
+
+**A fix that was undone,** in 08c514c. The editor named the version of the reviewer's last revert instead. That version also holds what colleagues did since the preview, so a second `original` deleted
+a correction that nobody had been shown. Asking that the first reply did not say `moved` was no help, since a `keep` does not say it. "but it deletes no correction that no preview has shown" guards that.
+
+**Left to try.** Hold the button until a preview that was asked for after the revert is on screen.

@@ -63,8 +63,6 @@ export class Review {
   private view!: EditorView;
   /** The way from the screen that the study was loaded on to the present one. */
   private sinceStudy?: ChangeDesc;
-  /** The version of this reviewer's last revert, until a preview that was asked for after it is shown. */
-  private unpreviewed?: string;
   private readonly studying = new Refresher(600, () => this.loadStudy());
 
   constructor(
@@ -130,7 +128,7 @@ export class Review {
 
   private async loadStudy(): Promise<boolean> {
     const { client, route, session } = this.doc;
-    const [run, unpreviewed] = [this.selected.value, this.unpreviewed];
+    const run = this.selected.value;
     if (!run) return true;
     try {
       const passages = client.get<Redline>(route + path`/runs/${run}/passages`, { unit: "utf16" });
@@ -144,10 +142,9 @@ export class Review {
       if (stopping && this.mode.value === "after") session.stopAt(preview.version);
       const holder = await this.holderOf(redline.run);
       const versions = [redline.version, preview.version];
-      return await this.doc.at(versions, ([way, previewWay]) => {
-        if (unpreviewed === this.unpreviewed) this.unpreviewed = undefined;
-        this.setStudy(redline, way!, preview, previewWay!, holder);
-      });
+      return await this.doc.at(versions, ([way, previewWay]) =>
+        this.setStudy(redline, way!, preview, previewWay!, holder),
+      );
     } catch (error) {
       if (!this.study.value && run === this.selected.value) this.actions.refusal.value = { message: messageOf(error) };
       return false;
@@ -216,9 +213,7 @@ export class Review {
     const study = this.study.value!;
     const selected = selection.passages && new Set(selection.passages);
     const choices = this.choices.for(study.contested.filter(({ id }) => selected?.has(id) ?? true));
-    // A reviewer has seen their own choices, on the receipt.
-    const previewed = this.unpreviewed ?? study.version;
-    this.send({ ...selection, choices, reason: this.reason.value, previewed }, subject, study);
+    this.send({ ...selection, choices, reason: this.reason.value, previewed: study.version }, subject, study);
   }
 
   private send<Body extends Selection & { choices: Record<string, Choice> }>(
@@ -230,9 +225,7 @@ export class Review {
     this.actions.act(async () => {
       const { client, route } = this.doc;
       const reply = await client.write<RevertReply>(`${route}/reverts`, body);
-      this.unpreviewed = reply.version;
-      if (body.passages) this.studying.poke(true);
-      else this.select(undefined);
+      if (!body.passages) this.select(undefined);
       const outrun = study.run.open && !body.passages && study.keptIds === idsOf(reply.kept);
       const keeping = Object.values(body.choices).includes("keep");
       // The preview's count holds only if nothing has changed since.
