@@ -27,6 +27,9 @@ const PROXY_REFUSALS: Record<number, [Failure["code"], string] | undefined> = {
 export interface Options {
   /** How long a call goes on trying peers. The default is 15,000. */
   patienceMs?: number;
+  // Lets a write return while no second machine is in reach. The gain was not measured. Off because losing the one
+  // machine would lose the write. Turn it on for a laptop that may be offline, and read each reply's `saved`. See
+  // journal/saved-rule.md.
   /** Settles for a write that is on one machine, as on a laptop that is offline. */
   acceptUnsaved?: boolean;
   /** Once this is aborted, calls under way end and no more begin. A write that had left may still take effect. */

@@ -186,6 +186,9 @@ pub struct Drain {
     /// Calls the drain off. The documents move back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancel: bool,
+    // Ends a drain that would wait for a dead machine for good. The gain was not measured. Off because it can give up
+    // saved edits. Turn it on only when that machine's disk cannot be brought back. See
+    // journal/bugs/replica-2-second-machine-given-up.md.
     /// Gives up a machine that does not answer although saved edits may be on its disk alone. That is so if it has
     /// been out of reach since another was given up, lost data or stopped, and is otherwise refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -44,6 +44,9 @@ pub struct Read {
     /// Waits until the peer holds this version.
     #[serde(skip_serializing_if = "is_default")]
     pub after: Option<String>,
+    // Gains an answer where the peer would wait or refuse. The gain was not measured. Off because the copy may lack
+    // saved edits. Turn it on where an old text is better than none, as on a laptop that is offline. See
+    // journal/evidence.md.
     /// Accepts this peer's own copy while it is still catching up.
     #[serde(skip_serializing_if = "is_default")]
     pub stale: bool,

@@ -38,6 +38,8 @@ pub struct ReadDoc {
     /// Gives the text as it was at this version or change.
     #[serde(skip_serializing_if = "is_default")]
     pub at: Option<String>,
+    // Spares sending the text. The gain was not measured. Off because most callers want it. Turn it on to poll a
+    // version or the replicas. No journal entry covers it.
     /// Leaves `text` empty, for a caller that wants only the version or the replicas.
     #[serde(skip_serializing_if = "is_default")]
     pub brief: bool,

@@ -69,18 +69,29 @@ pub struct Hello {
     pub unit: Unit,
     /// The version of the client's mirror. If the peer holds it, the welcome has patches in place of the text.
     pub since: Option<String>,
+    // The same switch as `Read::stale`, which has its reasons.
     /// Accepts this peer's own copy while it is still catching up.
     pub stale: bool,
+    // Gains less traffic: at 50,000 edits a second a machine sent at most 16 MB/s against 44 (one run of each). Off
+    // because a client that acts between two messages would name a base that is not its mirror. Turn it on in a client
+    // that reads a frame whole and matches digests, as the editor does. See journal/live-protocol.md.
     /// Of others' changes that come in a row, only the last has its `version`, and each has a `digest`. A version
     /// grows with the number of authors typing at once, and is most of what a busy document would send.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sparse: bool,
+    // Spares a writer the news of a busy document. Its own gain was not measured. Off because the client then has no
+    // text. Turn it on for an agent that only streams edits. See journal/pipelining.md.
     /// For a writer that keeps no mirror. It gets no text and no news of others, only its answers, without `version`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub write_only: bool,
+    // Lets a client keep cursors and unanswered typing in moved text. The gain was not measured. Off because a client
+    // that knows only deletions and insertions would misread the patch. Turn it on in one that applies `to`. See
+    // journal/editor-moves.md.
     /// Moved text comes as one patch with `len` and `to`, and not as a deletion and an insertion.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub moves: bool,
+    // Keeps a client on a slow line from taking a long frame for a dead peer. The gain was not measured. Off because
+    // the client has to join the pieces. Turn it on in a browser. See journal/editor-sync.md.
     /// A large frame comes as several, of which all but the last begin with `+`. For a client that cannot otherwise
     /// see that a frame is arriving, as in a browser.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -118,6 +129,7 @@ pub struct Open {
     pub n: u64,
     #[serde(default)]
     pub label: String,
+    // The same switch as in `runs.rs`, which has its reasons.
     /// For typing: the peer closes the run after a minute's pause or ten minutes' length.
     #[serde(default)]
     pub automatic: bool,
@@ -186,6 +198,9 @@ pub struct LiveEdit {
     pub run: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub base: Option<String>,
+    // Keeps the base of a steady stream of edits from growing old. The gain was not measured. Off because the client
+    // must map its offsets through others' patches. Turn it on in a client that keeps a mirror. See
+    // journal/live-protocol.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub merge: bool,
     pub splices: Vec<LiveStep>,

@@ -19,6 +19,8 @@ pub struct RevertRequest {
     /// The whole run, once this peer holds this change.
     #[serde(skip_serializing_if = "is_default")]
     pub through: Option<String>,
+    // Gains a revert that does not wait for the run's writer. The gain was not measured. Off because it takes back
+    // edits that the reviewer has not seen. Turn it on when that writer is cut off or gone. See journal/checker.md.
     /// The whole run, now, with edits that this peer has not seen. For a writer that is cut off or gone.
     #[serde(skip_serializing_if = "is_default")]
     pub include_unseen: bool,

@@ -11,6 +11,8 @@ pub struct OpenRun {
     #[serde(default)]
     #[schema(max_length = 1000)]
     pub label: String,
+    // Groups typing into runs that nobody has to close. The gain was not measured. Off because a task that pauses would
+    // be split, and not taken back as one. Turn it on for a person's typing. See journal/service.md.
     /// For typing: the peer closes the run after a minute's pause or ten minutes' length.
     #[serde(default)]
     pub automatic: bool,

@@ -29,6 +29,9 @@ pub struct Config {
     pub transport: Transport,
     /// Any peers of the cluster. With none, this peer waits for no other.
     pub join: Vec<String>,
+    // Lets a first server answer with nobody to ask. The gain was not measured. `retract peer` leaves it off, since a
+    // server that lost its disk looks the same. It is on only for the first start of a new cluster. See
+    // journal/bugs/known-7-wiped-founder.md.
     /// The cluster is new. Set it for one start only: after a lost disk it would deny the cluster's documents.
     pub founds: bool,
     pub tuning: Tuning,

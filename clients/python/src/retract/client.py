@@ -23,6 +23,9 @@ class Client:
         token: str,
         *,
         patience: float = 15,
+        # Lets a write return while no second machine is in reach. The gain was not measured. Off because losing the one
+        # machine would lose the write. Turn it on for a laptop that may be offline, and read each reply's `saved`. See
+        # journal/saved-rule.md.
         accept_unsaved: bool = False,
         ca_file: str | None = None,
     ) -> None:

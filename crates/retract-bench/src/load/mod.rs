@@ -66,13 +66,19 @@ pub struct Options {
     /// When to begin, in seconds since 1970, so that several generators keep step.
     #[arg(long)]
     pub start_at: Option<f64>,
+    // Tests a storm of reconnections: at 200 ms a full peer saw 6,719 against 194 (single runs). Off because real
+    // clients back off. Set it to see how a peer copes with ones that do not. See journal/reconnect-storms.md.
     /// Makes clients rash: they move to another replica when an answer takes this long, and never back off. By default
     /// they move only from a silent peer, by the rule of the editor and of `retract-client`.
     #[arg(long)]
     pub patience_ms: Option<u64>,
+    // Tests edits on old bases. It gains no speed, and did no harm at 50,000 edits a second. Off so that agents wait
+    // for answers, as they do over HTTP. Turn it on after a change to checkouts. See journal/pipelining.md.
     /// Agents send each token without waiting for the last one's answer, so their base grows old under load.
     #[arg(long)]
     pub pipeline: bool,
+    // Shows what a second replica nearby gains: a median save of 18 ms against 94 (docs/scale.md). Off because it says
+    // nothing with one office. Turn it on with several. See journal/placement.md.
     /// Asks the cluster for its offices, and reports apart the saves at a replica whose office has another.
     #[arg(long)]
     pub offices: bool,

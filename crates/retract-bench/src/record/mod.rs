@@ -70,6 +70,8 @@ pub struct Options {
     /// How many more documents at a time are of words, with pastes, moves, Ctrl-Z, settlements and guests.
     #[arg(long, default_value_t = 0)]
     pub prose: usize,
+    // Adds the promises about status, lists, sweeps and revocations to the check. The gain was not measured. Off
+    // because it needs the cluster's key. Turn it on whenever the key is at hand. See journal/judge-of-evidence.md.
     /// Also asks every peer for its status, lists and unknown IDs, sweeps authors and revokes tokens.
     #[arg(long, requires = "key")]
     pub claims: bool,
@@ -82,6 +84,9 @@ pub struct Options {
     /// Stops sooner, as soon as this file exists.
     #[arg(long)]
     pub stop_file: Option<PathBuf>,
+    // Adds the revert in a huge document to the check. Off because writing that history took 154 s. Turn it on after a
+    // change to the engine or to reports, with a run of several minutes. See
+    // journal/bugs/large-reports-starve-on-a-busy-machine.md.
     /// Also builds a document of 3 million operations, and reverts a long, interleaved run in it.
     #[arg(long)]
     pub long: bool,

@@ -99,6 +99,7 @@ struct Context {
 struct DocName {
     /// The document's ID, the start of it, or its whole title
     doc: String,
+    // Sets `Read::stale`, which has its reasons.
     /// Accept a peer's own copy while it cannot reach the others, as on a laptop that is offline
     #[arg(long)]
     stale: bool,

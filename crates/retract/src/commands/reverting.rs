@@ -37,6 +37,7 @@ pub struct Revert {
     /// Wait until the peer holds this change of the run
     #[arg(long, value_name = "CHANGE_ID")]
     through: Option<String>,
+    // Sets `RevertRequest::include_unseen`, which has its reasons.
     /// Do not wait for a writer that is cut off or gone; its later edits arrive taken back
     #[arg(long)]
     include_unseen: bool,

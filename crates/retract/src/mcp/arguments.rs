@@ -208,6 +208,7 @@ pub struct Revert {
     pub clause: Option<String>,
     /// Only these changes, by their `id` from show_run.
     pub changes: Option<Vec<String>>,
+    // Sets `RevertRequest::include_unseen`, which has its reasons.
     /// Do not wait for a writer that is cut off or gone. Its later edits arrive taken back.
     #[serde(default)]
     pub include_unseen: bool,

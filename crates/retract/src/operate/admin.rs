@@ -21,6 +21,7 @@ pub struct Drain {
     /// Call the drain off
     #[arg(long, conflicts_with = "no_wait")]
     cancel: bool,
+    // Sets `Drain::accept_loss`, which has its reasons.
     /// Give up a machine that does not answer even if saved edits may be on its disk alone
     #[arg(long, conflicts_with = "cancel")]
     accept_loss: bool,

@@ -81,6 +81,8 @@ pub struct Token {
     /// Limit the token to reading
     #[arg(long)]
     read_only: bool,
+    // Lets an agent do a reviewer's work. The gain was not measured. Off because a rogue agent could undo its own
+    // taking back. Turn it on for an agent that is trusted to check others. See journal/access.md.
     /// Let an agent undo people's reverts and sweep other authors, as a person can
     #[arg(long, conflicts_with = "read_only")]
     reviewer: bool,

@@ -48,6 +48,8 @@ pub struct Settings {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE")]
     tls_key: Option<PathBuf>,
+    // Spares the peer a certificate. The gain was not measured. Off because tokens and text would cross the network in
+    // clear. Turn it on only behind a proxy that does TLS. No journal entry covers it; docs/security.md does.
     /// Allow unencrypted HTTP off loopback, as behind a proxy that does TLS
     #[arg(long)]
     plain_http: bool,
