@@ -1,24 +1,34 @@
 """Claims that nobody signed are checked too, so any bearer learns which names are revoked."""
 
-# open: token-check
-
 import base64
 import json
 
-from _peers import call, ok, token, up, verdict
+from _known import ADMIN, Peer, cluster, give_up, need
+from _peers import call, ok, token, verdict
 
-peer, lee = up()[0], token("Lee")
-token("Eve")
-ok(peer, token("admin", "admin"), "/tokens/revoke", {"author": "Eve"})
-prefix, own, _ = lee.split(".")
-claims = json.loads(base64.urlsafe_b64decode(own + "=="))
-
-
-def ask(author):
-    made_up = base64.urlsafe_b64encode(json.dumps({**claims, "author": author}).encode()).decode().rstrip("=")
-    return call(peer, lee, f"/tokens/check?claims={prefix}.{made_up}")
+servers = cluster(3)
+laptop = Peer("lee-laptop", "Lee")
+laptop.join = servers
+laptop.start()
+lee, eve, kim = laptop.token, token("Eve"), token("Kim")
+ok(servers[0], ADMIN, "/tokens/revoke", {"author": "Eve"})["saved"] or give_up("not saved")
 
 
-answers = ask("Eve"), ask("Kim")
-print(answers)
-verdict(answers[0] != answers[1])
+def check(peer, of):
+    return call(peer, lee, f"/tokens/check?stub={of[: of.rindex('.') + 23]}")
+
+
+def made_up(author):
+    prefix, own, signature = lee.split(".")
+    claims = {**json.loads(base64.urlsafe_b64decode(own + "==")), "author": author}
+    return f"{prefix}.{base64.urlsafe_b64encode(json.dumps(claims).encode()).decode().rstrip('=')}.{signature}"
+
+
+tells = False
+for peer in servers[0], laptop:
+    need(lambda peer=peer: check(peer, eve) == (200, {"revoked": True}), 60, "a real stub is not known as revoked")
+    need(lambda peer=peer: check(peer, kim) == (200, {"revoked": False}), 60, "a real stub is not known as good")
+    answers = check(peer, made_up("Eve")), check(peer, made_up("Kim"))
+    print(answers)
+    tells |= any(status == 200 for status, _ in answers)
+verdict(tells)

@@ -10,14 +10,15 @@ import { dropSpare } from "./sync/leftovers";
 import { Shelf } from "./sync/shelf";
 
 const KEY = "retract.reader.v1:";
-/** An author's latest token without its signature. That lets nobody in, and is enough to ask whether it is revoked. */
-const CLAIMS = "retract.claims.v1:";
+/** An author's latest token with only the start of its signature. That lets nobody in, and is enough to ask whether it is revoked. */
+const STUB = "retract.stub.v1:";
+const STUB_CHARS = 22;
 
 function accessUntil(author: string): number {
   return local.read<number>(KEY + author) ?? 0;
 }
 
-/** Of a token, or of its claims. */
+/** Of a token, or of its stub. */
 function issuedMs(token = ""): number {
   try {
     const json = atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/"));
@@ -29,11 +30,11 @@ function issuedMs(token = ""): number {
 
 /** Its author has signed in here with a later token, so the end of this one is not the end of their access. */
 export function isSuperseded(author: string, token: string): boolean {
-  return isReader(author) && issuedMs(local.text(CLAIMS + author)) > issuedMs(token);
+  return isReader(author) && issuedMs(local.text(STUB + author)) > issuedMs(token);
 }
 
 export function noteReader({ author, expires_ms }: Me, token: string): void {
-  if (!isSuperseded(author, token)) local.write(CLAIMS + author, token.slice(0, token.lastIndexOf(".")));
+  if (!isSuperseded(author, token)) local.write(STUB + author, token.slice(0, token.lastIndexOf(".") + 1 + STUB_CHARS));
   local.write(KEY + author, String(Math.max(accessUntil(author), expires_ms ?? Number.MAX_SAFE_INTEGER)));
 }
 
@@ -45,7 +46,7 @@ export function isReader(author: string): boolean {
 export async function forget(author: string): Promise<void> {
   local.write(KEY + author, "0");
   await Shelf.dropCopies(author);
-  if (!accessUntil(author)) for (const prefix of [KEY, CLAIMS]) local.remove(prefix + author);
+  if (!accessUntil(author)) for (const prefix of [KEY, STUB]) local.remove(prefix + author);
 }
 
 /** Drops the texts of all but `me` whose tokens have expired. */
@@ -72,10 +73,10 @@ export async function seeOff({ token, me, peers }: { token: string; me: Me; peer
 export async function tidyUp(me: string, client: Client): Promise<void> {
   for (const author of await Shelf.readers()) {
     if (author === me) continue;
-    const claims = local.text(CLAIMS + author);
-    const answer = claims && (await client.get<TokenChecked>("/tokens/check", { claims }).catch(() => undefined));
+    const stub = local.text(STUB + author);
+    const answer = stub && (await client.get<TokenChecked>("/tokens/check", { stub }).catch(() => undefined));
     // They may have signed in anew meanwhile.
-    if (answer && answer.revoked && claims === local.text(CLAIMS + author)) await forget(author);
+    if (answer && answer.revoked && stub === local.text(STUB + author)) await forget(author);
     else await dropSpare(author, client, false);
   }
 }

@@ -208,8 +208,8 @@ pub struct Draining {
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct CheckToken {
-    /// The token up to its last dot, which lets nobody in.
-    pub claims: String,
+    /// The token up to 22 characters after its last dot. That shows that it was issued, and lets nobody in.
+    pub stub: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

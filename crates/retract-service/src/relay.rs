@@ -49,7 +49,7 @@ fn is_from_guest(api: &Api, parts: &Parts) -> bool {
 }
 
 /// A new document, or a sweep's record, stays for a while on the peer that handles it. A few would keep a drain going.
-/// And only a server can list the documents of a laptop's guest.
+/// And only a server can list the documents of a laptop's guest, or check a token's stub.
 async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Option<Response>> {
     #[derive(Deserialize)]
     struct Keyed {
@@ -58,8 +58,9 @@ async fn pass_to_stand_in(api: &Api, parts: &Parts, body: &Bytes) -> Result<Opti
     let (path, is_read) = (parts.uri.path(), parts.method == Method::GET);
     let leaves_a_copy = (path == "/v1/docs" && !is_read) || path.starts_with("/v1/sweeps");
     let lists = (path == "/v1/docs" && is_read) || path.starts_with("/v1/sweeps");
+    let checks_stub = path == "/v1/tokens/check" && api.core.profile().owner.is_some();
     let peers = match leaves_a_copy {
-        _ if lists && is_from_guest(api, parts) => api.core.peek(Node::servers_in_reach),
+        _ if checks_stub || (lists && is_from_guest(api, parts)) => api.core.peek(Node::servers_in_reach),
         true => api.core.peek(Node::stand_ins),
         false => Vec::new(),
     };

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use retract_api::{CheckToken, Revoke, Revoked, TokenChecked};
+use retract_api::{CheckToken, Code, Revoke, Revoked, TokenChecked};
 use retract_sync::{Error, Member, Node, PeerId, Query};
 
 use crate::Api;
-use crate::access::{Claims, Denied, Revocation};
+use crate::access::{Denied, Revocation};
 use crate::cluster::survey;
 use crate::extract::{Body, Caller, Params, Reply, wait_ms};
 use crate::failure::{Failure, Result};
@@ -23,8 +23,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) async fn check(api: Api, _: Caller, Params(query): Params<CheckToken>) -> Result<Reply<TokenChecked>> {
-    let claims = Claims::from_signed_part(&query.claims);
-    let claims = claims.map_err(|_| Failure::bad("`claims` must be a token up to its last dot"))?;
+    let offline = || Failure::new(Code::Unavailable, "only a server can check a stub, and none is in reach");
+    let wrong = |_| Failure::bad("`stub` must be a token of this cluster, up to 22 characters after its last dot");
+    let claims = api.core.gate().check_stub(&query.stub).ok_or_else(offline)?.map_err(wrong)?;
     let revoked = api.core.gate().recheck(&claims, api.core.now().unix_ms) == Err(Denied::Revoked);
     Reply::ok(TokenChecked { revoked })
 }

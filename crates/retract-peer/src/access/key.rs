@@ -58,7 +58,7 @@ impl ClusterKey {
     }
 
     pub fn gate(&self) -> Gate {
-        Gate::new(self.token_public_key())
+        Gate::of_server(self.token_key())
     }
 
     /// A credential with which a laptop joins on behalf of the author of `claims`, until they expire or are revoked.

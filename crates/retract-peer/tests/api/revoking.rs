@@ -97,10 +97,15 @@ fn a_time_in_the_wrong_unit_does_not_lock_an_author_out_for_good() {
 fn anyone_can_ask_whether_a_token_is_revoked_by_a_part_that_lets_nobody_in() {
     let cluster = Cluster::start(1);
     let (ada, ben) = (cluster.person(0, "ada"), cluster.person(0, "ben"));
-    let check = format!("/v1/tokens/check?claims={}", ada.token.rsplit_once('.').unwrap().0);
+    let cut = |kept: usize| format!("/v1/tokens/check?stub={}", &ada.token[..ada.token.rfind('.').unwrap() + 1 + kept]);
+    let check = cut(22);
     assert_eq!(ben.get(&check).ok()["revoked"], false);
     cluster.admin(0).post("/v1/tokens/revoke", json!({"token": ada.token, "wait_ms": 0})).status(202);
     assert_eq!(ben.get(&check).ok()["revoked"], true);
     ada.get(&check).refused(401, "unauthorized");
-    ben.get("/v1/tokens/check?claims=ada").refused(400, "bad_request");
+    for wrong in ["/v1/tokens/check?stub=ada".into(), cut(0), cut(21), cut(23), cut(0) + &"A".repeat(22)] {
+        ben.get(&wrong).refused(400, "bad_request");
+    }
+    let stub = &ben.token[..ben.token.rfind('.').unwrap() + 23];
+    cluster.bearing(0, stub).get("/v1/me").refused(401, "unauthorized");
 }

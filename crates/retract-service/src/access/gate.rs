@@ -4,13 +4,17 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use retract_sync::name_digest;
-use ring::signature::{ED25519, UnparsedPublicKey};
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 
-use super::claims::split;
+use super::claims::{sign, split};
 use super::{Claims, Revocation};
 
 /// Above the number of authors that one peer serves. A full cache is emptied, which costs each a new check.
 const CACHE_ENTRIES: usize = 16_384;
+
+/// How much of its signature a token's stub keeps. That is too much to guess, and is all from the first half, which
+/// does not give the second.
+const STUB_CHARS: usize = 22;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Denied {
@@ -24,9 +28,11 @@ pub enum Denied {
     Revoked,
 }
 
-/// Holds only the public half of the signing key, so a laptop can check tokens that it could never mint.
+/// Needs only the public half of the signing key, so a laptop can check tokens that it could never mint.
 pub struct Gate {
     public_key: UnparsedPublicKey<[u8; 32]>,
+    /// A server's, for checking stubs.
+    signing_key: Option<Ed25519KeyPair>,
     state: Mutex<State>,
 }
 
@@ -43,7 +49,12 @@ struct State {
 
 impl Gate {
     pub fn new(public_key: [u8; 32]) -> Self {
-        Self { public_key: UnparsedPublicKey::new(&ED25519, public_key), state: Mutex::default() }
+        Self { public_key: UnparsedPublicKey::new(&ED25519, public_key), signing_key: None, state: Mutex::default() }
+    }
+
+    pub fn of_server(key: Ed25519KeyPair) -> Self {
+        let gate = Self::new(key.public_key().as_ref().try_into().expect("a public key has 32 bytes"));
+        Self { signing_key: Some(key), ..gate }
     }
 
     /// The claims of a token that is good at `now_ms`.
@@ -103,6 +114,20 @@ impl Gate {
         let (signed, signature) = split(token)?;
         self.public_key.verify(signed.as_bytes(), &signature).map_err(|_| Denied::Foreign)?;
         Claims::from_signed_part(signed)
+    }
+
+    /// The same from a token's stub, which shows that it was issued and lets nobody in. `None` on a laptop.
+    pub(crate) fn check_stub(&self, stub: &str) -> Option<Result<Claims, Denied>> {
+        let check = |key| {
+            // Any other length would let a stub's holder guess the rest, one character at a time.
+            let parts = stub.rsplit_once('.').filter(|(_, kept)| kept.len() == STUB_CHARS);
+            let (signed, _) = parts.ok_or(Denied::Malformed)?;
+            let claims = Claims::from_signed_part(signed)?;
+            // Ed25519 signs the same claims the same way each time, and hashes compare in constant time.
+            let is_issued = blake3::hash(&sign(signed, key).as_bytes()[..stub.len()]) == blake3::hash(stub.as_bytes());
+            is_issued.then_some(claims).ok_or(Denied::Foreign)
+        };
+        self.signing_key.as_ref().map(check)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
