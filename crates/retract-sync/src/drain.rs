@@ -106,8 +106,8 @@ impl Node {
         let is_unmet = |member: &Member| statuses.iter().any(|it| it.unmet.contains(&member.id()));
         if !accept_loss && leaving.iter().any(|it| is_gone(it) && is_unmet(it)) {
             return Err(Error::Refused(
-                "it fell silent as another machine stopped, so if that one's disk was put back to a copy, saved edits \
-                 may be on this one alone; bring it back, or pass `--accept-loss`, which loses nothing if no disk was",
+                "another machine has restarted since it fell silent, so if that one's disk was put back to a copy, saved \
+                 edits may be on this one alone; bring it back, or pass `--accept-loss`, which loses nothing if no disk was",
             ));
         }
         let lost = self.next_loss();

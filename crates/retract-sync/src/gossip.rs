@@ -62,6 +62,10 @@ impl Gossip {
         self.ring_is_stale || !self.news.is_empty() || self.revocations.is_busy()
     }
 
+    pub fn is_ring_stale(&self) -> bool {
+        self.ring_is_stale
+    }
+
     pub fn hasten_ring(&mut self) {
         (self.ring_is_stale, self.next_ring_ms) = (true, 0);
     }
@@ -114,7 +118,6 @@ impl Node {
         self.gossip.hasten_store();
         self.found_if_alone();
         self.follow_roster();
-        self.doubt_partners();
     }
 
     pub(crate) fn found_if_alone(&mut self) {
@@ -331,6 +334,7 @@ impl Node {
             self.ring = ring.after(&mut self.ring, self.tuning.small_cluster);
             self.contacts.adjacent = self.ring.adjacent(self.me);
             self.place_all();
+            self.doubt_partners();
             self.dial_absent();
         }
         if now_ms >= self.gossip.next_flood_ms {

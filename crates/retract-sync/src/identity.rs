@@ -94,6 +94,7 @@ impl Node {
         let is_named = !profile.name.is_empty();
         self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life };
         self.roster.is_guess |= is_new;
+        self.knowledge.losses.is_finding_partners = !is_new;
         self.me = stored.unwrap_or(profile.id);
         self.roster.me = Some(self.me);
         let (profile, life) =
@@ -167,6 +168,7 @@ impl Node {
     pub(crate) fn note_whole_roster(&mut self, from: PeerId) {
         // The peers of a machine lose their disk together, and may meet each other first.
         let is_elsewhere = self.member(from).is_some_and(|sender| sender.profile.machine != self.profile().machine);
+        self.knowledge.losses.is_finding_partners &= !is_elsewhere || self.gossip.is_ring_stale();
         if self.roster.is_guess && is_elsewhere && self.knows_all_seeds() {
             self.end_guess();
         }

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::ids::{hash_bytes, mix};
-use crate::knowledge::Partner;
 use crate::wire::Visitors;
 use crate::{DiskId, Life, Marks, Member, MemberState, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`, `visitors` and `partners`. Formats 1 and 2 have an `EarlyMember` and lack
+/// Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`, `visitors` and `unmet`. Formats 1 and 2 have an `EarlyMember` and lack
 /// `me` too, and format 1 also lacks `met_seeds`.
 const FORMAT: u8 = 4;
 
@@ -33,8 +32,8 @@ pub(crate) struct Roster {
     pub is_guess: bool,
     /// What other servers have last said of their laptops. Likewise.
     pub visitors: BTreeMap<PeerId, Visitors>,
-    /// The servers that may or may not hold changes which this folder has forgotten. Likewise.
-    pub partners: BTreeMap<PeerId, Partner>,
+    /// The servers that may hold changes which this folder has forgotten. Likewise.
+    pub unmet: BTreeSet<PeerId>,
     /// Some server [is known](Marks::is_known).
     pub has_known: bool,
     /// The greatest number that any server has asked each laptop to show, and any at all.
@@ -176,7 +175,7 @@ impl Roster {
             &self.revoked,
             self.met_seeds,
             self.me,
-            (self.is_founded, self.is_guess, &self.visitors, &self.partners),
+            (self.is_founded, self.is_guess, &self.visitors, &self.unmet),
         );
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
@@ -189,7 +188,7 @@ impl Roster {
             marks: Marks { is_known: true, ..Marks::default() },
             ..Member::new(profile, joined_ms)
         };
-        let early_own = || (true, false, BTreeMap::new(), BTreeMap::new());
+        let early_own = || (true, false, BTreeMap::new(), BTreeSet::new());
         let (members, revoked, met_seeds, me, own): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
             (3, bytes) => {
@@ -212,8 +211,8 @@ impl Roster {
             }
             _ => return None,
         };
-        let (is_founded, is_guess, visitors, partners) = own;
-        let mut roster = Self { met_seeds, me, is_founded, is_guess, visitors, partners, ..Self::default() };
+        let (is_founded, is_guess, visitors, unmet) = own;
+        let mut roster = Self { met_seeds, me, is_founded, is_guess, visitors, unmet, ..Self::default() };
         for member in members {
             roster.merge(Arc::new(member));
         }

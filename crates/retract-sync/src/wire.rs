@@ -265,6 +265,8 @@ pub(crate) struct Report {
     pub status: Option<Status>,
     /// For a search by author: the laptops that may hold saved work which no server has.
     pub awaited: Vec<PeerId>,
+    /// For a list: as in a status.
+    pub unmet: Vec<PeerId>,
     pub offer: Offer,
     pub epoch: Epoch,
     pub doubt: Option<Doubt>,

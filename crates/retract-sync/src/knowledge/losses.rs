@@ -5,7 +5,7 @@
 //! entry. Until it has, giving it up needs an explicit order, and if it is a laptop, its pinned documents are not safe.
 
 mod newcomers;
-pub(super) mod partners;
+mod partners;
 mod visits;
 
 use std::collections::BTreeSet;
@@ -24,9 +24,10 @@ pub(crate) struct Losses {
     /// This peer has lost data, and the roster does not say so yet.
     pub is_unannounced: bool,
     is_of_disk: bool,
+    /// It has started on a used folder, and has yet to make a ring of another machine's roster.
+    pub is_finding_partners: bool,
     showing: Option<Showing>,
     newcomers: newcomers::Newcomers,
-    partners: partners::Partners,
     visits: visits::Visits,
 }
 

@@ -29,7 +29,6 @@ pub(crate) use self::copy::{Condition, CopyState};
 pub(crate) use self::dues::Order;
 use self::dues::{Due, Ledger};
 use self::ends::Ends;
-pub(crate) use self::losses::partners::Partner;
 pub(crate) use self::roll_call::{Calls, Lack};
 use self::settling::Settling;
 use crate::catalog::CopyRole;

@@ -84,6 +84,8 @@ struct Inquiry {
     taken: BTreeMap<(u64, PeerId), u32>,
     /// Those that may hold saved work which no server has.
     laptops: BTreeSet<PeerId>,
+    /// The servers that may hold what another's disk has forgotten.
+    unmet: BTreeSet<PeerId>,
     /// The latest loss when it began. Answers may not have allowed for a later one.
     loss: u64,
     has_documents: bool,
@@ -171,6 +173,7 @@ impl Node {
             heard: BTreeMap::new(),
             taken: BTreeMap::new(),
             laptops: BTreeSet::new(),
+            unmet: BTreeSet::new(),
             loss: self.roster.latest_asked(),
             has_documents: false,
             working: BTreeSet::new(),
@@ -231,6 +234,7 @@ impl Node {
         // Later answers may leave out what this one has.
         inquiry.documents.add(report.offer);
         inquiry.laptops.extend(report.awaited);
+        inquiry.unmet.extend(report.unmet);
         // A repeat of the question can be answered with a doubt that the first answer has already ended.
         let is_sure = |heard: &Heard| heard.doubt.is_none() && inquiry.epochs.contains(&heard.epoch);
         if inquiry.heard.get(&from).is_some_and(is_sure) && doubt.is_some() {
@@ -315,7 +319,10 @@ impl Node {
         inquiry.unheard.extend(doubts.keys());
         inquiry.unheard.extend(inquiry.laptops);
         let is_sure = doubts.is_empty() && inquiry.loss == self.roster.latest_asked();
-        let is_covered = is_sure && inquiry.found.silent.is_empty() && self.have_copies_elsewhere(&inquiry.unheard);
+        let is_covered = is_sure
+            && inquiry.found.silent.is_empty()
+            && inquiry.unmet.is_disjoint(&inquiry.unheard)
+            && self.have_copies_elsewhere(&inquiry.unheard);
         let survey = Survey {
             may_hide: !inquiry.unheard.is_empty() && !is_covered,
             statuses: inquiry.statuses.into_values().collect(),

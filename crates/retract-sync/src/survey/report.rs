@@ -178,6 +178,7 @@ impl Node {
                 }
                 _ => Vec::new(),
             },
+            unmet: if matches!(question, Question::List(_)) { self.unmet_partners() } else { Vec::new() },
             offer: match question {
                 Question::List(wanted) if doubt != Some(Doubt::DiskFailed) => self.offer(wanted),
                 _ => Offer::default(),

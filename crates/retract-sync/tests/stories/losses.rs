@@ -404,14 +404,31 @@ fn a_newcomer_stands_in_for_machines_that_are_given_up() {
     assert_eq!(saves(&mut cluster, "cyd"), 8);
 }
 
+/// Otherwise Ben would know nothing of what it holds, if Ada then lost her disk.
 #[test]
-fn and_for_one_of_two_that_is_marked_down() {
-    let mut cluster = Cluster::tuned(&["ada", "ben"], Tuning { grace_ms: 10_000, ..Tuning::default() });
-    cluster.create("ada", "Pay.");
-    cluster.power_off("ben");
-    cluster.add("cyd", |_| {});
-    cluster.pass(25_000);
-    assert_eq!(saves(&mut cluster, "cyd"), 8);
+fn but_not_for_one_of_two_that_is_only_marked_down() {
+    for is_given_up in [false, true] {
+        let mut cluster = Cluster::tuned(&["ada", "ben"], Tuning { grace_ms: 10_000, ..Tuning::default() });
+        cluster.create("ada", "Pay.");
+        cluster.power_off("ben");
+        cluster.add("cyd", |_| {});
+        cluster.pass(25_000);
+        assert_eq!(["ada", "cyd"].map(|name| saves(&mut cluster, name)), [0; 2]);
+        assert_eq!(cluster.node("cyd").hindrance(), Some(Hindrance::Joining));
+        if is_given_up {
+            cluster.drain("ada", "ben").unwrap();
+        } else {
+            cluster.start("ben");
+        }
+        cluster.pass(3_000);
+        assert_eq!(saves(&mut cluster, "cyd"), 8);
+        if !is_given_up {
+            cluster.power_off("cyd");
+            cluster.restart_with("ada", MemoryDisk::default());
+            cluster.pass(8_000);
+            assert!(!says_safe(&mut cluster, "ben") && !is_search_whole(&mut cluster, "ben"));
+        }
+    }
 }
 
 #[test]
@@ -424,6 +441,8 @@ fn a_new_disk_is_no_newcomer() {
     assert_eq!(saves(&mut cluster, "ada"), 8);
 }
 
+const DOC: DocId = DocId([7; 16]);
+
 /// Two homes save an edit alone. The first dies, and the second is put back to a copy that was made before `meanwhile`.
 /// Gives the first, and the machines that are no homes of that edit.
 fn lose_one_and_put_one_back(
@@ -431,15 +450,15 @@ fn lose_one_and_put_one_back(
     meanwhile: impl Fn(&mut Cluster, Name),
 ) -> (Cluster, Name, Vec<Name>) {
     let mut cluster = five();
-    let doc = cluster.create("ada", "Pay.");
+    cluster.written("ada", creation(DOC, "Pay.", None), 1_000).unwrap();
     cluster.pass(15_000);
-    let homes = cluster.holders(doc);
+    let homes = cluster.holders(DOC);
     let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes[..2].contains(name)));
     before(&mut cluster, homes[0]);
     let old = cluster.peer(homes[1]).disk.durable_copy();
     meanwhile(&mut cluster, homes[0]);
     rest.iter().for_each(|far| homes[..2].iter().for_each(|near| cluster.cut(near, far)));
-    cluster.append_saved(homes[0], doc, " Mine.");
+    cluster.append_saved(homes[0], DOC, " Mine.");
     cluster.power_off(homes[0]);
     cluster.restart_with(homes[1], old);
     cluster.heal();
@@ -468,55 +487,77 @@ fn so_does_one_that_was_off_when_that_copy_was_made() {
     assert!(matches!(cluster.drain(rest[0], dead), Err(Error::Refused(_))));
 }
 
+fn may_hide(cluster: &mut Cluster, name: Name) -> bool {
+    cluster.survey(name, Query::Documents(Filter { limit: 99, ..Filter::default() })).may_hide
+}
+
 #[test]
-#[should_panic(expected = "open: known-5")]
 fn and_one_that_was_cut_off_then() {
-    let (mut cluster, dead, rest) = lose_one_and_put_one_back(
-        |cluster, name| (cluster.isolate(name), cluster.pass(8_000)).1,
-        |cluster, _| (cluster.heal(), cluster.pass(3_000)).1,
-    );
-    assert!(cluster.drain(rest[0], dead).is_err(), "open: known-5");
+    // If it comes back to that one alone, no other machine sees anything but a restart.
+    for is_seen in [true, false] {
+        let (mut cluster, dead, rest) = lose_one_and_put_one_back(
+            |cluster, name| (cluster.isolate(name), cluster.pass(8_000)).1,
+            |cluster, name| {
+                cluster.heal();
+                if !is_seen {
+                    let homes = cluster.holders(DOC);
+                    for far in FIVE.into_iter().filter(|far| !homes[..2].contains(far)) {
+                        [name, homes[1]].into_iter().for_each(|near| cluster.cut(near, far));
+                    }
+                }
+                cluster.pass(3_000);
+            },
+        );
+        assert!(cluster.drain(rest[0], dead).is_err() && may_hide(&mut cluster, rest[0]), "{is_seen}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "open: known-5")]
 fn no_list_is_whole_without_a_machine_that_was_silent_while_another_was_put_back() {
-    let (mut cluster, _, rest) = lose_one_and_put_one_back(|_, _| {}, |_, _| {});
-    let list = cluster.survey(rest[0], Query::Documents(Filter { limit: 99, ..Filter::default() }));
-    assert!(list.may_hide, "open: known-5");
+    let (mut cluster, dead, rest) = lose_one_and_put_one_back(|_, _| {}, |_, _| {});
+    assert!(rest.iter().all(|name| may_hide(&mut cluster, name)));
+    cluster.start(dead);
+    cluster.pass(4_000);
+    cluster.power_off(dead);
+    cluster.pass(3_000);
+    assert!(!may_hide(&mut cluster, rest[0]));
+    assert_eq!(cluster.read(rest[0], DOC).unwrap(), "Pay. Mine.");
 }
 
 #[test]
-fn restarts_well_before_or_after_a_machine_has_died_need_no_explicit_order() {
+fn nor_without_one_that_had_not_joined_or_was_marked_down_when_the_copy_was_made() {
+    for (has_joined, small_cluster) in [(false, 64), (true, 64), (false, 2), (true, 2)] {
+        let mut cluster = Cluster::tuned(&FIVE[..4], Tuning { grace_ms: 10_000, small_cluster, ..Tuning::default() });
+        if has_joined {
+            cluster.add("eve", |_| {});
+            cluster.pass(3_000);
+            cluster.power_off("eve");
+        }
+        cluster.pass(25_000);
+        let old = cluster.peer("dot").disk.durable_copy();
+        if has_joined {
+            cluster.start("eve")
+        } else {
+            cluster.add("eve", |_| {})
+        }
+        cluster.pass(6_000);
+        cluster.power_off("eve");
+        cluster.restart_with("dot", old);
+        cluster.pass(5_000);
+        assert!(cluster.drain("ada", "eve").is_err() && may_hide(&mut cluster, "ada"), "{has_joined} {small_cluster}");
+    }
+}
+
+#[test]
+fn restarts_before_a_machine_has_died_and_joins_after_it_need_no_explicit_order() {
     let mut cluster = five();
-    let restart = |cluster: &mut Cluster, names: &[Name]| {
-        names.iter().for_each(|name| cluster.power_off(name));
-        names.iter().for_each(|name| cluster.start(name));
-    };
-    restart(&mut cluster, &FIVE);
+    FIVE.into_iter().for_each(|name| cluster.power_off(name));
+    FIVE.into_iter().for_each(|name| cluster.start(name));
     assert!((0..100).any(|_| says_safe(&mut cluster, "ada")));
     cluster.power_off("eve");
     cluster.pass(5_000);
-    for names in [&FIVE[..1], &FIVE[..4]] {
-        restart(&mut cluster, names);
-        cluster.pass(3_000);
-    }
+    cluster.add("fay", |_| {});
+    cluster.pass(3_000);
+    assert!(!may_hide(&mut cluster, "ada"));
     cluster.drain("ada", "eve").unwrap();
-}
-
-#[test]
-#[should_panic(expected = "open: known-5")]
-fn a_newcomer_that_has_stood_in_for_one_of_two_machines_is_not_forgotten() {
-    let mut cluster = Cluster::tuned(&["ada", "ben"], Tuning { grace_ms: 10_000, ..Tuning::default() });
-    cluster.create("ada", "Pay.");
-    cluster.power_off("ben");
-    cluster.add("cyd", |_| {});
-    cluster.pass(25_000);
-    assert_eq!(saves(&mut cluster, "cyd"), 8);
-    cluster.power_off("cyd");
-    cluster.restart_with("ada", MemoryDisk::default());
-    cluster.start("ben");
-    cluster.pass(8_000);
-    assert!(!says_safe(&mut cluster, "ben"));
-    assert!(!is_search_whole(&mut cluster, "ben"), "open: known-5");
 }

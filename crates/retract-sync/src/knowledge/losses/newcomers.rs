@@ -1,7 +1,6 @@
 //! A server saves nothing until it is *known*: no single lost disk can then make the cluster forget to ask it.
 //!
 //! That takes its entry on the disks of two other machines that are known themselves, or of all those if there are fewer.
-//! Of just two, one that is marked down is not waited for, or its death while the cluster forms would stop it for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,14 +58,13 @@ impl Node {
 
     /// Whether the known servers that pass the test are on enough machines.
     fn are_enough(&self, counts: impl Fn(PeerId) -> bool) -> bool {
-        let (mut all, mut up, mut counted) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut all, mut counted) = (BTreeSet::new(), BTreeSet::new());
         for member in self.known_elsewhere() {
             let machine = &member.profile.machine;
             counted.extend(counts(member.id()).then_some(machine));
-            up.extend((!member.down && up.len() < KEEPERS).then_some(machine));
-            all.extend((all.len() <= KEEPERS).then_some(machine));
+            all.extend((all.len() < KEEPERS).then_some(machine));
         }
-        counted.len() >= if all.len() == KEEPERS { up.len().max(1) } else { all.len().min(KEEPERS) }
+        counted.len() >= all.len()
     }
 
     pub(crate) fn review_being_known(&mut self) {
