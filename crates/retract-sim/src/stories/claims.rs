@@ -383,3 +383,40 @@ fn an_edit_that_goes_to_a_log_which_was_deleted_is_a_real_loss() {
         assert!(sim.world().is_real_loss(0, doc));
     });
 }
+
+/// The snapshot has an edit that only its sender has besides. Some of these disks keep it, although its store failed.
+#[test]
+fn a_disk_that_breaks_under_a_first_snapshot_is_not_asked_to_drop_it() {
+    for steps in 0..40 {
+        let tuning = Tuning { transfer_operations: 1, idle_ms: 1_000, ..Tuning::default() };
+        play_on(3, setup(tuning, Options::default()), async move |sim, ada| {
+            let (doc, _) = super::terms(ada).await;
+            (1..3).for_each(|peer| sim.world().stop(peer, true));
+            let edit = json!({"edits": [{"find": "30", "replace": "90"}], "wait_ms": 0});
+            ada.require::<EditReply>(0, &Request::post_in(doc, "/edits", edit)).await;
+            sim.world().peers[2].disk = MemoryDisk::default();
+            sim.world().start(2);
+            sim.world().peers[2].disk.fail_after(Some(steps));
+            pass(sim, 15).await;
+        });
+    }
+}
+
+#[test]
+fn copies_are_not_at_rest_until_the_scrub_has_found_the_damage() {
+    let tuning = Tuning { scrub_ms: 2_000, ..small().tuning };
+    play_on(3, Setup { tuning, ..small() }, async |sim, ada| {
+        // The judges know of none of these, as when a creator has hung up.
+        for _ in 0..20 {
+            let terms = json!({"title": "Terms", "text": TERMS.repeat(40)});
+            ada.require::<Value>(0, &Request::post("/v1/docs", terms)).await;
+        }
+        pass(sim, 5).await;
+        sim.world().stop(1, true);
+        (0..20).for_each(|_| sim.world().corrupt(1, "doc-"));
+        sim.world().start(1);
+        await_copies(sim).await;
+        let stored = crate::copies::durable_bytes(&sim.world().peers[1].disk);
+        assert!(stored.len() == 20 && stored.values().all(|it| !it.damaged));
+    });
+}

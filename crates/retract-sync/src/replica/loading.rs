@@ -274,6 +274,9 @@ impl Replica {
         self.set_part(cx, Part::Nothing);
         cx.agenda.mending.remove(cx.doc);
         cx.agenda.resuming.remove(cx.doc);
-        cx.ask_disk(Request::Drop { doc: cx.doc.0 });
+        // A disk that broke under a first snapshot may have it after all. It was never handed on, so it has to stay.
+        if self.is_created() || !cx.disk.is_broken {
+            cx.ask_disk(Request::Drop { doc: cx.doc.0 });
+        }
     }
 }
