@@ -47,6 +47,8 @@ pub(crate) struct Peer {
     pub starts: u32,
     /// When each of its processes ended.
     pub stops_us: Vec<u64>,
+    /// For a laptop: no server's stop or loss before this time is a ground to wait for it.
+    pub calm_us: u64,
     /// Since when it has run with nothing wrong, or `u64::MAX`.
     pub well_since: u64,
     pub process: Option<Box<Process>>,
@@ -239,6 +241,7 @@ impl World {
             clock_rate: 1000,
             starts: 0,
             stops_us: Vec::new(),
+            calm_us: 0,
             well_since: u64::MAX,
             process: None,
         });

@@ -141,11 +141,15 @@ impl Scenario {
         let nemesis = Nemesis::new(&sim, &self);
         sim.spawn(nemesis.clone().run());
 
-        sim.sleep_until(self.faults_until).await;
+        while sim.now() < self.faults_until {
+            sim.world().note_calm();
+            sim.sleep_until(self.faults_until.min(sim.now() + 250 * MS)).await;
+        }
         sim.wait_for(u64::MAX, 10 * MS, |_| Rc::strong_count(&nemesis) == 1).await;
         trace!(sim.world(), "all faults have ended");
         // Once she is out of a document, her copy of it stays behind for good.
         let laptop = sim.world().laptop_of(PARTNER);
+        sim.world().note_calm();
         laptop.into_iter().for_each(|laptop| sim.world().stop(laptop, true));
         if sim.world().audit.dead.is_none() {
             let is_at_rest = Cell::new(false);

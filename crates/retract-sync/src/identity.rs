@@ -94,7 +94,7 @@ impl Node {
         let is_named = !profile.name.is_empty();
         self.gossip.identity = Identity { is_new, is_stored: !is_new, is_named, last_life };
         self.roster.is_guess |= is_new;
-        self.knowledge.losses.is_finding_partners = !is_new;
+        self.knowledge.losses.is_roster_old = !is_new;
         self.me = stored.unwrap_or(profile.id);
         self.roster.me = Some(self.me);
         let (profile, life) =
@@ -104,7 +104,8 @@ impl Node {
             Some(stored) => {
                 let moved = stored.profile != profile;
                 let start = if stored.is_laptop() { Start::Stored } else { Start::Unstored(stored.life.nonce) };
-                let entry = Member { down: false, profile, life, start, more, ..stored.clone() };
+                let past_visitors = self.past_visitors_after(&stored);
+                let entry = Member { down: false, profile, life, start, past_visitors, more, ..stored.clone() };
                 if moved || entry < stored { entry.raised(1) } else { entry }
             }
             None => Member { disk: DiskId(self.random() | 1), life, more, ..Member::new(profile, self.now.unix_ms) },
@@ -168,7 +169,7 @@ impl Node {
     pub(crate) fn note_whole_roster(&mut self, from: PeerId) {
         // The peers of a machine lose their disk together, and may meet each other first.
         let is_elsewhere = self.member(from).is_some_and(|sender| sender.profile.machine != self.profile().machine);
-        self.knowledge.losses.is_finding_partners &= !is_elsewhere || self.gossip.is_ring_stale();
+        self.knowledge.losses.is_roster_old &= !is_elsewhere || self.gossip.is_ring_stale();
         if self.roster.is_guess && is_elsewhere && self.knows_all_seeds() {
             self.end_guess();
         }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::PeerId;
+use crate::wire::Stamp;
 
 /// What a peer says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,6 +80,16 @@ pub struct Marks {
     pub doubted: u64,
 }
 
+/// The last list of its visitors that a server stored in an earlier life.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PastVisitors {
+    pub(crate) life: Life,
+    pub(crate) stamp: Stamp,
+    /// How many were struck out for having shown their copies since. It makes the shorter list the greater.
+    pub(crate) shown: usize,
+    pub(crate) laptops: Vec<PeerId>,
+}
+
 /// Of two entries for one peer the greater wins, so the order of the fields is the merge rule.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
@@ -102,6 +113,8 @@ pub struct Member {
     pub awaits: Vec<PeerId>,
     /// Those that were with a server which it has lost touch with. They show their copies in case that life has ended.
     pub asks: Vec<PeerId>,
+    /// For the neighbours that were away when those lives ended, and so hold older lists.
+    pub past_visitors: Vec<PastVisitors>,
     /// The mark of the key that it last ran under, and then the fields of later releases, which this one stores and
     /// passes on unread.
     pub more: Vec<u8>,
@@ -109,7 +122,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(profile: Profile, joined_ms: u64) -> Self {
-        let (down, disk, life, start, rival, twin_of, marks, awaits, asks, more) = Default::default();
+        let (down, disk, life, start, rival, twin_of, marks, awaits, asks, past_visitors, more) = Default::default();
         let state = MemberState::Active;
         Self {
             incarnation: 0,
@@ -125,6 +138,7 @@ impl Member {
             marks,
             awaits,
             asks,
+            past_visitors,
             more,
         }
     }

@@ -9,7 +9,7 @@ use crate::{DiskId, Life, Marks, Member, MemberState, PeerId, Profile};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
-/// Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`, `visitors` and `unmet`. Formats 1 and 2 have an `EarlyMember` and lack
+/// Format 3 has an `UnmarkedMember` and lacks `is_founded`, `is_guess`, `visitors`, `own_visitors` and `unmet`. Formats 1 and 2 have an `EarlyMember` and lack
 /// `me` too, and format 1 also lacks `met_seeds`.
 const FORMAT: u8 = 4;
 
@@ -32,6 +32,8 @@ pub(crate) struct Roster {
     pub is_guess: bool,
     /// What other servers have last said of their laptops. Likewise.
     pub visitors: BTreeMap<PeerId, Visitors>,
+    /// What this server has last said of its own, if it has had any. Likewise.
+    pub own_visitors: Option<Visitors>,
     /// The servers that may hold changes which this folder has forgotten. Likewise.
     pub unmet: BTreeSet<PeerId>,
     /// Some server [is known](Marks::is_known).
@@ -175,7 +177,7 @@ impl Roster {
             &self.revoked,
             self.met_seeds,
             self.me,
-            (self.is_founded, self.is_guess, &self.visitors, &self.unmet),
+            (self.is_founded, self.is_guess, &self.visitors, &self.own_visitors, &self.unmet),
         );
         postcard::to_extend(&stored, vec![FORMAT]).expect("a vector takes any length")
     }
@@ -188,7 +190,7 @@ impl Roster {
             marks: Marks { is_known: true, ..Marks::default() },
             ..Member::new(profile, joined_ms)
         };
-        let early_own = || (true, false, BTreeMap::new(), BTreeSet::new());
+        let early_own = || (true, false, BTreeMap::new(), None, BTreeSet::new());
         let (members, revoked, met_seeds, me, own): (Vec<_>, Vec<&str>, _, _, _) = match bytes.split_first()? {
             (&FORMAT, bytes) => postcard::from_bytes(bytes).ok()?,
             (3, bytes) => {
@@ -211,8 +213,8 @@ impl Roster {
             }
             _ => return None,
         };
-        let (is_founded, is_guess, visitors, unmet) = own;
-        let mut roster = Self { met_seeds, me, is_founded, is_guess, visitors, unmet, ..Self::default() };
+        let (is_founded, is_guess, visitors, own_visitors, unmet) = own;
+        let mut roster = Self { met_seeds, me, is_founded, is_guess, visitors, own_visitors, unmet, ..Self::default() };
         for member in members {
             roster.merge(Arc::new(member));
         }

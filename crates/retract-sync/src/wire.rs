@@ -256,6 +256,8 @@ pub(crate) struct Visitors {
     pub life: Life,
     pub stamp: Stamp,
     pub laptops: Vec<PeerId>,
+    /// A neighbour may have struck some out, so the server has to send its own list again.
+    pub is_altered: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -18,6 +18,8 @@ use crate::world::{MS, SECOND, World, trace};
 
 /// From the end of the faults and the making of the copies, until every claim must be positive.
 const SETTLING: u64 = 5 * SECOND;
+/// How long a server is out of reach before its visitors are asked to show their copies.
+const RELEASE: u64 = 7_500 * MS;
 /// How long copies may take, beside any grace period.
 const COPYING: u64 = 60 * SECOND;
 /// How long a call may take while a machine is dead: the silence after which a peer goes on without it, for each of
@@ -48,6 +50,10 @@ impl World {
             let stored =
                 if self.audit.tampered.contains(&number) { durable_bytes(&peer.disk) } else { BTreeMap::new() };
             let is_sound = |doc: &DocId| stored.get(doc).is_none_or(|stored| !stored.damaged);
+            let is_held = |doc: &DocId| peer.peek(|node| node.summary(*doc).is_some()) == Some(true);
+            if let Some(doc) = stored.keys().find(|doc| !is_sound(doc) && is_held(doc)) {
+                return Err(format!("p{number} has yet to mend {doc}"));
+            }
             for (doc, copy) in
                 peer.copies.read_all(&peer.disk).into_iter().filter(|(doc, it)| it.is_created() && is_sound(doc))
             {
@@ -60,6 +66,33 @@ impl World {
         let is_placed = |doc: &DocId| placed.get(doc).map(Vec::len) == Some(self.evidence.wanted[doc].min(machines));
         let misplaced = self.documents_before(moment).find(|doc| !is_placed(doc));
         misplaced.map(|doc| format!("{doc} is on {:?}", placed.get(&doc))).map_or(Ok(placed), Err)
+    }
+
+    /// Notes each laptop that has had time to show its copies after every stop of a server so far: it has been in reach of
+    /// all that run, and the one machine that may not has been off for so long that its visitors were released.
+    pub fn note_calm(&mut self) {
+        let servers = (0..self.peers.len()).filter(|&it| !self.peers[it].is_laptop());
+        let (running, off): (Vec<_>, Vec<_>) = servers.partition(|&it| self.peers[it].process.is_some());
+        let off_machines = BTreeSet::from_iter(off.iter().map(|&it| self.peers[it].machine));
+        let last_stop_us = off.iter().filter_map(|&it| self.peers[it].stops_us.last()).max();
+        let released_us = last_stop_us.map_or(0, |at| at + RELEASE);
+        for laptop in Vec::from_iter((0..self.peers.len()).filter(|&it| self.peers[it].is_laptop())) {
+            let pairs = running.iter().chain([&laptop]).flat_map(|&one| running.iter().map(move |&other| (one, other)));
+            let since = pairs.map(|(one, other)| self.in_reach_since(one, other)).max().unwrap_or(u64::MAX);
+            let wait = SETTLING + if off.is_empty() { 0 } else { RELEASE };
+            if off_machines.len() < 2 && since.saturating_add(wait).max(released_us + SETTLING) <= self.now {
+                self.peers[laptop].calm_us = self.now - SETTLING;
+            }
+        }
+    }
+
+    /// Damage to a file can be found at any later time.
+    fn may_be_awaited(&self, laptop: &Peer) -> bool {
+        let visit = laptop.calm_us..laptop.stops_us.last().map_or(0, |off| off + SETTLING);
+        let servers = self.peers.iter().filter(|it| !it.is_laptop());
+        servers.flat_map(|it| &it.stops_us).any(|at| visit.contains(at))
+            || self.was_data_lost_since(laptop.calm_us)
+            || self.audit.tampered.iter().any(|&it| !self.peers[it].is_laptop())
     }
 
     fn doubts(&mut self, by: usize, flaw: Option<String>) {
@@ -123,13 +156,8 @@ async fn give_up_stopped_laptops(admin: &Client, peer: usize) {
     let sim = &admin.sim;
     let stopped = {
         let world = sim.world();
-        let first_stop_us = world.peers.iter().filter(|it| !it.is_laptop()).filter_map(|it| it.stops_us.first()).min();
-        let was_visitor =
-            |it: &Peer| first_stop_us.zip(it.stops_us.last()).is_some_and(|(at, off)| *at < off + SETTLING);
         let stopped = world.peers.iter().filter(|it| it.is_laptop() && it.process.is_none());
-        Vec::from_iter(
-            stopped.filter(|it| world.was_data_lost_since(0) || was_visitor(it)).map(|it| it.name().to_owned()),
-        )
+        Vec::from_iter(stopped.filter(|it| world.may_be_awaited(it)).map(|it| it.name().to_owned()))
     };
     if stopped.is_empty() {
         return;
@@ -193,10 +221,9 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
         sim.world().destroy_for_good(machine);
         machine
     });
-    let (died_us, mut is_with_a_restart) = (sim.now(), false);
     sim.sleep(0..if sim.chance(0.7) { 100 * MS } else { grace.min(6 * SECOND) + 2 * SECOND }).await;
-    if sim.chance(0.3) {
-        is_with_a_restart = sim.now() < died_us + SETTLING;
+    let is_with_a_restart = sim.chance(0.3);
+    if is_with_a_restart {
         for peer in pick_machine().1 {
             sim.world().stop(peer, true);
             sim.world().start(peer);
@@ -210,7 +237,7 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
     if sim.world().server_machines().len() >= 3 && sim.chance(0.5) {
         sim.sleep_until(sim.now() + SETTLING).await;
         // Nothing is lost here, which the operator has to vouch for only if other disks went after that one fell silent,
-        // or another machine stopped just then.
+        // or another machine has restarted since. Whatever the order gives up, each saved change must still come to rest.
         let accept_loss = sim.world().audit.dead.is_some() || is_with_a_restart;
         let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
         let give_up = Request::post("/v1/cluster/drain", order);

@@ -25,7 +25,7 @@ pub(crate) struct Losses {
     pub is_unannounced: bool,
     is_of_disk: bool,
     /// It has started on a used folder, and has yet to make a ring of another machine's roster.
-    pub is_finding_partners: bool,
+    pub is_roster_old: bool,
     showing: Option<Showing>,
     newcomers: newcomers::Newcomers,
     visits: visits::Visits,

@@ -111,9 +111,70 @@ fn a_laptop_that_has_worked_on_without_a_server_is_not_awaited_when_that_returns
 }
 
 #[test]
-#[should_panic(expected = "open: known-5")]
 fn a_server_that_was_off_while_another_restarted_awaits_no_laptop_that_has_left_since() {
-    assert!(is_safe_after_an_outage(|cluster| restart(cluster, "ben")), "open: known-5");
+    assert!(is_safe_after_an_outage(|cluster| restart(cluster, "ben")));
+    assert!(is_safe_after_an_outage(|cluster| {
+        for name in ["ben", "cyd", "ben", "ben"] {
+            cluster.start("laptop");
+            cluster.pass(3_000);
+            restart(cluster, name);
+            cluster.pass(3_000);
+            cluster.power_off("laptop");
+            cluster.pass(3_000);
+        }
+    }));
+}
+
+#[test]
+fn nor_one_that_was_there_for_the_restart_and_has_shown_its_copies_since() {
+    for is_off in [true, false] {
+        let (mut cluster, _) = office();
+        if is_off {
+            cluster.power_off("ada")
+        } else {
+            cluster.isolate("ada")
+        }
+        cluster.pass(15_000);
+        restart(&mut cluster, "ben");
+        cluster.pass(3_000);
+        cluster.power_off("laptop");
+        cluster.pass(3_000);
+        if is_off {
+            cluster.start("ada")
+        } else {
+            cluster.heal()
+        }
+        cluster.pass(5_000);
+        assert!(says_safe(&mut cluster, "ben"), "{is_off}");
+    }
+}
+
+/// Only Cyd has stored that the laptop is with Ada. Ada's old disk says that it had left, or knows nothing of it.
+#[test]
+fn but_an_older_list_on_a_disk_that_was_put_back_releases_no_laptop() {
+    for (is_copied_in_the_visit, is_altered) in [(false, false), (false, true), (true, false)] {
+        let (mut cluster, doc) = office();
+        // Its disk says that the pin is saved only after another start.
+        restart(&mut cluster, "laptop");
+        cluster.pass(3_000);
+        cluster.power_off("laptop");
+        cluster.pass(3_000);
+        let mut old = cluster.peer("ada").disk.durable_copy();
+        [("ada", "ben"), ("laptop", "ben"), ("laptop", "cyd")].into_iter().for_each(|(a, b)| cluster.cut(a, b));
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        if is_copied_in_the_visit {
+            old = cluster.peer("ada").disk.durable_copy();
+        }
+        strand(&mut cluster, doc);
+        cluster.pass(if is_altered { 15_000 } else { 0 });
+        cluster.power_off("cyd");
+        cluster.restart_with("ada", old);
+        cluster.heal();
+        cluster.pass(5_000);
+        cluster.start("cyd");
+        assert_waits_for_the_laptop(&mut cluster, doc);
+    }
 }
 
 #[test]

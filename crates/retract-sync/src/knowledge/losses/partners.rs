@@ -10,7 +10,7 @@ use crate::{MemberState, Node, PeerId};
 impl Node {
     /// Call it on each new ring. The stored roster may be old too, so this goes on until another machine's has come.
     pub(crate) fn doubt_partners(&mut self) {
-        if !self.knowledge.losses.is_finding_partners || self.own_entry().is_laptop() {
+        if !self.knowledge.losses.is_roster_old || self.own_entry().is_laptop() {
             return;
         }
         let mut partners = self.neighbours();

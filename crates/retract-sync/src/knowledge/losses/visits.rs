@@ -7,9 +7,13 @@
 //!
 //! While that server is out of reach they ask the same, but wait for nobody. So a laptop that has worked on without it is
 //! not awaited when it returns.
+//!
+//! A neighbour that was away has an old list. So a server's entry has the last that it stored in each of its latest lives,
+//! less the laptops that have shown their copies since.
 
 use std::collections::BTreeMap;
 
+use crate::member::PastVisitors;
 use crate::wire::{Message, Stamp, Visitors};
 use crate::{Member, MemberState, Node, PeerId};
 
@@ -17,6 +21,8 @@ use crate::{Member, MemberState, Node, PeerId};
 const ROLL_CALL_MS: u64 = 1_000;
 /// After so many link timeouts without a link, neither a server nor its visitors rely on what this peer has stored.
 const TIMEOUTS: u64 = 3;
+/// Of how many lives with visitors an entry tells.
+const PAST_LIVES: usize = 8;
 
 struct Visit {
     since: Stamp,
@@ -28,6 +34,8 @@ pub(super) struct Visits {
     own: BTreeMap<PeerId, Visit>,
     changed: Stamp,
     next_call_ms: u64,
+    /// The number that the visitors of earlier lives were asked to show in this one.
+    past_asked: Option<u64>,
     /// The servers whose visitors the stored roster lacks, each with the store that will have them.
     unstored: BTreeMap<PeerId, u64>,
     /// The servers out of reach, each with the number that its visitors were asked to show.
@@ -52,6 +60,7 @@ impl Node {
             self.want(host);
             self.ask_visitors_if_absent(host);
         }
+        self.review_past_visitors();
         if self.knowledge.losses.visits.own.keys().all(|laptop| self.links.is_laptop(*laptop)) {
             return;
         }
@@ -71,7 +80,7 @@ impl Node {
     }
 
     /// Each copy here, as it was at this time, is on the disk of a home on another machine.
-    pub(super) fn is_all_elsewhere(&self, after: Stamp) -> bool {
+    fn is_all_elsewhere(&self, after: Stamp) -> bool {
         self.docs.iter().filter(|(_, replica)| replica.is_created()).all(|(doc, replica)| {
             let has_it = |home| self.receipt_since(home, after).is_some_and(|lacking| !lacking.contains_key(doc));
             replica.homes().iter().any(|home| has_it(*home) && self.is_second_machine(*home))
@@ -80,16 +89,51 @@ impl Node {
 
     fn tell_of_visitors(&mut self) {
         self.knowledge.losses.visits.changed = self.stamp();
+        self.roster.own_visitors = Some(self.own_visitors());
+        self.gossip.store_in_time();
         self.neighbours().into_iter().for_each(|peer| self.send_visitors(peer));
     }
 
     fn send_visitors(&mut self, peer: PeerId) {
         if self.is_second_machine(peer) {
-            let Visits { own, changed, .. } = &self.knowledge.losses.visits;
-            let visitors =
-                Visitors { life: self.own_entry().life, stamp: *changed, laptops: own.keys().copied().collect() };
-            self.links.send(peer, &Message::Visitors(visitors));
+            self.links.send(peer, &Message::Visitors(self.own_visitors()));
         }
+    }
+
+    fn own_visitors(&self) -> Visitors {
+        let Visits { own, changed, .. } = &self.knowledge.losses.visits;
+        let laptops = own.keys().copied().collect();
+        Visitors { life: self.own_entry().life, stamp: *changed, laptops, is_altered: false }
+    }
+
+    /// For the entry of the life that follows the stored one.
+    pub(crate) fn past_visitors_after(&mut self, stored: &Member) -> Vec<PastVisitors> {
+        let last = self.roster.own_visitors.take();
+        let last = last.map(|Visitors { life, stamp, laptops, .. }| PastVisitors { life, stamp, shown: 0, laptops });
+        last.into_iter().chain(stored.past_visitors.iter().cloned()).take(PAST_LIVES).collect()
+    }
+
+    /// The number is drawn once another machine's roster is here, since an old disk may not know the latest.
+    fn review_past_visitors(&mut self) {
+        let pasts = &self.own_entry().past_visitors;
+        let laptops = Vec::from_iter(pasts.iter().flat_map(|past| past.laptops.iter().copied()));
+        if laptops.is_empty() || self.knowledge.losses.is_roster_old {
+            return;
+        }
+        let mut own = self.own_entry().clone();
+        if let Some(number) = self.knowledge.losses.visits.past_asked {
+            if laptops.iter().all(|laptop| self.has_yet_to_show(*laptop, number)) {
+                return;
+            }
+            for past in &mut own.past_visitors {
+                past.shown += past.laptops.extract_if(.., |laptop| !self.has_yet_to_show(*laptop, number)).count();
+            }
+        } else {
+            own = self.doubting(own, self.next_loss());
+            add(&mut own.asks, &laptops);
+            self.knowledge.losses.visits.past_asked = Some(own.marks.doubted);
+        }
+        self.adopt(own);
     }
 
     /// Follows each heartbeat. `before` is what the one before it said.
@@ -121,8 +165,8 @@ impl Node {
     pub(crate) fn on_visitors(&mut self, from: PeerId, visitors: Visitors) {
         self.await_visitors_of_ended_lives();
         let is_present = self.links.is_server(from) && self.member(from).is_some_and(|it| it.life == visitors.life);
-        let is_news =
-            self.roster.visitors.get(&from).map_or(!visitors.laptops.is_empty(), |it| it.stamp < visitors.stamp);
+        let is_older = |it: &Visitors| it.stamp < visitors.stamp || (it.is_altered && it.stamp == visitors.stamp);
+        let is_news = self.roster.visitors.get(&from).map_or(!visitors.laptops.is_empty(), is_older);
         if !is_present || !is_news || self.own_entry().is_laptop() {
             return;
         }
@@ -140,7 +184,7 @@ impl Node {
     pub(crate) fn stored_visitors(&self, host: PeerId) -> Option<Stamp> {
         let visitors =
             self.roster.visitors.get(&host).filter(|_| !self.knowledge.losses.visits.unstored.contains_key(&host));
-        visitors.map(|visitors| visitors.stamp)
+        visitors.map(|visitors| if visitors.is_altered { Stamp::default() } else { visitors.stamp })
     }
 
     pub(crate) fn acknowledge_visitors(&mut self) {
@@ -155,8 +199,7 @@ impl Node {
         if is_absent && !self.links.is_server(host) && !self.knowledge.losses.visits.asked.contains_key(&host) {
             let mut own = self.doubting(self.own_entry().clone(), self.next_loss());
             let visitors = self.roster.visitors.get_mut(&host).expect("it has visitors");
-            // The list is no longer the server's own, so it has to send that again.
-            visitors.stamp = Stamp::default();
+            visitors.is_altered = true;
             add(&mut own.asks, &visitors.laptops);
             self.knowledge.losses.visits.asked.insert(host, own.marks.doubted);
             self.adopt(own);
@@ -175,7 +218,12 @@ impl Node {
                 }
             }
             match self.member(host).filter(|_| !visitors.laptops.is_empty()) {
-                Some(member) if member.life != visitors.life => laptops.extend(visitors.laptops),
+                Some(member) if member.life != visitors.life => {
+                    let is_later = |past: &&PastVisitors| past.life == visitors.life && past.stamp >= visitors.stamp;
+                    let later = member.past_visitors.iter().find(is_later);
+                    visitors.laptops.retain(|laptop| later.is_none_or(|past| past.laptops.contains(laptop)));
+                    laptops.extend(visitors.laptops);
+                }
                 Some(member) if member.state != MemberState::Left => _ = self.roster.visitors.insert(host, visitors),
                 _ => {}
             }
