@@ -64,13 +64,24 @@ So that an ordinary restart does not cause that, it stores which silent neighbou
 **Costs.** A machine that dies in a power cut needs the flag, since that looks the same. `with_a_machine_dead_every_document_works_…` and the simulator's operator
 now pass it in that case. A field in the roster and in a status, and a roll call each second until a silent neighbour is cleared.
 
-## Open
+## The last three
 
-Each has a story that is expected to fail.
+The author of the earlier fixes had left each as a story that was expected to fail.
 
-| Story | A fix would need |
-| --- | --- |
-| `and_one_that_was_cut_off_then` | The flag for every dead machine after any later restart. The old copy says that the machine is cleared, and nothing else differs. |
-| `no_list_is_whole_without_…` | That no list is whole after a power cut which kills one machine, since the two look the same |
-| `a_newcomer_that_has_stood_in_…` | That such a newcomer never saves, which is what stopped seed 500215. Or that a pair's lists are never whole again once a disk was replaced while the other was off, since the two machines then hold the same bytes as if nobody had stood in. |
-| `a_server_that_was_off_while_another_restarted_…` | That the others tell it which visits ended while it was off. Its own list is all that it has, and may be the only one. |
+**Lists, and a machine that was cut off when the copy was made.** A server stored that a silent neighbour was *cleared*, and an old copy still said so. If that neighbour came back
+to this server alone, no other machine sees anything but a restart, so no witness can help short of stopping those two from saving. Clearing is gone. After a restart every other server is unmet,
+also one that the old roster lacks or has marked down, and a list is not `whole` without an unmet server.
+Tests: `and_one_that_was_cut_off_then`, `no_list_is_whole_without_…`, `nor_without_one_that_had_not_joined_…`.
+Cost: any restart while a machine is dead makes lists not `whole` until that is drained, and the drain needs the flag. `restarts_well_before_or_after_…` demanded the opposite, and now covers
+restarts before the death and joins after it. The simulator's operator passes the flag after any such restart. That hides no loss, since each saved change must afterwards be on all its homes' disks.
+Up to 64 servers, a restart dials all of them once. The stored roster and a survey's answer have changed.
+
+**The stand-in for one of two machines.** After the first machine's disk is lost or put back, the two hold the same bytes as if nobody had stood in, so only not saving helps. The exception for a machine
+that is marked down is gone. `but_not_for_one_of_two_that_is_only_marked_down` replaces the open story and `and_for_one_of_two_…`, whose set-ups needed that save.
+Cost: if one of only two known machines dies, also while a cluster forms, nothing is saved until it is back or drained.
+
+**A server that was off while another restarted.** Its list of that one's visitors was old. Each server now stores its own list, and its entry has the last of each of eight earlier lives, less the laptops
+that have shown their copies since. A neighbour uses it only if it is of the same life and no older than its own, so an old disk releases nobody. One list for all lives would not do: a disk that is put back
+can have forgotten a life. Tests: `a_server_that_was_off_…`, `nor_one_that_was_there_for_the_restart_…`, `but_an_older_list_…`. Cost: a field in the entry, and a store of the roster for each visit.
+A laptop is still awaited in vain by a server that was away for more than eight such lives, or if it went off while both servers were away.
+The simulator's judge excused an awaited laptop after any earlier stop or loss. It now does so only for one after the laptop's last 5 s in reach of all, or for damage.

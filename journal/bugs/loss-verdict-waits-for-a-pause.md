@@ -12,4 +12,7 @@
 
 **Three more seeds of that run** lost nothing that was saved. In 930005225, a disk broke while a snapshot was being stored. The peer gave the snapshot up and later dropped the copy as empty,
 and the judge found the snapshot on the disk, with a change that no other machine had. In 930008004, `status` was asked while a peer mended a copy, which the scrub had presumably just found: it had been damaged 11 s before.
-In 930008662, a drain was rightly refused, since a damaged server had restarted as the other died. The judges of the first two are unchanged.
+In 930008662, a drain was rightly refused, since a damaged server had restarted as the other died.
+
+**The first two, later.** A peer no longer asks a broken disk to drop a copy that never arrived. The store ignored that request, so nothing was lost. The judge of rest looked for damage only in the documents that
+it knew to be saved, and now waits until every held copy is mended. With just these two changes, both seeds pass at e8d46a3.
