@@ -16,5 +16,6 @@ The oracle of the random histories has the same exceptions.
 and it cannot store a choice for edits that are taken back already. Now a revert has no vote where an `original` that it saw still stands. One that a decision has released does not stand.
 Tests: `review_wider_revert_outvotes_original.py`, and `restoring::votes`, which makes the same random decisions on two replicas. It also reads every version of a dispute in three orders of arrival and after a reload.
 
-**Left.** Undoing an earlier revert can bring back a `keep` that a later `original` never ended. That `keep` stands, so it beats the other side's `original`, though its own side showed both.
-It took four decisions on each side, in 2 of 3,000 stories. The test leaves out stories with a `keep` and an undo of an earlier decision.
+**A third cause.** Undoing an earlier revert can bring back a `keep` that a later `original` never ended. Its own side then reads as `original`, but the `keep` beat the other side's.
+It took four decisions on each side, in 3 of 6,000 stories. Now a `keep` too has no vote while an `original` stands before or after it on its side, and gets it back when that is undone.
+Test: `a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_original`. The random decisions no longer leave out any story. Choices of earlier releases count as they did.

@@ -184,8 +184,8 @@ impl Checkout {
     }
 
     /// The concurrent decision that beats the choice `original` for some edits: a `keep` of one of them, or a standing
-    /// revert of one that did not choose `original` there too, repeats no other, and has no `original` before or after it
-    /// on its own side.
+    /// revert of one that did not choose `original` there too and repeats no other. Neither counts if an `original` stands
+    /// before or after it on its own side.
     /// Only a `keep` beats a removal. Of several, the oldest.
     pub fn outvoter(&self, history: &History, choice: Op, edits: u32) -> Option<Op> {
         let edits = &history.targets[edits as usize];
@@ -197,19 +197,21 @@ impl Checkout {
         let races = |rival: Op| rival.chain != choice.chain && history.are_concurrent(rival, choice);
         let racing = || by_change(history.choices(edits.run)).filter(|ops| races(ops[0])).flatten().copied();
         let racing = || racing().inspect(|_| spend(1));
-        let keeps = racing().filter(|&op| self.standing(op) == Standing::InEffect && chooses(op, Link::Spares));
         let stands =
             |target: &&u32| self.level(**target) % 2 == 1 && overlap(&history.targets[**target as usize], edits);
         let targets = history.run(edits.run).targets.iter().filter(stands).filter(|_| !history.is_removal(choice));
         let writes =
             targets.flat_map(|&target| history.uses(target).levels.iter().map(move |&(op, level)| (op, target, level)));
         let agrees = |revert: Op| racing().any(|op| op.chain == revert.chain && chooses(op, Link::Original));
-        let is_overruled = |revert: Op| {
-            let is_in_line = |op: Op| history.builds_on(op, revert) || history.builds_on(revert, op);
+        let is_overruled = |rival: Op| {
+            let is_in_line = |op: Op| history.builds_on(op, rival) || history.builds_on(rival, op);
             let counts = |op: Op| history.written(op.into()).is_empty() && !history.is_removal(op);
             racing()
                 .any(|op| chooses(op, Link::Original) && counts(op) && is_in_line(op) && self.is_upheld(history, op))
         };
+        let keeps = racing()
+            .filter(|&op| self.standing(op) == Standing::InEffect && chooses(op, Link::Spares))
+            .filter(|&op| !(history.counts_once(choice) && is_overruled(op)));
         let is_void = |revert: Op, target, level| {
             history.repeats(revert, target, level)
                 || history.other_copies(revert).any(|copy| history.builds_on(choice, copy))

@@ -102,9 +102,7 @@ fn replicas_that_made_the_same_decisions_apart_keep_their_text() {
             document
         });
         here.pull(&there);
-        // Undoing an earlier decision can bring back a `keep` that a later one never ended, and that beats the other side.
-        let revives_keep = log.iter().any(|it| it.ends_with("Keep")) && log.iter().any(|it| it == "undo 1");
-        if here.text() != there.text() && !revives_keep {
+        if here.text() != there.text() {
             failures.push(format!("seed {seed}: {log:?} makes {:?} of {:?}", here.text(), there.text()));
         }
     }
@@ -141,4 +139,23 @@ fn a_word_that_two_reviewers_write_again_shows_once_and_goes_with_their_choices(
     kept.settle(kept.plan(&spot.ids[0], Action::Keep, true).unwrap(), &fresh("ann"), None).unwrap();
     here.bring_back(revert);
     assert_eq!([here.text(), kept.text()], [before.clone(), before]);
+}
+
+#[test]
+fn a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_original() {
+    let Dispute { document, run, edits: [first, _] } = Dispute::new(1);
+    let [(mut here, restored), (there, _)] = [(); 2].map(|()| {
+        let mut side = document.clone();
+        side.choose(run, Choice::Keep);
+        let part = side.revert(&Selection::Span { first, last: first }, &fresh("ann"), None).unwrap().id.run;
+        let plan = side.plan(&side.places().spots[0].ids[0], Action::Restore, true).unwrap();
+        let restored = side.settle(plan, &fresh("ann"), None).unwrap().id.run;
+        side.bring_back(part);
+        (side, restored)
+    });
+    here.pull(&there);
+    assert_eq!([here.text(), there.text()], ["The Supplier pays $250,000 per week.\n"; 2]);
+    // Without that choice, this side is for `keep` again.
+    here.bring_back(restored);
+    assert_eq!(here.text(), document.text());
 }
