@@ -7,5 +7,15 @@ Such claims are now withdrawn at once. That history, of about 115 steps, panicke
 **Cause.** Traced in a second history, seed 246, where one key hid 73 characters. A reviewer's `original` had brought back a cut, with keeps that excuse each cover of it by name.
 The cutter then typed in that text. Her claim inherited from one that yields to a paste, so `split_off_cuts` stated its covers again in new operations, which no keep excuses.
 
-The guard keeps the text right, and leaves the cause. It withdraws the whole batch of claims, keeps included, so a later revert may find that place unclaimed. It sees only a text that gets shorter,
-and only what the edit's base shows. Not tried: leaving slots that show out of the covers that are stated again, and a choice that races such an edit.
+**Fix.** A cover is not stated again on a slot where a keep that acts excuses the claim that it comes from (`Sight::unexcused_covers`). The test now also requires that the edit withdraws nothing, and failed on that before.
+The guard stays, since a panic in an edit is worse than a missing claim.
+
+**Cost.** If that choice is undone later, and the first claim's run is taken back, the heir no longer keeps that text away. It then comes back, as it does in any doubt.
+
+**The expected texts that changed with the rewrite of `Site`** were read again against the rules, by the author of this fix.
+
+| Now expected | Verdict |
+| --- | --- |
+| `Loss safety currency.` and `Wilful share. Effort.` | Right. The whole replacement was overwritten, so by rule 4 its original stays away. |
+| `6. mutual Compliance.` | Right. The changed value stays (rule 3), the cut sentence returns, and the one word that stays away is reported. |
+| `600 90`, `deposit` and `Accept-benefit`, each with its line end | Right by rule 5 as docs/reverts.md now has it. The first form of that rule asked for a space, which ran these words into the next line. |

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::open_cuts::OpenCuts;
 use super::sight::{NOBODY, Sight};
-use crate::checkout::Standing;
+use crate::checkout::{MarkKind, Standing, Stretch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 
@@ -135,12 +135,12 @@ impl Claim {
         in_agreed_order(sight, &mut self.inherits);
         let yields = |op: &Op| history.effects(*op).iter().any(|it| matches!(it, Effect::Op(Link::Unless, _)));
         let (restated, inherits): (OpList, OpList) = self.inherits.iter().copied().partition(yields);
-        let restated = || restated.iter().flat_map(|&op| history.effects(op));
-        let inherited = restated().filter_map(|it| if let Effect::Inherit(op) = *it { Some(op) } else { None });
-        let covers = restated().filter(|it| matches!(it, Effect::Cover(_)));
+        let effects = restated.iter().flat_map(|&op| history.effects(op));
+        let inherited = effects.filter_map(|it| if let Effect::Inherit(op) = *it { Some(op) } else { None });
+        let covers = restated.iter().flat_map(|&op| sight.unexcused_covers(op)).map(Effect::Cover);
         self.inherits = inherits.into_iter().chain(inherited).collect();
         let mut open_cuts = OpenCuts::new(sight);
-        for effect in std::mem::take(&mut self.effects).into_iter().chain(covers.copied()) {
+        for effect in std::mem::take(&mut self.effects).into_iter().chain(covers) {
             let Effect::Cover(slots) = effect else {
                 self.effects.push(effect);
                 continue;
@@ -180,6 +180,21 @@ impl Claim {
         in_agreed_order(sight, &mut self.unless);
         operation.effects.extend(self.unless.into_iter().map(|op| Effect::Op(Link::Unless, op)));
         Some(operation)
+    }
+}
+
+impl<'a> Sight<'a> {
+    /// What a claim covers, but for the slots that a keep shows in spite of it. That keep excuses no later cover.
+    fn unexcused_covers(self, claim: Op) -> impl Iterator<Item = Slots> + 'a {
+        let view = self.view;
+        let covers = view.history.effects(claim).iter();
+        let covers = covers.filter_map(|it| if let Effect::Cover(slots) = *it { Some(slots) } else { None });
+        let acts = move |kind, op| if kind == MarkKind::Keep { view.acts(kind, op) } else { op == claim };
+        let is_excused = move |it: &Stretch| view.marks().shows(it.marks, it.slots.start, true, acts);
+        covers
+            .flat_map(move |slots| view.stretches_in(slots, NOBODY))
+            .filter(move |it| !is_excused(it))
+            .map(|it| it.slots)
     }
 }
 

@@ -75,6 +75,8 @@ fn an_insertion_hides_nothing_that_a_choice_has_brought_back() {
     document.send(last, None, &rewritten.map(splice).map(Step::Compared));
     let insert = "Pay the fee. The shall. The shall x.\nThe 2.. The a 600. The 1,500 million.\n";
     exactly(document, last, Splice { at: 35, delete: 0, insert });
+    let withdrawn = document.history.withdrawals(document.history.find_run(last).unwrap());
+    assert!(withdrawn.is_empty(), "its claims hid text, and were withdrawn");
     document.assert_invariants();
     document.revert(&Selection::Runs(vec![last]), &reviewer(116), None).unwrap();
     assert_eq!(document.text(), "The non- 1,500 $2. Term.\n\n30");
