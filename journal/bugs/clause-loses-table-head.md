@@ -8,5 +8,9 @@
 
 **Test.** `the_head_that_tables_share_is_not_moved_from_one_that_goes_to_one_that_comes` in `retract-prose`.
 
-**Still open.** `review_clause_loses_table_head.py` shows it on real peers, and is marked as expected to fail. For that text the comparison now gives two plain splices and no move,
-so the head is tied later. The likely place is the policy, which takes a deletion and an insertion of the same lines in one run for a cut and a paste.
+**Second cause.** For the text of `review_clause_loses_table_head.py` the comparison then gave two plain splices. The policy matches an agent's deleted and inserted lines one by one,
+and made a move of the head again. It also did so for the rule alone, or the titles alone. Of two deleted heads it took the older, whichever table was being written again.
+
+**Second fix.** There too a head moves only with a line that it stood beside, and it is the head of that line's table. Both places ask `is_table_head`. The script has all four cases.
+
+**Cost.** A head that moves with no other line is written anew, so what others type in it meanwhile does not travel. Other lines that two clauses share are still a move, as the rules say.

@@ -1,7 +1,5 @@
 """A whole text drops one clause's table and adds another elsewhere. Taking back that clause leaves one of the two without its head."""
 
-# open: clause-loses-table-head
-
 from _user import Cases, Firm
 
 firm, cases = Firm(), Cases()
@@ -16,4 +14,23 @@ doc = firm.new(START + MIDDLE + OLD + END)
 run = firm.edit(doc, {"text": ADDED + "6. Nobody may inspect our books.\n" + END})["run"]
 status, _ = firm.revert(doc, run, clause="6")
 cases.check(f"clause 6, {status}", firm.text(doc), firm.text(doc) == ADDED + OLD + END)
+
+# The tables share only their rule, or only their titles.
+for head in ["| Task | Cost |\n| --- | --- |\n", "| Item | Fee |\n| :-- | --: |\n"]:
+    added = ADDED.replace(HEAD, head)
+    doc = firm.new(START + MIDDLE + OLD + END)
+    run = firm.edit(doc, {"text": added + "6. Nobody may inspect our books.\n" + END})["run"]
+    status, _ = firm.revert(doc, run, clause="6")
+    cases.check(f"another head, {status}", firm.text(doc), firm.text(doc) == added + OLD + END)
+
+# An agent deletes two tables, and writes the second again elsewhere. That takes its own head along.
+FIRST, SECOND = f"2. Visits cost as follows.\n{HEAD}| Visit | $300 |\n", OLD
+TEXT = "1. Fees are due.\n" + FIRST + MIDDLE + SECOND + END + "8. Nothing is waived.\n"
+doc = firm.new(TEXT)
+run = firm.run(doc)
+for lines in [FIRST, SECOND]:
+    firm.edit(doc, {"at": firm.text(doc).index(lines), "delete": len(lines), "insert": ""}, run=run)
+firm.edit(doc, {"at": len(firm.text(doc)), "delete": 0, "insert": SECOND.replace("6.", "9.")}, run=run)
+status, _ = firm.revert(doc, run, clause="9")
+cases.check(f"the second of two, {status}", firm.text(doc), firm.text(doc) == TEXT.replace(FIRST, ""))
 cases.end()

@@ -31,6 +31,7 @@ mod replacing;
 mod search;
 mod sentences;
 mod span;
+mod tables;
 mod undoing;
 mod words;
 
@@ -48,5 +49,6 @@ pub use replacing::replace_match;
 pub use search::{Matches, search};
 pub use sentences::{Grain, grain_at, holds_sentence, sentences};
 pub use span::{Excerpt, Span};
+pub use tables::is_table_head;
 pub use undoing::is_undone;
 pub use words::{VALUE_CONTEXT, is_letter, is_line_end, joins, values};

@@ -9,6 +9,7 @@ use super::align::{Point, align, longest_rising, pair};
 use super::style::line_ends;
 use super::tokens::Tokens;
 use crate::Grain;
+use crate::tables::is_table_head;
 use crate::words::is_line_end;
 
 /// Each move costs the document a little for ever. Of more, as in a shuffled text, the shortest are written anew.
@@ -38,7 +39,7 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
     let has_words =
         |lines: &Range<usize>| old.values(old_lines[lines.start].start..old_lines[lines.end - 1].end).next().is_some();
     let moves =
-        blocks.filter(|(lines, _)| has_words(lines) && !is_table_head(&old.text[start(lines.start)..start(lines.end)]));
+        blocks.filter(|(lines, _)| has_words(lines) && !is_table_head(old.text, start(lines.start)..start(lines.end)));
     let mut moves: Vec<_> = moves
         .map(|(lines, to)| Move { lines: start(lines.start)..start(lines.end), to: start(to) })
         .enumerate()
@@ -47,13 +48,6 @@ pub(super) fn find(old: &Tokens, new: &Tokens, partial: [bool; 2]) -> Vec<Move> 
     moves.truncate(MOST_MOVES);
     moves.sort_by_key(|&(order, _)| order);
     moves.into_iter().map(|(_, each)| each).collect()
-}
-
-/// Tables share their heads, so one that goes and one that comes would be tied together by a move of that alone.
-fn is_table_head(lines: &str) -> bool {
-    let is_rule = |row: &str| row.contains('|') && row.contains('-') && row.chars().all(|c| "|-: ".contains(c));
-    let mut rows = lines.trim().lines();
-    rows.nth(1).is_some_and(is_rule) && rows.next().is_none()
 }
 
 /// The byte at which the line of a token starts, or the end of the text for the token after the last.

@@ -1,9 +1,9 @@
 //! Recognises the second half of a move. The first is withdrawn, which gives its text back, and that text is moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use retract_prose::{around_number, holds_sentence, is_line_end};
+use retract_prose::{around_number, holds_sentence, is_line_end, is_table_head};
 
 use super::copies::move_to_copy;
 use super::halves::{self, Half};
@@ -97,14 +97,9 @@ fn matches(view: View, halves: Vec<Half>, text: &str, starts_line: bool) -> Vec<
         [slots[0].first(), slots[slots.len() - 1].last()].iter().any(|&slot| is_line_end(view.history.char(slot)))
     };
     let texts: Vec<(String, Half)> = halves.iter().filter(is_line).map(|&half| (half.text(view), half)).collect();
-    let mut unused = BTreeMap::<_, Vec<Half>>::new();
-    texts.iter().for_each(|(text, half)| unused.entry(around_number(text.trim())).or_default().push(*half));
-    let (mut stretches, mut start) = (Vec::<(Range<usize>, Option<Half>)>::new(), 0);
-    for line in splice::lines(text, starts_line) {
-        let same = unused.get_mut(&around_number(line.trim())).filter(|_| can_move(line));
-        let half = same.and_then(|same| std::iter::from_fn(|| same.pop()).find(|half| half.stands(view)));
-        let bytes = start..start + line.len();
-        start = bytes.end;
+    let mut stretches = Vec::<(Range<usize>, Option<Half>)>::new();
+    for (bytes, index) in pair(view, &texts, text, starts_line) {
+        let half = index.map(|index| texts[index].1);
         let joins = stretches.last_mut().is_some_and(|last| match (&mut last.1, half) {
             (Some(last), Some(half)) => last.join(half),
             (last, half) => last.is_none() && half.is_none(),
@@ -115,6 +110,38 @@ fn matches(view: View, halves: Vec<Half>, text: &str, starts_line: bool) -> Vec<
         }
     }
     stretches
+}
+
+/// The lines of a text, each with the index of the one that it repeats among some `earlier` ones, which come newest first.
+fn pair(view: View, earlier: &[(String, Half)], text: &str, starts_line: bool) -> Vec<(Range<usize>, Option<usize>)> {
+    let mut unused = BTreeMap::<_, Vec<usize>>::new();
+    for (index, (line, _)) in earlier.iter().enumerate() {
+        unused.entry(around_number(line.trim())).or_default().push(index);
+    }
+    let (mut lines, mut heads, mut start) = (Vec::new(), Vec::new(), 0);
+    for line in splice::lines(text, starts_line) {
+        let bytes = start..start + line.len();
+        start = bytes.end;
+        let is_head = is_table_head(text, bytes.clone());
+        heads.extend(is_head.then_some(lines.len()));
+        let same = unused.get_mut(&around_number(line.trim())).filter(|_| can_move(line) && !is_head);
+        let index = same.and_then(|same| std::iter::from_fn(|| same.pop()).find(|&it| earlier[it].1.stands(view)));
+        lines.push((bytes, index));
+    }
+    // A table's head goes only with a line that it stood beside: the row below it, or else the line above.
+    let mut used: BTreeSet<usize> = lines.iter().filter_map(|&(_, index)| index).collect();
+    let by_row_below = heads.iter().rev().map(|&head| (head, head + 1, 1));
+    for (head, beside, step) in by_row_below.chain(heads.iter().map(|&head| (head, head.wrapping_sub(1), -1))) {
+        let (Some(&(_, Some(known))), (bytes, None)) = (lines.get(beside), lines[head].clone()) else { continue };
+        let fits = |&index: &usize| {
+            earlier
+                .get(index)
+                .is_some_and(|(line, half)| line.trim() == text[bytes.clone()].trim() && half.stands(view))
+                && { earlier[index.max(known)].1 }.join(earlier[index.min(known)].1)
+        };
+        lines[head].1 = known.checked_add_signed(step).filter(fits).filter(|&index| used.insert(index));
+    }
+    lines
 }
 
 /// Gives lines that have arrived at an offset their new numbers and blank lines.
