@@ -30,5 +30,23 @@ far it has been set and when last. A sweep that misses a server names a clock ne
 the sweep began. That gives the cluster's time then, and what each silent server's clock read. A slow one's runs are held to that reading, or to the moment that its clock was last set or its
 process began if that is later, since until then it may have been right. Tests: `stories/clocks.rs` in `retract-sim`. It costs about 20 bytes in each answer to a survey and 35 in such a name.
 
-**Still open.** A steady clock does not outlast its process. If the witness restarts with its clock put right, nothing shows that it was slow. The start of the new process is a bound, but
-using it would take later runs after every ordinary restart. A slow silent server that has restarted cannot show that it was slow before. Both have a story.
+**Restarts.** A steady clock does not outlast its process, so a restart made a sweep say `complete` without earlier work, or take a later run. A tester of the core also found that a sweep
+which is begun alone on a *fast* clock took later runs, as did one that met a run from a slow laptop. The author of the fix found that earlier work on a fast silent server was left.
+
+A run is now earlier, later or *in doubt* (`sweeps/clocks.rs`). One in doubt stays, its document is `failed` with its name, and the sweep is not `complete`. Three kinds of evidence keep that rare:
+
+- The top 24 bits of a signature's nonce are a mark of the process, and of how often its clock had been set. A run with the present mark is dated by the clock that answers now.
+- If a clock was last set before the sweep, all that it dated under another mark is earlier. If it was set after, all under the present mark is later.
+- A change that has seen one of the sweep's reverts is later, whatever its date.
+
+Where most servers answered, the median stands in for a witness that has restarted. Where few did, the sweep began between the witness's reading and the start of its new process.
+
+A first form looked for doubt only among the runs that the sweep's revert had not seen, and so never found any after a pass that had written one. A part now counts as having dealt only with the runs that it names.
+
+Tests: `stories/clocks.rs`, and `sweep_on_fast_clock_takes_later_run.py`. The story in which the lone witness is put right with a restart wanted the earlier run taken. Nothing tells it from a later
+run beside a right clock that restarts, so it now wants the run named and the sweep incomplete.
+
+Cost: a nonce has 40 random bits, not 64. About 4 more bytes in each answer to a survey. If a sweep is begun where few servers answer and that peer restarts, the author's runs in between are in doubt although all clocks are right.
+
+**Still open.** A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
+Doubting every run of a restarted server would keep a sweep from finishing after any crash. Both have a story.

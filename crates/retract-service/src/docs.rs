@@ -4,8 +4,8 @@ mod cursor;
 
 use retract_api::{Code, CreateDoc, Doc, DocCreated, DocList, DocSummary, ListDocs, ReadDoc, Receipt, Rename, limits};
 use retract_sync::{
-    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerClock, Query,
-    SURVEY_PAGE, SlowClock, Survey, Time, attribute,
+    DocId, Filter, Listing, MAX_REPLICAS, MIN_REPLICAS, Member, Need, NewDocument, Node, Outcome, PeerClock, PeerId,
+    Query, SURVEY_PAGE, SlowClock, Survey, Time, attribute,
 };
 use retract_text::{ChangeId, Key, Version};
 
@@ -150,6 +150,8 @@ pub struct Found {
     pub clocks_within_ms: u64,
     pub slowest_clock_ms: u64,
     pub slow_clocks: Vec<SlowClock>,
+    /// This peer, if it is one. No other laptop's clock is read.
+    pub laptop: Option<PeerId>,
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
@@ -189,6 +191,7 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
         clock_ms,
         slowest_clock_ms,
         slow_clocks,
+        laptop: api.core.peek(|node| node.profile().owner.is_some().then(|| node.id())),
     })
 }
 

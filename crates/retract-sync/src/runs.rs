@@ -16,7 +16,7 @@ impl Node {
             label: label.to_owned(),
             origin: self.me.to_string(),
             time_ms: now.unix_ms,
-            nonce: self.random(),
+            nonce: self.nonce(now),
             automatic: false,
             token: writer.token,
         }

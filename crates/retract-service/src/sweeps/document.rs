@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retract_api::{Code, SweepAction, SweepStep, SweptDoc, SweptState};
 use retract_sync::{AuthorWork, DocId, InForce, RevertScope, lifted_by};
-use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, Unit, Version};
+use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, RunInfo, Unit};
 
+use super::clocks::Order;
 use super::plan::{Bound, Cut, Plan};
 use crate::extract::{Body, Name, Reply, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
 use crate::{reverts, rights, views};
+
+/// Of the runs that are in doubt.
+const MOST_NAMED: usize = 20;
 
 pub fn pending(doc: DocId, title: String) -> SweptDoc {
     let (runs, lifts, kept, spots) = Default::default();
@@ -29,7 +33,11 @@ pub async fn step(handle: Handle, name: Name, Body(request): Body<SweepStep>) ->
         (None, Some(ids), Some(until_ms)) => Bound::UntilAnd(until_ms, ids),
         (None, Some(only), None) => Bound::Only(only),
         (None, None, Some(until_ms)) => Bound::Until(until_ms),
-        (None, None, None) => plan.scope(&handle.api).await?.bound(handle.doc).unwrap_or(Bound::Only(Vec::new())),
+        (None, None, None) => {
+            let scope = plan.scope(&handle.api).await?;
+            let clocks = scope.clocks(&super::find(&handle.api, &handle.caller, &plan).await?);
+            scope.bound(handle.doc, &clocks).unwrap_or(Bound::Only(Vec::new()))
+        }
     };
     let swept = visit(&handle, &plan, &bound, request.action, wait_ms(request.wait_ms)).await?;
     Reply::written(swept.saved || swept.revert.is_none(), swept)
@@ -55,9 +63,15 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
         only.extend(handle.read(unlisted).await?);
     }
     if let Bound::Cut(cut) = bound {
-        work.only = Some(handle.read(|document| Ok(cut.select(document, &plan.author))).await?);
+        work.only = Some(handle.read(|document| Ok(cut.select(document, &plan.author, Order::Earlier))).await?);
     }
     let mut swept = visit_this_copy(handle, plan, work.clone(), action, wait).await?;
+    if let Bound::Cut(cut) = bound
+        && action != SweepAction::Undo
+        && let Some(doubt) = handle.read(|document| doubt(document, plan, cut, &work)).await?
+    {
+        return Ok(failed(swept, doubt));
+    }
     let why = match action {
         SweepAction::Look | SweepAction::Revert if !heard_all => {
             "a replica that may hold more of this author's work is out of reach"
@@ -69,6 +83,21 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
     };
     swept.error.get_or_insert(*Failure::new(Code::Unavailable, format!("{why}; resume the sweep")).0);
     Ok(swept)
+}
+
+/// Names the work that the sweep leaves because it may be later, and that keeps it from being complete.
+fn doubt(document: &Document, plan: &Plan, cut: &Cut, work: &AuthorWork) -> Result<Option<Failure>> {
+    let doubted = AuthorWork { only: Some(cut.select(document, &plan.author, Order::InDoubt)), ..work.clone() };
+    Ok(progress(document, plan, &doubted)?.1.map(|left| {
+        let all = [runs_in_effect(document, &left), left.lifts(document)].concat();
+        let mut names: Vec<String> = all.iter().take(MOST_NAMED).map(RunId::to_string).collect();
+        names.extend((all.len() > MOST_NAMED).then(|| format!("{} more", all.len() - MOST_NAMED)));
+        let why = "no clock can tell whether this work began before the sweep, so it stays";
+        Failure::new(
+            Code::Conflict,
+            format!("{why}: {}; take it back singly, or start another sweep", names.join(", ")),
+        )
+    }))
 }
 
 /// A sweep leaves out what others have taken back already, so it is complete only once their reverts are saved too.
@@ -93,13 +122,18 @@ async fn visit_this_copy(
     wait: u64,
 ) -> Result<SweptDoc> {
     rights::require_good_token(&handle.api, &handle.caller)?;
-    if action == SweepAction::Revert {
+    // The sweep may still be on its way here. So an undo makes its revert first, and the sweep then finds that done.
+    let writes = match action {
+        SweepAction::Undo => handle.read(|document| Ok(parts(document, plan).is_empty())).await?,
+        action => action == SweepAction::Revert,
+    };
+    if writes {
         write_if_slow(handle, plan, &work).await?;
     }
     let written = handle.with(|node, now| {
         let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work))??;
         match left {
-            Some(left) if action == SweepAction::Revert => {
+            Some(left) if writes => {
                 let (signature, key) = (node.sign(now, &handle.caller.writer(), &plan.reason), plan.key(done.len()));
                 done.push(vec![node.take_back(
                     now,
@@ -156,18 +190,38 @@ async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Resul
 
 /// The sweep's reverts in a document, by part, and the work that is left.
 ///
-/// There is one, unless a replica made it while it lacked some of the runs. Those are then the next part.
+/// There is one, unless a replica made it while it lacked some of the work. That is then the next part.
 fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
-    let mut runs = runs_in_effect(document, work);
+    let runs = runs_in_effect(document, work);
     let Some(first) = document.written_with(plan.key(0))? else {
         return Ok((Vec::new(), (!runs.is_empty() || !work.lifts(document).is_empty()).then(|| work.clone())));
     };
     let done = parts(document, plan);
-    let seen: Version = done.iter().flatten().map(ChangeId::head).collect();
-    let is_unseen = |edit: ChangeId| document.includes(&seen, &edit.into()) == Ok(false);
-    runs.retain(|&run| document.run(run).and_then(|info| info.first).is_some_and(is_unseen));
-    let goes_on = !runs.is_empty() && !last_toggle(document, first.run)?.1;
-    Ok((done, goes_on.then(|| AuthorWork { only: Some(runs.into_iter().collect()), ..work.clone() })))
+    let missed = missed_by(document, &done.concat(), runs, work.lifts(document));
+    let goes_on = !missed.is_empty() && !last_toggle(document, first.run)?.1;
+    Ok((done, goes_on.then(|| AuthorWork { only: Some(missed), ..work.clone() })))
+}
+
+/// Of the runs that are in effect and the reverts that could be lifted, those that the sweep's reverts have not dealt with.
+fn missed_by(document: &Document, parts: &[ChangeId], mut runs: Vec<RunId>, mut lifts: Vec<RunId>) -> BTreeSet<RunId> {
+    let has_seen = |one: ChangeId, other: ChangeId| document.includes(&one.into(), &other.into()) == Ok(true);
+    // Whatever its date says.
+    let is_later = |change: ChangeId| parts.iter().any(|&part| has_seen(change, part));
+    let named: BTreeSet<RunId> =
+        parts.iter().filter_map(|it| document.revert_info(it.run)).flat_map(|it| it.runs).collect();
+    let is_missed = |info: RunInfo| {
+        let undos = info.reverts.iter().filter_map(|&step| document.revert_info(step)).filter(|it| !it.takes_back);
+        let undos: Vec<ChangeId> = undos.map(|it| it.change).collect();
+        let has_raced = |undo: &ChangeId| !parts.iter().any(|&part| has_seen(part, *undo));
+        // A later undo is someone's decision, which stands.
+        info.first.is_some_and(|first| !is_later(first))
+            && !undos.iter().any(|&undo| is_later(undo))
+            && (!named.contains(&info.run) || undos.iter().any(has_raced))
+    };
+    runs.retain(|&run| document.run(run).is_some_and(is_missed));
+    let lifted: BTreeSet<RunId> = parts.iter().flat_map(|part| lifted_by(document, part.run)).collect();
+    lifts.retain(|lift| !lifted.contains(lift) && document.revert_info(*lift).is_some_and(|it| !is_later(it.change)));
+    runs.into_iter().chain(lifts).collect()
 }
 
 fn parts(document: &Document, plan: &Plan) -> Vec<Vec<ChangeId>> {
@@ -181,6 +235,8 @@ fn join(mut whole: SweptDoc, part: SweptDoc) -> SweptDoc {
     let is_apart = part.runs.iter().all(|run| !runs.contains(run));
     whole.edits = if is_apart { whole.edits + part.edits } else { whole.edits.max(part.edits) };
     whole.runs.extend(part.runs.into_iter().filter(|run| !runs.contains(run)));
+    let lifts: BTreeSet<_> = whole.lifts.iter().cloned().collect();
+    whole.lifts.extend(part.lifts.into_iter().filter(|lift| !lifts.contains(lift)));
     whole.kept.extend(part.kept.into_iter().filter(|kept| !places.contains(&kept.id)));
     let marked: BTreeSet<_> = whole.spots.iter().flat_map(|spot| spot.ids.clone()).collect();
     whole.spots.extend(part.spots.into_iter().filter(|spot| !spot.ids.iter().all(|id| marked.contains(id))));

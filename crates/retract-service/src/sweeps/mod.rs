@@ -56,7 +56,7 @@ pub(super) async fn start(
     let plan = Plan { nonce, author, since_ms, until_ms, began_ms: 0, reason, witness: None };
     let action = if dry_run { SweepAction::Look } else { SweepAction::Revert };
     let mut sweeper = Sweeper::new(api, caller, headers, plan, action)?;
-    let found = sweeper.find().await?;
+    let found = find(&sweeper.api, &sweeper.caller, &sweeper.plan).await?;
     let Sweeper { api, caller, plan, .. } = &sweeper;
     if found.docs.is_empty() {
         // Otherwise a name in the wrong case would give a complete sweep of nothing.
@@ -106,6 +106,10 @@ pub(super) async fn undo(
     }
 }
 
+async fn find(api: &Api, caller: &Caller, plan: &Plan) -> Result<Found> {
+    find_all(api, caller, Filter { author: Some((plan.author.clone(), plan.since_ms)), ..Filter::default() }).await
+}
+
 /// One pass over the documents, on the peer that took the request.
 struct Sweeper {
     api: Api,
@@ -127,27 +131,23 @@ impl Sweeper {
         Ok(Self { api, caller, headers, plan, action, _held: held })
     }
 
-    async fn find(&self) -> Result<Found> {
-        let author = Some((self.plan.author.clone(), self.plan.since_ms));
-        find_all(&self.api, &self.caller, Filter { author, ..Filter::default() }).await
-    }
-
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
         let scope = match self.plan.scope(&self.api).await {
             // An undo finds the sweep's reverts by their key, so it must not depend on a record that may be lost.
             Err(_) if self.action == SweepAction::Undo => Scope::until(0),
             scope => scope?,
         };
-        let found = self.find().await?;
+        let found = find(&self.api, &self.caller, &self.plan).await?;
         self.run(found, scope, wait).await
     }
 
-    async fn run(self, found: Found, mut scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
-        scope.correct_clocks(&found);
+    async fn run(self, found: Found, scope: Scope, wait: Option<u64>) -> Result<Reply<Sweep>> {
+        let clocks = scope.clocks(&found);
         let Found { docs: mut found, unreachable, .. } = found;
         found.sort_by(|(a, first), (b, second)| (&first.title, a).cmp(&(&second.title, b)));
-        let in_scope =
-            |(doc, listing): (DocId, Listing)| Some(((doc, scope.bound(doc)?), Some(pending(doc, listing.title))));
+        let in_scope = |(doc, listing): (DocId, Listing)| {
+            Some(((doc, scope.bound(doc, &clocks)?), Some(pending(doc, listing.title))))
+        };
         let (steps, progress): (Vec<_>, Vec<_>) = found.into_iter().filter_map(in_scope).unzip();
         let progress = Arc::new(Mutex::new(progress));
         let (name, action) = (self.plan.name(), self.action);
@@ -160,9 +160,8 @@ impl Sweeper {
         let docs: Vec<SweptDoc> =
             progress.lock().expect("no holder of the lock panics").iter().flatten().cloned().collect();
         let is_done = |doc: &SweptDoc| match doc.state {
-            SweptState::Pending => action == SweepAction::Undo,
             SweptState::Reverted | SweptState::Restored => doc.saved && doc.error.is_none(),
-            SweptState::Failed => false,
+            SweptState::Pending | SweptState::Failed => false,
         };
         let complete = finished && unreachable.is_empty() && docs.iter().all(is_done);
         Reply::written(

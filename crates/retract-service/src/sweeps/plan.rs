@@ -10,7 +10,7 @@ use retract_text::{ChangeId, Document, Key, RunId, Signature, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::clocks::Witness;
+use super::clocks::{Clocks, Order, Witness};
 use crate::Api;
 use crate::docs::Found;
 use crate::extract::{Caller, check_name, parse_doc, parse_run, to_json, wait_ms};
@@ -50,20 +50,15 @@ pub enum Bound {
 /// A bound for clocks that disagree, so that later work can be dated before earlier work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cut {
-    /// What a peer dated up to this time is within the bound, unless its own clock read less.
-    until_ms: u64,
-    slow_clocks: Vec<(PeerId, u64)>,
+    /// What is earlier by these is within the bound. They are worked out for each pass.
+    clocks: Clocks,
     /// So is all that the copies held.
     seen: Version,
-    /// Nothing within the bound is dated later.
+    /// None of that is dated later.
     latest_ms: u64,
 }
 
 impl Cut {
-    fn at(time_ms: u64) -> Self {
-        Self { until_ms: time_ms, slow_clocks: Vec::new(), seen: Version::default(), latest_ms: time_ms }
-    }
-
     pub fn pack(&self) -> String {
         pack(CUT, self)
     }
@@ -72,17 +67,19 @@ impl Cut {
         unpack(CUT, cut).ok_or_else(|| Failure::bad("`cut` must be one that a peer made"))
     }
 
-    /// An author's runs and reverts that are within the bound. A copy that lacks some of `seen` cannot tell for those
-    /// that are dated ahead, and leaving some behind would be the worse mistake.
-    pub fn select(&self, document: &Document, author: &str) -> BTreeSet<RunId> {
-        let is_within = |(run, begun): &(RunId, &Signature)| {
-            let slow = self.slow_clocks.iter().find(|(peer, _)| begun.origin.parse() == Ok(*peer));
-            begun.time_ms <= slow.map_or(self.until_ms, |(_, read_ms)| *read_ms)
-                || (begun.time_ms <= self.latest_ms && document.has_begun_in(&self.seen, *run) != Ok(false))
+    /// An author's runs and reverts that began in this order with the sweep. A copy that lacks some of `seen` cannot tell
+    /// for those that are dated ahead, and leaving some behind would be the worse mistake.
+    pub fn select(&self, document: &Document, author: &str, wanted: Order) -> BTreeSet<RunId> {
+        let was_seen = |run: RunId, begun: &Signature| {
+            begun.time_ms <= self.latest_ms && document.has_begun_in(&self.seen, run) != Ok(false)
+        };
+        let order = |run: RunId, begun: &Signature| match self.clocks.order(begun) {
+            order if order == Order::Earlier || !was_seen(run, begun) => order,
+            _ => Order::Earlier,
         };
         let reverts = document.reverts().filter_map(|revert| Some((revert, document.signature(revert)?)));
         let theirs = document.runs().chain(reverts).filter(|(_, begun)| begun.author == author);
-        theirs.filter(is_within).map(|(run, _)| run).collect()
+        theirs.filter(|(run, begun)| order(*run, begun) == wanted).map(|(run, _)| run).collect()
     }
 }
 
@@ -91,7 +88,7 @@ pub struct Scope {
     docs: BTreeMap<DocId, Bound>,
     /// The bound in every other document. `None` leaves them alone.
     elsewhere_ms: Option<u64>,
-    /// Those of every [`Cut`], which are recorded once.
+    /// What the clocks that may have been slow read.
     #[serde(skip)]
     slow_clocks: Vec<(PeerId, u64)>,
     /// If a server was silent.
@@ -116,47 +113,16 @@ impl Scope {
         let earliest_ms = slow_clocks.iter().map(|(_, read_ms)| *read_ms).fold(floor_ms, u64::min);
         let later = found.docs.iter().filter(|(_, listing)| listing.author_ms > earliest_ms).map(|(doc, listing)| {
             let (seen, latest_ms) = (listing.seen.clone(), listing.author_ms.max(floor_ms));
-            (*doc, Bound::Cut(Cut { seen, latest_ms, ..Cut::at(floor_ms) }))
+            (*doc, Bound::Cut(Cut { clocks: Clocks::default(), seen, latest_ms }))
         });
         let witness = Witness::choose(found).filter(|_| !found.unreachable.is_empty());
         Self { docs: later.collect(), elsewhere_ms: Some(floor_ms), slow_clocks, witness }
     }
 
     /// The servers that were silent when the sweep began may have been ahead of all that answered, or behind.
-    pub fn correct_clocks(&mut self, found: &Found) {
-        if let Some(floor_ms) = self.corrected_floor_ms(found) {
-            self.raise_floor(floor_ms);
-        }
-        if let (Some(witness), Some(floor_ms)) = (self.witness, self.elsewhere_ms) {
-            let mut slow = witness.slow_clocks(found, floor_ms);
-            slow.retain(|(peer, _)| self.slow_clocks.iter().all(|(known, _)| known != peer));
-            self.slow_clocks.extend(slow);
-        }
-    }
-
-    /// What the cluster's time was when the sweep began, if the clocks that it read may have been slow.
-    fn corrected_floor_ms(&self, found: &Found) -> Option<u64> {
-        if let Some(witness) = self.witness {
-            // Its clock is recorded only if too few answered to trust their median.
-            self.slow_clocks.iter().find(|(peer, _)| *peer == witness.peer)?;
-            if let Some(began_ms) = witness.began_ms(found) {
-                return Some(began_ms);
-            }
-        }
-        // After a restart, all that shows is how far they are behind now.
-        let corrected = |(peer, read_ms): &(PeerId, u64)| {
-            Some(read_ms.saturating_add(found.slow_clocks.iter().find(|clock| clock.peer == *peer)?.behind_ms))
-        };
-        self.slow_clocks.iter().filter_map(corrected).max()
-    }
-
-    fn raise_floor(&mut self, floor_ms: u64) {
-        self.elsewhere_ms = self.elsewhere_ms.map(|until_ms| until_ms.max(floor_ms));
-        for bound in self.docs.values_mut() {
-            if let Bound::Cut(cut) = bound {
-                (cut.until_ms, cut.latest_ms) = (cut.until_ms.max(floor_ms), cut.latest_ms.max(floor_ms));
-            }
-        }
+    pub fn clocks(&self, found: &Found) -> Clocks {
+        let (floor_ms, recorded) = (self.elsewhere_ms.unwrap_or(0), &self.slow_clocks);
+        self.witness.map_or_else(|| Clocks::at(floor_ms, recorded), |it| it.look_back(found, floor_ms, recorded))
     }
 
     /// What a dry run hands out, for [`Scope::previewed`].
@@ -172,11 +138,12 @@ impl Scope {
         unpacked.map(|(_, scope)| scope).ok_or_else(wrong)
     }
 
-    pub fn bound(&self, doc: DocId) -> Option<Bound> {
-        let slow_clocks = self.slow_clocks.clone();
+    pub fn bound(&self, doc: DocId, clocks: &Clocks) -> Option<Bound> {
         Some(match self.docs.get(&doc).cloned().or(self.elsewhere_ms.map(Bound::Until))? {
-            Bound::Cut(cut) => Bound::Cut(Cut { slow_clocks, ..cut }),
-            Bound::Until(time_ms) if !slow_clocks.is_empty() => Bound::Cut(Cut { slow_clocks, ..Cut::at(time_ms) }),
+            Bound::Cut(cut) => Bound::Cut(Cut { clocks: clocks.clone(), ..cut }),
+            Bound::Until(_) if *clocks != Clocks::at(self.elsewhere_ms.unwrap_or(0), &[]) => {
+                Bound::Cut(Cut { clocks: clocks.clone(), seen: Version::default(), latest_ms: 0 })
+            }
             bound => bound,
         })
     }
@@ -231,7 +198,7 @@ impl Plan {
     pub fn work(&self, bound: &Bound) -> Result<AuthorWork> {
         let (until_ms, only) = match bound {
             Bound::Until(time_ms) => (self.until_ms.min(*time_ms), None),
-            Bound::Cut(cut) => (self.until_ms.min(cut.latest_ms), None),
+            Bound::Cut(cut) => (self.until_ms.min(cut.latest_ms.max(cut.clocks.latest_ms())), None),
             Bound::Only(ids) | Bound::UntilAnd(_, ids) => {
                 (self.until_ms, Some(ids.iter().map(|id| parse_run(id)).collect::<Result<BTreeSet<_>>>()?))
             }

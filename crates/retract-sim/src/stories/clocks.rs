@@ -1,11 +1,14 @@
 //! Sweeps that are begun across a cut while clocks are wrong, and resumed after the heal.
 
+use http::Method;
 use retract_api::{EditReply, Sweep};
 use retract_service::access::Kind;
-use serde_json::json;
+use retract_store::Options;
+use retract_sync::Tuning;
+use serde_json::{Value, json};
 
 use super::claims::cut_off;
-use super::{pass, play, terms, texts};
+use super::{add_machine, pass, play, setup, terms, texts};
 use crate::calls::{Client, Request};
 use crate::tasks::Sim;
 
@@ -13,6 +16,10 @@ const SLOW_MS: i64 = -60_000;
 
 fn slow(sim: &Sim, peer: usize) {
     sim.world().peers[peer].set_skew(SLOW_MS);
+}
+
+fn fast(sim: &Sim, peer: usize) {
+    sim.world().peers[peer].set_skew(-SLOW_MS);
 }
 
 fn right(sim: &Sim, peer: usize) {
@@ -24,28 +31,35 @@ fn restart(sim: &Sim, peer: usize) {
     sim.world().start(peer);
 }
 
+type Fault = &'static dyn Fn(&Sim);
+
+const NONE: Fault = &|_| {};
+
+fn repair(sim: &Sim) {
+    right(sim, 0);
+    restart(sim, 0);
+}
+
 /// The first peer is cut off, and the agent writes on `writer`. A sweep is begun on `sweeper`, and after the heal the
-/// agent writes on `writer` again. `clocks` runs long before the first edit, before the sweep, and after it.
-fn assert_that_only_earlier_work_goes(
-    writer: usize,
-    sweeper: usize,
-    clocks: [&'static dyn Fn(&Sim); 3],
-    why: &'static str,
-) {
+/// agent writes on `writer` again. `clocks` runs long before the first edit, before the sweep, after it, and before the
+/// resume. The sweep must leave the later run, and take the earlier one. If one of them is `doubted`, it must leave and
+/// name that instead, and be complete only once someone has taken it back.
+fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4], doubted: Option<usize>, why: &'static str) {
     for key in [None, Some("once")] {
         play(async move |sim, ada| {
             let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
-            let edit = async |find, replace| {
+            let write = async |find, replace| {
                 let edit = json!({"edits": [{"find": find, "replace": replace}], "wait_ms": 300});
-                agent.require::<EditReply>(writer, &Request::post_in(doc, "/edits", edit)).await.unwrap()
+                let run = agent.require::<EditReply>(writer, &Request::post_in(doc, "/edits", edit)).await.unwrap().run;
+                let close = Request::post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
+                agent.require::<Value>(writer, &close).await.unwrap();
+                run
             };
             clocks[0](sim);
             pass(sim, 100).await;
             cut_off(sim, &[0], 1);
             pass(sim, 5).await;
-            let run = edit("30", "60").await.run;
-            let close = Request::post_in(doc, &format!("/runs/{run}/close"), json!({"wait_ms": 300}));
-            agent.require::<serde_json::Value>(writer, &close).await.unwrap();
+            let earlier = write("30", "60").await;
             clocks[1](sim);
             pass(sim, 1).await;
             let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300, "key": key}));
@@ -54,50 +68,140 @@ fn assert_that_only_earlier_work_goes(
             clocks[2](sim);
             cut_off(sim, &[0], -1);
             pass(sim, 10).await;
-            edit("days", "weeks").await;
+            let runs = [earlier, write("days", "weeks").await];
+            clocks[3](sim);
+            pass(sim, 10).await;
             let resume = Request::post(&format!("/v1/sweeps/{}/resume", sweep.sweep.unwrap()), json!({}));
-            assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+            let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
             pass(sim, 1).await;
-            assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3], "{why}");
+            let text = if doubted == Some(0) { "Pay in 60 weeks." } else { "Pay in 30 weeks." };
+            assert_eq!(texts(ada, doc).await, [text; 3], "{why}");
+            assert_eq!(resumed.complete, doubted.is_none(), "{resumed:?}");
+            if let Some(which) = doubted {
+                let message = &resumed.docs[0].error.as_ref().unwrap().message;
+                assert!(message.contains(&runs[which]) && !message.contains(&runs[1 - which]), "{message}");
+                let revert = Request::post_in(doc, "/reverts", json!({"run": runs[which]}));
+                ada.require::<Value>(1, &revert).await.unwrap();
+                assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+            }
         });
     }
 }
 
+fn assert_that_only_earlier_work_goes(writer: usize, sweeper: usize, [first, second, third]: [Fault; 3]) {
+    assert_sweep(writer, sweeper, [first, second, third, NONE], None, "");
+}
+
 #[test]
 fn a_sweep_that_is_begun_alone_allows_for_a_clock_that_is_put_right_since() {
-    assert_that_only_earlier_work_goes(1, 0, [&|sim| slow(sim, 0), &|_| {}, &|sim| right(sim, 0)], "");
+    assert_that_only_earlier_work_goes(1, 0, [&|sim| slow(sim, 0), NONE, &|sim| right(sim, 0)]);
 }
 
 #[test]
 fn a_sweep_that_is_begun_alone_allows_for_a_clock_that_is_set_back_since() {
-    assert_that_only_earlier_work_goes(1, 0, [&|_| {}, &|_| {}, &|sim| slow(sim, 0)], "");
+    assert_that_only_earlier_work_goes(1, 0, [NONE, NONE, &|sim| slow(sim, 0)]);
 }
 
 #[test]
 fn a_sweep_leaves_a_later_run_on_a_slow_server_that_was_silent() {
-    assert_that_only_earlier_work_goes(0, 1, [&|sim| slow(sim, 0), &|_| {}, &|_| {}], "");
+    assert_that_only_earlier_work_goes(0, 1, [&|sim| slow(sim, 0), NONE, NONE]);
 }
 
 #[test]
 fn a_sweep_takes_earlier_work_on_a_silent_server_whose_clock_was_then_set_back() {
-    assert_that_only_earlier_work_goes(0, 1, [&|_| {}, &|sim| slow(sim, 0), &|sim| right(sim, 0)], "");
-    assert_that_only_earlier_work_goes(0, 1, [&|_| {}, &|_| {}, &|sim| sim.world().peers[0].set_skew(-8_000)], "");
-    assert_that_only_earlier_work_goes(0, 1, [&|_| {}, &|sim| sim.world().peers[0].set_skew(-8_000), &|_| {}], "");
+    assert_that_only_earlier_work_goes(0, 1, [NONE, &|sim| slow(sim, 0), &|sim| right(sim, 0)]);
+    assert_that_only_earlier_work_goes(0, 1, [NONE, NONE, &|sim| sim.world().peers[0].set_skew(-8_000)]);
+    assert_that_only_earlier_work_goes(0, 1, [NONE, &|sim| sim.world().peers[0].set_skew(-8_000), NONE]);
 }
 
 #[test]
-#[should_panic = "open: earlier work stays"]
-fn a_sweep_that_is_begun_alone_allows_for_a_clock_that_is_put_right_with_a_restart() {
-    let repair = &|sim: &Sim| {
-        right(sim, 0);
-        restart(sim, 0);
-    };
-    assert_that_only_earlier_work_goes(1, 0, [&|sim| slow(sim, 0), &|_| {}, repair], "open: earlier work stays");
+fn a_sweep_that_is_begun_alone_on_a_fast_clock_leaves_a_later_run() {
+    assert_that_only_earlier_work_goes(1, 0, [&|sim| fast(sim, 0), NONE, NONE]);
+}
+
+#[test]
+fn a_sweep_takes_earlier_work_on_a_fast_server_that_was_silent() {
+    assert_that_only_earlier_work_goes(0, 1, [&|sim| fast(sim, 0), NONE, NONE]);
+}
+
+#[test]
+fn a_restart_with_right_clocks_puts_no_run_in_doubt() {
+    for (writer, sweeper) in [(0, 1), (1, 0), (0, 0)] {
+        assert_that_only_earlier_work_goes(
+            writer,
+            sweeper,
+            [NONE, NONE, &|sim| (0..3).for_each(|it| restart(sim, it))],
+        );
+    }
+}
+
+#[test]
+fn a_sweep_that_is_begun_alone_names_what_a_clock_that_is_put_right_with_a_restart_leaves_in_doubt() {
+    assert_sweep(1, 0, [&|sim| slow(sim, 0), NONE, &repair, NONE], Some(0), "");
+}
+
+#[test]
+fn a_sweep_leaves_a_later_run_on_a_slow_server_that_was_silent_and_has_restarted() {
+    assert_that_only_earlier_work_goes(0, 1, [&|sim| slow(sim, 0), NONE, &|sim| restart(sim, 0)]);
+    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &|sim| restart(sim, 0)], Some(1), "");
+}
+
+#[test]
+fn a_sweep_leaves_a_later_run_on_a_silent_server_whose_clock_is_set() {
+    assert_that_only_earlier_work_goes(0, 1, [NONE, NONE, &|sim| slow(sim, 0)]);
+    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &|sim| right(sim, 0)], Some(1), "");
+}
+
+#[test]
+fn a_sweep_leaves_a_later_run_on_a_slow_server_although_those_that_answered_have_restarted() {
+    assert_that_only_earlier_work_goes(
+        0,
+        1,
+        [&|sim| slow(sim, 0), NONE, &|sim| (1..3).for_each(|it| restart(sim, it))],
+    );
 }
 
 #[test]
 #[should_panic = "open: later work goes"]
-fn a_sweep_leaves_a_later_run_on_a_slow_server_that_was_silent_and_has_restarted() {
-    let clocks: [&dyn Fn(&Sim); 3] = [&|sim| slow(sim, 0), &|_| {}, &|sim| restart(sim, 0)];
-    assert_that_only_earlier_work_goes(0, 1, clocks, "open: later work goes");
+fn a_sweep_leaves_a_later_run_on_a_slow_server_that_is_then_put_right_with_a_restart() {
+    assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &repair], Some(1), "open: later work goes");
+}
+
+/// A sweep misses a server. A slow laptop then begins a run, and the sweep is resumed.
+fn assert_that_a_later_run_on_a_slow_laptop_stays(has_earlier_work: bool, why: &'static str) {
+    play(async move |sim, ada| {
+        let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("lee"));
+        slow(sim, laptop);
+        let ((doc, _), lee) = (terms(ada).await, Client::new(sim, "lee", Kind::Person));
+        pass(sim, 3).await;
+        let pin = Request { method: Method::PUT, ..Request::get(&format!("/v1/pins/{doc}")) };
+        lee.require::<Value>(laptop, &pin).await.unwrap();
+        let edit =
+            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+        if has_earlier_work {
+            lee.require::<EditReply>(0, &edit("30", "60")).await.unwrap();
+        }
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "lee", "wait_ms": 300}));
+        let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
+        cut_off(sim, &[2], -1);
+        pass(sim, 10).await;
+        lee.require::<EditReply>(laptop, &edit("days", "weeks")).await.unwrap();
+        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3], "{why}");
+    });
+}
+
+#[test]
+fn a_sweep_leaves_a_run_that_has_seen_its_revert_whatever_its_date() {
+    assert_that_a_later_run_on_a_slow_laptop_stays(true, "");
+}
+
+#[test]
+#[should_panic = "open: later work goes"]
+fn a_sweep_leaves_a_later_run_on_a_slow_laptop_where_it_has_made_no_revert() {
+    assert_that_a_later_run_on_a_slow_laptop_stays(false, "open: later work goes");
 }

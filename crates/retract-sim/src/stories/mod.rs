@@ -5,6 +5,7 @@ mod clocks;
 mod links;
 mod paging;
 mod service;
+mod sweeps;
 
 use fastrand::Rng;
 use retract_api::{Doc, DocCreated};

@@ -2,10 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerId, Time};
+use crate::ids::mix;
+use crate::{Node, PeerId, Time};
 
 /// Clocks that are no further apart agree, and one that moves by no more has not been set.
 pub const CLOCK_SLACK_MS: u64 = 250;
+
+/// The low bits of a signature's nonce, which are random. The rest are a [mark](Reading::marks).
+const RANDOM_BITS: u32 = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
@@ -16,6 +20,28 @@ pub struct Reading {
     pub set_by_ms: i64,
     /// How long it has run without being set, at least.
     pub unset_for_ms: u64,
+    /// The lowest and the highest that `set_by_ms` has been.
+    pub set_range_ms: [i64; 2],
+    /// How often it has been set.
+    settings: u64,
+}
+
+impl Reading {
+    /// What a signature bears if the clock dated it as it is set now, and as it was when the process began.
+    pub fn marks(&self) -> [u64; 2] {
+        [self.settings, 0].map(|settings| Self::mark_in(mix(mix(self.process) ^ settings)))
+    }
+
+    pub fn mark_in(nonce: u64) -> u64 {
+        nonce >> RANDOM_BITS
+    }
+}
+
+impl Node {
+    /// For a signature of this time.
+    pub(crate) fn nonce(&mut self, now: Time) -> u64 {
+        self.surveys.clock.read(now).marks()[0] << RANDOM_BITS | self.random() >> (u64::BITS - RANDOM_BITS)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,14 +61,18 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn read(&mut self, Time { steady_ms, unix_ms }: Time) -> Reading {
-        let first = Reading { unix_ms, process: unix_ms, set_by_ms: 0, unset_for_ms: 0 };
+        let first =
+            Reading { unix_ms, process: unix_ms, set_by_ms: 0, unset_for_ms: 0, set_range_ms: [0; 2], settings: 0 };
         let (last, last_ms) = self.last.unwrap_or((first, steady_ms));
-        let passed_ms = steady_ms.saturating_sub(last_ms);
+        // Callers on several threads can read the clock in one order and arrive in another.
+        let passed_ms = steady_ms.wrapping_sub(last_ms);
         let step_ms = unix_ms.wrapping_sub(last.unix_ms).wrapping_sub(passed_ms).cast_signed();
         let reading = if step_ms.unsigned_abs() > CLOCK_SLACK_MS {
-            Reading { unix_ms, set_by_ms: last.set_by_ms.saturating_add(step_ms), unset_for_ms: 0, ..last }
+            let (set_by_ms, [lowest_ms, highest_ms]) = (last.set_by_ms.saturating_add(step_ms), last.set_range_ms);
+            let set_range_ms = [lowest_ms.min(set_by_ms), highest_ms.max(set_by_ms)];
+            Reading { unix_ms, set_by_ms, unset_for_ms: 0, set_range_ms, settings: last.settings + 1, ..last }
         } else {
-            Reading { unix_ms, unset_for_ms: last.unset_for_ms + passed_ms, ..last }
+            Reading { unix_ms, unset_for_ms: last.unset_for_ms.saturating_add_signed(passed_ms.cast_signed()), ..last }
         };
         self.last = Some((reading, steady_ms));
         reading

@@ -1,0 +1,83 @@
+//! Sweeps that are resumed or undone with work that they have yet to reach.
+
+use retract_api::{EditReply, RevertReply, Sweep};
+use retract_service::access::Kind;
+use retract_sync::DocId;
+use serde_json::{Value, json};
+
+use super::claims::cut_off;
+use super::{pass, play, terms, texts};
+use crate::calls::{Client, Request};
+
+/// One closed run on the first peer.
+async fn write(client: &Client, doc: DocId, find: &str, replace: &str) -> String {
+    let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+    let run = client.require::<EditReply>(0, &edit).await.unwrap().run;
+    client.require::<Value>(0, &Request::post_in(doc, &format!("/runs/{run}/close"), json!({}))).await.unwrap();
+    run
+}
+
+async fn start(client: &Client, peer: usize) -> String {
+    let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+    let sweep = client.require::<Sweep>(peer, &start).await.unwrap();
+    assert!(!sweep.complete);
+    sweep.sweep.unwrap()
+}
+
+async fn step(client: &Client, name: &str, step: &str) -> Sweep {
+    client.require(1, &Request::post(&format!("/v1/sweeps/{name}/{step}"), json!({}))).await.unwrap()
+}
+
+#[test]
+fn a_resume_lifts_the_reverts_and_undos_that_the_author_made_across_a_cut() {
+    for undoes_own in [false, true] {
+        play(async move |sim, ada| {
+            let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+            let adas = write(ada, doc, "30", "45").await;
+            write(&agent, doc, "Pay", "Waive").await;
+            let own = json!({"run": write(&agent, doc, "days", "years").await});
+            let own: RevertReply = agent.require(0, &Request::post_in(doc, "/reverts", own)).await.unwrap();
+            pass(sim, 2).await;
+            cut_off(sim, &[2], 1);
+            pass(sim, 5).await;
+            let (far, undone_text) = if undoes_own {
+                let undo = format!("/reverts/{}/undo", own.revert.unwrap());
+                (Request::post_in(doc, &undo, json!({"wait_ms": 300})), "Waive in 45 years.")
+            } else {
+                let revert = json!({"run": adas, "wait_ms": 300});
+                (Request::post_in(doc, "/reverts", revert), "Waive in 30 days.")
+            };
+            agent.require::<Value>(2, &far).await.unwrap();
+            pass(sim, 1).await;
+            let name = start(ada, 0).await;
+            cut_off(sim, &[2], -1);
+            for (action, text) in [("resume", "Pay in 45 days."), ("resume", "Pay in 45 days."), ("undo", undone_text)]
+            {
+                pass(sim, 10).await;
+                let sweep = step(ada, &name, action).await;
+                pass(sim, 1).await;
+                assert_eq!((sweep.complete, sweep.docs[0].lifts.len()), (true, usize::from(!undoes_own)));
+                assert_eq!(texts(ada, doc).await, [text; 3], "{undoes_own} {action}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_afterwards() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        write(&agent, doc, "30", "60").await;
+        pass(sim, 1).await;
+        let name = start(ada, 2).await;
+        cut_off(sim, &[2], -1);
+        pass(sim, 10).await;
+        assert!(step(ada, &name, "undo").await.complete);
+        let late = Request::post_in(doc, &format!("/sweeps/{name}"), json!({"action": "revert"}));
+        ada.require::<Value>(2, &late).await.unwrap();
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
+    });
+}
