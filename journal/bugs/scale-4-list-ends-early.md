@@ -28,4 +28,11 @@ It costs 8 bytes for each idle copy, up to 4 KB for a busy one, and a cursor of 
 also keeps when it got each date, by its own clock, and later pages go by what it knew at the first. A copy that was merely behind would then repeat a document, so such an entry
 counts as doubtful, and a copy that knew in time objects. A server that an earlier page missed may not object, and the cursor has a bit for each of those.
 Tests: `stories/paging.rs` in `retract-sim`. It costs about 100 bytes for each copy, up to 8 KB for a busy one, and a second round for a page with such an entry.
-A holder's clock that is set back between pages, past the first page's time, can still hide a document that is then edited.
+
+**Fifth try.** A holder's clock that was set back between pages, past the first page's time, hid a document that was then edited: the copy took the edit for one that it had known in time.
+A process now stamps what it learns after the highest that its clock has read in the last hour. That does not outlast a restart, so a list has a random name in its cursor,
+and a young process that did not answer its first page counts nothing that it has learnt as in time.
+Tests: the two `a_clock_that_is_set_back…` in `stories/paging.rs`, which skipped a document without this. It costs 17 characters in a cursor, and up to 100,000 names in a process's first hour.
+
+A tester of the core got documents twice beside a steadily slow clock. That server ranked them by copies that it had handed on, and the objection of so old a copy did not count on later pages.
+An objection that the document was on an earlier page now always counts. Tests: `a_clock_that_is_steadily_slow_repeats_no_document` and `paging_on_slow_clock_repeats.py`.

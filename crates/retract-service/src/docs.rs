@@ -112,8 +112,10 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
     let title = query.q.unwrap_or_default();
     check_name("q", &title)?;
     let cursor = query.cursor.as_deref().map(Cursor::parse).transpose()?;
+    let list = cursor.as_ref().map_or_else(|| u128::from_le_bytes(api.core.random()) as u64, |cursor| cursor.list);
     let filter = Filter {
         title,
+        list,
         id_prefix: query.prefix.unwrap_or_default().to_ascii_lowercase(),
         before: cursor.as_ref().map(|cursor| cursor.before),
         as_of_ms: cursor.as_ref().map(|cursor| cursor.as_of_ms),
@@ -123,8 +125,8 @@ pub(super) async fn list(api: Api, caller: Caller, Params(query): Params<ListDoc
     };
     let Found { docs: mut found, resume, unreachable, may_hide, missed, slowest_clock_ms, .. } =
         find(&api, &caller, filter).await?;
-    let next =
-        Cursor::end_page(cursor, &mut found, (limit, resume), (slowest_clock_ms, missed)).map(|next| next.to_string());
+    let next = Cursor::end_page(cursor, &mut found, (limit, resume), (list, slowest_clock_ms, missed))
+        .map(|next| next.to_string());
     let view = |(doc, listing): (DocId, Listing)| DocSummary {
         id: doc.to_string(),
         restricted: listing.restricted,

@@ -14,9 +14,9 @@ use crate::knowledge::{Condition, CopyState};
 use crate::placement::Peers;
 use crate::replica::{Context, Replica};
 use crate::roster::Roster;
-use crate::summary::Earlier;
+use crate::summary::{EARLIER_MS, Earlier};
 use crate::wire::DocMessage;
-use crate::{DocId, Holder, MIN_REPLICAS, MemberState, Node, PeerId, Route, Summary};
+use crate::{DocId, Holder, MIN_REPLICAS, MemberState, Node, PeerId, Route, Summary, Time};
 
 /// Stored in place of a summary while a copy is partial, so that a restart does not take it for a whole one.
 const PARTIAL_SUMMARY: &[u8] = &[0];
@@ -138,7 +138,7 @@ impl Replica {
         {
             let old_ms = self.summary.changed_ms;
             self.summary.read_state(&loaded.document);
-            self.summary.note_learnt(old_ms, cx.now.unix_ms);
+            self.summary.note_learnt(old_ms, cx.agenda.changes.learning_ms(cx.now));
             self.count_in_digests(cx);
             cx.agenda.changes.unannounced.insert(cx.doc);
         }
@@ -198,6 +198,21 @@ pub(crate) struct Changes {
     pub unsummed: BTreeSet<DocId>,
     pub unannounced: BTreeSet<DocId>,
     announced_ms: u64,
+    /// The highest that this peer's clock has read lately.
+    highest: Option<Time>,
+}
+
+impl Changes {
+    fn note_clock(&mut self, now: Time) {
+        let stands = |it: &Time| it.unix_ms > now.unix_ms && now.steady_ms - it.steady_ms < EARLIER_MS;
+        self.highest = self.highest.filter(stands).or(Some(now));
+    }
+
+    /// When a copy is said to learn of a change. That is after every first page of a list so far, also if the clock
+    /// has been set back since.
+    pub fn learning_ms(&self, now: Time) -> u64 {
+        self.highest.map_or(0, |it| it.unix_ms.saturating_add(1)).max(now.unix_ms)
+    }
 }
 
 impl Node {
@@ -296,6 +311,7 @@ impl Node {
         while let Some(doc) = self.agenda.changes.unsummed.first().copied() {
             self.with(doc, Replica::refresh_summary).expect("a copy is summed up before it is dropped");
         }
+        self.agenda.changes.note_clock(self.now);
     }
 
     /// Tells the replicas of each changed document its version. One that the origin could not reach learns of the

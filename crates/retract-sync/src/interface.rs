@@ -216,6 +216,8 @@ pub struct Filter {
     pub before: Option<(u64, DocId)>,
     /// When the first page was read. Later changes do not count in `rank_ms`.
     pub as_of_ms: Option<u64>,
+    /// Random, and the same on all pages of one list.
+    pub list: u64,
     /// The [bits](Filter::bit_of) of the servers that were silent on an earlier page.
     pub missed: u64,
     /// Takes every `rank_ms` for 0, so that no change at all moves a document.

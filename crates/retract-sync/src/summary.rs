@@ -25,7 +25,7 @@ pub const MIN_REPLICAS: usize = 3;
 pub const MAX_REPLICAS: usize = 7;
 
 /// How far back, and over how many runs, a list's later pages can tell where its first had the document.
-const EARLIER_MS: u64 = 3_600_000;
+pub(crate) const EARLIER_MS: u64 = 3_600_000;
 const MOST_EARLIER: usize = 512;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,8 @@ pub struct Cursor {
     pub as_of_ms: u64,
     /// As in [`retract_sync::Filter`].
     pub missed: u64,
+    /// As in [`retract_sync::Filter`].
+    pub list: u64,
     /// Marks of the first page's documents that were dated or heard of after that, and so have a second place further down.
     ahead: Vec<u64>,
 }
@@ -32,8 +34,9 @@ impl Cursor {
             let before = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
             let as_of_ms = parts.next()?.parse().ok()?;
             let missed = u64::from_str_radix(parts.next()?, 16).ok()?;
+            let list = u64::from_str_radix(parts.next()?, 16).ok()?;
             let ahead: Vec<u64> = parts.map(|mark| u64::from_str_radix(mark, 16).ok()).collect::<Option<_>>()?;
-            (ahead.len() <= MOST_AHEAD).then_some(Self { before, as_of_ms, missed, ahead })
+            (ahead.len() <= MOST_AHEAD).then_some(Self { before, as_of_ms, missed, list, ahead })
         };
         parse().ok_or_else(|| Failure::bad("`cursor` must be the `next` of an earlier page"))
     }
@@ -43,7 +46,7 @@ impl Cursor {
         cursor: Option<Self>,
         found: &mut Vec<(DocId, Listing)>,
         (mut limit, resume): (usize, Option<(u64, DocId)>),
-        (slowest_clock_ms, missed): (u64, u64),
+        (list, slowest_clock_ms, missed): (u64, u64, u64),
     ) -> Option<Self> {
         let (is_first, missed) = (cursor.is_none(), missed | cursor.as_ref().map_or(0, |it| it.missed));
         let (as_of_ms, mut ahead) = cursor.map_or((slowest_clock_ms, Vec::new()), |it| (it.as_of_ms, it.ahead));
@@ -55,13 +58,13 @@ impl Cursor {
         found.truncate(limit);
         found.retain(|(doc, _)| !ahead.contains(&mark(*doc)));
         ahead.extend(found.iter().filter(is_ahead).map(|(doc, _)| mark(*doc)));
-        last.or(resume).map(|before| Self { before, as_of_ms, missed, ahead })
+        last.or(resume).map(|before| Self { before, as_of_ms, missed, list, ahead })
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{}-{}-{}-{:x}", self.before.0, self.before.1, self.as_of_ms, self.missed)?;
+        write!(out, "{}-{}-{}-{:x}-{:x}", self.before.0, self.before.1, self.as_of_ms, self.missed, self.list)?;
         self.ahead.iter().try_for_each(|mark| write!(out, "-{mark:x}"))
     }
 }

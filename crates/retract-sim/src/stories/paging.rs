@@ -1,7 +1,7 @@
 //! Lists of documents while changes with older dates arrive between the pages.
 
 use http::Method;
-use retract_api::{DocList, EditReply};
+use retract_api::{DocCreated, DocList, EditReply};
 use retract_store::Options;
 use retract_sync::{DocId, Tuning};
 use serde_json::json;
@@ -38,7 +38,7 @@ async fn assert_each_comes_once(ada: &Client, docs: &[DocId], between: impl Asyn
         }
     }
     let counts = Vec::from_iter(docs.iter().map(|doc| seen.iter().filter(|it| *it == doc).count()));
-    assert_eq!(counts, [1; 7]);
+    assert_eq!(counts, vec![1; docs.len()]);
 }
 
 #[test]
@@ -108,6 +108,56 @@ fn edits_that_were_made_on_a_slow_clock_repeat_no_document() {
             edit(ada, 2, *doc).await;
             pass(sim, 1).await;
         }
+        assert_each_comes_once(ada, &docs, async || {}).await;
+    });
+}
+
+/// After the first page, these clocks are set back to before it, and the first of them dates an edit.
+fn assert_that_setting_back_hides_nothing(peers: &'static [usize], restarts: bool) {
+    play(async move |sim, ada| {
+        let docs = documents(sim, ada).await;
+        pass(sim, 60).await;
+        let set_back = async || {
+            for &peer in peers {
+                sim.world().peers[peer].set_skew(-30_000);
+                if restarts {
+                    sim.world().stop(peer, false);
+                    sim.world().start(peer);
+                }
+            }
+            pass(sim, 5).await;
+            edit(ada, peers[0], docs[0]).await;
+            pass(sim, 1).await;
+        };
+        assert_each_comes_once(ada, &docs, set_back).await;
+    });
+}
+
+#[test]
+fn a_clock_that_is_set_back_between_pages_hides_no_document() {
+    [&[1][..], &[0, 1, 2]].into_iter().for_each(|peers| assert_that_setting_back_hides_nothing(peers, false));
+}
+
+#[test]
+fn a_clock_that_is_set_back_with_a_restart_between_pages_hides_no_document() {
+    [&[1][..], &[0, 1, 2]].into_iter().for_each(|peers| assert_that_setting_back_hides_nothing(peers, true));
+}
+
+#[test]
+fn a_clock_that_is_steadily_slow_repeats_no_document() {
+    play_on(5, setup(Tuning::default(), Options::default()), async |sim, ada| {
+        sim.world().stop(2, false);
+        sim.world().peers[2].set_skew(-600_000);
+        sim.world().start(2);
+        pass(sim, 5).await;
+        let mut docs = Vec::new();
+        // Where the slow server is no home, it soon has only the summary of a copy that it has handed on.
+        for _ in 0..20 {
+            let created: DocCreated =
+                ada.require(2, &Request::post("/v1/docs", json!({"title": "Terms"}))).await.unwrap();
+            docs.push(name(&created.id));
+        }
+        pass(sim, 2).await;
         assert_each_comes_once(ada, &docs, async || {}).await;
     });
 }

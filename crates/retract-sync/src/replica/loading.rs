@@ -123,7 +123,7 @@ impl Replica {
             self.recover_unsaved(cx, unnoted.count() as u64);
         }
         let access = self.summary.access.clone();
-        built.summary.succeed(&self.summary, cx.now.unix_ms);
+        built.summary.succeed(&self.summary, cx.agenda.changes.learning_ms(cx.now));
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
         if self.summary != built.summary {
             self.summary = built.summary;

@@ -12,10 +12,30 @@ use retract_prose::title_key;
 use retract_text::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, Filter, Listing, PeerId, Summary};
+use crate::summary::EARLIER_MS;
+use crate::{DocId, Filter, Listing, PeerId, Summary, Time};
 
 /// The most documents that one survey gives.
 pub const SURVEY_PAGE: usize = 2_000;
+
+/// A process that has answered more first pages than this takes every list for one of them.
+const MOST_LISTS: usize = 100_000;
+
+/// The lists whose first page this process has answered. It has learnt nothing in time for any other, whatever its
+/// clock says: that may have been set back with the restart.
+#[derive(Default)]
+pub(super) struct FirstPages(BTreeSet<u64>);
+
+impl FirstPages {
+    /// Notes a page. If its list began before this process, gives what the clock read at the start of that.
+    pub fn note(&mut self, filter: &Filter, started: Time, now: Time) -> Option<u64> {
+        if now.steady_ms - started.steady_ms >= EARLIER_MS || self.0.len() >= MOST_LISTS {
+            return None;
+        }
+        self.0.extend(filter.as_of_ms.is_none().then_some(filter.list));
+        (!self.0.contains(&filter.list)).then_some(started.unix_ms)
+    }
+}
 
 /// The question for a page.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,22 +105,23 @@ impl Filter {
         (self.limit as usize).min(SURVEY_PAGE)
     }
 
-    /// A change that is dated or arrives after `as_of_ms` never raises it, so no document moves to a page that has been read.
-    fn rank_ms(&self, summary: &Summary) -> u64 {
+    /// A change that is dated after `as_of_ms`, or arrives after that or `learnt_by_ms`, never raises it. So no document
+    /// moves to a page that has been read.
+    fn rank_ms(&self, summary: &Summary, learnt_by_ms: u64) -> u64 {
         match self.as_of_ms {
             _ if self.by_id => 0,
-            Some(as_of_ms) => summary.changed_as_of(as_of_ms.min(summary.known_as_of(as_of_ms))),
+            Some(as_of_ms) => summary.changed_as_of(as_of_ms.min(summary.known_as_of(as_of_ms.min(learnt_by_ms)))),
             None => summary.changed_ms,
         }
     }
 
     /// Whether the rank leaves out a change that other copies may have had at the first page.
-    fn came_late(&self, summary: &Summary) -> bool {
-        self.as_of_ms.is_some_and(|as_of_ms| self.rank_ms(summary) < summary.changed_as_of(as_of_ms))
+    fn came_late(&self, summary: &Summary, rank_ms: u64) -> bool {
+        self.as_of_ms.is_some_and(|as_of_ms| rank_ms < summary.changed_as_of(as_of_ms))
     }
 
-    fn is_past(&self, doc: DocId, summary: &Summary) -> bool {
-        self.before.is_some_and(|before| (self.rank_ms(summary), doc) >= before)
+    fn is_past(&self, place: Place) -> bool {
+        self.before.is_some_and(|before| place >= before)
     }
 
     /// Whether the asker may be told of the document.
@@ -115,12 +136,12 @@ impl Filter {
         summary.authors.binary_search_by(|(name, _)| name.cmp(author)).ok().map(|at| summary.authors[at].1)
     }
 
-    fn listing(&self, summary: &Summary) -> Listing {
+    fn listing(&self, summary: &Summary, rank_ms: u64) -> Listing {
         let (title, changed_ms, restricted) = (summary.title.clone(), summary.changed_ms, !summary.access.is_empty());
         Listing {
             title,
             changed_ms,
-            rank_ms: self.rank_ms(summary),
+            rank_ms,
             learnt_ms: summary.learnt_ms(),
             restricted,
             author_ms: self.author_ms(summary).unwrap_or(0),
@@ -149,9 +170,11 @@ impl Wanted {
         Self { filter, doubted: BTreeSet::new(), barred: BTreeSet::new() }
     }
 
+    /// `restarted_ms` is from [`FirstPages::note`].
     pub fn offer<'a>(
         &self,
         me: PeerId,
+        restarted_ms: Option<u64>,
         copies: impl Iterator<Item = (DocId, &'a Summary)>,
         standing: impl Fn(DocId) -> Standing,
     ) -> Offer {
@@ -160,18 +183,23 @@ impl Wanted {
         let (mut found, mut objections) = (Vec::new(), Vec::new());
         // An earlier page that lacks this peer's answer may lack what it would have put there.
         let was_missed = self.filter.missed & Filter::bit_of(me) != 0;
+        let learnt_by_ms = restarted_ms.filter(|_| !was_missed).map_or(u64::MAX, |it| it.saturating_sub(1));
         for (doc, summary) in copies.filter(|(doc, _)| !self.barred.contains(doc)) {
             let matches = || self.filter.matches(&words, doc, summary);
-            if !self.filter.is_past(doc, summary) && matches() {
-                found.push((doc, summary));
-            } else if self.doubted.contains(&doc) && !(was_missed && matches()) {
+            let rank_ms = self.filter.rank_ms(summary, learnt_by_ms);
+            if !self.filter.is_past((rank_ms, doc)) && matches() {
+                found.push((doc, (summary, rank_ms)));
+            } else if self.doubted.contains(&doc) && !matches() {
                 objections.push((doc, (summary.changed_ms, standing(doc))));
+            } else if self.doubted.contains(&doc) && !was_missed {
+                // However old this copy is, it has put the document on an earlier page.
+                objections.push((doc, (u64::MAX, Standing::Current)));
             }
         }
-        cut(&mut found, self.filter.page_size(), |summary| self.filter.rank_ms(summary));
-        let listed = found.into_iter().map(|(doc, summary)| {
-            let at_best = if self.filter.came_late(summary) { Standing::Behind } else { Standing::Current };
-            (doc, self.filter.listing(summary), standing(doc).min(at_best))
+        cut(&mut found, self.filter.page_size(), |(_, rank_ms)| *rank_ms);
+        let listed = found.into_iter().map(|(doc, (summary, rank_ms))| {
+            let at_best = if self.filter.came_late(summary, rank_ms) { Standing::Behind } else { Standing::Current };
+            (doc, self.filter.listing(summary, rank_ms), standing(doc).min(at_best))
         });
         Offer { listed: listed.collect(), objections }
     }

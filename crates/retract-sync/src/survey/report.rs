@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Asker;
-use super::page::{Offer, Sieve, Standing, Wanted};
+use super::page::{FirstPages, Offer, Sieve, Standing, Wanted};
 use crate::catalog::CopyRole;
 use crate::contacts::Reach;
 use crate::wire::{Message, Question, Report, Stamp};
-use crate::{DocId, Doubt, Names, Node, PeerId, Query, Summary};
+use crate::{DocId, Doubt, Names, Node, PeerId, Query, Summary, Time};
 
 const MAX_RELAYS: usize = 10_000;
 /// How long a survey can be under way, on slow links too.
@@ -64,6 +64,7 @@ pub(crate) struct Answering {
     delayed: Vec<Delayed>,
     /// Copies that were dropped lately, and when. Their new homes may have answered a survey before they had them.
     handed_on: VecDeque<(u64, DocId, Summary)>,
+    first_pages: FirstPages,
 }
 
 impl Answering {
@@ -165,7 +166,14 @@ impl Node {
             _ => delay,
         };
         let had_loss = matches!(question, Question::Client(Query::AcceptLoss(doc)) if self.accept_loss(*doc));
-        let (clock, handed_on) = (self.surveys.clock.read(self.now), &self.surveys.answering.handed_on);
+        let (clock, Answering { handed_on, first_pages, .. }) =
+            (self.surveys.clock.read(self.now), &mut self.surveys.answering);
+        let started = Time { steady_ms: self.started_ms, unix_ms: clock.process };
+        let restarted_ms = match question {
+            Question::List(wanted) => first_pages.note(&wanted.filter, started, self.now),
+            _ => None,
+        };
+        let has_handed_on = !handed_on.is_empty();
         Report {
             from: self.me,
             epoch: self.ring.epoch(),
@@ -180,7 +188,7 @@ impl Node {
             },
             unmet: if matches!(question, Question::List(_)) { self.unmet_partners() } else { Vec::new() },
             offer: match question {
-                Question::List(wanted) if doubt != Some(Doubt::DiskFailed) => self.offer(wanted),
+                Question::List(wanted) if doubt != Some(Doubt::DiskFailed) => self.offer(wanted, restarted_ms),
                 _ => Offer::default(),
             },
             authors: match question {
@@ -198,13 +206,13 @@ impl Node {
                 }
                 Question::Client(_) | Question::List(_) => had_loss,
             },
-            is_empty: handed_on.is_empty() && self.summaries().next().is_none(),
+            is_empty: !has_handed_on && self.summaries().next().is_none(),
             is_founder: self.contacts.is_founder,
             roster_trust: self.roster_trust(),
         }
     }
 
-    fn offer(&self, wanted: &Wanted) -> Offer {
+    fn offer(&self, wanted: &Wanted, restarted_ms: Option<u64>) -> Offer {
         let handed_on = self.surveys.answering.handed_on.iter().map(|(_, doc, summary)| (*doc, summary));
         let standing = |doc: DocId| match self.docs.get(&doc).filter(|it| it.role != CopyRole::Guest) {
             Some(replica) if replica.state.is_caught_up() && !self.is_known_to_lag(doc) => Standing::Current,
@@ -213,7 +221,7 @@ impl Node {
         };
         // A document that came twice would take two places on the page.
         let gone: BTreeMap<DocId, &Summary> = handed_on.filter(|(doc, _)| self.summary(*doc).is_none()).collect();
-        wanted.offer(self.me, self.summaries().chain(gone), standing)
+        wanted.offer(self.me, restarted_ms, self.summaries().chain(gone), standing)
     }
 
     pub(crate) fn on_report(&mut self, from: PeerId, id: u64, number: Option<u32>, report: Report) {
