@@ -1,6 +1,6 @@
 # known-8: what others did to one copy of a keyed edit was lost
 
-Fixed on servers. What is left on laptops is at the end. Also load-3 and check-2.
+Fixed, but for the case on laptops at the end. Also load-3 and check-2.
 
 **How it showed.** A keyed edit without `run` or `base` becomes a change on each peer that takes it. A lawyer corrected or deleted one
 copy. After the heal the text read `of a valid invoice signed.`, or `sixtysixty-five`, or the deleted words were back. A revert or
@@ -52,5 +52,14 @@ copying the same sentences, a later revert left them in another order or spacing
 Raising a level on the other copy as well would have been shorter, but would have changed a revert's `runs` and `whole`, and left reverts that came before the copies met without a report.
 `choices_about_either_copy_come_to_what_they_would_on_one_change` holds nine ways of reviewing against one change. Cost: every replica now reads the keys of a document with copies as they arrive.
 
-**Still open.** A laptop may write only in its owner's name, so one that holds both copies shows both until a server's withdrawal reaches it: `known_laptop_shows_both_copies.py`.
-Letting it write the withdrawal needs servers to take a change in another's name from a laptop, and was not tried.
+**Fourth try: laptops.** The promise checker failed T1 on three seeds of nine, each time in a read on the laptop, which held both copies and waited for a server to withdraw one.
+A decision is a run of its own, and its author means nothing. So a laptop now writes it in its owner's name, which servers take already (`reconcile_as`). It also writes
+operations again in its owner's runs. Servers treat its decision as they do each other's, and change it if they know better.
+Tests: `a_laptop_shows_the_edit_once_with_no_server_in_reach`, `so_does_typing_on_laptops_that_merge_what_they_may`, `known_laptop_shows_both_copies.py`.
+
+Two other ways were thought through and dropped. Holding the second copy back would hold back all that builds on it. Letting servers take changes in others' names
+from a laptop needs them to replay what it knew, and one wrong refusal would strand all its later work.
+
+Cost: one more small change for such a pair, unsaved until a server takes it. The owner then counts among the document's authors, as after setting its title.
+
+**Still open, in `copies::open`.** If other people have corrected both copies, a laptop cannot write their edits again. The corrections of the withdrawn copy stand adrift there until a server answers.

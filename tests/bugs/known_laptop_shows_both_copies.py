@@ -1,7 +1,6 @@
 """A laptop that gets both copies of a keyed edit shows its words twice, until a server's withdrawal of one arrives."""
 
 # needs: time
-# open, shows sometimes: known-8
 
 import subprocess
 import threading

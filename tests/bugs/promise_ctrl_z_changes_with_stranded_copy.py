@@ -2,8 +2,6 @@
 before it. The text must not change when the first copy arrives.
 """
 
-# open: ctrl-z-and-a-stranded-copy
-
 from _known import cluster, cut, heal, settle, text
 from _peers import new, ok, token, verdict
 

@@ -177,7 +177,8 @@ impl Document {
     /// The replaced operations that one builds on, unless its writer knew of that.
     fn astray(&self, op: Op) -> Option<SmallVec<[Op; 2]>> {
         let (history, chain) = (&self.history, self.history.chain(op.chain));
-        let can_build = chain.format > 1 && (chain.edits_text || history.is_of_reviewer(op));
+        let can_build =
+            chain.format > 1 && (history.is_of_reviewer(op) || chain.edits_text && history.may_continue(op));
         let mut named = can_build.then(|| history.named_by(op))?;
         // An aside goes with its edit.
         named.extend(history.reconciling.chains.contains(&op.chain).then(|| history.edit_of(op)).flatten());

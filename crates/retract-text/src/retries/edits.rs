@@ -5,7 +5,8 @@
 //! stands (`again.rs`), and whatever takes back one copy takes back the edit (`ties.rs`).
 //!
 //! Every server does this, and writes plain operations. What it aims at is a function of the changes held, so servers
-//! that decided on different knowledge agree once they have each other's changes.
+//! that decided on different knowledge agree once they have each other's changes. A laptop does all of it that it can in
+//! its owner's name.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,20 +18,27 @@ use crate::change::Role;
 use crate::checkout::{Standing, View};
 use crate::history::History;
 use crate::history::graph::Lvs;
-use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, Slots, Target};
-use crate::{ChangeId, Document, Key, Signature, Written};
+use crate::local::{ChainIx, Effect, Link, Lv, Op, Operation, Ops, RunIx, Slots, Target};
+use crate::{AuthorKind, ChangeId, Document, Key, Signature, Written};
 
 /// How far a replica has got with that. It is only a cache of what the history says.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reconciling {
     /// The operations before this came from a snapshot, whose writer had dealt with them.
     loaded: Lv,
+    /// During a laptop's call, the only author as whom it may write.
+    owner: Option<String>,
     keys_read: usize,
     /// The operations before these have been checked for building on a copy, and for having to be written again.
     surveyed_to: Lv,
     pub(super) mended_to: Lv,
     /// The copies that someone has built on, complete for the keys in `surveyed`.
     built_on: BTreeSet<Lv>,
+    /// The same for those on whose text someone took back or brought back an edit that a copy bears on. Copies differ in
+    /// their claims, so with another one that could come to other words than they saw.
+    relied_on: BTreeSet<Lv>,
+    /// The keys with a copy that is in a run, or that names its work.
+    bearing_on: BTreeMap<RunIx, BTreeSet<Key>>,
     surveyed: BTreeSet<Key>,
     undecided: BTreeSet<Key>,
     pub(super) ties_due: bool,
@@ -112,6 +120,43 @@ impl History {
         named
     }
 
+    /// The run of a copy, and those whose text or operations it names.
+    fn runs_named_by(&self, copy: Lv) -> BTreeSet<RunIx> {
+        let Ops { chain, start, end } = self.change_ops(copy);
+        let mut chains = vec![chain];
+        self.chain(chain).each_effect(start..end, |_, effect| match effect {
+            Effect::Delete(slots) | Effect::Cover(slots) | Effect::Keep(slots) => chains.push(slots.chain),
+            Effect::Inherit(other) | Effect::Excuse(other) | Effect::Op(_, other) => chains.push(other.chain),
+            _ => {}
+        });
+        chains.into_iter().map(|chain| self.chain(chain).run).collect()
+    }
+
+    /// The copies that a Ctrl-Z, a revert or an undo had seen stand, of the edits that bear on what it names.
+    fn relied_on_by(&self, op: Op) -> Vec<(Lv, Key)> {
+        let is_request = !self.is_aside(op) && (self.chain(op.chain).edits_text || self.is_of_reviewer(op));
+        let bearing = |effect: &Effect| match *effect {
+            Effect::Level { target, .. } | Effect::Target(Link::Withdraw, target) if is_request => {
+                self.reconciling.bearing_on.get(&self.targets[target as usize].run)
+            }
+            _ => None,
+        };
+        let keys = self.effects(op).iter().filter_map(bearing).flatten();
+        let copies = keys.flat_map(|&key| self.carriers(key).map(move |copy| (copy, key)));
+        let is_new = |copy: &Lv| self.reconciling.copies.contains(copy) && !self.reconciling.relied_on.contains(copy);
+        let saw = |copy: Lv| !self.saw_withdrawn(op, copy) && self.graph.reaches(&[self.change_at(op)], copy);
+        copies.filter(|(copy, _)| is_new(copy) && saw(*copy)).collect()
+    }
+
+    fn saw_withdrawn(&self, op: Op, copy: Lv) -> bool {
+        self.withdrawers(self.change_ops(copy)).any(|it| self.graph.reaches(&[self.change_at(op)], self.change_at(it)))
+    }
+
+    /// Whether this replica may add to the run of an operation.
+    pub(super) fn may_continue(&self, op: Op) -> bool {
+        self.reconciling.owner.as_ref().is_none_or(|owner| *owner == self.run_of(op.chain).opening.signature.author)
+    }
+
     pub(super) fn own_target(&self, ops: Ops) -> Target {
         Target { run: self.chain(ops.chain).run, edits: [ops].into(), own: true }
     }
@@ -175,9 +220,9 @@ impl View<'_> {
 
     /// The least is to stand. The first release let all stand, and what it stored must go on reading the same. Of equals
     /// the later is the retry, whose answer its client has.
-    fn rank(&self, copy: Lv, is_preferred: bool) -> (bool, bool, Reverse<u64>, ChangeId) {
+    fn rank<T>(&self, copy: Lv, merit: T) -> (bool, Reverse<T>, Reverse<u64>, ChangeId) {
         let opening = &self.history.run_of(self.history.graph.op(copy).chain).opening;
-        (opening.format > 1, !is_preferred, Reverse(opening.signature.time_ms), self.history.id(copy))
+        (opening.format > 1, Reverse(merit), Reverse(opening.signature.time_ms), self.history.id(copy))
     }
 
     /// The copy of a keyed edit that stands.
@@ -191,6 +236,15 @@ impl Document {
     /// a deletion to follow a hop. Call it after each new change until it gives `None`.
     pub fn reconcile(&mut self) -> Option<Written> {
         self.merge_copies().or_else(|| self.follow_hops())
+    }
+
+    /// The same for copies, on a replica that may write only as `owner`. What takes a change in another author's run is
+    /// left to the others.
+    pub fn reconcile_as(&mut self, owner: &str) -> Option<Written> {
+        self.history.reconciling.owner = Some(self.has_copies().then(|| owner.to_owned())?);
+        let written = self.merge_copies();
+        self.history.reconciling.owner = None;
+        written
     }
 
     /// It costs in proportion to the changes since a copy that is new.
@@ -236,6 +290,9 @@ impl Document {
                 let chains: Vec<ChainIx> = copies.iter().map(|&copy| self.history.graph.op(copy).chain).collect();
                 self.history.reconciling.chains.extend(chains);
                 self.history.reconciling.copies.extend(&copies);
+                for run in Vec::from_iter(copies.iter().flat_map(|&copy| self.history.runs_named_by(copy))) {
+                    self.history.reconciling.bearing_on.entry(run).or_default().insert(key);
+                }
                 if is_new || copies.iter().filter(|&&copy| self.view().retirers(copy).is_empty()).count() != 1 {
                     self.history.reconciling.surveyed.remove(&key);
                     self.reopen(key);
@@ -253,19 +310,15 @@ impl Document {
         }
     }
 
-    /// Finds out which copies have been built on, by writers who had not seen them withdrawn.
+    /// Finds out which copies have been built on or relied on, by writers who had not seen them withdrawn.
     fn survey(&mut self) {
         while self.history.reconciling.surveyed_to < self.history.graph.len {
             let (history, lv) = (&self.history, self.history.reconciling.surveyed_to);
             let (op, mut built_on, mut decided) = (history.graph.op(lv), Vec::new(), Vec::new());
             let edits_text = history.chain(op.chain).edits_text;
             for (copy, key) in history.named_by(op).into_iter().filter_map(|named| history.copy_at(named)) {
-                let (own, mut withdrawers) = (history.change_at(op), history.withdrawers(history.change_ops(copy)));
-                let is_known = copy == own || history.reconciling.built_on.contains(&copy);
-                if edits_text
-                    && !is_known
-                    && !withdrawers.any(|it| history.graph.reaches(&[own], history.change_at(it)))
-                {
+                let is_known = copy == history.change_at(op) || history.reconciling.built_on.contains(&copy);
+                if edits_text && !is_known && !history.saw_withdrawn(op, copy) {
                     built_on.push((copy, key));
                 }
             }
@@ -279,9 +332,12 @@ impl Document {
                 decided.extend(first.and_then(|first| history.copy_at(first)).map(|(_, key)| key));
             }
             let binds = history.effects(op).iter().any(|it| it.binds() || matches!(it, Effect::Level { .. }));
+            let relied_on = history.relied_on_by(op);
             let state = &mut self.history.reconciling;
             (state.surveyed_to, state.ties_due) = (lv + 1, state.ties_due || binds);
             state.built_on.extend(built_on.iter().map(|(copy, _)| copy));
+            state.relied_on.extend(relied_on.iter().map(|(copy, _)| copy));
+            built_on.extend(relied_on);
             // One that stands has nothing to gain.
             built_on.retain(|&(copy, _)| !self.view().retirers(copy).is_empty());
             built_on.into_iter().map(|(_, key)| key).chain(decided).for_each(|key| self.reopen(key));
@@ -291,10 +347,8 @@ impl Document {
     /// Withdraws the copies that are not to stand, with what was written again of them, and brings back the one that is.
     fn choose_copy(&mut self, key: Key) -> Option<Written> {
         let (history, copies) = (&self.history, self.history.edit_copies(key));
-        let mut ranked: Vec<_> = copies
-            .iter()
-            .map(|copy| (self.view().rank(*copy, history.reconciling.built_on.contains(copy)), *copy))
-            .collect();
+        let merit = |copy| [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy));
+        let mut ranked: Vec<_> = copies.iter().map(|&copy| (self.view().rank(copy, merit(copy)), copy)).collect();
         ranked.sort_unstable();
         let (mut releases, mut withdrawals, mut basis) = (Vec::new(), Vec::new(), copies.clone());
         for (place, &((is_withdrawable, ..), copy)) in ranked.iter().enumerate() {
@@ -323,11 +377,13 @@ impl Document {
         self.write_apart(winner, &operations, basis)
     }
 
-    /// Writes operations in a run of their own, which nothing can take back, in the name of the writer of `about`. Servers
-    /// that write the same on the same `basis` make one change.
+    /// Writes operations in a run of their own, which nothing can take back, in the name of the writer of `about` or
+    /// of the laptop's owner. Servers that write the same on the same `basis` make one change.
     pub(super) fn write_apart(&mut self, about: Op, operations: &[Operation], basis: Vec<Lv>) -> Option<Written> {
         let parents = (!operations.is_empty()).then(|| self.history.latest(basis))?;
         let Signature { author, kind, time_ms, .. } = self.history.run_of(about.chain).opening.signature.clone();
+        let (author, kind) =
+            self.history.reconciling.owner.clone().map_or((author, kind), |it| (it, AuthorKind::Person));
         let (label, origin) = Default::default();
         let signature = Signature { author, kind, label, origin, time_ms, nonce: 0, automatic: false, token: None };
         let written = self.open_on(Role::Attributes, &signature, operations, None, parents);

@@ -188,6 +188,7 @@ impl Document {
                 && history.effects(op).contains(&Effect::Target(Link::Withdraw, target))
                 && self.present.standing(op) == Standing::InEffect
                 && !history.only_withdrew_copy(op)
+                && history.may_continue(op)
         };
         let lacking = |&target: &u32| {
             let ctrl_z = history.uses(target).links.iter().copied().find(|&op| is_ctrl_z(op, target))?;

@@ -43,7 +43,16 @@ impl Document {
     }
 
     fn reconciled(&mut self) -> usize {
-        let written = std::iter::from_fn(|| self.reconcile()).take(500).count();
+        self.reconciled_on(None)
+    }
+
+    /// On the laptop of some owner, or on a server.
+    fn reconciled_on(&mut self, laptop: Option<&str>) -> usize {
+        let next = || {
+            let Some(owner) = laptop else { return self.reconcile() };
+            self.reconcile_as(owner).inspect(|it| assert_eq!(self.signature(it.id.run).unwrap().author, owner))
+        };
+        let written = std::iter::from_fn(next).take(500).count();
         assert!(written < 500, "it never ends");
         written
     }
@@ -65,12 +74,17 @@ fn took<const N: usize>(find: &str, insert: &str) -> ([Document; N], [ChangeId; 
 
 /// All hear of each other at once, each decides for itself, and so on until none has more to write.
 fn heal(sides: &mut [Document]) -> String {
+    heal_with(sides, &[])
+}
+
+/// The first sides are the `laptops` of some owners.
+fn heal_with(sides: &mut [Document], laptops: &[&str]) -> String {
     for _ in 0..20 {
         let before = sides.to_vec();
         let mut is_done = true;
-        for (side, own) in sides.iter_mut().zip(&before) {
+        for (index, (side, own)) in sides.iter_mut().zip(&before).enumerate() {
             before.iter().for_each(|other| side.pull(other));
-            side.reconciled();
+            side.reconciled_on(laptops.get(index).copied());
             is_done &= side.version() == own.version();
         }
         if is_done {
@@ -196,17 +210,17 @@ fn a_row_of_keyed_edits_that_each_side_took_keeps_its_order() {
 }
 
 /// Each of three sides types, key by key, in a word of its own. They hear of each other in any order.
-fn typed_at_random(seed: u64) -> ([Document; 3], [RunId; 3]) {
+fn typed_at_random(seed: u64, laptops: &[&str]) -> ([Document; 3], [RunId; 3]) {
     let mut rng = Rng::with_seed(seed);
     let mut words = ["alpha", "bravo", "charlie"].map(String::from);
     let (mut sides, _) = took::<3>("days", "days <alpha> and [bravo] or {charlie}");
-    let runs = sides.each_mut().map(|side| side.begin("lawyer"));
+    let runs = [0, 1, 2].map(|side| sides[side].begin(laptops.get(side).unwrap_or(&"lawyer")));
     for _ in 0..rng.usize(..25) {
         let (here, there) = (rng.usize(..3), rng.usize(..3));
         if rng.usize(..4) == 0 {
             let other = sides[there].clone();
             sides[here].pull(&other);
-            sides[here].reconciled();
+            sides[here].reconciled_on(laptops.get(here).copied());
             continue;
         }
         let (word, start) = (&mut words[here], sides[here].text().find(['<', '[', '{'][here]).unwrap() + 1);
@@ -215,16 +229,83 @@ fn typed_at_random(seed: u64) -> ([Document; 3], [RunId; 3]) {
             if at < word.len() && rng.bool() { (1, String::new()) } else { (0, rng.lowercase().into()) };
         word.replace_range(at..at + delete, &insert);
         sides[here].splice(runs[here], start + at, delete, &insert);
-        sides[here].reconciled();
+        sides[here].reconciled_on(laptops.get(here).copied());
     }
     let [a, b, c] = words;
-    assert_eq!(heal(&mut sides), TERMS.replace("days", &format!("days <{a}> and [{b}] or {{{c}}}")), "seed {seed}");
+    assert_eq!(
+        heal_with(&mut sides, laptops),
+        TERMS.replace("days", &format!("days <{a}> and [{b}] or {{{c}}}")),
+        "seed {seed}"
+    );
     (sides, runs)
 }
 
 #[test]
 fn any_typing_on_any_copies_comes_to_the_same_as_on_one() {
-    (0..150).for_each(|seed| _ = typed_at_random(seed));
+    (0..150).for_each(|seed| _ = typed_at_random(seed, &[]));
+}
+
+#[test]
+fn so_does_typing_on_laptops_that_merge_what_they_may() {
+    (0..150).for_each(|seed| _ = typed_at_random(seed, &["ada", "bob"][..=seed as usize % 2]));
+}
+
+#[test]
+fn a_laptop_shows_the_edit_once_with_no_server_in_reach() {
+    for (side, way) in (0..10).map(|case| (case % 2, case / 2)) {
+        many_times(|| {
+            let ([one, other], copies) = took::<2>("days", "days of a valid invoice");
+            let mut sides = [created(TERMS), one, other];
+            let words = match way {
+                0 => " of a valid invoice",
+                1 => (sides[1 + side].correct("lee", "valid", "signed"), " of a signed invoice").1,
+                2 => (sides[1 + side].take_back(copies[side].run), "").1,
+                3 => (sides[1 + side].ctrl_z(copies[side], false), "").1,
+                _ => {
+                    sides[1 + side].correct("ada", "valid", "signed");
+                    sides[2 - side].correct("ada", "invoice", "bill");
+                    " of a signed bill"
+                }
+            };
+            let ([laptop, servers @ ..], wanted) = (&mut sides, TERMS.replace("days", &format!("days{words}")));
+            for server in servers {
+                laptop.pull(server);
+                laptop.reconciled_on(Some("ada"));
+            }
+            assert_eq!(laptop.text(), wanted, "{way}");
+            assert_eq!(heal_with(&mut sides, &["ada"]), wanted);
+        });
+    }
+}
+
+/// The copy in the run of the earlier edit has no claim on that, and the other has.
+#[test]
+fn what_taking_back_an_earlier_edit_left_stays_when_another_copy_arrives() {
+    for (side, is_revert, is_late) in (0..8).map(|case| (case % 2, case & 2 > 0, case & 4 > 0)) {
+        many_times(|| {
+            let mut base = created(TERMS);
+            let first = base.correct("agent", "thirty", "sixty");
+            let mut sides = [base.clone(), base.clone(), base];
+            let runs = [first.run, sides[1].begin("agent")];
+            for side in 0..2 {
+                sides[side].swap(runs[side], "sixty", "ninety", Some(key()));
+            }
+            if is_late {
+                let [one, other, third] = &mut sides;
+                [one, other].into_iter().for_each(|side| third.pull(side));
+                third.reconciled();
+                *third = Document::load(&third.save()).unwrap();
+            }
+            if is_revert {
+                sides[side].revert(&Selection::Span { first, last: first }, &fresh("reviewer"), None).unwrap();
+            } else {
+                let undo = OwnUndo { run: runs[side], base: None, first, last: first, redo: false, key: None };
+                sides[side].undo_own(&undo).unwrap();
+            }
+            let left = sides[side].text();
+            assert_eq!(heal(&mut sides), left, "{side} {is_revert} {is_late}");
+        });
+    }
 }
 
 #[test]
@@ -409,7 +490,7 @@ fn a_keep_of_either_copy_beats_a_revert_at_the_same_time() {
 #[test]
 fn a_redline_shows_each_typed_letter_once() {
     for seed in 0..150 {
-        let (sides, runs) = typed_at_random(seed);
+        let (sides, runs) = typed_at_random(seed, &[]);
         for passage in runs.into_iter().flat_map(|run| sides[0].redline(run).unwrap()) {
             let letters = |text: &str| text.chars().filter(char::is_ascii_lowercase).count();
             assert!(letters(&passage.written) <= letters(&passage.present), "{passage:?}");
@@ -432,5 +513,21 @@ fn a_runs_last_change_does_not_depend_on_whether_its_close_or_an_aside_came_firs
         sides[1 - undoer].reconciled();
         heal(&mut sides);
         assert_eq!(sides[0].run(run).unwrap().last, sides[1].run(run).unwrap().last);
+    }
+}
+
+/// Faults that are known. Each test states what is right, and loses its mark with the fault.
+mod open {
+    use super::*;
+
+    #[test]
+    #[should_panic = "known-8"]
+    fn a_laptop_alone_shows_what_others_did_to_each_copy() {
+        let ([mut laptop, mut server], _) = took::<2>("days", "days of a valid invoice");
+        laptop.correct("kim", "valid", "signed");
+        server.correct("lee", "invoice", "bill");
+        laptop.pull(&server);
+        laptop.reconciled_on(Some("ada"));
+        assert_eq!(laptop.text(), TERMS.replace("days", "days of a signed bill"), "known-8");
     }
 }
