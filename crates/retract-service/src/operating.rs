@@ -38,6 +38,11 @@ pub(super) fn twins(node: &Node, statuses: &[Status]) -> Vec<Twin> {
 pub(super) async fn drain(api: Api, caller: Caller, Body(request): Body<Drain>) -> Result<Reply<Draining>> {
     caller.require_admin()?;
     let members = if request.cancel {
+        if api.core.peek(|node| node.is_staying(&request.machine)) {
+            let silent = survey(&api, &caller, Query::Status).await?.silent;
+            api.core.recheck(&caller.0)?;
+            api.core.peek(|node| node.check_no_order_is_unheard(&request.machine, &silent))?;
+        }
         api.core.with(|node, now| node.call_off_drain(now, &request.machine))?
     } else {
         let statuses = survey(&api, &caller, Query::Status).await?.statuses;

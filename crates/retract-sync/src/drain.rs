@@ -123,6 +123,23 @@ impl Node {
         Ok(self.order(leaving.into_iter().map(ordered).collect()))
     }
 
+    /// Members go by this name, and this peer knows of no order for any of them to leave.
+    pub fn is_staying(&self, name: &str) -> bool {
+        let named = named(self.members(), name);
+        !named.is_empty() && named.iter().all(|member| member.state == MemberState::Active)
+    }
+
+    /// An order that this peer has not heard of cannot be called off here. `silent` is from a survey made just now.
+    pub fn check_no_order_is_unheard(&self, name: &str, silent: &[PeerId]) -> Result<(), Error> {
+        let is_unsure = |it: &Member| if it.is_laptop() { !silent.is_empty() } else { silent.contains(&it.id()) };
+        if self.is_staying(name) && named(self.members(), name).iter().any(is_unsure) {
+            return Err(Error::Refused(
+                "this server knows of no drain of it, but is out of touch with servers that may; ask one of those",
+            ));
+        }
+        Ok(())
+    }
+
     /// Has the members that go by this name stay, and gives those that were on their way out. A server that has left may
     /// have been switched off for good, so only a laptop comes back from there.
     pub fn call_off_drain(&mut self, now: Time, name: &str) -> Result<Vec<Member>, Error> {
@@ -145,14 +162,16 @@ impl Node {
     }
 
     /// Takes back each member that was given up by a peer which had yet to hear of an earlier loss, as when two are given up
-    /// at once. It is then waited for, just as if the order had been refused. Every server comes to the same entry.
+    /// at once, or which counted on this server while it was off. It is then waited for, just as if the order had been
+    /// refused. Every server comes to the same entry.
     pub(crate) fn void_rash_orders(&mut self) {
         let is_rash = |it: &Member| self.losses_unshown_by(it).any(|loss| loss < (it.marks.lost, it.id()));
         let has_copies = |it: &Member| !it.is_laptop() || self.summaries().any(|(_, doc)| doc.pins.contains(&it.id()));
         let ordered = self.roster.iter().filter(|it| it.is_given_up() && it.marks.is_provisional);
-        let void =
-            ordered.filter(|it| !self.own_entry().is_laptop() && it.id() != self.me && is_rash(it) && has_copies(it));
+        let is_void = |it: &Member| (is_rash(it) && has_copies(it)) || self.may_have_failed(it);
+        let void = ordered.filter(|it| !self.own_entry().is_laptop() && it.id() != self.me && is_void(it));
         for member in Vec::from_iter(void.map(|it| reinstated(Member::clone(it)).raised(1))) {
+            self.roster.unmet.extend((!member.is_laptop()).then_some(member.id()));
             self.adopt(member);
         }
     }

@@ -102,6 +102,7 @@ impl Node {
         let more = key_mark.to_vec();
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
+                self.knowledge.losses.shown_before = stored.marks.is_known.then_some(stored.marks.shown);
                 let moved = stored.profile != profile;
                 let start = if stored.is_laptop() { Start::Stored } else { Start::Unstored(stored.life.nonce) };
                 let past_visitors = self.past_visitors_after(&stored);
@@ -214,7 +215,13 @@ impl Node {
         }
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);
         let is_news = self.roster.is_news(&theirs);
-        let own = self.with_doubts_of(&theirs, own);
+        let mut own = self.with_doubts_of(&theirs, own);
+        if theirs.life != own.life && theirs.marks.is_known && theirs.state != MemberState::Left {
+            let shown_before = &mut self.knowledge.losses.shown_before;
+            *shown_before = Some(theirs.marks.shown).max(*shown_before);
+            // For the next life's sake. A later life is a twin's, which has shown only its own copies.
+            own.marks.shown = own.marks.shown.max(if theirs.life < own.life { theirs.marks.shown } else { 0 });
+        }
         if !is_news || is_undecided {
             return self.adopt(Member { marks: Marks { is_known, ..own.marks }, ..own });
         }
@@ -296,6 +303,8 @@ impl Node {
         let former: Vec<Member> = former.collect();
         if peer == self.me && !former.is_empty() {
             self.knowledge.losses.note_lost_disk();
+            let shown = former.iter().filter(|it| it.marks.is_known).map(|it| it.marks.shown).max();
+            self.knowledge.losses.shown_before = shown.max(self.knowledge.losses.shown_before);
         }
         former.into_iter().for_each(|entry| self.adopt(entry));
     }

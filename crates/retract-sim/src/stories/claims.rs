@@ -397,7 +397,7 @@ fn a_disk_that_breaks_under_a_first_snapshot_is_not_asked_to_drop_it() {
             sim.world().peers[2].disk = MemoryDisk::default();
             sim.world().start(2);
             sim.world().peers[2].disk.fail_after(Some(steps));
-            pass(sim, 15).await;
+            pass(sim, 45).await;
         });
     }
 }
@@ -412,11 +412,25 @@ fn copies_are_not_at_rest_until_the_scrub_has_found_the_damage() {
             ada.require::<Value>(0, &Request::post("/v1/docs", terms)).await;
         }
         pass(sim, 5).await;
-        sim.world().stop(1, true);
-        (0..20).for_each(|_| sim.world().corrupt(1, "doc-"));
-        sim.world().start(1);
-        await_copies(sim).await;
-        let stored = crate::copies::durable_bytes(&sim.world().peers[1].disk);
-        assert!(stored.len() == 20 && stored.values().all(|it| !it.damaged));
+        for _ in 0..8 {
+            sim.world().stop(1, true);
+            sim.world().corrupt(1, "doc-");
+            sim.world().start(1);
+            await_copies(sim).await;
+            let stored = crate::copies::durable_bytes(&sim.world().peers[1].disk);
+            assert!(stored.len() == 20 && stored.values().all(|it| !it.damaged));
+        }
+    });
+}
+
+#[test]
+fn a_server_that_has_not_heard_of_a_drain_does_not_say_that_it_is_called_off() {
+    play(5, 3, async |sim, admin, _| {
+        let order = |cancel| Request::post("/v1/cluster/drain", json!({"machine": "m4", "cancel": cancel}));
+        admin.require::<Value>(1, &order(true)).await;
+        cut_off(sim, &[1], 1);
+        admin.require::<Value>(0, &order(false)).await;
+        assert!(admin.ask::<Value>(1, &order(true), None).await.refusal().is_some());
+        cut_off(sim, &[1], -1);
     });
 }

@@ -24,8 +24,10 @@ pub(crate) struct Losses {
     /// This peer has lost data, and the roster does not say so yet.
     pub is_unannounced: bool,
     is_of_disk: bool,
-    /// It has started on a used folder, and has yet to make a ring of another machine's roster.
+    /// It has had an earlier life, and has yet to make a ring of another machine's roster in this one.
     pub is_roster_old: bool,
+    /// The last loss that an earlier life has shown its copies for. `None` if none can have saved anything.
+    pub shown_before: Option<u64>,
     showing: Option<Showing>,
     newcomers: newcomers::Newcomers,
     visits: visits::Visits,
@@ -34,7 +36,7 @@ pub(crate) struct Losses {
 impl Losses {
     /// The folder is new, or older than this peer's last start.
     pub fn note_lost_disk(&mut self) {
-        (self.is_unannounced, self.is_of_disk) = (true, true);
+        (self.is_unannounced, self.is_of_disk, self.is_roster_old) = (true, true, true);
     }
 }
 

@@ -561,3 +561,75 @@ fn restarts_before_a_machine_has_died_and_joins_after_it_need_no_explicit_order(
     assert!(!may_hide(&mut cluster, "ada"));
     cluster.drain("ada", "eve").unwrap();
 }
+
+#[test]
+fn an_order_is_void_if_it_counted_on_a_machine_that_comes_back_with_another_disk() {
+    for (is_emptied, is_heard_late) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut cluster = five();
+        cluster.written("ada", creation(DOC, "Pay.", None), 1_000).unwrap();
+        cluster.pass(5_000);
+        let homes = cluster.holders(DOC);
+        let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes[..2].contains(name)));
+        let old = if is_emptied { MemoryDisk::default() } else { cluster.peer(homes[1]).disk.durable_copy() };
+        rest.iter().for_each(|far| homes[..2].iter().for_each(|near| cluster.cut(near, far)));
+        cluster.append_saved(homes[0], DOC, " Mine.");
+        homes[..2].iter().for_each(|name| cluster.power_off(name));
+        cluster.heal();
+        if is_heard_late {
+            rest[..2].iter().for_each(|near| [rest[2], homes[1]].into_iter().for_each(|far| cluster.cut(near, far)));
+        }
+        cluster.pass(3_000);
+        cluster.drain(rest[0], homes[0]).unwrap();
+        cluster.pass(3_000);
+        cluster.peer(homes[1]).config.join = vec![rest[2].into()];
+        cluster.restart_with(homes[1], old);
+        if is_heard_late {
+            cluster.pass(5_000);
+            cluster.heal();
+        }
+        let case = format!("{is_emptied} {is_heard_late}");
+        assert!((0..60).all(|_| (cluster.pass(100), !says_safe(&mut cluster, rest[0])).1), "{case}");
+        assert!(matches!(cluster.drain(rest[0], homes[0]), Err(Error::Refused(_))), "{case}");
+        cluster.start(homes[0]);
+        cluster.pass(6_000);
+        assert!(says_safe(&mut cluster, rest[0]), "{case}");
+        assert_eq!(cluster.read(rest[0], DOC).unwrap(), "Pay. Mine.");
+    }
+}
+
+#[test]
+fn so_is_one_for_a_laptop_whose_home_was_off() {
+    for is_emptied in [true, false] {
+        let (mut cluster, doc) = office();
+        let old = if is_emptied { MemoryDisk::default() } else { cluster.peer("ada").disk.durable_copy() };
+        strand(&mut cluster, doc);
+        cluster.power_off("ada");
+        cluster.heal();
+        cluster.pass(3_000);
+        cluster.drain("ben", "laptop").unwrap();
+        cluster.pass(3_000);
+        cluster.restart_with("ada", old);
+        assert_waits_for_the_laptop(&mut cluster, doc);
+    }
+}
+
+#[test]
+fn but_an_order_that_all_have_seen_through_outlasts_any_restart_or_new_disk() {
+    let mut cluster = five();
+    let old = cluster.peer("dot").disk.durable_copy();
+    cluster.power_off("eve");
+    cluster.pass(3_000);
+    cluster.drain("ada", "eve").unwrap();
+    assert!((0..100).any(|_| (cluster.pass(100), says_safe(&mut cluster, "ada")).1));
+    let own = cluster.peer("dot").disk.durable_copy();
+    for disk in [own, old, MemoryDisk::default(), MemoryDisk::default()] {
+        cluster.restart_with("dot", disk);
+        cluster.pass(60);
+    }
+    cluster.add("fay", |_| {});
+    cluster.pass(1_000);
+    cluster.power_off("fay");
+    cluster.start("fay");
+    cluster.pass(6_000);
+    assert!(says_safe(&mut cluster, "ada"));
+}

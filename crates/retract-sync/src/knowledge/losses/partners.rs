@@ -3,9 +3,9 @@
 //!
 //! No start can rule that out, nor that a server which had long been silent came back after the copy was made. So each
 //! is *unmet* from the start until this server has all that it holds. While an unmet server is silent no list is whole,
-//! and it is given up only on an explicit order.
+//! and it is given up only on an explicit order. A plain order that this server was away for is void.
 
-use crate::{MemberState, Node, PeerId};
+use crate::{Member, MemberState, Node, PeerId};
 
 impl Node {
     /// Call it on each new ring. The stored roster may be old too, so this goes on until another machine's has come.
@@ -26,6 +26,22 @@ impl Node {
         self.gossip.store_in_time();
     }
 
+    /// The member was given up on the belief that this server has all that the two had saved. It stopped before it had
+    /// handed that on, and has not met the member since.
+    pub(crate) fn may_have_failed(&self, member: &Member) -> bool {
+        let (own, losses) = (self.own_entry(), &self.knowledge.losses);
+        let is_unmet = if member.is_laptop() {
+            let was_here = own.past_visitors.iter().any(|past| past.laptops.contains(&member.id()));
+            losses.is_roster_old && (was_here || self.is_awaited(member.id()))
+        } else {
+            losses.is_roster_old || self.roster.unmet.contains(&member.id())
+        };
+        is_unmet
+            && losses.shown_before.is_some_and(|shown| shown < member.marks.lost)
+            && own.state != MemberState::Left
+            && own.profile.machine != member.profile.machine
+    }
+
     pub(crate) fn unmet_partners(&self) -> Vec<PeerId> {
         self.roster.unmet.iter().copied().collect()
     }
@@ -40,7 +56,8 @@ impl Node {
     pub(crate) fn review_partners(&mut self) {
         for peer in self.unmet_partners() {
             let has_left = self.member(peer).is_none_or(|it| it.state == MemberState::Left);
-            if has_left || (self.links.is_server(peer) && !self.is_behind(peer)) {
+            // The next ring may void the order.
+            if (has_left && !self.gossip.is_ring_stale()) || (self.links.is_server(peer) && !self.is_behind(peer)) {
                 self.forget_partner(peer);
             } else {
                 // It may be no neighbour.
