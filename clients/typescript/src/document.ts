@@ -25,6 +25,14 @@ export interface RevertOptions {
 
 const unit = "utf16";
 
+/** The version of the reply that listed a spot, by its `ids`, which a shallow copy of the spot shares. */
+const readAt = new WeakMap<string[], string>();
+
+function dated<T extends { version: string; spots: replies.Spot[] }>(reply: T): T {
+  for (const spot of reply.spots) readAt.set(spot.ids, reply.version);
+  return reply;
+}
+
 /** Whether a peer has answered that it lacks a version, a run or the whole document. */
 function isLacking(error: unknown): error is Refused {
   return error instanceof Refused && ["missing_changes", "not_found"].includes(error.code);
@@ -156,16 +164,16 @@ export class Document {
   }
 
   revert(selection: Selection, options: RevertOptions = {}): Promise<replies.RevertReply> {
-    return this.#write(["reverts"], { ...selection, ...options, unit });
+    return this.#write<replies.RevertReply>(["reverts"], { ...selection, ...options, unit }).then(dated);
   }
 
   /** Undoes a revert, a settlement or an undo. */
   undo(revert: string, reason?: string): Promise<replies.RevertReply> {
-    return this.#write(["reverts", revert, "undo"], { reason, unit });
+    return this.#write<replies.RevertReply>(["reverts", revert, "undo"], { reason, unit }).then(dated);
   }
 
   report(revert: string): Promise<replies.Report> {
-    return this.#get(["reverts", revert]);
+    return this.#get<replies.Report>(["reverts", revert]).then(dated);
   }
 
   /** The reverts, settlements and undos, newest first. */
@@ -175,12 +183,16 @@ export class Document {
 
   /** What nobody has settled yet. `spots` gathers it into decisions, the weightiest first. */
   places(): Promise<replies.Places> {
-    return this.#get(["places"]);
+    return this.#get<replies.Places>(["places"]).then(dated);
   }
 
-  /** Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`. */
-  settle(place: replies.Spot | string, action: replies.Settlement = "leave"): Promise<replies.Settled> {
+  /**
+   * Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`. It gets
+   * `conflict` if the place was edited since `previewed`, by default the version at which the spot was read.
+   */
+  settle(place: replies.Spot | string, action: replies.Settlement = "leave", options: { previewed?: string } = {}): Promise<replies.Settled> {
     const whole_spot = typeof place !== "string";
-    return this.#write(["places", whole_spot ? place.ids[0]! : place, "settle"], { action, whole_spot });
+    const previewed = options.previewed ?? (whole_spot ? readAt.get(place.ids) : undefined);
+    return this.#write(["places", whole_spot ? place.ids[0]! : place, "settle"], { action, whole_spot, previewed });
   }
 }

@@ -77,7 +77,7 @@ export class Run {
         if (error.code === "conflict") this.version = this.#adjusted = error.version;
         // A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
         if (error.code !== "no_match" || error.edit !== undefined) throw error;
-        return this.#send(edits, error.version, key, start, unread);
+        return this.#send(edits, error.version, key, start, true);
       }
     });
   }

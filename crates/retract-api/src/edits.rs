@@ -114,7 +114,7 @@ pub struct EditRequest {
 pub struct EditReply {
     pub change: String,
     pub run: String,
-    /// Names the text at `base` with these edits applied, so it can be the next `base`.
+    /// Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted`.
     pub version: String,
     pub saved: bool,
     /// False if the edits left the text as it was.
@@ -124,8 +124,8 @@ pub struct EditReply {
     /// For a repeat by `key` with quotes or whole texts: later edits of its own run have put back all that it changed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub undone: bool,
-    /// The last edit pasted text that others had changed since it was cut, and it arrived with their changes. Read the
-    /// text at `version` before you send offsets into it.
+    /// The text at `version` has others' changes in it: a quote was placed in the present text, or the last edit pasted
+    /// text that they had changed since it was cut. Read it before you send offsets or a whole text.
     #[serde(default, skip_serializing_if = "is_default")]
     pub adjusted: bool,
     /// For Ctrl-Z: the caller's words that stay, since they are the rest of a value or short replacement that someone

@@ -258,7 +258,9 @@ pub(crate) fn with_heading(text: &str, clauses: &[Clause], clause: &Clause, new:
     let bare_title = body.is_empty() && first.marker.is_none() && is_title(first.text);
     let (new_caption, same_title) = if bare_title { (first.text, true) } else { (new_caption, is_title(new_caption)) };
     let title_line = bare_title || first.is_caption();
-    if let Some(body) = after_repeated_number(&own, &first, new).filter(|_| !same_title) {
+    // A clause of one plain line may look like a title, as a party's name does, and yet be all its words.
+    let is_one_line = own.bytes.end == old.len() && own.heading.is_none() && body.is_empty();
+    if let Some(body) = after_repeated_number(&own, &first, new).filter(|_| !same_title && !is_one_line) {
         return with_heading(text, clauses, clause, body);
     }
     if begins_with_heading(&own, &first, same_title) {
@@ -282,10 +284,8 @@ pub(crate) fn with_heading(text: &str, clauses: &[Clause], clause: &Clause, new:
         return None;
     }
     // An item that is only a caption has no other words to rewrite.
-    let only_words = own.bytes.end == old.len()
-        && own.heading.is_none()
+    let only_words = is_one_line
         && !caption.is_empty()
-        && body.is_empty()
         && first.bytes.end == new.len()
         && (first.is_caption() && !first.is_stopped()
             || clause.number.as_ref().is_some_and(|number| number.ends_with(')')));

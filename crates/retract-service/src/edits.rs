@@ -48,9 +48,10 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     {
         return Err(Failure::bad("the `unit` of an edit's offsets belongs in its body"));
     }
+    let asked = base.clone().filter(|_| only_quotes);
     if let Some(first) = handle.first_copy(key).await? {
         let undone = wording::is_worded(&request.edits) && wording::is_undone(&handle, first).await?;
-        let Reply(status, receipt) = reply(&handle, Outcome::repeat(first), key, wait).await?;
+        let Reply(status, receipt) = reply(&handle, Outcome::repeat(first), (key, asked.as_ref()), wait).await?;
         return Ok(Reply(status, EditReply { undone, ..receipt }));
     }
     let splices = request.edits.iter().map(|edit| match edit {
@@ -70,7 +71,7 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
             Wording { handle: &handle, edits: Arc::new(request.edits), run, unit, key, wait }.write(base).await?
         }
     };
-    reply(&handle, outcome, key, wait).await
+    reply(&handle, outcome, (key, asked.as_ref()), wait).await
 }
 
 /// A move by clause or quote counts as one.
@@ -154,7 +155,13 @@ fn observe(
     Ok(Outcome { change, repeated: node.read(now, doc, |document| document.operations())? == before, resized: false })
 }
 
-async fn reply(handle: &Handle, outcome: Outcome, key: Option<Key>, wait: u64) -> Result<Reply<EditReply>> {
+/// `asked` is the base of a request that may have been placed in a later text instead.
+async fn reply(
+    handle: &Handle,
+    outcome: Outcome,
+    (key, asked): (Option<Key>, Option<&Version>),
+    wait: u64,
+) -> Result<Reply<EditReply>> {
     let Outcome { mut change, mut repeated, resized } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
@@ -167,8 +174,12 @@ async fn reply(handle: &Handle, outcome: Outcome, key: Option<Key>, wait: u64) -
     if let Some(standing) = handle.first_copy(key).await?.filter(|&standing| standing != change) {
         (change, repeated, saved) = (standing, true, handle.saved(standing, if saved { wait } else { 0 }).await?);
     }
-    let (reverted_by, adjusted) =
-        handle.read(|document| Ok((views::reverted_by(document, change.run), document.is_adjusted(&change)))).await?;
+    let about = |document: &mut Document| {
+        // A repeat may bring a base that this peer lacks.
+        let left_base = asked.is_some_and(|base| document.builds_beyond(&change, base).unwrap_or(true));
+        Ok((views::reverted_by(document, change.run), left_base || document.is_adjusted(&change)))
+    };
+    let (reverted_by, adjusted) = handle.read(about).await?;
     let (run, version) = (change.run.to_string(), Version::from(change).to_string());
     Reply::written(
         saved,
@@ -195,7 +206,7 @@ pub async fn undo_own(handle: Handle, Body(request): Body<UndoOwn>) -> Result<Re
     let key = handle.caller.key(request.key.as_deref(), &("undo own", first, last, request.redo, run, &base))?;
     let (doc, writer, wait) = (handle.doc, handle.caller.writer(), wait_ms(request.wait_ms));
     let receipt = async |outcome| {
-        let Reply(status, receipt) = reply(&handle, outcome, key, wait).await?;
+        let Reply(status, receipt) = reply(&handle, outcome, (key, None), wait).await?;
         let kept = handle.read(|document| Ok(document.left_by_undo(&first, &last)?)).await?;
         Ok(Reply(status, EditReply { kept, ..receipt }))
     };

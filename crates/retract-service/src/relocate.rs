@@ -1,12 +1,14 @@
 //! Moves that name their text and its destination by clause or by quote.
 
+use std::ops::Range;
+
 use retract_api::{Code, Named, Relocate};
-use retract_prose::{RelocateError, Side, Span};
+use retract_prose::{Difference, RelocateError, Side, Span};
 use retract_text::Unit;
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
-use super::resolve::{Naming, Placed, quote_failure, with_passages};
+use super::resolve::{Naming, Placed, before, quote_failure, quoted, with_passages};
 
 pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
     let (side, target) = match (&edit.before, &edit.after) {
@@ -41,6 +43,32 @@ pub fn place(text: &str, edit: &Relocate, unit: Unit) -> Result<Placed> {
         let is_unclear = !matches!(error, RelocateError::IntoItself | RelocateError::BeforeHeading);
         Failure::new(if is_unclear { Code::Ambiguous } else { Code::BadRequest }, error.to_string())
     })?;
-    let naming = |named: &Named| if named.find.is_some() { Naming::Quote } else { Naming::Bounds };
-    Ok((moves, vec![(naming(&edit.moved), passage), (naming(target), place)]))
+    let relied_on = |named: &Named, span: &Span| match named.find {
+        Some(_) => quoted(span, named.clause.as_ref()),
+        None => vec![(Naming::Bounds, span.chars.clone())],
+    };
+    let gaps = gaps_at(text, seams(&moves).into_iter().chain([passage.chars.start, passage.chars.end]));
+    Ok((moves, [relied_on(&edit.moved, &passage), relied_on(target, &place), gaps].concat()))
+}
+
+/// Where the moves among these steps part the text, as it was before the first step.
+fn seams(steps: &[Difference]) -> Vec<usize> {
+    let mut seams = Vec::new();
+    for step in steps.iter().rev() {
+        seams = seams.into_iter().flat_map(|at| before(at..at, step)).map(|it| it.start).collect();
+        if let Difference::Move { at, len, to } = *step {
+            seams.extend([at, at + len, to]);
+        }
+    }
+    seams
+}
+
+/// All the blank space around each offset.
+fn gaps_at(text: &str, offsets: impl Iterator<Item = usize>) -> Vec<(Naming, Range<usize>)> {
+    let gap = |at: usize| {
+        let (above, below) = text.split_at(text.char_indices().nth(at).map_or(text.len(), |(byte, _)| byte));
+        let is_blank = |c: &char| c.is_whitespace();
+        at - above.chars().rev().take_while(is_blank).count()..at + below.chars().take_while(is_blank).count()
+    };
+    offsets.map(|at| (Naming::Gap, gap(at))).collect()
 }

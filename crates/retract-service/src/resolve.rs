@@ -22,7 +22,7 @@ pub struct Resolved {
 }
 
 /// What a writer named, and so what must still hold of it.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 pub enum Naming {
     /// Nobody has edited these words, nor made them a part of a longer word or number.
     Quote,
@@ -30,6 +30,10 @@ pub enum Naming {
     Rewritten,
     /// The clause begins and ends where it did. What others type inside it travels with it.
     Bounds,
+    /// These words are still in the clause of this name.
+    Inside(String),
+    /// Nobody has edited this blank space, at which a move parts the text, nor begun a line at its edge.
+    Gap,
 }
 
 pub struct Reliance {
@@ -53,17 +57,17 @@ impl Resolved {
     }
 
     /// Notes a stretch of the text as the steps so far have left it.
-    fn rely_on(&mut self, edit: usize, naming: Naming, span: &Span) {
-        let mut parts = vec![span.chars.clone()];
+    fn rely_on(&mut self, edit: usize, naming: &Naming, stretch: Range<usize>) {
+        let mut parts = vec![stretch];
         for (difference, _) in self.differences.iter().rev() {
             parts = parts.into_iter().flat_map(|part| before(part, difference)).collect();
         }
-        self.relied_on.extend(parts.into_iter().map(|passage| Reliance { edit, naming, passage }));
+        self.relied_on.extend(parts.into_iter().map(|passage| Reliance { edit, naming: naming.clone(), passage }));
     }
 }
 
 /// Where a stretch was before a step. A move can have put it together from several.
-fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Vec<Range<usize>> {
+pub fn before(Range { start, end }: Range<usize>, difference: &Difference) -> Vec<Range<usize>> {
     match *difference {
         Difference::Splice(ref splice) | Difference::Restyle(ref splice) => {
             let inserted_end = splice.at + splice.insert.chars().count();
@@ -121,7 +125,7 @@ impl Resolver {
             };
             let (differences, named) =
                 placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
-            named.iter().for_each(|(naming, span)| self.resolved.rely_on(index, *naming, span));
+            named.into_iter().for_each(|(naming, stretch)| self.resolved.rely_on(index, &naming, stretch));
             self.done += 1;
             if self.done < edits.len() {
                 self.text = retract_prose::apply(text, &differences);
@@ -161,8 +165,14 @@ pub fn new_bytes(edit: &Edit) -> usize {
     }
 }
 
-/// What an edit comes to, and the passages that it named.
-pub type Placed = (Vec<Difference>, Vec<(Naming, Span)>);
+/// What an edit comes to, and the stretches that it relies on, in scalar values.
+pub type Placed = (Vec<Difference>, Vec<(Naming, Range<usize>)>);
+
+/// What a quote relies on, which may have named its clause.
+pub fn quoted(passage: &Span, clause: Option<&String>) -> Vec<(Naming, Range<usize>)> {
+    let namings = [Naming::Quote].into_iter().chain(clause.cloned().map(Naming::Inside));
+    namings.map(|naming| (naming, passage.chars.clone())).collect()
+}
 
 fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
     let span = |name| Ok(find_clause_to_write(text, &retract_prose::outline(text), name, unit)?.span.clone());
@@ -170,7 +180,7 @@ fn replace_quote(text: &str, quote: &Quote, unit: Unit) -> Result<Placed> {
     let passage = retract_prose::find_quote(text, &quote.find, within?.as_ref())
         .map_err(|error| quote_failure(text, error, unit))?;
     let steps = retract_prose::replace_match(text, &passage, &quote.find, &quote.replace);
-    Ok((steps.map_err(|error| quote_failure(text, error, unit))?, vec![(Naming::Quote, passage)]))
+    Ok((steps.map_err(|error| quote_failure(text, error, unit))?, quoted(&passage, quote.clause.as_ref())))
 }
 
 fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
@@ -186,7 +196,7 @@ fn replace_whole(text: &str, rewrite: &Rewrite, unit: Unit) -> Result<Placed> {
         | RewriteError::OtherClause(excerpts)) = &error;
         with_passages(Failure::new(Code::Ambiguous, error.to_string()), text, excerpts, unit)
     })?;
-    Ok((splices, vec![(Naming::Rewritten, clause.span.clone())]))
+    Ok((splices, vec![(Naming::Rewritten, clause.span.chars.clone())]))
 }
 
 pub fn quote_failure(text: &str, error: QuoteError, unit: Unit) -> Failure {

@@ -44,20 +44,26 @@ pub struct Since {
     now: Reading,
     /// In order: a stretch of the base, and what stands in its place now.
     changes: Vec<(Range<usize>, Range<usize>)>,
+    /// The ends of those stretches of the base in whose place a line ends now.
+    new_lines: FxHashSet<usize>,
 }
 
 impl Since {
     pub fn new(base: String, hunks: &[Hunk]) -> Self {
         let (mut changes, mut splices) = (Vec::<(Range<usize>, Range<usize>)>::new(), Vec::new());
+        let mut new_lines = FxHashSet::default();
         for Hunk { at, removed, inserted } in hunks {
             let (was, delete) = (at.chars as usize, removed.chars().count());
+            if inserted.contains(retract_prose::is_line_end) {
+                new_lines.extend([was, was + delete]);
+            }
             let at = changes.last().map_or(was, |(old, new)| new.end + was - old.end);
             changes.push((was..was + delete, at..at + inserted.chars().count()));
             splices.push(Splice { at, delete, insert: inserted.clone() });
         }
         let reading = |text| Reading { text, outline: OnceCell::new() };
         let now = if hunks.is_empty() { base.clone() } else { retract_prose::apply(&base, &splices) };
-        Self { now: reading(now), base: reading(base), changes }
+        Self { now: reading(now), base: reading(base), changes, new_lines }
     }
 
     pub fn into_present(self) -> String {
@@ -79,6 +85,10 @@ impl Since {
                 Naming::Quote => !self.touches(passage) && stays_whole(0) && stays_whole(1),
                 Naming::Rewritten => !self.touches(passage) && self.keeps_bounds(passage),
                 Naming::Bounds => self.keeps_bounds(passage),
+                Naming::Inside(name) => self.stays_inside(passage, name),
+                Naming::Gap => {
+                    !self.touches(passage) && ![passage.start, passage.end].iter().any(|at| self.new_lines.contains(at))
+                }
             }
         };
         (0..relied_on.len()).find(|&index| !holds(index)).map(|index| relied_on[index].edit)
@@ -112,6 +122,24 @@ impl Since {
             .is_some_and(|it| it.span.chars == now)
     }
 
+    /// Whether a passage has not left the clause of this name, as it does when someone splits that. If no clause has
+    /// the name any more, the words alone say what is meant.
+    fn stays_inside(&self, passage: &Range<usize>, name: &str) -> bool {
+        let holds = |clause: &Clause, passage: &Range<usize>| shared(&clause.span.chars, passage) == *passage;
+        let was_inside = find_clause_to_write(self.base.outline(), name).is_ok_and(|then| holds(then, passage));
+        let (now, holders) = (self.follow(passage), self.holders(name));
+        !was_inside || holders.is_empty() || holders.iter().any(|clause| holds(clause, &now))
+    }
+
+    /// The clauses of the present text that have this name.
+    fn holders(&self, name: &str) -> Vec<Clause> {
+        match find_clause_to_write(self.now.outline(), name) {
+            Ok(clause) => vec![clause.clone()],
+            Err(ClauseError::Ambiguous { candidates }) => candidates,
+            Err(ClauseError::NotFound { .. }) => Vec::new(),
+        }
+    }
+
     /// How many characters of a stretch of the present text were there at the base.
     fn old_in(&self, stretch: &Range<usize>) -> usize {
         let from = self.changes.partition_point(|(_, new)| new.end <= stretch.start);
@@ -141,12 +169,8 @@ impl Since {
             .flat_map(|(index, edit)| named_by(edit).into_iter().filter_map(move |(name, _)| Some((index, name?))));
         names.filter(|(_, name)| seen.insert(*name)).find_map(|(index, name)| {
             let then = find_clause_to_write(self.base.outline(), name).ok()?;
-            let holders = match find_clause_to_write(self.now.outline(), name) {
-                Ok(clause) => vec![clause.clone()],
-                Err(ClauseError::Ambiguous { candidates }) => candidates,
-                Err(ClauseError::NotFound { .. }) => return None,
-            };
-            if holders.iter().any(|now| self.is_same(then, now)) {
+            let holders = self.holders(name);
+            if holders.is_empty() || holders.iter().any(|now| self.is_same(then, now)) {
                 return None;
             }
             let code = if matches!(edits[index], Edit::Rewrite(_)) { Code::NoMatch } else { Code::Conflict };

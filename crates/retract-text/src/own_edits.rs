@@ -15,6 +15,14 @@ impl Document {
         self.lacks_edits_of(&(*change).into(), change.run)
     }
 
+    /// Whether a change was made on more than `base` and its run's opening. Costs in proportion to the changes between.
+    pub fn builds_beyond(&self, change: &ChangeId, base: &Version) -> Result<bool, Error> {
+        let (history, graph) = (&self.history, &self.history.graph);
+        let mut known = history.find_version(base)?;
+        known.push(history.lv(history.opening(self.find_edit_run(change.run)?)));
+        Ok(graph.parents(history.find_change(change)?.1).iter().any(|&parent| !graph.reaches(&known, parent)))
+    }
+
     /// The present text without a change and the later edits of its run, and without those later edits alone.
     pub fn texts_around(&mut self, change: &ChangeId) -> Result<[String; 2], Error> {
         let (run, history) = (self.find_edit_run(change.run)?, &self.history);

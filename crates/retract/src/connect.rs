@@ -76,7 +76,7 @@ pub fn short(id: &str) -> String {
     line(&id.chars().take(SHORT_ID).collect::<String>())
 }
 
-/// A short name for a passage or a place, whose IDs are long and start alike. Unlike a number in a list, it still
+/// A short name for a passage, whose IDs are long and start alike. Unlike a number in a list, it still
 /// names the same thing after others have typed.
 pub fn handle(id: &str) -> String {
     blake3::hash(id.as_bytes()).to_hex()[..6].into()
@@ -104,7 +104,7 @@ fn listed(entries: &[(String, String)]) -> String {
 }
 
 /// The one entry that `name` matched. Each entry is an ID and a description.
-fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<String> {
+pub fn only(what: &str, name: &str, mut matches: Vec<(String, String)>) -> Result<String> {
     match matches.len() {
         0 => Err(unknown(format!("there is no {what} {name:?}"))),
         1 => Ok(matches.remove(0).0),

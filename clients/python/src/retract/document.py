@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import datetime
-from typing import Any, TypedDict, Unpack
+from typing import TypeVar, Any, TypedDict, Unpack
 
 from . import replies
 from .decoding import decode
@@ -13,6 +13,10 @@ from .transport import Json, Transport
 
 # What a peer answers when it lacks a version, a run or the whole document.
 LACKING = ("missing_changes", "not_found")
+# The attribute in which a spot keeps the version of the reply that listed it.
+READ_AT = "_read_at"
+
+WithSpots = TypeVar("WithSpots", replies.Places, replies.Report, replies.RevertReply)
 
 
 class RevertOptions(TypedDict, total=False):
@@ -25,6 +29,12 @@ class RevertOptions(TypedDict, total=False):
     """The same for single passages, by their `id`."""
     previewed: str
     """The `version` of the dry run. The reply's `moved` says if the text has changed there since."""
+
+
+def _dated(reply: WithSpots) -> WithSpots:
+    for spot in reply.spots:
+        vars(spot)[READ_AT] = reply.version
+    return reply
 
 
 class Document:
@@ -149,25 +159,31 @@ class Document:
         return self._revert(options, author=author, since=since, until=until)
 
     def _revert(self, options: RevertOptions, **selection: Any) -> replies.RevertReply:
-        return decode(replies.RevertReply, self._write("reverts", **selection, **options))
+        return _dated(decode(replies.RevertReply, self._write("reverts", **selection, **options)))
 
     def undo(self, revert: str, reason: str = "") -> replies.RevertReply:
         """Undoes a revert, a settlement or an undo."""
-        return decode(replies.RevertReply, self._write("reverts", revert, "undo", reason=reason))
+        return _dated(decode(replies.RevertReply, self._write("reverts", revert, "undo", reason=reason)))
 
     def reverts(self, author: str | None = None) -> Iterator[replies.Revert]:
         """The reverts, settlements and undos, newest first."""
         return (decode(replies.Revert, revert) for revert in self._pages("reverts", author=author))
 
     def report(self, revert: str) -> replies.Report:
-        return decode(replies.Report, self._get("reverts", revert))
+        return _dated(decode(replies.Report, self._get("reverts", revert)))
 
     def places(self) -> replies.Places:
         """What nobody has settled yet. `spots` gathers it into decisions, the weightiest first."""
-        return decode(replies.Places, self._get("places"))
+        return _dated(decode(replies.Places, self._get("places")))
 
-    def settle(self, place: replies.Spot | str, action: replies.Settlement = "leave") -> replies.Settled:
-        """Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`."""
+    def settle(
+        self, place: replies.Spot | str, action: replies.Settlement = "leave", *, previewed: str | None = None
+    ) -> replies.Settled:
+        """Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`.
+
+        It gets `conflict` if the place was edited since `previewed`, by default the version at which the spot was read.
+        """
         id = place if isinstance(place, str) else place.ids[0]
-        reply = self._write("places", id, "settle", action=action, whole_spot=not isinstance(place, str))
+        seen = previewed or getattr(place, READ_AT, None)
+        reply = self._write("places", id, "settle", action=action, whole_spot=not isinstance(place, str), previewed=seen)
         return decode(replies.Settled, reply)

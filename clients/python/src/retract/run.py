@@ -135,7 +135,7 @@ class Run:
             # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
             if error.code != "no_match" or error.edit is not None:
                 raise
-            return self._send(edits, error.version, key, start, unread)
+            return self._send(edits, error.version, key, start, unread=True)
 
     def _send(self, edits: Sequence[Edit], base: str, key: str | None, start: str, unread: bool) -> EditReply:
         def advance(reply: Json) -> None:

@@ -108,7 +108,7 @@ async fn write(context: &Context, name: &DocName, label: String, edit: api::Edit
         }
         passages.unwrap_or_default().iter().for_each(|passage| say!("  {}", render::passage(passage)));
         if edited.adjusted {
-            say!("Others had changed this text since it was cut, and it arrived with their changes.");
+            say!("Others had just changed this text, and it has their changes in it.");
         }
         say!("{done} in run {}.", short(&edited.run));
     })

@@ -109,8 +109,7 @@ impl<'a> Marks<'a> {
             api::Stake::Words => "Wording",
             api::Stake::Form => "Spacing or punctuation",
         };
-        let id = spot.ids.first().map(|id| handle(id)).unwrap_or_default();
-        say!("\n{}  {}{stake}: {reading}", paint(FAINT, id), render::clause(&spot.clause));
+        say!("\n{}  {}{stake}: {reading}", paint(FAINT, short_name(spot)), render::clause(&spot.clause));
         spot.ids.iter().filter_map(|id| self.described.get(&**id)).for_each(|entry| say!("        {entry}"));
     }
 
@@ -123,6 +122,12 @@ impl<'a> Marks<'a> {
             }
         }
     }
+}
+
+/// It changes with what the spot says and with what a settlement would delete, so nobody settles what they have not read.
+pub fn short_name(spot: &api::Spot) -> String {
+    let removed = spot.outcomes.iter().flat_map(|outcome| &outcome.removes).map(|removal| &removal.text);
+    handle(&format!("{:?}", spot.ids.iter().take(1).chain([&spot.present]).chain(removed).collect::<Vec<_>>()))
 }
 
 pub fn kept(place: &api::Kept) -> String {

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use retract_client::api;
 
 use super::marks::{self, Marks};
 use super::{Action, Context, DocName, render};
 use crate::choice::Settlement;
-use crate::connect::{by_handle, short};
+use crate::connect::{only, short};
 use crate::terminal::{count, say};
 
 #[derive(clap::Args)]
@@ -44,15 +44,23 @@ pub struct Settle {
     /// As `retract places` names it, or the whole `id` of one entry to settle only that
     place: String,
     choice: Settlement,
+    /// With a whole `id`: the `version` that listed it. Nothing is settled if the place has been edited since
+    #[arg(long, value_name = "VERSION")]
+    previewed: Option<String>,
 }
 
 impl Action for Settle {
     async fn run(self, context: &Context) -> Result<ExitCode> {
         let (doc, _) = context.find(&self.doc).await?;
         let before = doc.places().await?;
-        let place = by_handle("unsettled place", &self.place, before.spots.iter().flat_map(|spot| &spot.ids))?;
+        let named = before.spots.iter().filter(|spot| marks::short_name(spot) == self.place);
+        let entry = before.spots.iter().flat_map(|spot| &spot.ids).filter(|id| **id == self.place);
+        let found = named.filter_map(|spot| spot.ids.first()).chain(entry).map(|id| (id.clone(), String::new()));
+        let place = only("unsettled place", &self.place, found.collect())
+            .context("a place gets a new name when it is edited, so read `retract places` again")?;
         let action = self.choice.into();
-        let request = api::Settle { action, whole_spot: place != self.place, ..Default::default() };
+        let previewed = self.previewed.or(Some(before.version));
+        let request = api::Settle { action, whole_spot: place != self.place, previewed, ..Default::default() };
         let receipt = doc.settle(&place, request).await?;
         // The settlement stands whatever happens from here on, so a later failure must not hide its receipt.
         let effect = match action {

@@ -259,6 +259,8 @@ pub struct Settle {
     /// From list_places.
     pub place: String,
     pub action: Settlement,
+    /// The `version` that list_places gave. Send it, so that nothing is settled if the place has been edited since.
+    pub previewed: Option<String>,
     /// Any text of your choice. A repeat with the same key gives the first receipt.
     pub key: Option<String>,
 }

@@ -32,7 +32,8 @@ impl Tools {
             let request = api::Settle { action: call.action.into(), whole_spot: true, ..Default::default() };
             let mut decision = Decision::new(&doc, &self.author, call.key, &(&call.place, &request)).await?;
             loop {
-                let keyed = api::Settle { key: Some(decision.key.clone()), ..request.clone() };
+                let (key, previewed) = (Some(decision.key.clone()), call.previewed.clone());
+                let keyed = api::Settle { key, previewed, ..request.clone() };
                 let api::Settled { version, saved, revert, .. } = doc.settle(&call.place, keyed).await?;
                 if !decision.is_meant_again(Some(&revert), false) {
                     let note = decision.note(Some(&revert));

@@ -110,8 +110,8 @@ impl Tools {
             "saved": reply.saved,
             "version": reply.version,
             "adjusted": reply.adjusted.then_some(
-                "Text that you had deleted and now wrote again counts as moved. Others changed it in between, \
-                 so it arrived with their changes and differs from what you sent. Read it again before you quote it.",
+                "Others have changed the text that you quoted or moved, and this `version` has their changes in it. \
+                 Text that you had deleted and now wrote again counts as moved. Read it again before you go on.",
             ),
             "note": note,
             "taken_back": self.taken_back(&reply.run, &reply.reverted_by),
