@@ -125,6 +125,18 @@ test("a reviewer chooses from the readings, and settles what is left", async () 
   expect((await theirs.places()).spots).toEqual(spots);
 });
 
+test("a spot that was edited since it was read is not settled", async () => {
+  const { doc, lawyer } = await start();
+  const { run } = await doc.withRun("Hasten", (run) => run.replace("post", "fax"));
+  const theirs = lawyer(0).document(doc.id);
+  await theirs.withRun("Correct", (run) => run.replace("fax", "telex"));
+  const { spots } = await theirs.revert({ run });
+  await theirs.withRun("Add", (run) => run.replace("telex", "telex or hand"));
+  await theirs.places();
+  await expect(theirs.settle(spots[0]!, "restore")).rejects.toMatchObject({ code: "conflict" });
+  expect((await theirs.read()).text).toContain("telex or hand");
+});
+
 test("a sentence that nobody has read is marked until it is settled", async () => {
   const { doc, lawyer } = await start();
   const { run } = await doc.withRun("Soften", (run) => run.replace("post", "email"));

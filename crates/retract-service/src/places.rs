@@ -72,13 +72,25 @@ pub async fn settle(handle: Handle, Name(place): Name, Body(request): Body<Settl
     if let Some(previewed) = &previewed {
         handle.await_version(previewed, wait_ms(request.wait_ms)).await?;
     }
-    let change = match handle.first_copy(key).await? {
+    let first = match handle.first_copy(key).await {
+        // The first release stored its keys without `whole_spot`.
+        Err(failure) if failure.code() == Code::KeyReused && !request.whole_spot => {
+            let key = handle.caller.key(request.key.as_deref(), &("settle", &place, request.action))?;
+            handle.first_copy(key).await
+        }
+        first => first,
+    };
+    let change = match first? {
         Some(first) => first,
         None => write(&handle, place, (views::action(request.action), request.whole_spot), previewed, key).await?,
     };
     let saved = handle.saved(change, wait_ms(request.wait_ms)).await?;
     let (version, revert) = (Version::from(change).to_string(), change.run.to_string());
-    let lost = move |document: &mut Document| Ok(views::outvoted(document, document.report(change.run)?.outvoted));
+    let lost = move |document: &mut Document| match document.revert_info(change.run) {
+        Some(_) => Ok(views::outvoted(document, document.report(change.run)?.outvoted)),
+        // A settlement of the first release is no vote.
+        None => Ok(Vec::new()),
+    };
     let outvoted = handle.review(&[change.run], lost).await?;
     Reply::written(saved, Settled { version, saved, revert, outvoted })
 }

@@ -1,12 +1,12 @@
-//! Taking back an author: their runs are reverted, and their reverts and undos of other people's work are lifted.
+//! Taking back an author: their runs are reverted, and their settlements, reverts and undos of other people's work are lifted.
 //!
-//! Each lift is an ordinary undo, and one of the [`crate::companions`] of the last change.
+//! Each lift is an undo, and one of the [`crate::companions`] of the last change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use retract_text::{
-    ChangeId, Choices, Document, Key, Preview, RevertInfo, RunId, Selection, Signature, Version, Written,
+    ChangeId, Choices, Document, Key, Lift, Preview, RevertInfo, RunId, Selection, Signature, Version, Written,
 };
 
 use crate::companions::draft_with_companions;
@@ -24,9 +24,16 @@ pub struct AuthorWork {
 
 impl AuthorWork {
     fn holds(&self, run: RunId, begun: &Signature) -> bool {
+        self.is_in_time(begun) && self.is_listed(run)
+    }
+
+    fn is_in_time(&self, begun: &Signature) -> bool {
         // The import has no time.
-        let in_time = (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms);
-        begun.author == self.author && in_time && self.only.as_ref().is_none_or(|only| only.contains(&run))
+        begun.author == self.author && (self.since_ms.max(1)..=self.until_ms).contains(&begun.time_ms)
+    }
+
+    fn is_listed(&self, run: RunId) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&run))
     }
 
     /// With those that are already taken back.
@@ -34,38 +41,17 @@ impl AuthorWork {
         document.runs().filter(|(run, begun)| self.holds(*run, begun)).map(|(run, _)| run).collect()
     }
 
-    /// Their reverts and undos of someone else's work that would not stand without them.
+    /// Their settlements, and their reverts and undos of someone else's work, that would not stand without them.
     pub fn lifts(&self, document: &Document) -> Vec<RunId> {
+        self.planned_lifts(document).into_iter().map(|lift| lift.revert).collect()
+    }
+
+    fn planned_lifts(&self, document: &Document) -> Vec<Lift> {
         let is_theirs = |run: RunId| document.signature(run).is_some_and(|begun| begun.author == self.author);
-        let is_held = |revert: &RunId| document.signature(*revert).is_some_and(|it| self.holds(*revert, it));
-        let made: Vec<RevertInfo> =
-            document.reverts().filter(is_held).filter_map(|it| document.revert_info(it)).collect();
-        // Where they undid their own step, the two cancel out.
-        let mut tipping: BTreeMap<RunId, bool> = BTreeMap::new();
-        let undone: BTreeMap<RunId, Option<RunId>> = made.iter().map(|it| (it.revert, it.undoes)).collect();
-        let (mut trial, mut holders) = (Trial::new(document), InForce::new(document));
-        let mut stands_alone = |info: &RevertInfo| {
-            if info.undone_by.is_some() || info.runs.iter().any(|&run| is_theirs(run)) {
-                return false;
-            }
-            if !tips(info.revert, &undone, &mut tipping) {
-                return false;
-            }
-            if !info.takes_back {
-                return info.undoes.is_some() && !info.redundant && trial.try_undo(info, &[info]).is_some();
-            }
-            let mut holds_any = false;
-            for &run in &info.runs {
-                let in_force = holders.on(run);
-                let others = in_force.iter().map(Rc::as_ref).filter(|other| !is_theirs(other.revert));
-                if trial.first_lifted(info, others).is_some() {
-                    return false;
-                }
-                holds_any |= in_force.iter().any(|other| other.revert == info.revert);
-            }
-            holds_any
-        };
-        made.iter().filter(|it| stands_alone(it)).map(|it| it.revert).collect()
+        let is_in_time = |step: RunId| document.signature(step).is_some_and(|begun| self.is_in_time(begun));
+        let mut lifts = document.lifts(is_in_time, is_theirs);
+        lifts.retain(|lift| self.is_listed(lift.revert));
+        lifts
     }
 
     /// The runs to revert: those that are not taken back already.
@@ -86,11 +72,11 @@ impl AuthorWork {
         choices: &'a Choices,
         signature: &'a Signature,
         key: Option<Key>,
-    ) -> (Vec<RunId>, impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + use<'a>) {
-        let (runs, mut lifts) = (self.selection(document), self.lifts(document));
+    ) -> (Vec<Lift>, impl FnOnce(&mut Document) -> Result<Written, retract_text::Error> + use<'a>) {
+        let (runs, mut lifts) = (self.selection(document), self.planned_lifts(document));
         let last = lifts.pop_if(|_| runs == Selection::Author(Vec::new()));
         (lifts, move |document: &mut Document| match last {
-            Some(last) => document.undo(last, signature, key),
+            Some(last) => document.lift(&last, signature, key),
             None => document.revert_with(&runs, choices, signature, key),
         })
     }
@@ -109,30 +95,18 @@ impl AuthorWork {
 
     /// What taking the author back would do now. With reverts to lift, it is tried on a copy.
     pub fn preview(&self, document: &mut Document, choices: &Choices) -> Result<Preview, retract_text::Error> {
-        let (selection, lifts) = (self.selection(document), self.lifts(document));
-        let Some(signature) = lifts.first().and_then(|&lift| document.signature(lift)) else {
+        let (selection, lifts) = (self.selection(document), self.planned_lifts(document));
+        let Some(signature) = lifts.first().and_then(|lift| document.signature(lift.revert)) else {
             return document.preview_with(&selection, choices);
         };
         let mut copy = document.clone();
         for lift in lifts {
-            copy.undo(lift, signature, None)?;
+            copy.lift(&lift, signature, None)?;
         }
         let preview = copy.preview_with(&selection, choices)?;
         copy.revert_with(&selection, choices, signature, None)?;
         Ok(Preview { hunks: copy.hunks_since(&document.version())?, ..preview })
     }
-}
-
-/// Whether a step ends an odd number of steps that each undid the one before. `undone` has the steps that count.
-fn tips(step: RunId, undone: &BTreeMap<RunId, Option<RunId>>, known: &mut BTreeMap<RunId, bool>) -> bool {
-    let back = |step: &RunId| undone[step].filter(|earlier| undone.contains_key(earlier));
-    // Marking each step as it is met also ends a line that a forged change has made into a ring.
-    let is_new = |step: &RunId| !known.contains_key(step) && known.insert(*step, false).is_none();
-    let line: Vec<RunId> = std::iter::successors(Some(step), back).take_while(is_new).collect();
-    for step in line.into_iter().rev() {
-        known.insert(step, !back(&step).is_some_and(|earlier| known[&earlier]));
-    }
-    known[&step]
 }
 
 /// Finds out what an undo would lift. Reverts of the same edits share one level, so undoing one overrules whoever

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use retract_text::{ChangeId, Document, Key, RunId, Signature, Written};
+use retract_text::{ChangeId, Document, Key, Lift, RunId, Signature, Written};
 
 use crate::{DocId, Error, InForce, Node, Time, Trial};
 
@@ -53,6 +53,10 @@ fn parts_beyond(document: &Document, revert: RunId, done: &[RunId]) -> Vec<RunId
 /// What an undo of a revert undoes besides that.
 pub fn undone_with(document: &Document, revert: RunId) -> Vec<RunId> {
     parts_beyond(document, revert, &[revert])
+}
+
+fn lifts_with(document: &Document, revert: RunId) -> Vec<Lift> {
+    undone_with(document, revert).into_iter().map(Lift::from).collect()
 }
 
 /// Whether a companion only does to a second copy of a request what another change does to the first.
@@ -117,7 +121,7 @@ impl Node {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<ChangeId, Error> {
-        let others = self.read(now, doc, |document| undone_with(document, revert))?;
+        let others = self.read(now, doc, |document| lifts_with(document, revert))?;
         self.write_with_companions(now, doc, &others, (signature, key), |document| {
             document.undo(revert, signature, key)
         })
@@ -128,7 +132,7 @@ impl Node {
         &mut self,
         now: Time,
         doc: DocId,
-        lifts: &[RunId],
+        lifts: &[Lift],
         (signature, key): (&Signature, Option<Key>),
         last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
     ) -> Result<ChangeId, Error> {
@@ -148,7 +152,7 @@ impl Node {
         signature: &Signature,
         key: Option<Key>,
     ) -> Result<Vec<Written>, retract_text::Error> {
-        draft_with_companions(copy, &undone_with(copy, revert), (signature, key), |it| it.undo(revert, signature, key))
+        draft_with_companions(copy, &lifts_with(copy, revert), (signature, key), |it| it.undo(revert, signature, key))
     }
 
     /// Writes a revert or an undo that a copy has made, after its companions. It is then as if made on another peer.
@@ -177,12 +181,12 @@ impl Node {
 /// An undo of each of `lifts`, unless the key has been used, and then the change that stands for them.
 pub(crate) fn draft_with_companions(
     copy: &mut Document,
-    lifts: &[RunId],
+    lifts: &[Lift],
     (signature, key): (&Signature, Option<Key>),
     last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
 ) -> Result<Vec<Written>, retract_text::Error> {
     let is_new = key.map(|key| copy.written_with(key)).transpose()?.flatten().is_none();
-    let undos = lifts.iter().filter(|_| is_new).map(|&lift| copy.undo(lift, &for_companions(signature), None));
+    let undos = lifts.iter().filter(|_| is_new).map(|lift| copy.lift(lift, &for_companions(signature), None));
     let mut drafted = undos.collect::<Result<Vec<_>, _>>()?;
     drafted.push(last(copy)?);
     Ok(drafted)

@@ -96,7 +96,7 @@ impl Node {
     }
 
     /// Writes a change that belongs with one just written, and so is not refused for a busy disk.
-    fn write_after(
+    pub(crate) fn write_after(
         &mut self,
         doc: DocId,
         make: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,

@@ -8,8 +8,8 @@ use crate::history::graph::Lvs;
 use crate::local::{Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
 use crate::review::meter::affords;
 use crate::{
-    Action, AuthorKind, Choices, Document, Error, Hunk, Key, Preview, Report, RevertInfo, RunId, Selection, Signature,
-    Size, Spot, Version, Written,
+    Action, AuthorKind, Choices, Document, Error, Hunk, Key, Lift, Preview, Report, RevertInfo, RunId, Selection,
+    Signature, Size, Spot, Version, Written,
 };
 
 /// The attribute in which a revert of format 1 notes the ends of its span.
@@ -83,9 +83,14 @@ impl Document {
 
     /// Undoes a revert, a settlement or an undo, by writing its levels plus one.
     pub fn undo(&mut self, revert: RunId, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
+        self.lift(&revert.into(), signature, key)
+    }
+
+    /// The same, for the targets that the lift does not spare.
+    pub fn lift(&mut self, lift: &Lift, signature: &Signature, key: Option<Key>) -> Result<Written, Error> {
         self.once(key, |document| {
-            let operations = document.undoing(revert, true)?;
-            document.open(Role::Undo(revert), signature, &operations, key)
+            let operations = document.undoing(lift, true)?;
+            document.open(Role::Undo(lift.revert), signature, &operations, key)
         })
     }
 
@@ -93,7 +98,7 @@ impl Document {
     pub fn try_undoing(&mut self, revert: RunId) -> Result<(), Error> {
         let levels = self.view().selected_levels(self.view().find_revert(revert)?);
         if self.affords_supposing(levels.iter().map(|&(target, _)| target)) {
-            self.undoing(revert, true)?;
+            self.undoing(&revert.into(), true)?;
         }
         Ok(())
     }
@@ -110,15 +115,14 @@ impl Document {
 
     /// An undo with no repairs, for a copy on which only what it lifts matters.
     pub fn undo_on_trial(&mut self, revert: RunId, signature: &Signature) -> Result<Written, Error> {
-        let operations = self.undoing(revert, false)?;
+        let operations = self.undoing(&revert.into(), false)?;
         self.open(Role::Undo(revert), signature, &operations, None)
     }
 
-    fn undoing(&mut self, revert: RunId, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
-        let run = self.view().find_revert(revert)?;
-        let mut levels = self.view().selected_levels(run);
-        let twins: Vec<_> = levels.iter().flat_map(|&(target, level)| self.view().twins(run, target, level)).collect();
-        levels.extend(twins);
+    fn undoing(&mut self, lift: &Lift, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
+        let run = self.view().find_revert(lift.revert)?;
+        let mut levels = self.view().levels_with_twins(run);
+        levels.retain(|(target, _)| !lift.spared.contains(target));
         let is_lifted = |(target, _): &(u32, u32)| self.history.targets[*target as usize].own;
         levels.extend(self.view().levels_written(run).into_iter().filter(is_lifted));
         if self.history.run(run).opening.role == Role::Settle {
@@ -392,6 +396,13 @@ impl View<'_> {
         let (first, mut levels) = (self.first_decision(revert), written(revert));
         levels.truncate(if self.history.run(first).opening.role == Role::Settle { 1 } else { written(first).len() });
         levels
+    }
+
+    /// Those, and then the levels of their twins.
+    pub(crate) fn levels_with_twins(&self, revert: RunIx) -> Vec<(u32, u32)> {
+        let selected = self.selected_levels(revert);
+        let twins = selected.iter().flat_map(|&(target, level)| self.twins(revert, target, level));
+        selected.iter().copied().chain(twins).collect()
     }
 
     /// The earliest of the changes that wrote a target's present level.

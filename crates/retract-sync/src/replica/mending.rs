@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use retract_store::{Appends, Listed, Request};
-use retract_text::{Change, Document, Head, Version};
+use retract_text::{AuthorKind, Change, Document, Head, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Loaded, Replica};
@@ -18,10 +18,12 @@ use crate::catch_up::CatchUp;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
 use crate::wire::Quality;
-use crate::{DocId, Node, PeerId};
+use crate::{Access, AccessAction, DocId, Node, PeerId, Writer};
 
 /// Starts a stored summary that has a [`Damage`] before it.
 const DAMAGE_FORMAT: u8 = 0xd1;
+/// Who the history of access names for a restriction that was written again.
+const RESTATER: &str = "(recovery)";
 /// Holders that are damaged too may be filling each other's gaps, so they are asked again after this long.
 const SECOND_ASKING_MS: u64 = 1_000;
 
@@ -42,6 +44,9 @@ pub(crate) struct Damage {
     pub may_be_intact: bool,
     #[serde(skip)]
     is_accepted: bool,
+    /// The changes of access that could still be read.
+    #[serde(skip)]
+    access_read: BTreeSet<String>,
     #[serde(skip)]
     standstill: Option<Standstill>,
 }
@@ -107,6 +112,7 @@ impl Replica {
         let was_whole = self.state.is_whole() || (self.state.condition() == Condition::Damaged && self.is_created());
         let access = self.summary.access.clone();
         let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, ..Damage::default() });
+        damage.access_read = Access::of(&built.document).history().map(|(name, _)| name).collect();
         let (missing, unnamed) = if summary_was_old { (built.missing, built.unnamed) } else { (0, 0) };
         let had = retract_store::operations_with(&built.document, &built.salvage) + u64::from(unnamed);
         damage.operations = damage.operations.max(had);
@@ -270,7 +276,38 @@ impl Node {
         if unreachable.iter().any(|peer| !self.is_down(*peer)) {
             return Some(CatchUp::CutOff);
         }
-        self.with(doc, Replica::waits_for_holders)?.then_some(CatchUp::Waiting)
+        if self.with(doc, Replica::waits_for_holders)? {
+            return Some(CatchUp::Waiting);
+        }
+        self.restate_restriction(doc);
+        None
+    }
+
+    /// Writes again what a lost change of access had done, so that it reaches new holders and outlasts the alarm. What
+    /// was granted by changes that came from other holders stands.
+    fn restate_restriction(&mut self, doc: DocId) -> Option<()> {
+        self.with(doc, |replica, cx| replica.is_created() && !cx.is_on_laptop())?.then_some(())?;
+        let damage = self.knowledge.damage.get(&doc).filter(|damage| !damage.access.is_empty())?;
+        let access = Access::of(&self.docs[&doc].loaded()?.document);
+        let fetched: Vec<_> = access.history().filter(|(name, _)| !damage.access_read.contains(name)).collect();
+        let is_let_in =
+            |name: &String| damage.access.contains(name) || fetched.iter().any(|(_, it)| it.added.contains(name));
+        let wanted = match access.authors() {
+            None if fetched.iter().any(|(_, change)| change.action == AccessAction::Open) => None,
+            now => Some(now.unwrap_or(damage.access.clone())),
+        };
+        let wanted =
+            wanted.map(|names| names.into_iter().filter(|it| !it.is_empty() && is_let_in(it)).collect::<Vec<_>>());
+        let writer = Writer { author: RESTATER.into(), kind: AuthorKind::Admin, token: None };
+        let signature = self.sign(self.now, &writer, "");
+        let change = access.change_to(wanted.as_deref(), &signature);
+        // From here on the document's own list holds, and may be changed as usual.
+        let before = std::mem::take(&mut self.knowledge.damage.get_mut(&doc)?.access);
+        let write = |document: &mut Document| Access::write(document, change.as_ref(), &signature, None);
+        if change.is_some() && self.write_after(doc, write).is_none() {
+            self.knowledge.damage.get_mut(&doc)?.access = before;
+        }
+        Some(())
     }
 
     /// The copy here lacks changes that it once stored, and no other holder had them.

@@ -8,6 +8,10 @@ use crate::{AuthorKind, Error, RunId, Signature, TokenId};
 /// `retract_prose`. Raise it whenever one request could give another change than before.
 pub(crate) const RULES: u32 = 3;
 
+/// An import is planned by no rules, and keeps the number that release 099a588 gave it. Two copies of a keyed create
+/// are one only if they are the same bytes, also across an upgrade.
+const RULES_OF_IMPORTS: u32 = 2;
+
 const HAS_TOKEN: u8 = 64;
 
 /// What a run is for.
@@ -41,7 +45,8 @@ pub(crate) struct Opening {
 
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
-        Self { role, signature: signature.clone(), format: FORMAT, rules: RULES }
+        let rules = if role == Role::Import { RULES_OF_IMPORTS } else { RULES };
+        Self { role, signature: signature.clone(), format: FORMAT, rules }
     }
 
     pub fn write(&self, out: &mut impl Sink) {

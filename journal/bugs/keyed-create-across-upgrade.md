@@ -1,0 +1,14 @@
+# A keyed create that was resent across the upgrade doubled the document
+
+Found by a tester of the operator's tools, at 223dd08.
+
+**How it showed.** 099a588 took a create and was stopped. The resend went to an upgraded server. When the first came back, every replica held the contract twice.
+
+**Cause.** Two imports are one only as the same bytes, and the opening carries the number of the rules, which we had raised to 3.
+
+**Fix.** An import keeps the number 2. No rule plans it.
+
+**Test.** `operate_upgrade_doubles_keyed_create.py` holds three imports to the names that 099a588 gives them. The first case passes too.
+
+**Open, from ab9a881.** That release named a document by its key alone. If it took a create that no other machine has, and the resend comes before that server is back, there are two
+whole documents. The upgraded server could only know by refusing keyed creates whenever any server is away. `operate_first_release_create_twice.py` shows it.

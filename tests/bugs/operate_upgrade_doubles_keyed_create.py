@@ -1,0 +1,20 @@
+"""A keyed create that release 099a588 took, and that is sent again after the upgrade, doubles the whole document.
+
+The two copies are one only if they are the same change, so each import here must have the name that 099a588 gave it.
+"""
+
+from _operate import ADA, cluster, end, mint
+from _peers import ok
+
+TEXT = "1. Fees. Pay $250,000 in 30 days.\n\n2. Law. Ohio’s.\n"
+PEER, wrong = cluster()[0], []
+for token, more, released in [
+    (ADA, {}, ("144cd87de53d8432b5fd7a42d5ff4f1c", "ae2f8d99fb2a388e")),
+    (ADA, {"key": "matter-18", "authors": ["ben", "ada"], "replicas": 5}, ("c7fa304a0a653be241e2fbdc8983c26c", "c763b4bd76dbb1ab")),
+    (mint("bot", "agent"), {"text": ""}, ("bc35c01c16fcecc9e2a48baf597a4f18", "0a3c8db55a3b256e")),
+]:
+    doc = ok(PEER, token, "/docs", {"title": "Terms", "text": TEXT, "key": "matter-17", **more})["id"]
+    runs = [run["run"] for run in ok(PEER, token, f"/docs/{doc}/runs")["runs"]]
+    if (doc, *runs) != released:
+        wrong.append((doc, *runs))
+end(f"the imports are {wrong}" if wrong else "")
