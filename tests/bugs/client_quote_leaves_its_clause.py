@@ -7,7 +7,11 @@ firm, cases = Firm(), Cases()
 client = retract.Client(firm.urls, firm.agent)
 TEXT = "1. Term. One year.\n2. Fees. Buyer pays on delivery. Either party may end this on 30 days notice.\n"
 
-for name, opens_first, adds in [("control", False, True), ("split", True, False), ("split, and the words are in 2 too", True, True)]:
+for name, opens_first, adds in [
+    ("control", False, True),
+    ("split", True, False),
+    ("split, and the words are in 2 too", True, True),
+]:
     path = firm.new(TEXT)
     doc = client.document(path.split("/")[-1])
     run = doc.run("x") if opens_first else None

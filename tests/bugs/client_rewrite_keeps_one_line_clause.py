@@ -3,7 +3,9 @@
 from _user import Cases, Firm, clause
 
 firm, cases = Firm(), Cases()
-TEXT = "1. Parties\n1.1 Acme Holdings Limited\n1.2 Beta Trading LLC\n2. Terms\n2.1 Net 30\n2.2 Buyer pays the freight.\n"
+TEXT = (
+    "1. Parties\n1.1 Acme Holdings Limited\n1.2 Beta Trading LLC\n2. Terms\n2.1 Net 30\n2.2 Buyer pays the freight.\n"
+)
 for name, old, new in [
     ("2.2", "2.2 Buyer pays the freight.", "2.2 Seller pays the freight."),  # Controls.
     ("1.2", "1.2 Beta Trading LLC", "1.2 Gamma Trading LLC"),

@@ -4,7 +4,6 @@ everyone, with what was written in it since, and says nothing of that. JOIN=1: n
 CONTROL=1 damages an edit that came after the restriction.
 """
 
-
 import os
 import time
 

@@ -10,7 +10,11 @@ TEXT = "1. Fees. Pay $250,000 in 30 days.\n\n2. Law. Ohio’s.\n"
 PEER, wrong = cluster()[0], []
 for token, more, released in [
     (ADA, {}, ("144cd87de53d8432b5fd7a42d5ff4f1c", "ae2f8d99fb2a388e")),
-    (ADA, {"key": "matter-18", "authors": ["ben", "ada"], "replicas": 5}, ("c7fa304a0a653be241e2fbdc8983c26c", "c763b4bd76dbb1ab")),
+    (
+        ADA,
+        {"key": "matter-18", "authors": ["ben", "ada"], "replicas": 5},
+        ("c7fa304a0a653be241e2fbdc8983c26c", "c763b4bd76dbb1ab"),
+    ),
     (mint("bot", "agent"), {"text": ""}, ("bc35c01c16fcecc9e2a48baf597a4f18", "0a3c8db55a3b256e")),
 ]:
     doc = ok(PEER, token, "/docs", {"title": "Terms", "text": TEXT, "key": "matter-17", **more})["id"]

@@ -190,7 +190,11 @@ export class Document {
    * Takes the mark off a whole spot, or off the one entry with this `id`. `undo` takes the reply's `revert`. It gets
    * `conflict` if the place was edited since `previewed`, by default the version at which the spot was read.
    */
-  settle(place: replies.Spot | string, action: replies.Settlement = "leave", options: { previewed?: string } = {}): Promise<replies.Settled> {
+  settle(
+    place: replies.Spot | string,
+    action: replies.Settlement = "leave",
+    options: { previewed?: string } = {},
+  ): Promise<replies.Settled> {
     const whole_spot = typeof place !== "string";
     const previewed = options.previewed ?? (whole_spot ? readAt.get(place.ids) : undefined);
     return this.#write(["places", whole_spot ? place.ids[0]! : place, "settle"], { action, whole_spot, previewed });

@@ -378,8 +378,8 @@ export interface Draining {
 }
 export interface EditReply {
   /**
-   * The last edit pasted text that others had changed since it was cut, and it arrived with their changes. Read the
-   * text at `version` before you send offsets into it.
+   * The text at `version` has others' changes in it: a quote was placed in the present text, or the last edit pasted
+   * text that they had changed since it was cut. Read it before you send offsets or a whole text.
    */
   adjusted?: boolean;
   change: string;
@@ -407,7 +407,7 @@ export interface EditReply {
    */
   undone?: boolean;
   /**
-   * Names the text at `base` with these edits applied, so it can be the next `base`.
+   * Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted`.
    */
   version: string;
 }

@@ -170,6 +170,7 @@ export class Transport {
     let pause = 20;
     let uncertain = false;
     let unsaved: Unsaved | undefined;
+    let lacking: Failure | undefined;
     // Only once, so that a call which is merely slow still gets its answer.
     let dueMs = this.#options.patienceMs === 0 ? undefined : waitMs + OVERDUE_MS;
     for (let tried = 1; ; tried++) {
@@ -189,6 +190,9 @@ export class Transport {
         uncertain ||= body !== undefined && answer.sent;
         if (answer.overdue)
           [dueMs, deadline] = [undefined, Math.max(deadline, performance.now() + 2 * LONGEST_PAUSE_MS)];
+      } else if (answer.reply.error?.code === "missing_changes" && !lacking) {
+        // That speaks of this peer only, which may be cut off.
+        lacking = answer.reply.error;
       } else if (answer.reply.error) {
         if (answer.status < 500 && answer.status !== 429) throw unsaved ?? new Refused(answer.reply.error, uncertain);
         ({ message: cause, retry_after_ms: asked } = answer.reply.error);
@@ -203,6 +207,7 @@ export class Transport {
         unsaved = new Unsaved(answer.reply);
       }
       if (!asked) this.#reorder([...this.#urls.filter((each) => each !== url), url]);
+      if (lacking && tried >= peers) throw unsaved ?? new Refused(lacking, uncertain);
       if (asked || tried >= peers) {
         // At random, so that clients that failed together do not try again together.
         const wait = asked || pause * (0.5 + Math.random());

@@ -52,6 +52,12 @@ impl Doc {
         self.read_with(&api::ReadDoc::default()).await
     }
 
+    /// Moves to a peer that can save, if the one in use says that it cannot. Says whether it did.
+    pub async fn leave_cut_off_peer(&self) -> bool {
+        let url = self.transport.urls()[0].clone();
+        self.transport.better_than(&url, false).await.inspect(|other| self.transport.prefer(other)).is_some()
+    }
+
     /// Everything but the text.
     pub async fn brief(&self) -> Result<api::Doc> {
         self.read_with(&api::ReadDoc { brief: true, ..Default::default() }).await
@@ -172,7 +178,7 @@ impl Doc {
 
     pub async fn settle(&self, place: &str, mut request: api::Settle) -> Result<api::Settled> {
         ensure_key(&mut request.key);
-        self.post(&["places", place, "settle"], &request, Retry::SamePeer).await
+        self.post(&["places", place, "settle"], &request, Retry::Anywhere).await
     }
 }
 

@@ -277,6 +277,7 @@ impl Transport {
         let mut deadline = Instant::now() + self.patience;
         let mut pause = *PAUSES.start();
         let mut bound: Option<(String, Error)> = None;
+        let mut lacking: Option<Error> = None;
         let (mut tried, mut gave_up, mut in_doubt) = (0, false, false);
         let marked = |error: Error, in_doubt: bool| if in_doubt { error.in_doubt() } else { error };
         // Only once, so that a call which is merely slow still gets its answer.
@@ -294,6 +295,10 @@ impl Transport {
                 biased;
                 result = read.unless_quiet(ATTEMPT_TIMEOUT + sending, attempt(url.clone(), read.clone())) => match result {
                     Some(Err(error)) if error.is_transient() => error,
+                    // That speaks of this peer only, which may be cut off.
+                    Some(Err(error)) if error.code() == Some(api::Code::MissingChanges) && lacking.is_none() => {
+                        lacking.insert(error).clone()
+                    }
                     Some(result) => {
                         self.note_answer(url, began.elapsed(), gave_up || earned > PULSE);
                         return result.map_err(|error| marked(error, in_doubt));
@@ -323,6 +328,9 @@ impl Transport {
             }
             if retry == Retry::SamePeer && error.is_uncertain() {
                 bound = Some((url, error.clone()));
+            }
+            if let Some(lacking) = lacking.take_if(|_| tried >= peers) {
+                return Err(marked(lacking, in_doubt));
             }
             if asked.is_some() || tried >= peers {
                 let wait = asked.unwrap_or_else(|| jitter(pause));

@@ -141,7 +141,7 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     // Asking by ID touches one replica, and a list asks every peer.
     let doc = client.doc(name).reading(read.clone());
     if let Some(about) = found(doc.brief().await)? {
-        return Ok((doc, about));
+        return at_best_peer(doc, about).await;
     }
     let by_prefix = api::ListDocs { prefix: Some(name.into()), ..Default::default() };
     let by_title = api::ListDocs { q: Some(name.into()), ..Default::default() };
@@ -173,6 +173,13 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     let doc = client.doc(only("document", name, entries(docs))?);
     let doc = doc.reading(read);
     let about = doc.brief().await?;
+    at_best_peer(doc, about).await
+}
+
+/// A peer that is cut off would say of saved runs and reverts that there are none.
+async fn at_best_peer(doc: Doc, about: api::Doc) -> Result<(Doc, api::Doc)> {
+    let has_moved = about.replicas.iter().any(|replica| !replica.in_touch) && doc.leave_cut_off_peer().await;
+    let about = if has_moved { doc.brief().await? } else { about };
     Ok((doc, about))
 }
 

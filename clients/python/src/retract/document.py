@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import datetime
-from typing import TypeVar, Any, TypedDict, Unpack
+from typing import Any, TypedDict, TypeVar, Unpack
 
 from . import replies
 from .decoding import decode
@@ -185,5 +185,7 @@ class Document:
         """
         id = place if isinstance(place, str) else place.ids[0]
         seen = previewed or getattr(place, READ_AT, None)
-        reply = self._write("places", id, "settle", action=action, whole_spot=not isinstance(place, str), previewed=seen)
+        reply = self._write(
+            "places", id, "settle", action=action, whole_spot=not isinstance(place, str), previewed=seen
+        )
         return decode(replies.Settled, reply)

@@ -93,6 +93,7 @@ class Transport:
         deadline, pause, tried = time.monotonic() + self._patience, 0.02, 0
         uncertain = gave_up = False
         unsaved: Unsaved | None = None
+        lacking: Refused | None = None
         # Only once, so that a call which is merely slow still gets its answer.
         overdue = OVERDUE if self._patience else math.inf
         while True:
@@ -122,6 +123,9 @@ class Transport:
                     unsaved, cause, uncertain = Unsaved(reply), f"{url}: not saved", True
                 elif status < 300:
                     return reply
+                elif reply["error"].get("code") == "missing_changes" and not lacking:
+                    # That speaks of this peer only, which may be cut off.
+                    lacking, cause = Refused(reply["error"]), f"{url}: it lacks changes"
                 elif status < 500 and status != 429:
                     raise unsaved or _marked(Refused(reply["error"]), uncertain)
                 else:
@@ -129,6 +133,8 @@ class Transport:
                     uncertain |= body is not None and status != 429
             if not asked:
                 self._demote(url)
+            if lacking and tried >= peers:
+                raise unsaved or _marked(lacking, uncertain)
             if asked or tried >= peers:
                 # At random, so that clients that failed together do not try again together.
                 wait = asked or pause * random.uniform(0.5, 1.5)

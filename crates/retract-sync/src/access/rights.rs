@@ -23,6 +23,13 @@ pub(super) fn void_grants(changes: &[AccessChange], order: &Order) -> Vec<bool> 
     for (at, change) in changes.iter().enumerate() {
         let (author, mut unseen) = (&change.author, Vec::new());
         unseen.extend(order.concurrent(&narrowings, at).filter(|_| !change.by_admin));
+        if change.action == AccessAction::Restrict {
+            // It lets nobody in, as against those who found the document open for the same reason.
+            let is_opening = |&it: &usize| changes[it].action == AccessAction::Open && order.saw(at, it);
+            let openings: Vec<usize> =
+                if unseen.is_empty() { Vec::new() } else { (0..at).filter(is_opening).collect() };
+            unseen.retain(|&other| openings.is_empty() || !openings.iter().all(|&opening| order.saw(other, opening)));
+        }
         if unseen.iter().any(|&other| changes[other].shuts_out(author)) {
             unseen.retain(|&other| changes[other].shuts_out(author));
         } else if !unseen.is_empty() {

@@ -115,6 +115,13 @@ fn restrictions_made_at_once_leave_those_that_both_listed() {
 }
 
 #[test]
+fn restrictions_that_shut_out_each_others_authors_keep_those_that_both_listed() {
+    assert_eq!(shown(&joined("", &[("eve", "ada ben eve max")], &[("zed", "ada ben zed")])), "ada ben");
+    let (eve, zed) = ([("eve", "ada eve zed"), ("eve", "ada eve max")], [("zed", "ada eve zed"), ("zed", "ada zed")]);
+    assert_eq!(shown(&joined("", &eve, &zed)), "ada");
+}
+
+#[test]
 fn changes_that_take_nothing_away_merge() {
     assert_eq!(shown(&joined("ada", &[("ada", "ada ben")], &[("ada", "ada cyd")])), "ada ben cyd");
     assert_eq!(shown(&joined("ada", &[("ada", "ada ben")], &[("ada", "*")])), "*");
