@@ -107,3 +107,22 @@ test("editor-8: a word composed right after an undo goes after what it restores"
   await ana.type("!");
   await world.agreeOn("Pay within 30 days以内!.", doc, tabs);
 });
+
+test.for([1, 2])(
+  "a redo that is pressed before Ctrl-Z of a paste is answered brings it back (%i of each)",
+  async (times) => {
+    const [fees, term, law] = ["1. Fees. Pay within 30 days.\n", "2. Term. The term is one year.\n", "3. Law. Ohio.\n"];
+    const { doc, ana, tabs } = await opened(fees + term + law);
+    await ana.place(term, "select");
+    await ana.press("Control+x");
+    await ana.place(law);
+    await ana.press("Control+v");
+    await world.agreeOn(fees + law + term, doc, tabs);
+    await ana.saved();
+    ana.network.delayMs = 500;
+    for (const key of ["Control+z", "Control+y"]) for (let time = 0; time < times; time++) await ana.press(key);
+    await ana.place("Fees");
+    await ana.type("!");
+    await world.agreeOn(fees.replace("Fees", "Fees!") + law + term, doc, tabs);
+  },
+);

@@ -92,6 +92,8 @@ export class Outbox {
   misfit?: Misfit;
   /** Counts changes of the text that the drafts apply to, so that a stored copy of it can be told from a stale one. */
   epoch = 0;
+  /** The last Ctrl-Z or redo, while `base` lacks it. The next one builds on it, or a redo would find nothing undone. */
+  private undone?: string;
 
   get isEmpty(): boolean {
     return !this.requests.length && !this.drafts.length;
@@ -147,8 +149,9 @@ export class Outbox {
     if ("undo" in draft) {
       const { undo, redo } = draft;
       const span = undo.spans.at(redo ? draft.done : -1 - draft.done);
+      const base = this.undone ?? common.base;
       if (++draft.done >= undo.spans.length) this.drafts.shift();
-      return span && { request: this.push({ ...common, body: { first: span.first, last: span.last, redo } }) };
+      return span && { request: this.push({ ...common, base, body: { first: span.first, last: span.last, redo } }) };
     }
     this.drafts.shift();
     const { changes, step, stored: withheld } = draft;
@@ -170,6 +173,7 @@ export class Outbox {
     if (request.answered) return;
     request.answered = true;
     // The drafts do not know what an undo did to the text, so they go on from the base that it had.
+    this.undone = "splices" in request.body ? undefined : id;
     if (!("splices" in request.body)) return;
     this.base = id;
     if (adjusted) this.misfit = { base: request.base, edits: request.body.splices, id };
@@ -189,7 +193,7 @@ export class Outbox {
    * change before typing the drafts, so they go on after it.
    */
   rebase(changes: ChangeSet, base: string, text?: Text, earlier = false): ChangeSet {
-    [this.base, this.misfit] = [base, undefined];
+    [this.base, this.misfit, this.undone] = [base, undefined, undefined];
     if (changes.empty) return changes;
     this.epoch++;
     const last = this.requests.at(-1);
@@ -217,7 +221,7 @@ export class Outbox {
       for (const entry of others ? lifts : [])
         [entry.lift, others] = [entry.lift.map(others!), others!.mapDesc(entry.lift, true)];
     }
-    this.run = this.base = this.misfit = undefined;
+    this.run = this.base = this.misfit = this.undone = undefined;
     this.epoch++;
     const { length } = text;
     for (const { lift, count, time } of lifts) {
