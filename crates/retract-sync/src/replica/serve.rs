@@ -22,6 +22,9 @@ const OFFER_SLICES: usize = 4;
 const WINDOW_PARTS: usize = 8;
 /// A receiver that still wants its snapshot asks several times in this long.
 const IDLE_MS: u64 = 3 * transfer::REPEAT_MS;
+/// An answer is slow if, after so long, fewer bytes of it than this have been taken each millisecond.
+const SLOW_AFTER_MS: u64 = 2_000;
+const SLOW_BYTES_PER_MS: u64 = 2_000;
 
 /// The rest of an answer to a pull. It holds only for the value of the document that it was made from.
 pub(super) struct Cursor {
@@ -30,7 +33,10 @@ pub(super) struct Cursor {
     next: Vec<Change>,
     backlog: Backlog,
     end: Version,
+    began_ms: u64,
     used_ms: u64,
+    /// How many slices the asker has taken. A very large one counts as any other.
+    taken: u64,
 }
 
 impl Cursor {
@@ -100,8 +106,8 @@ impl Replica {
             cx.tell(from, DocMessage::Bulky(document.version()));
             return true;
         };
-        let mut cursor =
-            Cursor { stamp, next: Vec::new(), backlog, end: document.version(), used_ms: cx.now.steady_ms };
+        let (end, now_ms) = (document.version(), cx.now.steady_ms);
+        let mut cursor = Cursor { stamp, next: Vec::new(), backlog, end, began_ms: now_ms, used_ms: now_ms, taken: 0 };
         cursor.prepare(cx, from, document);
         if cursor.next.iter().map(|change| change.bytes().len()).sum::<usize>() > OFFER_SLICES * cx.tuning.slice_bytes {
             cx.tell(
@@ -121,8 +127,24 @@ impl Replica {
     pub fn on_more(&mut self, cx: &mut Context, from: PeerId, two: bool) {
         for _ in 0..=u8::from(two) {
             let Some(cursor) = self.ongoing().cursors.remove(&from) else { return };
-            self.send_slice(cx, from, cursor);
+            self.send_slice(cx, from, Cursor { taken: cursor.taken + 1, ..cursor });
         }
+    }
+
+    pub fn is_answering(&self, peer: PeerId) -> bool {
+        self.ongoing.as_ref().is_some_and(|ongoing| ongoing.cursors.contains_key(&peer))
+    }
+
+    /// Ends the answers if a slow link holds up each of them, and gives their askers. Those ask again for the rest.
+    pub fn end_slow_answers(&mut self, cx: &mut Context) -> Vec<PeerId> {
+        let cursors = &mut self.ongoing().cursors;
+        let is_slow = |(peer, cursor): (&PeerId, &Cursor)| {
+            let took_ms = cx.now.steady_ms - cursor.began_ms;
+            took_ms >= SLOW_AFTER_MS
+                && cursor.taken * (cx.tuning.slice_bytes as u64) < took_ms * SLOW_BYTES_PER_MS
+                && cx.links.is_underway(*peer, Subject::Changes(cx.doc))
+        };
+        if cursors.iter().all(is_slow) { std::mem::take(cursors).into_keys().collect() } else { Vec::new() }
     }
 
     fn send_slice(&mut self, cx: &mut Context, to: PeerId, mut cursor: Cursor) {

@@ -1,8 +1,9 @@
 //! The memory that work for no client may take: documents that are loaded to be sent or brought up to date, and the
 //! copies that workers save or merge. Each kind has its share of the budget. One document that is larger than
-//! the share fits beside it, however large, so that it holds up no other while it travels to a slow peer.
+//! the share fits beside it, however large, so that it holds up no other while it travels to a slow peer. It gives
+//! way to another as large, unless that is for a peer which has had to give way itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use crate::replica::{Context, Replica};
@@ -60,6 +61,8 @@ pub(crate) struct Room {
     lanes: [Lane; Errand::ALL.len()],
     /// Documents that other peers have asked for, which wait to be loaded.
     waiting: VecDeque<(DocId, PeerId)>,
+    /// The slow peers whose answers were ended to make room, until nothing is being served.
+    overtaken: BTreeSet<PeerId>,
     leases: Vec<Weak<usize>>,
 }
 
@@ -144,6 +147,19 @@ impl Node {
         fits
     }
 
+    /// Lets the outsize document that is being served leave memory, if only slow peers keep it there.
+    fn overtake_slow_peers(&mut self, peer: PeerId) {
+        let (room, share) = (&self.agenda.residency.room, share_bytes(&self.tuning));
+        let served = room.lanes[Errand::Serving as usize].docs.iter().find(|(_, (_, bytes))| *bytes > share);
+        let Some((&doc, _)) = served.filter(|_| !room.overtaken.contains(&peer)) else { return };
+        self.with(doc, |replica, cx| {
+            if replica.is_on_errand(cx) && !replica.is_fetching() && !replica.is_answering(peer) {
+                let slow = replica.end_slow_answers(cx);
+                cx.agenda.residency.room.overtaken.extend(slow);
+            }
+        });
+    }
+
     /// Stops counting the documents whose errands are over. With `evict`, that includes all that can leave memory.
     pub(super) fn end_errands(&mut self, errand: Errand, evict: bool) {
         for (doc, (peer, _)) in std::mem::take(&mut self.agenda.residency.room.lanes[errand as usize]).docs {
@@ -165,13 +181,21 @@ impl Node {
         if self.loaded(doc).is_some() {
             return self.ensure_loaded(doc);
         }
-        if self.with(doc, |replica, _| replica.queue_load()) == Some(true) {
+        // Whether it may overtake depends on who waits for it.
+        let is_another_asker = self.docs.get(&doc).is_some_and(Replica::is_queued)
+            && self.is_outsize(doc)
+            && !self.agenda.residency.room.waiting.contains(&(doc, peer));
+        if self.with(doc, |replica, _| replica.queue_load()) == Some(true) || is_another_asker {
             self.agenda.residency.room.waiting.push_back((doc, peer));
         }
         false
     }
 
     pub(crate) fn start_waiting_loads(&mut self) {
+        let room = &mut self.agenda.residency.room;
+        if room.waiting.is_empty() && room.lanes[Errand::Serving as usize].docs.is_empty() {
+            room.overtaken.clear();
+        }
         let mut refused = Vec::new();
         for (doc, peer) in std::mem::take(&mut self.agenda.residency.room.waiting) {
             if !self.docs.get(&doc).is_some_and(Replica::is_queued) {
@@ -180,7 +204,11 @@ impl Node {
             if !refused.contains(&peer) && self.admit(Errand::Serving, doc, peer) {
                 self.ensure_loaded(doc);
             } else {
-                refused.extend((!refused.contains(&peer) && !self.is_outsize(doc)).then_some(peer));
+                match refused.contains(&peer) {
+                    true => {}
+                    false if self.is_outsize(doc) => self.overtake_slow_peers(peer),
+                    false => refused.push(peer),
+                }
                 self.agenda.residency.room.waiting.push_back((doc, peer));
             }
         }

@@ -221,7 +221,6 @@ fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_peers_repairs() {
 }
 
 #[test]
-#[should_panic(expected = "open: it waits")]
 fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one() {
     let tuning = Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, ..Tuning::default() };
     let mut cluster = Cluster::tuned(&TRIO, tuning);
@@ -234,5 +233,36 @@ fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one() {
     cluster.cut("ben", "cyd");
     cluster.restart_with("ben", retract_store::MemoryDisk::default());
     let took_ms = pass_until_caught_up(&mut cluster, "ben", &large, 60_000).unwrap();
-    assert!(took_ms <= 5_000, "open: it waits {took_ms} ms");
+    assert!(took_ms <= 5_000, "it waits {took_ms} ms");
+    // Its line takes about a minute for the two.
+    assert!(pass_until_caught_up(&mut cluster, "cyd", &large, 80_000).is_some());
+}
+
+#[test]
+fn two_slow_peers_do_not_take_turns_at_having_very_large_documents_loaded() {
+    for order in [[0, 1], [1, 0]] {
+        let tuning =
+            Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, transfer_operations: u64::MAX, ..Tuning::default() };
+        let mut cluster = Cluster::tuned(&TRIO, tuning);
+        let large = [0, 1].map(|seed| cluster.create("ada", &noise(seed, 2_500_000)));
+        for (number, name) in order.into_iter().zip(["ben", "cyd"]) {
+            cluster.pass(5_000);
+            cluster.isolate(name);
+            for seed in 0..60 {
+                cluster.append("ada", large[number], "agent", None, &noise(seed, 40_000));
+                cluster.pass(10);
+            }
+            cluster.pass(70_000);
+        }
+        let before = cluster.node("ada").counters().evictions;
+        for name in ["ben", "cyd"] {
+            cluster.slow_down("ada", name, THIN);
+            cluster.mend("ada", name);
+            cluster.pass(4_000);
+        }
+        assert!(pass_until_caught_up(&mut cluster, "cyd", &large, 45_000).is_some(), "{order:?}");
+        assert!(pass_until_caught_up(&mut cluster, "ben", &large, 45_000).is_some(), "{order:?}");
+        let evictions = cluster.node("ada").counters().evictions - before;
+        assert!(evictions <= 10, "{evictions}");
+    }
 }
