@@ -166,11 +166,29 @@ impl Node {
     /// refused. Every server comes to the same entry.
     pub(crate) fn void_rash_orders(&mut self) {
         let is_rash = |it: &Member| self.losses_unshown_by(it).any(|loss| loss < (it.marks.lost, it.id()));
-        let has_copies = |it: &Member| !it.is_laptop() || self.summaries().any(|(_, doc)| doc.pins.contains(&it.id()));
-        let ordered = self.roster.iter().filter(|it| it.is_given_up() && it.marks.is_provisional);
-        let is_void = |it: &Member| (is_rash(it) && has_copies(it)) || self.may_have_failed(it);
-        let void = ordered.filter(|it| !self.own_entry().is_laptop() && it.id() != self.me && is_void(it));
-        for member in Vec::from_iter(void.map(|it| reinstated(Member::clone(it)).raised(1))) {
+        let has_copies = |it: &Member| !it.is_laptop() || self.has_pins_of(it.id());
+        let is_void = |it: &&Member| (is_rash(it) && has_copies(it)) || self.may_have_failed(it);
+        self.void_orders(self.provisionally_given_up().filter(is_void).cloned().collect());
+    }
+
+    /// The laptop has lost data, and had last shown its copies for the loss with this number.
+    pub(crate) fn void_orders_missed_by(&mut self, laptop: PeerId, shown: u64) {
+        let is_void = |it: &&Member| !it.is_laptop() && it.marks.lost > shown && self.has_pins_of(laptop);
+        self.void_orders(self.provisionally_given_up().filter(is_void).cloned().collect());
+    }
+
+    fn has_pins_of(&self, laptop: PeerId) -> bool {
+        self.summaries().any(|(_, doc)| doc.pins.contains(&laptop))
+    }
+
+    /// Only a server voids an order, and never its own.
+    fn provisionally_given_up(&self) -> impl Iterator<Item = &Member> {
+        let ordered = self.roster.iter().map(|it| &**it).filter(|it| it.is_given_up() && it.marks.is_provisional);
+        ordered.filter(|it| !self.own_entry().is_laptop() && it.id() != self.me)
+    }
+
+    fn void_orders(&mut self, members: Vec<Member>) {
+        for member in members.into_iter().map(|it| reinstated(it).raised(1)) {
             self.roster.unmet.extend((!member.is_laptop()).then_some(member.id()));
             self.adopt(member);
         }

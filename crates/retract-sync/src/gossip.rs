@@ -223,11 +223,9 @@ impl Node {
         link.is_beside |= is_beside;
         if let Some(owner) = link.owner() {
             let own = |member: &Arc<Member>| member.id() == from && member.profile.owner.as_deref() == Some(owner);
-            // Only a server numbers a loss.
-            let lost = self.roster.get(from).map_or(0, |known| known.marks.lost);
-            let is_news = |member: &Arc<Member>| self.roster.is_news(member) && member.marks.lost <= lost;
-            if let Some(member) = members.into_iter().find(own).filter(is_news) {
-                self.merge_member(member);
+            let news = members.into_iter().find(own).filter(|member| self.roster.is_news(member));
+            if let Some(member) = news.and_then(|member| self.number_loss_of(Arc::unwrap_or_clone(member))) {
+                self.merge_member(member.into());
                 self.retire_former_ids(from);
             }
         } else {

@@ -397,6 +397,13 @@ fn a_disk_that_breaks_under_a_first_snapshot_is_not_asked_to_drop_it() {
             sim.world().peers[2].disk = MemoryDisk::default();
             sim.world().start(2);
             sim.world().peers[2].disk.fail_after(Some(steps));
+            // Where the log is damaged, a start takes up a snapshot that it does not name.
+            let disk = sim.world().peers[2].disk.clone();
+            let has_file = |prefix| disk.durable_copy().list().unwrap().into_iter().find(|it| it.starts_with(prefix));
+            if sim.wait_for(sim.now() + 2 * SECOND, MS, |_| has_file("doc-").is_some()).await {
+                sim.world().note_tampering(2);
+                disk.tamper(&has_file("log-").unwrap(), |bytes| bytes.iter_mut().take(20).for_each(|it| *it ^= 1));
+            }
             pass(sim, 45).await;
         });
     }

@@ -64,13 +64,25 @@ impl Node {
         }
         let is_of_disk = std::mem::take(&mut self.knowledge.losses.is_of_disk);
         let mut own = self.own_entry().clone().raised(is_of_disk.into());
-        own.marks.lost = self.next_loss();
-        if !own.is_laptop() {
-            self.adopt(own);
-        }
+        own.marks.lost = if own.is_laptop() { own.marks.lost.saturating_add(1) } else { self.next_loss() };
+        self.adopt(own);
         if is_of_disk {
             self.gossip.hasten_ring();
         }
+    }
+
+    /// Takes a laptop's own entry. It tells of a loss by raising its number, but only a server chooses the new one.
+    pub(crate) fn number_loss_of(&mut self, mut laptop: Member) -> Option<Member> {
+        let (known, next) = (self.member(laptop.id()).map(|it| it.marks).unwrap_or_default(), self.next_loss());
+        if laptop.marks.lost > next.max(known.lost) {
+            return None;
+        }
+        if laptop.marks.lost > known.lost {
+            laptop.marks.lost = next;
+            self.void_orders_missed_by(laptop.id(), known.shown.max(laptop.marks.shown));
+        }
+        laptop.marks.lost = laptop.marks.lost.max(known.lost);
+        Some(laptop)
     }
 
     pub(crate) fn review_losses(&mut self) {

@@ -633,3 +633,56 @@ fn but_an_order_that_all_have_seen_through_outlasts_any_restart_or_new_disk() {
     cluster.pass(6_000);
     assert!(says_safe(&mut cluster, "ada"));
 }
+
+#[test]
+fn a_laptop_that_loses_its_disk_leaves_its_home_with_the_only_copy() {
+    for (is_emptied, is_given_up_first) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut cluster, doc) = office();
+        cluster.peer("laptop").config.join = vec!["ben".into()];
+        cluster.power_off("laptop");
+        let old = if is_emptied { MemoryDisk::default() } else { cluster.peer("laptop").disk.durable_copy() };
+        cluster.start("laptop");
+        cluster.add("dot", |_| {});
+        cluster.pass(4_000);
+        let home = cluster.holders(doc)[0];
+        let rest = Vec::from_iter(["ada", "ben", "cyd", "dot"].into_iter().filter(|name| *name != home));
+        rest.iter().for_each(|far| [home, "laptop"].into_iter().for_each(|near| cluster.cut(near, far)));
+        let change = cluster.append("laptop", doc, "lou", None, " Mine.");
+        assert!(cluster.is_saved("laptop", doc, change));
+        [home, "laptop"].into_iter().for_each(|name| cluster.power_off(name));
+        cluster.heal();
+        cluster.pass(4_000);
+        if is_given_up_first {
+            cluster.drain(rest[0], home).unwrap();
+            cluster.pass(4_000);
+        }
+        cluster.peer("laptop").config.join = vec![rest[0].into()];
+        cluster.restart_with("laptop", old);
+        cluster.pass(6_000);
+        let case = format!("{is_emptied} {is_given_up_first}");
+        assert!(!says_safe(&mut cluster, rest[0]), "{case}");
+        assert!(matches!(cluster.drain(rest[0], home), Err(Error::Refused(_))), "{case}");
+        cluster.start(home);
+        cluster.pass(6_000);
+        assert!(says_safe(&mut cluster, rest[0]), "{case}");
+        assert_eq!(cluster.read(rest[0], doc).unwrap(), "Pay. Mine.");
+    }
+}
+
+#[test]
+fn but_it_hinders_no_drain_that_was_seen_through_or_comes_later() {
+    let (mut cluster, _) = office();
+    ["dot", "eve"].into_iter().for_each(|name| cluster.add(name, |_| {}));
+    for name in ["dot", "eve"] {
+        cluster.pass(4_000);
+        cluster.power_off(name);
+        cluster.pass(3_000);
+        cluster.drain("ada", name).unwrap();
+        for _ in 0..2 {
+            cluster.pass(4_000);
+            cluster.restart_with("laptop", MemoryDisk::default());
+        }
+        cluster.pass(4_000);
+        assert!(says_safe(&mut cluster, "ada"), "{name}");
+    }
+}

@@ -239,10 +239,10 @@ impl Node {
     /// The others go on waiting for what an entry of this server has said, also if its folder has forgotten that. A laptop
     /// that was off meanwhile can learn of it only from the present entry.
     pub(crate) fn with_doubts_of(&self, theirs: &Member, mut own: Member) -> Member {
+        own.marks.lost = own.marks.lost.max(theirs.marks.lost);
         if own.is_laptop() {
             return own;
         }
-        own.marks.lost = own.marks.lost.max(theirs.marks.lost);
         let number = theirs.marks.doubted;
         let is_forgotten = |laptop: &PeerId| number > own.marks.doubted || !own.awaits.contains(laptop);
         let unshown = theirs.awaits.iter().copied().filter(|laptop| self.has_yet_to_show(*laptop, number));
