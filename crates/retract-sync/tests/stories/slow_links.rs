@@ -240,29 +240,26 @@ fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one() {
 
 #[test]
 fn two_slow_peers_do_not_take_turns_at_having_very_large_documents_loaded() {
-    for order in [[0, 1], [1, 0]] {
-        let tuning =
-            Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, transfer_operations: u64::MAX, ..Tuning::default() };
-        let mut cluster = Cluster::tuned(&TRIO, tuning);
-        let large = [0, 1].map(|seed| cluster.create("ada", &noise(seed, 2_500_000)));
-        for (number, name) in order.into_iter().zip(["ben", "cyd"]) {
-            cluster.pass(5_000);
-            cluster.isolate(name);
-            for seed in 0..60 {
-                cluster.append("ada", large[number], "agent", None, &noise(seed, 40_000));
-                cluster.pass(10);
-            }
-            cluster.pass(70_000);
-        }
-        let before = cluster.node("ada").counters().evictions;
-        for name in ["ben", "cyd"] {
-            cluster.slow_down("ada", name, THIN);
-            cluster.mend("ada", name);
-            cluster.pass(4_000);
-        }
-        assert!(pass_until_caught_up(&mut cluster, "cyd", &large, 45_000).is_some(), "{order:?}");
-        assert!(pass_until_caught_up(&mut cluster, "ben", &large, 45_000).is_some(), "{order:?}");
-        let evictions = cluster.node("ada").counters().evictions - before;
-        assert!(evictions <= 10, "{evictions}");
+    let tuning = Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, ..Tuning::default() };
+    let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dot"], tuning);
+    let docs = Vec::from_iter((0..30).map(|_| cluster.create("ada", "Pay.")));
+    cluster.pass(10_000);
+    let large = ["ben", "cyd"]
+        .map(|name| (name, *docs.iter().find(|doc| cluster.holders(**doc) == ["ada", name, "dot"]).unwrap()));
+    large.iter().for_each(|(name, _)| cluster.isolate(name));
+    for (doc, seed) in large.iter().flat_map(|(_, doc)| (0..60).map(|seed| (*doc, seed))) {
+        cluster.append_saved("ada", doc, &noise(seed, 40_000));
     }
+    cluster.pass(70_000);
+    let before = cluster.node("ada").counters().evictions;
+    for (name, _) in large {
+        cluster.slow_down("ada", name, THIN);
+        cluster.mend("ada", name);
+        cluster.pass(4_000);
+    }
+    // A line takes 19 s for one. Cyd has overtaken Ben.
+    assert!(pass_until_caught_up(&mut cluster, "cyd", &[large[1].1], 20_000).is_some());
+    assert!(pass_until_caught_up(&mut cluster, "ben", &[large[0].1], 20_000).is_some());
+    let evictions = cluster.node("ada").counters().evictions - before;
+    assert!(evictions <= 6, "{evictions}");
 }
