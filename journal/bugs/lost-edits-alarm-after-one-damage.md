@@ -21,3 +21,6 @@ A silent loss is worse than a false alarm. Nor did it cover seed 1, where the ro
 `but_it_is_one_if_the_second_machine_has_forgotten_a_saved_edit` holds any fix to the other side.
 
 **Left to try.** Each holder could say that it has run without a break since it last had all of this peer's changes.
+
+**Why that was not built.** It proves that nothing from the peer's last run was saved. But a restore brings saved changes to a stopped folder, and damage before the next start can take them with every trace of the restore.
+The cluster then holds the same bytes as in the first test. With the roster gone too, as in the second, a whole run of the peer can be hidden. So any rule that silences these two tests silences a real loss.

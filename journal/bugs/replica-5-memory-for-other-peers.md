@@ -28,3 +28,8 @@ travels to a slow peer, loads for every other peer wait. That was not run.
 
 **Third try.** It was so: `slow_links::a_very_large_transfer_to_a_slow_peer_holds_up_no_other_peers_repairs`. One document that is larger than a share now sits beside that share,
 and one that waits for its place lets those behind it pass. The peak can be higher by two shares in each kind. A second such document still waits for the first.
+
+**Fourth try.** A second such document now overtakes the first, if only answers to peers that take under 2 MB/s keep that in memory. Those answers end, and their peers ask again for the rest.
+A peer that was overtaken overtakes nobody, or two slow ones would have the documents loaded in turn. At first it did nothing, since the queue knew only a document's first asker, which was the slow peer.
+Tests: `a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one`, `two_slow_peers_do_not_take_turns_…`.
+Cost: the slow peer waits for the other's repair, and its document is loaded once more. A peer that is itself fetching such a document over a slow link still fetches no second one meanwhile.

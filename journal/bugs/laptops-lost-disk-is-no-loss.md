@@ -1,0 +1,14 @@
+# A laptop's lost disk left its dead home with the only copy, unnoticed
+
+**Who found it.** A tester of operations.
+
+**How it showed.** An edit was saved on a laptop and one server. The server died, the laptop got a new disk, the server was given up without the flag, and `status` said Safe.
+
+**Cause.** Only a server may number a loss, and a laptop had no way to tell of its own.
+
+**Fix.** A laptop with a new, old or damaged disk raises its number by one, and the server that takes its entry puts its own next number there. If that server holds a pin of the laptop,
+it also voids the plain orders that the laptop had not confirmed its copies for.
+
+**Tests.** `a_laptop_that_loses_its_disk_…`, `but_it_hinders_no_drain_…`, `operate_laptops_new_disk_is_a_loss.py`.
+
+**Cost.** Every server has its copies confirmed after such a loss, and an altered laptop can cause that at will. Not covered: a laptop's disk that is put back to a copy from its last run, which looks like a restart.
