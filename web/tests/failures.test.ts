@@ -128,3 +128,18 @@ test("without locks, as over plain HTTP, a second tab leaves the first's typing 
   await ana.network.setDown(false);
   await world.agreeOn("One. Two. Three.", doc, [ana, second]);
 });
+
+test("a revert that is clicked on a cut-off peer is saved on the others", async () => {
+  const { cluster } = world;
+  const sever = await cluster.addSeverable();
+  const body = { title: "Terms", text: "1. Term. One year.\n", replicas: 4 };
+  const doc = (await cluster.author("Ines").client.write<{ id: string }>("/docs", body)).id;
+  const run = await cluster.author("bot", "agent").rewrite(doc, "Extend", [["One year", "Two years"]]);
+  await world.agreeOn("1. Term. Two years.\n", doc, []);
+  const ana = await world.open("Ana", 3, { doc, run });
+  await ana.button(/^Take back 1/).waitFor();
+  await sever();
+  await ana.button(/^Take back 1/).click();
+  await ana.shows("Took back");
+  await world.agreeOn(body.text, doc, [ana], [0, 1, 2]);
+});

@@ -111,6 +111,7 @@ test("editor-9: struck words and footnote marks in a paste do not join the numbe
   const pages = {
     "<p>In <del>30</del><ins>45</ins> days</p>": "In ~~30~~45 days",
     '<p>In <span style="text-decoration: line-through">30 long</span> 45 **days**</p>': "In ~~30 long~~ 45 **days**",
+    "<p>At most 10<sup>-3</sup> faults</p>": "At most 10^-3^ faults",
     "<p>Pay 500<sup><a href=#n>1</a></sup> by the 3<sup>rd</sup></p>": "Pay 500¹ by the 3rd",
     '<p>Pay 500<span style="vertical-align: super">a</span> for CO<sub>2</sub></p>': "Pay 500^a^ for CO₂",
   };

@@ -197,15 +197,17 @@ fn too_many_quotes() -> Failure {
     Failure::new(Code::TooLarge, "too many quotes at once for this document; send them in parts")
 }
 
-/// Whether later edits of its own run have put back all that a change altered. What others did to it does not count.
+/// Whether later edits of its own run, or its author's reverts, have put back all that a change altered. What others did to it does not count.
 pub async fn is_undone(handle: &Handle, change: ChangeId) -> Result<bool> {
-    if !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
+    if handle.read(|document| Ok(document.is_reverted_by_its_author(&change)?)).await? {
+        return Ok(true);
+    } else if !handle.read(|document| Ok(document.has_later_edits(&change)?)).await? {
         return Ok(false);
     }
     handle
         .on_copy(move |copy| {
-            let [before, after] = copy.texts_around(&change)?;
-            Ok(retract_prose::is_undone(&before, &after, &copy.text()))
+            let [before, after, now] = copy.texts_around(&change)?;
+            Ok(retract_prose::is_undone(&before, &after, &now) && !copy.still_adds_words(&change)?)
         })
         .await
 }

@@ -1,7 +1,7 @@
 //! What a run has itself written beyond one of its changes, or beyond a version.
 
 use crate::checkout::Watch;
-use crate::local::{Op, Ops, RunIx, Target};
+use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
 use crate::{ChangeId, Document, Error, RunId, Version};
 
 impl Document {
@@ -23,18 +23,61 @@ impl Document {
         Ok(graph.parents(history.find_change(change)?.1).iter().any(|&parent| !graph.reaches(&known, parent)))
     }
 
-    /// The present text without a change and the later edits of its run, and without those later edits alone.
-    pub fn texts_around(&mut self, change: &ChangeId) -> Result<[String; 2], Error> {
-        let (run, history) = (self.find_edit_run(change.run)?, &self.history);
+    /// Whether a change stands taken back by reverts of its own author.
+    pub fn is_reverted_by_its_author(&self, change: &ChangeId) -> Result<bool, Error> {
+        let (history, view, own) = (&self.history, self.view(), self.target_of(change)?);
+        let (run, edits) = (history.run(own.run), view.edits_in(&own));
+        let by_author = |op: Op| history.run_of(op.chain).opening.signature.author == run.opening.signature.author;
+        let is_own = |&&target: &&u32| view.level(target) % 2 == 1 && view.level_writer(target).is_some_and(by_author);
+        let held = run.targets.iter().filter(is_own).flat_map(|&it| history.target_ops(&history.targets[it as usize]));
+        let held = Ops::normalize(held);
+        let is_held = |ops: &Ops| held.iter().map(|other| other.overlap(*ops)).sum::<u32>() == ops.len();
+        Ok(!edits.is_empty() && edits.iter().all(is_held))
+    }
+
+    /// The present text without a change and the later edits of its run, without those later edits, and with them all.
+    /// The last lacks their moves, unless the change has one too, so that what was moved does not seem to be gone.
+    pub fn texts_around(&mut self, change: &ChangeId) -> Result<[String; 3], Error> {
+        let (own, history) = (self.target_of(change)?, &self.history);
         let last = history.find_change(change)?.1;
-        let targets = [&history.graph.parents(last)[..], &[last]].map(|heads| self.beyond(run, &history.cuts(heads)));
-        Ok(targets.map(|target| {
-            let targets: Vec<_> = self.has_edits(&target).then_some(target).into_iter().collect();
-            self.present.suppose(&self.history, &targets, &[], &mut Watch::Nothing);
-            let text = self.text();
-            self.present.suppose(&self.history, &[], &targets, &mut Watch::Nothing);
-            text
-        }))
+        let [all, later] =
+            [&history.graph.parents(last)[..], &[last]].map(|heads| self.beyond(own.run, &history.cuts(heads)));
+        let moves = self.moves_in(&own).is_empty().then(|| self.moves_in(&later)).unwrap_or_default();
+        let moves = Target { edits: Ops::normalize(moves), ..own };
+        Ok([all, later, moves].map(|target| self.text_without(target)))
+    }
+
+    /// Whether words that a change wrote still show, wherever they are by now.
+    pub fn still_adds_words(&mut self, change: &ChangeId) -> Result<bool, Error> {
+        let seen = |text: String| text.chars().filter(|c| !c.is_whitespace()).count();
+        Ok(seen(self.text_without(self.target_of(change)?)) < seen(self.text()))
+    }
+
+    fn text_without(&mut self, target: Target) -> String {
+        let targets: Vec<_> = self.has_edits(&target).then_some(target).into_iter().collect();
+        self.present.suppose(&self.history, &targets, &[], &mut Watch::Nothing);
+        let text = self.text();
+        self.present.suppose(&self.history, &[], &targets, &mut Watch::Nothing);
+        text
+    }
+
+    fn target_of(&self, change: &ChangeId) -> Result<Target, Error> {
+        let (run, graph) = (self.find_edit_run(change.run)?, &self.history.graph);
+        let lvs = graph.change_of(self.history.find_change(change)?.1);
+        let first = graph.op(lvs.start);
+        let ops = Ops { chain: first.chain, start: first.seq, end: first.seq + lvs.len() as u32 };
+        Ok(Target { run, edits: Ops::normalize([ops]), own: false })
+    }
+
+    fn moves_in(&self, target: &Target) -> Vec<Ops> {
+        let mut moves = Vec::new();
+        for &Ops { chain, start, end } in &target.edits {
+            self.history.chain(chain).each_effect(start..end, |seq, effect| {
+                let is_move = matches!(effect, Effect::Slot(Link::Destination, _));
+                moves.extend(is_move.then_some(Ops { chain, start: seq, end: seq + 1 }));
+            });
+        }
+        moves
     }
 
     /// A run's operations from these cuts on.

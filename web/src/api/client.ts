@@ -2,6 +2,7 @@
 
 import { Refused, Unreachable } from "../../../clients/typescript/src/errors";
 import { type Line, type Query, Transport } from "../../../clients/typescript/src/transport";
+import type { Health } from "./types";
 
 export { Refused as ApiError };
 
@@ -11,9 +12,17 @@ const PATIENCE_MS = 3000;
 const LARGE_BODY = 20_000;
 const LARGE_PATIENCE_MS = 90_000;
 const MOST_PEERS = 12;
+const HEALTH_MS = 1000;
 
 /** What is known of the way to the peers. The live socket's pings measure it too. */
 export const line: Line = { roundTripMs: 0, lateMs: 4000 };
+
+/** Resolves if the peer says that it can save. */
+export async function ready(url: string): Promise<string> {
+  const reply = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(HEALTH_MS + 4 * line.roundTripMs) });
+  if (!((await reply.json()) as Health).ready) throw new Error("not ready");
+  return url;
+}
 
 /** As a sentence. */
 export function messageOf(error: unknown): string {
@@ -104,7 +113,9 @@ export class Client {
     const key = this.inDoubt.get(request) ?? randomId();
     this.inDoubt.set(request, key);
     try {
-      const reply = await this.post<Reply>(route, { ...body, key });
+      const first = await this.post<Reply>(route, { ...body, key });
+      const isUnsaved = (first as { saved?: boolean }).saved === false;
+      const reply = (isUnsaved && (await this.saveElsewhere<Reply>(route, { ...body, key }))) || first;
       // After another write, asking the same again is a new wish. A new document depends on nothing before it.
       for (const other of this.inDoubt.keys()) if (!other.startsWith("/docs{")) this.inDoubt.delete(other);
       this.inDoubt.delete(request);
@@ -115,6 +126,18 @@ export class Client {
         throw new Error(`${messageOf(error)} It is not known whether this was done.`, { cause: error });
       throw error;
     }
+  }
+
+  /** Sends a write that only its peer has to one that says it can save. The key makes the two one write. */
+  private async saveElsewhere<Reply>(route: string, body: object): Promise<Reply | undefined> {
+    const [first] = this.peers;
+    const better = await Promise.any(this.peers.map(ready)).catch(() => undefined);
+    if (!better) return undefined;
+    this.prefer([better]);
+    const reply = await this.post<Reply & { saved?: boolean }>(route, body).catch(() => undefined);
+    if (reply?.saved) return reply;
+    this.prefer([first!]);
+    return undefined;
   }
 
   /** A short call comes first, so that nobody waits long to hear that there is no connection. */

@@ -15,6 +15,9 @@ import { type EditorView, type Panel, runScopeHandlers, type ViewUpdate } from "
 import { count } from "../ui/format";
 import { readerPattern, replacementFor } from "./reading";
 
+/** How far beside a match the other halves of its marks are looked for. A link's address can be long. */
+const REACH = 2048;
+
 /** Counting reads the whole text, so after others' edits it waits. */
 const RECOUNT_MS = 1000;
 
@@ -140,9 +143,13 @@ export class FindPanel implements Panel {
   }
 
   private replace(places: { from: number; to: number }[]): void {
-    const insert = (from: number, to: number) =>
-      replacementFor(this.view.state.sliceDoc(from, to), this.words.value, this.replacement.value);
-    const changes = places.map(({ from, to }) => ({ from, to, insert: insert(from, to) }));
+    const { doc } = this.view.state;
+    const changes = places.map(({ from, to }) => {
+      const [before, after] = [doc.sliceString(Math.max(0, from - REACH), from), doc.sliceString(to, to + REACH)];
+      const found = doc.sliceString(from, to);
+      const { insert, left, right } = replacementFor([before, found, after], this.words.value, this.replacement.value);
+      return { from: from - left, to: to + right, insert };
+    });
     this.view.dispatch({ changes, userEvent: "input.replace" });
   }
 

@@ -39,7 +39,7 @@ function numeral(n: number, type: string): string {
 /** A raised or lowered word, such as a footnote's mark, in a form that does not join the one before it. */
 function scripted(word: string, script: keyof typeof DIGITS): string {
   if (/^\d[\d,]*$/.test(word)) return word.replace(/\d/g, (digit) => DIGITS[script][Number(digit)]!);
-  const joins = /^[\p{L}\p{N}]/u.test(word) && !/^(st|nd|rd|th)$/.test(word);
+  const joins = /^[-+−–±]?[\p{L}\p{N}]|^[-+−]$/u.test(word) && !/^(st|nd|rd|th)$/.test(word);
   return joins ? (script === "super" ? `^${word}^` : `~${word}~`) : word;
 }
 

@@ -38,5 +38,23 @@ test.for([
   ["pay [30]", "pay [30]", "owe 45", "owe 45"],
   ["**Fee**", "**Fee**", "Sum", "Sum"],
 ])("%j, found by %j and replaced by %j, becomes %j", ([found, typed, words, result]) =>
-  expect(replacementFor(found!, typed!, words!)).toBe(result),
+  expect(replacementFor(["", found!, ""], typed!, words!).insert).toBe(result),
 );
+
+test.for([
+  ["The **<Fees** and **Taxes>** are due", "Charges", "The **Charges** are due"],
+  ["The **<Fees** and _Taxes>_ are due", "Charges", "The **Charges** are due"],
+  ["The **<Fees** and **Taxes> and Dues** are due", "Charges", "The **Charges and Dues** are due"],
+  ["The ***<Fees** and Taxes>* are due", "Charges", "The ***Charges*** are due"],
+  ["See [<Terms](a) and [Policy>](b).", "Rules", "See [Rules](a)."],
+  ["It is **<not>** due", "", "It is  due"],
+  ["It is **_<not>_ yet** due", "", "It is ** yet** due"],
+  ["It is **<not** yet> due", "", "It is  due"],
+  ["It is <not **yet>** due", "", "It is  due"],
+  ["See [<Terms>](a), 2*<3>*4", "", "See , 2*<3>*4"],
+  ["It is 2*<3>*4", "", "It is 2**4"],
+])("in %j, %j leaves %j", ([text, words, result]) => {
+  const [, before = "", found = "", after = ""] = /^(.*?)<(.*?)>(.*)$/.exec(text!)!;
+  const { insert, left, right } = replacementFor([before, found, after], "", words!);
+  expect(before.slice(0, before.length - left) + insert + after.slice(right)).toBe(result);
+});

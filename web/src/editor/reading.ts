@@ -33,25 +33,50 @@ export function readerPattern(words: string): string {
   return parts.length ? `${parts.join("")}(?!\\p{M})` : "";
 }
 
+/** The length of what closes `mark` at the start of `text`, or 0. */
+function closerLength(mark: string, text: string): number {
+  if (mark === "[") return new RegExp(`^${LINK_CLOSES}`).exec(text)?.[0].length ?? 0;
+  return text.startsWith([...mark].reverse().join("")) ? mark.length : 0;
+}
+
 /**
  * What takes the place of `found`: `words`, with the marks whose other halves are outside it. A whole link stays if
- * its words do.
+ * its words do. Marks that would be left around nothing go, so it also takes `left` and `right` of the text beside it.
  */
-export function replacementFor(found: string, typed: string, words: string): string {
-  const opening: string[] = [];
-  let closing = "";
+export function replacementFor([before, found, after]: [string, string, string], typed: string, words: string) {
+  const [opening, closing]: [string[], string[]] = [[], []];
   for (const { 0: mark, 1: linked, index } of found.matchAll(MARKS)) {
     // The user has seen a mark that they typed, and the replacement says what becomes of it.
     if (typed.includes(mark[0]!)) continue;
     if (linked) words = words.replace(linked, () => mark);
     else if (mark === "[") opening.push(mark);
-    else if (mark[0] === "]") closing += mark;
+    else if (mark[0] === "]") closing.push(mark);
     else if (opening.at(-1) === mark) opening.pop();
     else if (/[\s(["“‘]/.test(found[index - 1] ?? " ")) opening.push(mark);
-    else closing += mark;
+    else closing.push(mark);
   }
   const apostrophe = found.includes("’") ? "’" : "'";
   const styled = /[“”]/.test(found) ? words.replace(/(?<=^|[\s([])"/g, "“").replaceAll('"', "”") : words;
   const kept = styled.replace(/(?<=\p{L})'/gu, apostrophe);
-  return kept ? opening.join("") + kept + closing : closing + opening.join("");
+  if (kept && !closing.length) return { insert: opening.join("") + kept, left: 0, right: 0 };
+  let [left, right] = [0, 0];
+  const takesCloser = (mark?: string) => {
+    const length = mark ? closerLength(mark, after.slice(right)) : 0;
+    right += length;
+    return length > 0;
+  };
+  // Two stretches with like marks become one.
+  while (opening[0] && opening[0] !== "[" && opening[0] === closing.at(-1)) {
+    opening.shift();
+    closing.pop();
+  }
+  while (takesCloser(opening.at(-1))) opening.pop();
+  const open = kept ? [] : [...(/(?<=^|[\s("“‘])[*_\x60[]+$/.exec(before)?.[0] ?? "")];
+  for (let rest = closing.join(""); open.length; left++) {
+    const mark = open.pop()!;
+    const length = closerLength(mark, rest);
+    if (!length && (rest || opening.length || !takesCloser(mark))) break;
+    closing.splice(0, Infinity, (rest = rest.slice(length)));
+  }
+  return { insert: kept + closing.join("") + opening.join(""), left, right };
 }

@@ -1,8 +1,8 @@
 // A WebSocket to one replica at a time, which notices silence and moves on to the next.
 
-import { type Client, line } from "../api/client";
+import { type Client, line, ready } from "../api/client";
 import type { ClientMessage, PeerMessage } from "../api/live";
-import type { Health, Replica } from "../api/types";
+import type { Replica } from "../api/types";
 import { Patience } from "./patience";
 
 const TICK_MS = 500;
@@ -15,7 +15,6 @@ const PING_SOON_MS = 50;
 const MOST_BACKOFF_MS = 2000;
 /** A large request gets time for the peer's work on it. */
 const CHARS_PER_MS = 100;
-const HEALTH_MS = 1000;
 /** A replica that has only just become ready is about to help the present peer, which gets this long to profit. */
 const GRACE_MS = 1000;
 /** After each move for a better peer the next waits twice as long, in case no peer is better. */
@@ -46,12 +45,6 @@ export interface Wire {
 function discard(socket: WebSocket): void {
   socket.onopen = socket.onclose = socket.onmessage = null;
   socket.close();
-}
-
-async function ready(url: string): Promise<string> {
-  const reply = await fetch(`${url}/v1/health`, { signal: AbortSignal.timeout(HEALTH_MS + 4 * line.roundTripMs) });
-  if (!((await reply.json()) as Health).ready) throw new Error("not ready");
-  return url;
 }
 
 export class Link implements Wire {

@@ -1,0 +1,11 @@
+# MCP doubled a repeated edit, or dropped a wanted one, after a move
+
+Found by a tester of the clients, at 223dd08.
+
+**How it showed.** An agent added a sentence, moved it, and repeated the first call: it stood twice. After A, B, A and a move of the clause, B was dropped as a repeat. So was an edit that the agent had itself reverted.
+
+**Cause.** Whether a run had undone an edit was read from plain texts, in which a move is a deletion. Reverts did not count.
+
+**Fix.** The texts are compared without the run's later moves, and an edit whose words still show anywhere is not undone. One that its author's own reverts hold is.
+
+**Test.** `user_mcp_repeat_after_move.py`.
