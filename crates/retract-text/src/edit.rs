@@ -2,7 +2,6 @@
 
 use smallvec::smallvec;
 
-use crate::change::RULES;
 use crate::checkout::{Checkout, Standing, View, Watch};
 use crate::codec::Bytes;
 use crate::draft::Draft;
@@ -75,7 +74,7 @@ impl Document {
         }
         let opening = &base.history.run(run).opening;
         let is_format_1 = opening.format == 1;
-        let allowed = if opening.rules == RULES { allowed } else { by_other_rules(allowed, edit.run) };
+        let allowed = if opening.has_present_rules() { allowed } else { by_other_rules(allowed, edit.run) };
         // Only a change that forks its run can be here already.
         let may_be_held = footing.path.forks() && edit.key.is_none();
         allowed.clone().or_else(|refusal| if may_be_held { Ok(()) } else { Err(refusal) })?;
@@ -165,7 +164,7 @@ impl Document {
 
     /// Whether a run was begun by a release with other rules, so that nothing new can be planned in it.
     pub fn has_other_rules(&self, run: crate::RunId) -> bool {
-        self.find_edit_run(run).is_ok_and(|run| self.history.run(run).opening.rules != RULES)
+        self.find_edit_run(run).is_ok_and(|run| !self.history.run(run).opening.has_present_rules())
     }
 
     /// Whether a change left another text than its request spelt out: it pasted what others had changed since the cut.

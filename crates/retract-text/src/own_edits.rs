@@ -42,7 +42,7 @@ impl Document {
         let last = history.find_change(change)?.1;
         let [all, later] =
             [&history.graph.parents(last)[..], &[last]].map(|heads| self.beyond(own.run, &history.cuts(heads)));
-        let moves = self.moves_in(&own).is_empty().then(|| self.moves_in(&later)).unwrap_or_default();
+        let moves = if self.moves_in(&own).is_empty() { self.moves_in(&later) } else { Vec::new() };
         let moves = Target { edits: Ops::normalize(moves), ..own };
         Ok([all, later, moves].map(|target| self.text_without(target)))
     }
@@ -54,7 +54,7 @@ impl Document {
     }
 
     fn text_without(&mut self, target: Target) -> String {
-        let targets: Vec<_> = self.has_edits(&target).then_some(target).into_iter().collect();
+        let targets: Vec<_> = (!target.edits.is_empty()).then_some(target).into_iter().collect();
         self.present.suppose(&self.history, &targets, &[], &mut Watch::Nothing);
         let text = self.text();
         self.present.suppose(&self.history, &[], &targets, &mut Watch::Nothing);

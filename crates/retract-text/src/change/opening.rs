@@ -14,6 +14,10 @@ const RULES_OF_IMPORTS: u32 = 2;
 
 const HAS_TOKEN: u8 = 64;
 
+fn rules_for(role: Role) -> u32 {
+    if role == Role::Import { RULES_OF_IMPORTS } else { RULES }
+}
+
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -45,8 +49,12 @@ pub(crate) struct Opening {
 
 impl Opening {
     pub fn new(role: Role, signature: &Signature) -> Self {
-        let rules = if role == Role::Import { RULES_OF_IMPORTS } else { RULES };
-        Self { role, signature: signature.clone(), format: FORMAT, rules }
+        Self { role, signature: signature.clone(), format: FORMAT, rules: rules_for(role) }
+    }
+
+    /// Whether this release plans the run's edits as the one that opened it did.
+    pub fn has_present_rules(&self) -> bool {
+        self.rules == rules_for(self.role)
     }
 
     pub fn write(&self, out: &mut impl Sink) {
