@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use retract_text::{Revoked, Signature};
+use retract_text::Signature;
 
-use crate::fold_name;
+use crate::{CLOCK_SLACK_MS, Time, fold_name};
 
 /// Followed by a time and a revocation, it dates that. It spreads and is stored as one itself.
 const DATE: &str = "at:";
+/// Followed by a duration and such a date, it says how old that is at least, by steady clocks. It travels with the date,
+/// and is never stored.
+const AGE: &str = "age:";
 
 /// Withdraws tokens and laptop credentials for good. Peers spread and store it in its printed form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,18 +66,35 @@ impl FromStr for Revocation {
     }
 }
 
+/// What this peer knows of when a token was revoked.
+#[derive(Clone, Copy)]
+pub(crate) struct Ending {
+    /// By the clock of the peer that took the revocation.
+    pub at_ms: u64,
+    /// By this peer's clock.
+    pub heard_ms: u64,
+    /// How far this peer's clock was behind the other, at least.
+    pub behind_ms: u64,
+    /// The latest that it can have been by this peer's steady clock, if its age has been told.
+    pub steady_ms: Option<i64>,
+}
+
 /// The dated revocations.
 #[derive(Default)]
 pub(crate) struct Endings {
     count: usize,
-    by_id: BTreeMap<u64, Revoked>,
+    by_id: BTreeMap<u64, Ending>,
     /// By the digest of a name, and then by the date of the last token that is covered.
-    by_name: BTreeMap<String, BTreeMap<u64, Revoked>>,
+    by_name: BTreeMap<String, BTreeMap<u64, Ending>>,
+    /// The `steady_ms` of each date in the roster that has one.
+    timed: BTreeMap<String, i64>,
 }
 
 impl Endings {
-    pub fn date(credential: &str, at_ms: u64) -> Option<String> {
-        credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{at_ms}:{credential}"))
+    /// The roster's entry that dates a revocation made now, and its age.
+    pub fn date(credential: &str, at_ms: u64) -> Option<[String; 2]> {
+        let date = credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{at_ms}:{credential}"))?;
+        Some([format!("{AGE}0:{date}"), date])
     }
 
     pub fn len(&self) -> usize {
@@ -85,10 +105,15 @@ impl Endings {
         self.count == 0
     }
 
-    /// Takes in a new entry of the roster's, if it is a date. Of two for one revocation, the earlier counts.
-    pub fn hear(&mut self, credential: &str, heard_ms: u64) -> Option<()> {
-        let (at_ms, revocation) = credential.strip_prefix(DATE)?.split_once(':')?;
-        let new = Revoked { at_ms: at_ms.parse().ok()?, heard_ms };
+    /// Grows with all that is learnt.
+    pub fn revision(&self) -> usize {
+        self.count + self.timed.len()
+    }
+
+    /// Of two dates for one revocation, the earlier counts.
+    fn entry(&mut self, date: &str, heard_ms: u64) -> Option<&mut Ending> {
+        let (at_ms, revocation) = date.strip_prefix(DATE)?.split_once(':')?;
+        let new = Ending { at_ms: at_ms.parse().ok()?, heard_ms, behind_ms: 0, steady_ms: None };
         let known = match revocation.parse().ok()? {
             Revocation::Id(id) => self.by_id.entry(u64::from_str_radix(&id, 16).ok()?).or_insert(new),
             Revocation::Name { digest, until_ms } => {
@@ -97,15 +122,42 @@ impl Endings {
             Revocation::Author { .. } => return None,
         };
         known.at_ms = known.at_ms.min(new.at_ms);
-        self.count += 1;
+        Some(known)
+    }
+
+    /// Takes in a new entry of the roster's, if it is a date.
+    pub fn hear(&mut self, credential: &str, heard_ms: u64) {
+        self.count += usize::from(self.entry(credential, heard_ms).is_some());
+    }
+
+    /// Takes the ages out of what came as the roster's entries.
+    pub fn hear_ages(&mut self, told: &mut Vec<String>, now: Time) {
+        told.retain(|entry| entry.strip_prefix(AGE).map(|age| self.hear_age(age, now)).is_none());
+    }
+
+    fn hear_age(&mut self, age: &str, now: Time) -> Option<()> {
+        let (age_ms, date) = age.split_once(':')?;
+        let (age_ms, known) = (age_ms.parse::<u64>().ok()?, self.entry(date, now.unix_ms)?);
+        let steady_ms = now.steady_ms.cast_signed().saturating_sub_unsigned(age_ms);
+        let behind_ms = known.at_ms.saturating_sub(now.unix_ms.saturating_sub(age_ms));
+        known.behind_ms = known.behind_ms.max(if behind_ms > CLOCK_SLACK_MS { behind_ms } else { 0 });
+        known.steady_ms = Some(known.steady_ms.map_or(steady_ms, |it| it.min(steady_ms)));
+        self.timed.entry(date.to_owned()).and_modify(|it| *it = steady_ms.min(*it)).or_insert(steady_ms);
         Some(())
     }
 
+    /// Adds the ages of those of the roster's entries that have one.
+    pub fn with_ages(&self, mut entries: Vec<String>, now: Time) -> Vec<String> {
+        let age = |date| Some(format!("{AGE}{}:{date}", now.steady_ms.cast_signed().abs_diff(*self.timed.get(date)?)));
+        entries.extend(Vec::from_iter(entries.iter().filter_map(age)));
+        entries
+    }
+
     /// The first revocation of the token that something was signed with.
-    pub fn of(&self, by: &Signature) -> Option<Revoked> {
+    pub fn of(&self, by: &Signature) -> Option<Ending> {
         let token = by.token?;
         let by_name = (!self.by_name.is_empty()).then(|| self.by_name.get(&name_digest(&by.author))).flatten();
-        let covering = by_name.into_iter().flat_map(|all| all.range(token.issued_ms..).map(|(_, revoked)| revoked));
-        covering.chain(self.by_id.get(&token.id)).min_by_key(|revoked| revoked.at_ms).copied()
+        let covering = by_name.into_iter().flat_map(|all| all.range(token.issued_ms..).map(|(_, ending)| ending));
+        covering.chain(self.by_id.get(&token.id)).min_by_key(|ending| ending.at_ms).copied()
     }
 }

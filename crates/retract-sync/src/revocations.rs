@@ -66,7 +66,7 @@ impl Node {
             return Err(Error::Refused("200,000 credentials have been revoked; make a new cluster key"));
         }
         let date = Endings::date(credential, now.unix_ms).filter(|_| !self.is_revoked(credential));
-        self.merge_revocations(date.into_iter().chain([credential.to_owned()]).collect());
+        self.merge_revocations(date.into_iter().flatten().chain([credential.to_owned()]).collect());
         self.follow_roster();
         Ok(())
     }
@@ -92,13 +92,14 @@ impl Node {
     }
 
     pub(crate) fn merge_revocations(&mut self, mut revoked: Vec<String>) {
+        self.endings.hear_ages(&mut revoked, self.now);
         revoked.retain(|credential| self.roster.revoke(credential));
         if revoked.is_empty() {
             return;
         }
-        revoked.iter().for_each(|credential| _ = self.endings.hear(credential, self.now.unix_ms));
+        revoked.iter().for_each(|credential| self.endings.hear(credential, self.now.unix_ms));
         self.gossip.revocations.unstored.extend(revoked.iter().cloned());
-        self.gossip.revocations.news.extend(revoked);
+        self.gossip.revocations.news.extend(self.endings.with_ages(revoked, self.now));
         self.gossip.hasten_store();
         self.actions.push_back(Action::Revoked);
         let links = self.links.open.iter();
@@ -209,7 +210,13 @@ impl Node {
         let may_have_more = count >= self.roster.revoked().len() as u64 || (was_alone && count > 0);
         let has_more = may_have_more && digest != self.roster.revoked_digest();
         self.gossip.revocations.questions.entry(from).and_modify(|question| question.has_more = has_more);
-        self.links.send(from, &Message::Revocations { stamp, revoked: self.roster.revoked_unless(digest) });
+        let revoked = self.revoked_unless(digest);
+        self.links.send(from, &Message::Revocations { stamp, revoked });
+    }
+
+    /// What to tell a peer whose revocations have this digest.
+    pub(crate) fn revoked_unless(&self, digest: u64) -> Vec<String> {
+        self.endings.with_ages(self.roster.revoked_unless(digest), self.now)
     }
 
     pub(crate) fn on_revocations(&mut self, from: PeerId, stamp: Stamp, revoked: Vec<String>) {

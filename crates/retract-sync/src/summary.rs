@@ -49,13 +49,15 @@ pub struct Summary {
     pub(crate) earlier: Option<Box<Earlier>>,
 }
 
-/// What a list's later pages need, to tell where its first had the document.
+/// The past of this copy: for a list's later pages, to tell where its first had the document, and for marking lapses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Earlier {
     /// The latest times that later ones have replaced in [`Summary::authors`], in order.
     times: Vec<u64>,
     /// When by this peer's clock its copy got each of its latest values of `changed_ms`, and that value.
     learnt: Vec<(u64, u64)>,
+    /// When by this peer's clock the copy last grew, at the latest. `None` if it came whole and has not grown.
+    grown_ms: Option<u64>,
 }
 
 /// Keeps the entries of the latest period. The last one before it is the answer for its start.
@@ -168,12 +170,22 @@ impl Summary {
         keep_latest(learnt, |(at_ms, _)| *at_ms);
     }
 
-    /// For a summary that has been made anew, to replace `old`.
-    pub(crate) fn succeed(&mut self, old: &Self, now_ms: u64) {
+    /// For a summary that has been made anew, to replace `old`. `has_logged` if changes follow the copy's snapshot.
+    pub(crate) fn succeed(&mut self, old: &Self, has_logged: bool, now_ms: u64) {
         if !old.learnt().is_empty() {
             self.earlier.get_or_insert_default().learnt = old.learnt().to_vec();
         }
         self.note_learnt(old.changed_ms, now_ms);
+        let grown_ms = if old.version == self.version { old.grown_ms() } else { has_logged.then_some(now_ms) };
+        grown_ms.inspect(|grown_ms| self.note_grown(*grown_ms));
+    }
+
+    pub(crate) fn note_grown(&mut self, now_ms: u64) {
+        self.earlier.get_or_insert_default().grown_ms = Some(now_ms);
+    }
+
+    pub(crate) fn grown_ms(&self) -> Option<u64> {
+        self.earlier.as_ref()?.grown_ms
     }
 
     fn learnt(&self) -> &[(u64, u64)] {

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `handover/RUN/NUMBER/CHANGE` | When the stint began, at the operation of that number. The attribute's writer has its token. |
 //! | `lapse/RUN/CHANGE/removed/DIGEST` | `0`, and the last changes that the removal had seen. All of these count. |
-//! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. |
+//! | `lapse/RUN/CHANGE/revoked/HEARD/DIGEST` | When the token was revoked, and the last changes that a server held when it heard of that. What the first to hear held is trusted, and what any held that heard promptly. The server that dated the stint adds `-MS` if its clock was so far behind. |
 
 use std::collections::BTreeSet;
 
@@ -49,10 +49,12 @@ pub struct Seen(Cuts);
 pub struct Revoked {
     pub at_ms: u64,
     pub heard_ms: u64,
+    /// How far the clock that dated the stint was behind the one that gave those two.
+    pub slow_by_ms: u64,
 }
 
 impl Revoked {
-    fn is_prompt(self) -> bool {
+    pub fn is_prompt(self) -> bool {
         self.heard_ms <= self.at_ms.saturating_add(PROMPT_MS)
     }
 }
@@ -60,6 +62,11 @@ impl Revoked {
 /// From what follows [`REVOKED`] in a lapse's name.
 fn heard_in(name: &str) -> u64 {
     name.split('/').next().and_then(|ms| ms.parse().ok()).unwrap_or(u64::MAX)
+}
+
+/// From a lapse's value.
+fn slowness_in(value: &str) -> u64 {
+    value.rsplit_once(" -").and_then(|(_, ms)| ms.parse().ok()).unwrap_or(0)
 }
 
 impl History {
@@ -92,8 +99,8 @@ impl History {
             };
             let (told, time_ms) =
                 (self.opening(self.find_run(writer).ok()?), self.attributes[value as usize].1.parse().ok()?);
-            let Signature { kind, token, .. } = self.run_of(told.chain).opening.signature;
-            let by = Signature { kind, token, time_ms, ..self.run(run).opening.signature.clone() };
+            let Signature { kind, token, origin, .. } = self.run_of(told.chain).opening.signature.clone();
+            let by = Signature { kind, token, origin, time_ms, ..self.run(run).opening.signature.clone() };
             let is_sound =
                 seq > 0 && self.chain(chain).run == run && self.chain(chain).numbers::<true>().contains(&seq);
             is_sound.then_some(Stint { by, first: Op { chain, seq }, told, ops: Vec::new() })
@@ -181,9 +188,11 @@ impl Stint {
         };
         let mut revocations = under(REVOKED).filter_map(read);
         let revocation = revocations.next().map(|(heard_ms, at_ms, mut trusted)| {
-            let prompt = revocations.take_while(|&(heard_ms, ..)| Revoked { at_ms, heard_ms }.is_prompt());
+            let prompt =
+                revocations.take_while(|&(heard_ms, ..)| Revoked { at_ms, heard_ms, slow_by_ms: 0 }.is_prompt());
             trusted.extend(prompt.flat_map(|(.., held)| held));
-            (heard_ms, at_ms, trusted)
+            let slow_by_ms = under(REVOKED).map(|(_, value, _)| slowness_in(value)).max().unwrap_or(0);
+            (heard_ms, at_ms.saturating_sub(slow_by_ms), trusted)
         });
         let all = under(REMOVED).filter_map(read).chain(revocation);
         Ops::normalize(all.flat_map(|(_, revoked_ms, trusted)| self.beyond(history, &trusted, revoked_ms))).into_vec()
@@ -301,8 +310,8 @@ impl Document {
         held: u64,
         changed_ms: Option<u64>,
     ) -> Option<Lapse> {
-        let (history, Revoked { at_ms, heard_ms }) = (&self.history, revoked);
-        if stint.beyond(history, &[], at_ms).is_empty() {
+        let (history, Revoked { at_ms, heard_ms, slow_by_ms }) = (&self.history, revoked);
+        if stint.beyond(history, &[], at_ms.saturating_sub(slow_by_ms)).is_empty() {
             return None;
         }
         let prefix = stint.prefix(history) + REVOKED;
@@ -316,16 +325,19 @@ impl Document {
             history.find_run(run).is_ok_and(|run| u64::from(history.lv(history.opening(run))) < held)
                 || heard_in(other) <= heard_ms && !(revoked.is_prompt() && clears_some())
         };
-        if history.attributes_under(prefix.clone()).any(stands) {
+        let others = || history.attributes_under(prefix.clone());
+        if others().any(stands) && (slow_by_ms == 0 || others().any(|(_, value, _)| slowness_in(value) > 0)) {
             return None;
         }
         // Edits have no time of their own. So where some came before this server heard, none of the stint is trusted.
-        let ends = stint.ends(history).into_iter().filter_map(|(_, end_ms)| end_ms);
+        let ends = stint.ends(history).into_iter().filter_map(|(_, end_ms)| Some(end_ms?.saturating_add(slow_by_ms)));
         let is_last = |ops: &Ops| ops.end == history.chain(ops.chain).next_seq;
         let changed_ms = changed_ms.filter(|_| stint.ops.iter().any(is_last));
-        let went_on = stint.by.time_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
+        let began_ms = stint.by.time_ms.saturating_add(slow_by_ms);
+        let went_on = began_ms > at_ms || ends.chain(changed_ms).any(|ms| at_ms < ms && ms <= heard_ms);
         let trusted = if went_on && !revoked.is_prompt() { Vec::new() } else { stint.last_where(was_held) };
-        let value = lapse_value(history, at_ms, &trusted);
+        let slowness = if slow_by_ms > 0 { format!(" -{slow_by_ms}") } else { String::new() };
+        let value = lapse_value(history, at_ms, &trusted) + &slowness;
         Some((format!("{prefix}{heard_ms:020}/{:08x}", short_digest(value.as_bytes())), value))
     }
 }

@@ -4,6 +4,7 @@ mod claims;
 mod clocks;
 mod links;
 mod paging;
+mod revoking;
 mod service;
 mod sweeps;
 

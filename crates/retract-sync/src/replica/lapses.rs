@@ -5,22 +5,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retract_text::{AuthorKind, ChangeId, Document, Lapse, Revoked, RunId, Seen, Signature};
+use retract_text::{AuthorKind, ChangeId, Document, Lapse, Revoked, RunId, Seen, Signature, Stint};
 
-use super::{Context, Replica};
-use crate::Access;
+use super::{Context, Loaded, Replica};
+use crate::endings::Ending;
+use crate::{Access, Time};
 
 const LAPSES_PER_CHANGE: usize = 1_000;
+
+/// A copy's growth is noted this finely, and ever less so further back, in at most so many entries.
+const GROWTH_STEP_MS: u64 = 500;
+const MOST_GROWTH: usize = 256;
 
 /// How far a document in memory has been looked at.
 #[derive(Default)]
 pub(crate) struct Vigil {
     /// How many operations it had then.
     operations: u64,
-    /// How many revocations were known at the last look at all its runs. `None` if another is due.
+    /// What was known of revocations at the last look at all its runs. `None` if another is due.
     revocations: Option<usize>,
     /// When the copy was last seen incomplete. What it held before then says nothing.
     partial_ms: u64,
+    /// Unless it has been incomplete since: when it had last grown before it was loaded, and to how many operations.
+    stored: Option<(u64, u64)>,
+    /// Times by the steady clock, each with the operations that it had by then.
+    growth: Vec<(u64, u64)>,
     /// Since access last changed: what let each author who has written here in again.
     readmissions: BTreeMap<String, Vec<ChangeId>>,
     /// The runs whose present stint is known to come after those.
@@ -28,8 +37,30 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub fn after_load(document: &Document) -> Self {
-        Self { operations: document.operations(), ..Self::default() }
+    pub fn after_load(document: &Document, grown_ms: Option<u64>) -> Self {
+        let operations = document.operations();
+        Self { operations, stored: grown_ms.map(|grown_ms| (grown_ms, operations)), ..Self::default() }
+    }
+
+    fn note_size(&mut self, now_ms: u64, operations: u64) {
+        match self.growth.last_mut() {
+            Some(last) if last.1 == operations => {}
+            Some(last) if last.0 / GROWTH_STEP_MS == now_ms / GROWTH_STEP_MS => *last = (now_ms, operations),
+            _ => self.growth.push((now_ms, operations)),
+        }
+        if self.growth.len() > MOST_GROWTH {
+            let mut places = 0..;
+            self.growth.retain(|_| places.next().is_some_and(|at| at % 2 == 0 || at > MOST_GROWTH / 2));
+        }
+    }
+
+    /// How many operations the copy surely had when a token was revoked. Its age and its date must agree on that, since
+    /// the one can have been delayed on its way, and the other is from another clock.
+    fn held_at(&self, ending: Ending, now: Time) -> Option<u64> {
+        let by_date_ms = i128::from(now.steady_ms) - i128::from(now.unix_ms) + i128::from(ending.at_ms);
+        let then_ms = by_date_ms.min(ending.steady_ms?.into());
+        let stored = self.stored.filter(|(grown_ms, _)| grown_ms.saturating_add(ending.behind_ms) <= ending.at_ms);
+        self.growth.iter().rfind(|(at_ms, _)| i128::from(*at_ms) <= then_ms).copied().or(stored).map(|(_, held)| held)
     }
 
     pub fn note_access_changed(&mut self) {
@@ -39,6 +70,7 @@ impl Vigil {
     /// A copy that was made at so many operations has taken the document's place.
     pub fn note_merge(&mut self, copied: u64) {
         self.operations = self.operations.min(copied);
+        self.growth.retain(|(_, operations)| *operations <= copied);
         self.note_access_changed();
     }
 }
@@ -84,32 +116,54 @@ impl Replica {
         let (vigil, operations) = (&mut loaded.vigil, loaded.document.operations());
         if !is_whole {
             *vigil = Vigil { operations, partial_ms: cx.now.unix_ms, ..Vigil::default() };
-        } else if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
+            return;
+        }
+        vigil.note_size(cx.now.steady_ms, operations);
+        if has_nothing_ended || self.summary.is_record() || cx.is_on_laptop() {
             vigil.operations = operations;
         } else if cx.is_writable() {
             let held = std::mem::replace(&mut vigil.operations, operations);
-            let has_seen_all = vigil.revocations.replace(cx.endings.len()) == Some(cx.endings.len());
+            let has_seen_all = vigil.revocations.replace(cx.endings.revision()) == Some(cx.endings.revision());
             let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, held);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
         }
     }
 
     fn find_lapses(&self, cx: &Context, since: u64, held: u64) -> Vec<(RunId, Lapse)> {
-        let (loaded, mut removals, mut found) = (self.in_memory(), Removals::default(), Vec::new());
-        let document = &loaded.document;
+        let (document, mut removals, mut found) = (&self.in_memory().document, Removals::default(), Vec::new());
         let is_out = |by: &Signature| by.kind != AuthorKind::Admin && !self.summary.may_read(&by.author);
         for (run, stint) in document.stints_since(since, |by| is_out(by) || cx.endings.of(by).is_some()) {
             if is_out(&stint.by) {
                 let all = removals.of(document, &stint.by.author);
                 found.extend(all.filter_map(|seen| Some((run, document.lapse_by_removal(&stint, seen)?))));
             }
-            if let Some(revoked) = cx.endings.of(&stint.by) {
-                let revoked = Revoked { heard_ms: revoked.heard_ms.max(loaded.vigil.partial_ms), ..revoked };
-                let changed_ms = loaded.activity.changed_ms(run, cx.now);
-                found.extend(document.lapse_by_revocation(&stint, revoked, held, changed_ms).map(|it| (run, it)));
+            if let Some(ending) = cx.endings.of(&stint.by) {
+                found.extend(self.lapse_by_revocation(cx, (run, &stint), ending, held).map(|lapse| (run, lapse)));
             }
         }
         found
+    }
+
+    /// Puts all times by the clock that dated the revocation.
+    fn lapse_by_revocation(
+        &self,
+        cx: &Context,
+        (run, stint): (RunId, &Stint),
+        ending: Ending,
+        held: u64,
+    ) -> Option<Lapse> {
+        let (Loaded { document, vigil, activity, .. }, Ending { at_ms, behind_ms, .. }) = (self.in_memory(), ending);
+        let heard_ms = ending.heard_ms.max(vigil.partial_ms).saturating_add(behind_ms);
+        let is_own = stint.by.origin.parse() == Ok(cx.me);
+        let revoked = Revoked { at_ms, heard_ms, slow_by_ms: if is_own { behind_ms } else { 0 } };
+        if let Some(then) = vigil.held_at(ending, cx.now).filter(|_| !revoked.is_prompt()) {
+            // That is as good as having heard at once.
+            return document.lapse_by_revocation(stint, Revoked { heard_ms: at_ms, ..revoked }, held.min(then), None);
+        }
+        // Whatever the copy gained before it was loaded may have been the run's.
+        let stored_ms = vigil.stored.map(|(grown_ms, _)| grown_ms.min(ending.heard_ms));
+        let changed_ms = activity.changed_ms(run, cx.now).or(stored_ms).map(|it| it.saturating_add(behind_ms));
+        document.lapse_by_revocation(stint, revoked, held, changed_ms)
     }
 
     /// In the name of a writer of the document, and with a time that it has already, so that no list changes.

@@ -123,7 +123,7 @@ impl Replica {
             self.recover_unsaved(cx, unnoted.count() as u64);
         }
         let access = self.summary.access.clone();
-        built.summary.succeed(&self.summary, cx.agenda.changes.learning_ms(cx.now));
+        built.summary.succeed(&self.summary, built.tail_bytes > 0, cx.agenda.changes.learning_ms(cx.now));
         // The new one lies among the document's own allocations, and would keep their pages in use when they are freed.
         if self.summary != built.summary {
             self.summary = built.summary;
@@ -140,7 +140,7 @@ impl Replica {
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
-            vigil: Vigil::after_load(&built.document),
+            vigil: Vigil::after_load(&built.document, self.summary.grown_ms()),
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,
@@ -162,6 +162,7 @@ impl Replica {
         if wants_snapshot {
             self.want_snapshot(cx);
         }
+        self.mark_lapses(cx);
         inbox
     }
 

@@ -368,22 +368,8 @@ fn an_open_run_is_marked_if_no_holder_heard_of_the_revocation_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "open: known-10")]
 fn a_restart_of_all_holders_hides_no_edit_of_a_revoked_token() {
-    assert_eq!(marks_where_no_holder_heard(true), ["eve: 999"], "open: known-10");
-}
-
-#[test]
-#[should_panic(expected = "open: known-10")]
-fn a_slow_clock_hides_no_run_of_a_revoked_token() {
-    let mut story = Story::new();
-    story.cluster.isolate("cyd");
-    let before_ms = story.cluster.now().unix_ms - 1;
-    story.shut_out("token");
-    let run = story.open("cyd", &eve());
-    let run = story.replace("cyd", &eve(), run, "100", "999");
-    story.write("cyd", &eve(), |document, _| document.close_run(run, before_ms));
-    assert_eq!(story.marks(), ["eve: 999"], "open: known-10");
+    assert_eq!(marks_where_no_holder_heard(true), ["eve: 999"]);
 }
 
 #[test]
@@ -397,13 +383,42 @@ fn a_title_that_a_revoked_token_set_is_marked() {
 }
 
 #[test]
-#[should_panic(expected = "open: known-10")]
 fn a_revocation_on_a_cut_off_holder_marks_no_earlier_work() {
+    for (is_automatic, goes_on, is_reloaded) in
+        [(false, false, false), (true, false, false), (false, true, false), (false, false, true)]
+    {
+        let mut story = Story::new();
+        story.cluster.isolate("ada");
+        let run = (!is_automatic).then(|| story.open("ben", &eve())).flatten();
+        story.replace("ben", &eve(), run, "100", "200");
+        story.cluster.pass(if is_automatic { 2_000 } else { 30_000 });
+        story.shut_out("token");
+        if is_reloaded {
+            story.restart("ben");
+            story.restart("cyd");
+            story.cluster.isolate("ada");
+        }
+        if goes_on {
+            story.replace("ben", &eve(), run, "records", "books");
+        }
+        story.cluster.pass(story.cluster.tuning.run_pause_ms + 2_000);
+        let marked = Vec::from_iter(goes_on.then_some("eve: books."));
+        assert_eq!(story.marks(), marked, "{is_automatic} {goes_on} {is_reloaded}");
+    }
+}
+
+#[test]
+fn a_restart_of_all_holders_marks_no_run_that_was_left_open_long_before() {
     let mut story = Story::new();
-    story.cluster.isolate("ada");
-    let run = story.open("ben", &eve());
-    story.replace("ben", &eve(), run, "100", "200");
-    story.cluster.pass(30_000);
-    story.shut_out("token");
-    assert_eq!(story.marks(), [""; 0], "open: known-10");
+    story.cluster.add("dan", |_| {});
+    story.cluster.pass(20_000);
+    let holders = story.cluster.holders(story.doc);
+    let apart = story.cluster.names().into_iter().find(|name| !holders.contains(name)).unwrap();
+    let run = story.open(holders[0], &eve());
+    story.replace(holders[0], &eve(), run, "100", "200");
+    story.cluster.pass(60_000);
+    story.cluster.isolate(apart);
+    story.revoke(apart, Revocation::Id(format!("{:016x}", 1)));
+    holders.into_iter().for_each(|name| story.restart(name));
+    assert_eq!(story.marks(), [""; 0]);
 }
