@@ -24,6 +24,20 @@ document, or of any once a token is revoked, looks at each run. An honest edit t
 that reached it first. So such an edit now begins a stint. The first server to hear of a revocation marked an open run's earlier edits if it was behind. So whatever
 any server held that heard within a second is trusted too. Cost: one more change for a run that spans a readmission, and a walk back to it for each run of that author.
 
-**Still open.** An open run's earlier edits are marked if a holder that lacks them takes the revocation while it is cut off.
-Edits have no time, so a revocation is compared with a run's end by two clocks, and a slow one hides the run. If no holder heard in time and all have
-restarted, nothing says that a run which was open went on. Titles and new documents have no mark.
+**Clocks and restarts.** Edits have no time, so a revocation was compared with a run's end by two clocks, and a slow one hid the run. If no holder had heard in time and all had restarted,
+nothing said that an open run went on. And an open run's earlier edits were marked if a holder that lacked them took the revocation while it was cut off.
+
+- A revocation now travels with its *age*, by steady clocks. A server that finds its own clock behind says so in its lapse, and the dates that it gave are corrected by that.
+  An age can be delayed on its way, so it is believed only where it makes the revocation older.
+- A copy in memory notes how many operations it had when. A server that hears late can then say what it held at the time, which counts as if it had heard at once.
+- A summary stores when its copy last grew. If that was after the revocation and no server knows better, an open run is marked whole.
+- A load now looks for lapses at once. It had waited for the next chore, so the first `places` after a load could lack a mark.
+
+Tests: `stories/revoking.rs` in `retract-sim`, and `lapses.rs`. `a_slow_clock_hides_no_run_of_a_revoked_token` only gave a close an early date while every clock was right, which no server can see through.
+The story that replaces it has a slow clock, and failed before. Cost: up to 4 KB for a busy document in memory, 8 bytes in a summary, and a second entry for each date when revocations are sent.
+
+**Titles, sharing and new documents.** A change of attributes is a stint like a revert. It gets an empty mark at the start: `renamed`, `shared` or `created`. An import can name no token, since a retry
+must build the same bytes. So a peer that misses a home or a neighbour follows it with an attribute that does, and the reply's version is then that change's. Writing it always would cost every document a change.
+
+**Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right before that, or is a laptop's. Ages are not stored, so earlier edits of an open run are
+still marked if the cut-off holder that took the revocation restarts before anyone hears. A new document gets no mark if its peer reached all its neighbours, and they too had not heard.

@@ -69,7 +69,18 @@ export type NotReady = "joining" | "cut_off" | "disk_failed" | "draining" | "lef
  * Why some text should be read.
  */
 export type Why =
-  "unread" | "beside" | "copied" | "numbering" | "reference" | "term" | "markup" | "merged" | "unauthorized";
+  | "unread"
+  | "beside"
+  | "copied"
+  | "numbering"
+  | "reference"
+  | "term"
+  | "markup"
+  | "merged"
+  | "unauthorized"
+  | "renamed"
+  | "shared"
+  | "created";
 export type Place = Kept & {
   passage: Passage | null;
   revert: string;
@@ -894,7 +905,8 @@ export interface RevertReply {
   state: State;
   undone_by?: Signed;
   /**
-   * For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back.
+   * For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back. A retry also names
+   * the peers whose runs the revert has turned out to lack.
    */
   unreachable?: string[];
   /**

@@ -129,7 +129,8 @@ pub struct RevertReply {
     /// For `{author}`: their own reverts of other people's work, which are lifted.
     #[serde(default, skip_serializing_if = "is_default")]
     pub lifts: Vec<String>,
-    /// For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back.
+    /// For `{author}`: the replicas that could not be asked. Runs that only they hold are not taken back. A retry also names
+    /// the peers whose runs the revert has turned out to lack.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unreachable: Vec<String>,
     /// False if it changes no text, as when the edits were already taken back.
@@ -283,6 +284,12 @@ pub enum Why {
     Merged,
     /// It was changed by someone whose removal or revocation had not reached their peer. An empty mark is a deletion.
     Unauthorized,
+    /// Such a person or token set the present title. The mark is empty, at the start.
+    Renamed,
+    /// Such a token changed who can open the document. The mark is empty, at the start.
+    Shared,
+    /// Such a token made the document. The mark is empty, at the start.
+    Created,
 }
 
 /// Text that someone should read. It is settled with `leave`.

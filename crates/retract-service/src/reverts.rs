@@ -1,11 +1,14 @@
 //! Reverts, their previews and undos, and the reports on them.
 
+use std::collections::BTreeSet;
+
 use retract_api::{Choice, Effect, Kept, Page, Report, RevertList, RevertReply, RevertRequest, State, UndoRevert};
-use retract_sync::{AuthorWork, Need, Node, Outcome, RevertScope, companions, lifted_by, undone_with};
+use retract_sync::{AuthorWork, Need, Node, Outcome, PeerId, RevertScope, companions, lifted_by, undone_with};
 use retract_text::{
     ChangeId, Choices, Document, Hunk, Key, Preview, RunId, Selection, Signature, Size, Unit, Version, Written,
 };
 
+use super::cluster::peer_names;
 use super::extract::{
     Body, Name, Params, Reply, check_name, parse_change, parse_period, parse_run, parse_version, wait_ms,
 };
@@ -13,7 +16,7 @@ use super::failure::{Failure, Result};
 use super::handle::Handle;
 use super::reading::Outlined;
 use super::views::{self, Side, Text};
-use super::{clause_passages, rights, runs};
+use super::{clause_passages, rights, runs, sweeps};
 
 pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Result<Reply<RevertReply>> {
     check_name("reason", &request.reason)?;
@@ -42,11 +45,18 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let content =
         RevertRequest { key: None, wait_ms: None, previewed: None, unit: Default::default(), ..request.clone() };
     let key = handle.caller.key(request.key.as_deref(), &("revert", content))?;
-    let change = match handle.first_copy(key).await? {
+    let first = handle.first_copy(key).await?;
+    let change = match first {
         Some(first) => Some(first),
         None => write(&handle, &request, choices.clone(), key).await?,
     };
-    let unreachable = unreachable();
+    let mut unreachable: Vec<String> = unreachable();
+    if let Some(first) = first.filter(|_| by_author)
+        && let RevertScope::Author(work) = target(&handle, &request).await?
+    {
+        let missed = origins_missed_by(&handle, first, &work).await?;
+        unreachable.extend(Vec::from_iter(missed.into_iter().filter(|name| !unreachable.contains(name))));
+    }
     let Reply(status, reply) = match change {
         None => Reply::ok(nothing_selected(&handle).await?),
         Some(change) => receipt(&handle, change, (previewed, Some(choices)), unit, wait).await,
@@ -55,6 +65,19 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     let lifts = handle.read(|document| Ok(revert.map_or_else(Vec::new, |revert| lifted_by(document, revert)))).await?;
     let (changed, lifts) = (reply.changed || !lifts.is_empty(), lifts.iter().map(RunId::to_string).collect());
     Ok(Reply(status, RevertReply { unreachable, lifts, changed, ..reply }))
+}
+
+/// The peers that have turned out to hold work which a revert of its author lacked. They may be in reach by now.
+async fn origins_missed_by(handle: &Handle, revert: ChangeId, work: &AuthorWork) -> Result<Vec<String>> {
+    let origins = |document: &mut Document| {
+        let origin = |run: RunId| document.signature(run)?.origin.parse::<PeerId>().ok();
+        let copies = document.copies_of(revert.run);
+        let mut missed: BTreeSet<_> =
+            sweeps::missed_by(document, &copies, work).into_iter().filter_map(origin).collect();
+        missed.retain(|peer| copies.iter().all(|copy| origin(copy.run) != Some(*peer)));
+        Ok(Vec::from_iter(missed))
+    };
+    Ok(peer_names(&handle.api, &handle.read(origins).await?))
 }
 
 /// Waits for what the request names, and then writes with the caller's rights as they are by then. `None` if there was

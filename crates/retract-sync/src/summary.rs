@@ -16,6 +16,9 @@ pub mod attribute {
     pub const ACCESS_CHANGE: &str = "access/";
     /// In the `ACCESS` of a [record](super::Summary::is_record). No caller can set this name.
     pub const RECORD: &str = " ";
+    /// Empty. Its signature names the token that made the document, which the import cannot. Only a peer that may
+    /// have missed a revocation writes it.
+    pub const CREATED: &str = "created";
     /// Followed by a laptop's ID. Not empty while that laptop keeps a copy.
     pub const PIN: &str = "pin/";
 }

@@ -16,7 +16,7 @@ use crate::anchor::short_digest;
 use crate::change::{Opening, Role};
 use crate::history::{Cuts, History, cut_of};
 use crate::local::{Effect, Op, Ops, RunIx};
-use crate::{ChangeId, Document, Error, RunId, Signature, TokenId, Version, Written};
+use crate::{ChangeId, Document, Error, RunId, Signature, TokenId, Version, Why, Written};
 
 const HANDOVER: &str = "handover/";
 /// Starts the name of every lapse.
@@ -79,6 +79,20 @@ impl History {
     fn has_attribute_under(&self, prefix: &str) -> bool {
         let from = (std::ops::Bound::Included(prefix), std::ops::Bound::Unbounded);
         self.latest_attributes.range::<str, _>(from).next().is_some_and(|(name, _)| name.starts_with(prefix))
+    }
+
+    /// The mark for a change of attributes that has outlasted its access, if it gets one. A title's goes with that title.
+    pub(crate) fn setting(&self, run: RunIx) -> Option<Why> {
+        let of_effect = |effect: &Effect| match *effect {
+            Effect::Attribute(at) => match &self.attributes[at as usize].0[..] {
+                "title" => self.latest_attributes.get("title").filter(|it| it.1 == at).map(|_| Why::Renamed),
+                "created" => Some(Why::Created),
+                name => name.starts_with("access/").then_some(Why::Shared),
+            },
+            _ => None,
+        };
+        let is_setting = self.run(run).opening.role == Role::Attributes;
+        is_setting.then(|| self.effects(self.opening(run)).iter().find_map(of_effect))?
     }
 
     fn first_stint(&self, run: RunIx) -> Stint {
@@ -218,7 +232,7 @@ fn lapse_value(history: &History, revoked_ms: u64, trusted: &[Op]) -> String {
 }
 
 impl Document {
-    /// The stints whose writers pass a test, of each run or revert in which such a one has grown or begun since this
+    /// The stints whose writers pass a test, of each run, revert or setting in which such a one has grown or begun since this
     /// replica held so many operations.
     pub fn stints_since(&self, operations: u64, test: impl Fn(&Signature) -> bool) -> Vec<(RunId, Stint)> {
         let (history, graph, mut runs) = (&self.history, &self.history.graph, BTreeSet::new());
@@ -235,7 +249,8 @@ impl Document {
             runs.extend(match &*history.run(run).opening {
                 Opening { role: Role::Import, .. } => None,
                 Opening { role: Role::Attributes, signature, .. } => {
-                    history.effects(op).iter().find_map(handed_over).filter(|_| test(signature))
+                    let own = || history.setting(run).map(|_| run);
+                    history.effects(op).iter().find_map(handed_over).or_else(own).filter(|_| test(signature))
                 }
                 _ => Some(run).filter(|run| !runs.contains(run) && test(&history.stint_at(op).by)),
             });
@@ -289,7 +304,11 @@ impl Document {
         // An opening has no parents and a close comes by itself, and neither changes the text.
         let is_edit = |op: Op| {
             let chain = history.chain(op.chain);
-            !chain.edits_text || (op.seq > 0 && !matches!(history.effects(op), [Effect::Close { .. }]))
+            match chain.edits_text {
+                true => op.seq > 0 && !matches!(history.effects(op), [Effect::Close { .. }]),
+                // Changes of access that raced have rules of their own.
+                false => !matches!(history.setting(chain.run), Some(Why::Shared | Why::Created)),
+            }
         };
         let unseen = stint.beyond(history, &trusted, 0);
         unseen

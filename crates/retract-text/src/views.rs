@@ -82,6 +82,9 @@ pub enum Why {
     Markup,
     Merged,
     Unauthorized,
+    Renamed,
+    Shared,
+    Created,
 }
 
 /// Text that someone should read.

@@ -80,11 +80,20 @@ function keptReasons({ kept, present }: Card): Reason[] {
   return reasons;
 }
 
-const CHECKS: Record<Why, [label: string, words: (entries: Check[]) => string]> = {
-  unauthorized: [
+type Wording = [label: string, words: (entries: Check[]) => string];
+
+function afterAccess(did: string): Wording {
+  return [
     "Access had ended",
-    (entries) => `${who(entries)} changed the text here on a peer that had not yet heard that their access had ended.`,
-  ],
+    (entries) => `${who(entries)} ${did} on a peer that had not yet heard that their access had ended.`,
+  ];
+}
+
+const CHECKS: Record<Why, Wording> = {
+  unauthorized: afterAccess("changed the text here"),
+  renamed: afterAccess("set the title"),
+  shared: afterAccess("changed who can open this document"),
+  created: afterAccess("made this document"),
   merged: ["Merged edits", (entries) => `Two edits made at the same time formed ${what(entries)}, which nobody wrote.`],
   numbering: ["Numbering", (entries) => `The number ${what(entries)} is doubled or out of sequence.`],
   reference: ["Cross-reference", (entries) => `${what(entries)} cites a clause whose number has changed or gone.`],

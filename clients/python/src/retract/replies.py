@@ -38,7 +38,23 @@ Settlement = Literal["leave", "remove", "restore", "keep"] | str
 Stake = Literal["number", "negation", "sentence", "words", "form"] | str
 State = Literal["reverted", "restored"] | str
 SweptState = Literal["pending", "reverted", "restored", "failed"] | str
-Why = Literal["unread", "beside", "copied", "numbering", "reference", "term", "markup", "merged", "unauthorized"] | str
+Why = (
+    Literal[
+        "unread",
+        "beside",
+        "copied",
+        "numbering",
+        "reference",
+        "term",
+        "markup",
+        "merged",
+        "unauthorized",
+        "renamed",
+        "shared",
+        "created",
+    ]
+    | str
+)
 
 
 @dataclass(frozen=True)

@@ -192,18 +192,19 @@ async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Resul
 ///
 /// There is one, unless a replica made it while it lacked some of the work. That is then the next part.
 fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
-    let runs = runs_in_effect(document, work);
     let Some(first) = document.written_with(plan.key(0))? else {
-        return Ok((Vec::new(), (!runs.is_empty() || !work.lifts(document).is_empty()).then(|| work.clone())));
+        let is_none = runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty();
+        return Ok((Vec::new(), (!is_none).then(|| work.clone())));
     };
     let done = parts(document, plan);
-    let missed = missed_by(document, &done.concat(), runs, work.lifts(document));
+    let missed = missed_by(document, &done.concat(), work);
     let goes_on = !missed.is_empty() && !last_toggle(document, first.run)?.1;
     Ok((done, goes_on.then(|| AuthorWork { only: Some(missed), ..work.clone() })))
 }
 
-/// Of the runs that are in effect and the reverts that could be lifted, those that the sweep's reverts have not dealt with.
-fn missed_by(document: &Document, parts: &[ChangeId], mut runs: Vec<RunId>, mut lifts: Vec<RunId>) -> BTreeSet<RunId> {
+/// Of the runs that are in effect and the reverts that could be lifted, those that these reverts have not dealt with.
+pub fn missed_by(document: &Document, parts: &[ChangeId], work: &AuthorWork) -> BTreeSet<RunId> {
+    let (mut runs, mut lifts) = (runs_in_effect(document, work), work.lifts(document));
     let has_seen = |one: ChangeId, other: ChangeId| document.includes(&one.into(), &other.into()) == Ok(true);
     // Whatever its date says.
     let is_later = |change: ChangeId| parts.iter().any(|&part| has_seen(change, part));

@@ -19,8 +19,8 @@ use retract_api::{
 };
 use retract_sync::{DocId, Filter, Listing};
 
-pub use self::document::step;
 use self::document::{failed, pending};
+pub use self::document::{missed_by, step};
 use self::plan::{Bound, Plan, Scope};
 use crate::docs::{Found, find_all};
 use crate::extract::{Body, Caller, Name, Reply, check_name, parse_period, to_json, wait_ms};

@@ -1,13 +1,13 @@
 //! What a revoked token does on a server that has not heard.
 
-use retract_api::{EditReply, Places, Why};
+use retract_api::{DocCreated, EditReply, Places, Why};
 use retract_service::access::Kind;
 use retract_sync::DocId;
 use serde_json::{Value, json};
 
 use super::claims::cut_off;
 use super::{pass, play, terms};
-use crate::calls::{Client, Request};
+use crate::calls::{Client, Request, name};
 use crate::tasks::Sim;
 
 async fn revoke(sim: &Sim, peer: usize, bearer: &Client) {
@@ -55,4 +55,56 @@ fn a_wrong_clock_hides_no_run_of_a_revoked_token_and_marks_no_earlier_one() {
             assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "{peer} {restarts}");
         });
     }
+}
+
+#[test]
+fn what_a_revoked_token_names_shares_and_creates_is_marked_until_each_is_settled() {
+    play(async |sim, ada| {
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        let create = async || {
+            let create = Request::post("/v1/docs", json!({"title": "Deed", "text": "Void.", "wait_ms": 300}));
+            name::<DocId>(&eve.require::<DocCreated>(2, &create).await.unwrap().id)
+        };
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        let earlier = create().await;
+        pass(sim, 2).await;
+        revoke(sim, 0, &eve).await;
+        let later = create().await;
+        let share = |authors| ("/share", json!({"authors": authors, "wait_ms": 300}));
+        let rename = ("/rename", json!({"title": "Void", "wait_ms": 300}));
+        for (call, body) in [rename, share(json!(["ada", "eve"])), share(json!(["ada", "eve", "operator"]))] {
+            eve.require::<Value>(2, &Request::post_in(doc, call, body)).await.unwrap();
+        }
+        cut_off(sim, &[2], -1);
+        pass(sim, 15).await;
+        assert_eq!(marks(ada, earlier).await, []);
+        for (doc, whys) in [(later, &[Why::Created][..]), (doc, &[Why::Renamed, Why::Shared, Why::Shared])] {
+            for settled in 0..=whys.len() {
+                let left = Vec::from_iter(whys[settled..].iter().map(|why| (*why, String::new())));
+                assert_eq!(marks(ada, doc).await, left);
+                let places = ada.require::<Places>(0, &Request::get_in(doc, "/places")).await.unwrap();
+                let Some(mark) = places.check.first() else { break };
+                let settle = Request::post_in(doc, &format!("/places/{}/settle", mark.id), json!({"action": "leave"}));
+                ada.require::<Value>(0, &settle).await.unwrap();
+                pass(sim, 1).await;
+            }
+        }
+    });
+}
+
+#[test]
+#[should_panic = "open: known-10"]
+fn a_slow_clock_that_is_put_right_before_its_server_hears_hides_no_run() {
+    play(async |sim, ada| {
+        sim.world().peers[2].set_skew(-60_000);
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        cut_off(sim, &[2], 1);
+        revoke(sim, 0, &eve).await;
+        write(&eve, doc, "days", "years").await;
+        sim.world().peers[2].set_skew(0);
+        cut_off(sim, &[2], -1);
+        pass(sim, 15).await;
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "open: known-10");
+    });
 }

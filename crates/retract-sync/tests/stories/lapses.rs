@@ -89,9 +89,14 @@ impl Story {
         self.cluster.pass(3_000);
     }
 
-    /// After a heal, each mark's text and authors, on which the servers agree.
     #[track_caller]
     fn marks(&mut self) -> Vec<String> {
+        self.marks_for(Why::Unauthorized)
+    }
+
+    /// After a heal, each mark's text and authors, on which the servers agree.
+    #[track_caller]
+    fn marks_for(&mut self, why: Why) -> Vec<String> {
         self.cluster.heal();
         self.cluster.pass(8_000);
         let [first, others @ ..] = SERVERS.map(|name| {
@@ -100,7 +105,7 @@ impl Story {
             self.cluster.node(name).read(now, self.doc, |document| document.places().check).unwrap()
         });
         assert!(others.iter().all(|other| *other == first), "{first:?} {others:?}");
-        let marks = first.iter().filter(|mark| mark.why == Why::Unauthorized);
+        let marks = first.iter().filter(|mark| mark.why == why);
         marks
             .map(|mark| format!("{}: {}", Vec::from_iter(mark.by.iter().map(|by| &by.0[..])).join(" "), mark.text))
             .collect()
@@ -373,13 +378,22 @@ fn a_restart_of_all_holders_hides_no_edit_of_a_revoked_token() {
 }
 
 #[test]
-#[should_panic(expected = "open: known-10")]
-fn a_title_that_a_revoked_token_set_is_marked() {
-    let mut story = Story::new();
-    story.cluster.isolate("cyd");
-    story.shut_out("token");
-    story.write("cyd", &eve(), |document, by| document.set_attributes(&[(attribute::TITLE, "Void")], by, None));
-    assert!(!story.marks().is_empty(), "open: known-10");
+fn a_title_that_is_set_after_access_has_ended_is_marked_while_it_stands() {
+    let rename = |story: &mut Story, name, by: &Writer, title| {
+        story.write(name, by, |document, by| document.set_attributes(&[(attribute::TITLE, title)], by, None))
+    };
+    for (how, is_late) in WAYS.into_iter().flat_map(|how| [(how, false), (how, true)]) {
+        let mut story = Story::new();
+        rename(&mut story, "cyd", &eve(), "Terms");
+        story.cluster.isolate("cyd");
+        story.shut_out(how);
+        if is_late {
+            rename(&mut story, "cyd", &eve(), "Void");
+            assert_eq!(story.marks_for(Why::Renamed), ["eve: "], "{how}");
+            rename(&mut story, "ada", &writer("lou"), "Terms");
+        }
+        assert_eq!(story.marks_for(Why::Renamed), [""; 0], "{how} {is_late}");
+    }
 }
 
 #[test]
@@ -421,4 +435,17 @@ fn a_restart_of_all_holders_marks_no_run_that_was_left_open_long_before() {
     story.revoke(apart, Revocation::Id(format!("{:016x}", 1)));
     holders.into_iter().for_each(|name| story.restart(name));
     assert_eq!(story.marks(), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn a_revocation_on_a_cut_off_holder_that_then_restarts_marks_no_earlier_work() {
+    let mut story = Story::new();
+    story.cluster.isolate("ada");
+    let run = story.open("ben", &eve());
+    story.replace("ben", &eve(), run, "100", "200");
+    story.cluster.pass(30_000);
+    story.shut_out("token");
+    story.restart("ada");
+    assert_eq!(story.marks(), [""; 0], "open: known-10");
 }

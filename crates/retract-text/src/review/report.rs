@@ -144,6 +144,9 @@ impl<'v> View<'v> {
             let text = self.slice(mark.at.chars as usize..(mark.at + mark.len).chars as usize);
             id = format!("{id}-{:08x}", short_digest(text.as_bytes()));
         }
+        if matches!(mark.why, Why::Renamed | Why::Shared | Why::Created) {
+            id = format!("{kind}-{}", self.history.run_of(mark.by[0].chain).id).to_lowercase();
+        }
         mark.by = self.earliest(mark.by);
         Named { settled_by: self.settler(&id), id, mark }
     }

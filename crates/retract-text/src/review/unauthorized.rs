@@ -1,4 +1,4 @@
-//! Marks what edits and reverts did to the text after their writer's access had ended. [`crate::stints`] says which those are.
+//! Marks what edits and reverts did to the text, and the settings that were made, after their writer's access had ended. [`crate::stints`] says which those are.
 
 use retract_prose::is_line_end;
 
@@ -7,6 +7,7 @@ use super::meter::{affords, is_spent};
 use super::scene::{Scene, Touched};
 use super::window::size_at;
 use crate::Why;
+use crate::change::Role;
 use crate::checkout::{Standing, View};
 use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
 
@@ -21,7 +22,7 @@ type Trace = (u32, u32, Op);
 
 impl View<'_> {
     pub(super) fn unauthorized(self) -> Vec<Mark> {
-        let (history, mut traces) = (self.history, Vec::new());
+        let (history, mut traces, mut settings) = (self.history, Vec::new(), Vec::new());
         for run in history.lapsed_runs().into_iter().take_while(|_| !is_spent()) {
             let edits = Ops::normalize(
                 history.stints(run).iter().take_while(|_| affords(STINT_STEPS)).flat_map(|stint| stint.lapsed(history)),
@@ -30,6 +31,10 @@ impl View<'_> {
                 continue;
             }
             let opening = history.opening(run);
+            if history.run(run).opening.role == Role::Attributes {
+                settings.extend(history.setting(run).map(|why| Mark::new(why, Default::default(), vec![opening])));
+                continue;
+            }
             if !history.chain(opening.chain).edits_text {
                 let decided = Scene::new(self, self.decided_by(run), None);
                 traces.extend(decided.traces(|_| true).into_iter().map(|(start, end, _)| (start, end, opening)));
@@ -58,7 +63,8 @@ impl View<'_> {
             let [start, end] = [start - rest(start, false), end + rest(end, true)].map(|offset| size_at(self, offset));
             Mark::new(Why::Unauthorized, (start, end - start), by)
         };
-        joined.into_iter().map(mark).collect()
+        settings.sort_by(|a, b| history.by_age(&a.by[0], &b.by[0]));
+        joined.into_iter().map(mark).chain(settings).collect()
     }
 
     /// The edits that stand as a revert, an undo or a settlement has decided.

@@ -157,9 +157,14 @@ fn check(entry: &api::Check) -> String {
         api::Why::Markup => ("markup", "has marks that no longer pair"),
         api::Why::Merged => ("merged", "was formed by two edits made at once"),
         api::Why::Unauthorized => ("access ended", "was changed by someone whose access had ended"),
+        api::Why::Renamed => ("access ended", "the title was set by someone whose access had ended"),
+        api::Why::Shared => ("access ended", "sharing was changed by someone whose access had ended"),
+        api::Why::Created => ("access ended", "the document was made by someone whose access had ended"),
     };
     let by = if entry.by.is_empty() { String::new() } else { format!(" ({})", names(&entry.by)) };
-    format!("{} {} {why}{by}", paint(NOTICE, format_args!("{label:<15}")), quoted(&entry.text, 2 * GLIMPSE))
+    let is_setting = matches!(entry.why, api::Why::Renamed | api::Why::Shared | api::Why::Created);
+    let text = if is_setting { String::new() } else { quoted(&entry.text, 2 * GLIMPSE) + " " };
+    format!("{} {text}{why}{by}", paint(NOTICE, format_args!("{label:<15}")))
 }
 
 fn names(responsible: &[api::Responsible]) -> String {
