@@ -206,7 +206,7 @@ impl Node {
             }
             link.next_roster_ms = now_ms + ASK_WHILE_BUSY_EVERY_MS;
         }
-        let revoked = self.roster.revoked_unless(revocations);
+        let revoked = self.revoked_unless(revocations);
         self.links.send(from, &Message::Roster { members, revoked, whole_of: Some(self.roster.len()) });
     }
 
