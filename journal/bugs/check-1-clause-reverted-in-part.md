@@ -24,3 +24,6 @@ would have refused closes on a server that is cut off. Test: `an_offline_laptop_
 It costs a small file write every second or two while a pinned document changes. A close that came in the last 3 s or so before the laptop went offline does not count, so the
 script now waits there. Nor does any close on a laptop that has not been online since its upgrade, or that reaches only one of three homes. An edit that is saved after
 the close, on a server that has yet to hear of that, cannot be known to an offline laptop.
+
+**The script's wait.** It slept 10 s there. No product can do without some wait: a laptop that goes offline just as a close arrives has seen the same, whether or not two other servers
+hold a last edit of the run. Only an answer after the close tells those apart. The script now waits until the laptop has stored that it has one.

@@ -17,8 +17,9 @@ Making every finished word a move failed. The next word could not cross the mark
 
 Cost: a server looks up the marks under each deletion that had not seen all earlier edits. A laptop shows the word until it hears from a server.
 
-Left, in `hops::open`: a deletion of a whole sentence or line may be a cut, whose paste would not fetch letters that are hidden outside its hole, so it is not followed.
-And a revert of the deletion lists the old letters as not restored, though the new ones show.
+**Fourth try.** A deletion of a whole sentence or line was not followed, since it may be a cut, whose paste would not fetch letters outside its hole. It now is, and a paste takes the new letters
+for the old ones in the cut. That also brings along a first word whose hop the paster had heard of. A revert of the deletion listed the old letters as not restored, and now looks at the new ones.
+Tests: `the_word_goes_with_its_sentence_and_comes_along_if_that_is_pasted` and `a_revert_of_the_deletion_lists_only_what_stays_away`. The typed space stays, as any key that races a deletion does.
 
 **A deletion in the hop's own run.** Seed 1075 of the engine's random histories left a deleted letter in the text. Its run had forked: one edit made the word hop, and the other deleted a letter of it.
 Only pairs from two runs were followed. Now any concurrent pair is. Test: `a_deletion_follows_a_hop_of_its_own_run`. Cost: a server also checks the pairs within a run.

@@ -37,13 +37,24 @@ The judge of `letters.rs` changed in two ways. All of a deleted line may come ba
 
 Cost: someone who corrects a line and then deletes it sees the correction come back with a colleague's paste of that line. A revert of only the overruled cut, and not of its run, leaves its scraps deleted.
 
-**Still open, in `pastes::open`.** Neither has had a try at a fix.
+**Fourth try: three cutters, and reverts of an overruled cut.**
 
-- Two people cut a sentence, and a third its section. The larger cut has enough left to be pasted, so it does not yield, and each paste that has seen it is a copy.
-  Of 12,000 random races of two or three cuts with ten ranges, 297 doubled text, all with three cutters. None lost a letter, and a revert of all runs always gave the first text.
-- The scraps are deleted again in the paster's run, by an operation that needs only the opening of the cutter's run. A revert of a span leaves that in effect, and the cutter's redline has no passage for them.
+- Two people cut a sentence, and a third its section. The larger cut had enough left to be pasted, so it did not yield, and each paste that had seen it was a copy. 297 of 12,000 random races doubled text.
+  Now every cut yields, and the rest of its line counts as scraps. Its claims on those stay. What deletes scraps yields in turn to a paste of them, which was the last failure in 3,000. None of 12,000 races fails.
+- The scraps were deleted again by an operation that needed only the opening of the cutter's run. A revert of a span left that in effect, a redo did not bring it back, and the cutter's redline had no passage for them.
+  They are now tied to the cut as a stand-in is to a withdrawn copy: a revert or a Ctrl-Z withdraws that operation while it holds, a server does so where one raced the paste, and a `keep` spares it.
+  Redlines and reports read it as the cut.
+- Scraps in front of the sentence travelled with it, as hidden text does. They now stay.
 
-`(a) ` with a line end counts as a line that can move, so it is no scrap. `a_sentence_shows_once_when_one_of_two_cutters_takes_its_number_too` therefore tests a copy, and not scraps.
+Keeping the need for the opening beside the tie failed: a `keep` that raced the paste was lost.
 
-The judge of `letters.rs` is weaker in both of its changes. Of its 600 seeds, only 378 needs the first, and none the second. It has never required that a line which is deleted while it moves stays deleted.
-Such a line does stay deleted, unless the deletion reaches the mover between the cut and the paste.
+Tests: `every_sentence_shows_once_when_three_cut_and_paste_at_once`, `taking_back_only_an_overruled_cut_gives_back_what_was_not_pasted` and
+`an_overruled_deletion_goes_on_keeping_away_the_originals_in_what_was_not_pasted`.
+
+Cost: two who paste different sentences of a line that a third has deleted, unaware of each other, each delete the other's again. Both then stay deleted, as they would had neither heard of the deletion.
+A laptop shows a revert that raced a paste without its scraps until it hears from a server.
+
+**The judge of `letters.rs`** had let any cut letter, and all of a deleted line with one, show again. It now lets a deleted letter show only if someone pasted text of that very deletion after hearing of it.
+
+**Still open, in `pastes::open`.** That case: a line that is deleted while it moves shows, with its deleter's corrections, if the deletion reaches the mover between the cut and the paste. No fix is possible
+under the other rules. Up to that paste the history is the same as that of two cuts, where the paste must show, and it brings along what others changed.

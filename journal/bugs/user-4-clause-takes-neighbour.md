@@ -29,3 +29,6 @@ two thirds where no number after them has changed.
 
 **Cost.** Changed lines whose words matched across clauses are compared twice. A phrase that a rewrite took from the next clause is the rewriter's.
 A sentence that really went from one clause into the next is still one edit of both, and so is a splice by offsets that spans them. Those get the 409.
+
+**Four assertions** on exact splices went with `clause_cuts.rs`. They are back, on the comparison, as `clauses_that_are_replaced_together_are_a_splice_each` in `retract-prose/tests/diff.rs`.
+Each clause still has splices of its own, which now spare its number and stop. Where a last clause without a line end goes and the new text ends in one, the deletion takes the line end before it, and the last one is written.

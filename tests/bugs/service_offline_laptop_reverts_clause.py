@@ -1,10 +1,10 @@
 """An offline laptop refuses to take back a clause of a run that was written and closed on a server."""
 
 import subprocess
-import time
+from pathlib import Path
 
 from _check import until
-from _peers import R, call, new, ok, token, verdict
+from _peers import TMP, R, call, new, ok, token, verdict
 from _service import laptop, servers, start, stop, text
 
 TERMS = "1. Fees. Pay within 30 days.\n\n2. Term. One year.\n\n3. Notices. By post.\n"
@@ -26,9 +26,10 @@ ok(peers[0], agent, f"{doc}/runs/{whole}/close", {})
 partial = ok(peers[0], ada, doc + "/runs", {"label": "Partial"})["run"]
 edit(peers[0], ada, partial, "post", "fax")
 until(lambda: "fax" in text(own, ada, doc), "the laptop to catch up")
-# It trusts a close once it has heard from the homes after getting it.
-time.sleep(10)
-ok(own, ada, doc + "/edits", {"edits": [{"find": "Fees", "replace": "Price"}]})
+last = int(ok(own, ada, doc + "/edits", {"edits": [{"find": "Fees", "replace": "Price"}]})["run"], 16)
+# It trusts a close once it has heard from the homes after getting it, and then stores the version that it had.
+varint = bytes(last >> at & 127 | 128 * (last >> at > 127) for at in range(0, last.bit_length(), 7))
+until(lambda: any(varint in it.read_bytes() for it in Path(TMP, "ada").glob("**/*ends")), "the laptop's check", 120)
 own["child"].terminate()
 own["child"].wait()
 edit(peers[0], ada, partial, "By", "Only by")

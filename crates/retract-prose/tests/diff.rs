@@ -47,6 +47,19 @@ fn check(styles: &[Styles], redlines: &[&str]) {
 const BOTH: [Styles; 2] = [Styles::Take, Styles::Keep];
 
 #[test]
+fn clauses_that_are_replaced_together_are_a_splice_each() {
+    check(
+        &BOTH,
+        &[
+            "[Audit|Tax].\n[|2.1 Term.\n]3. [Law|Venue].[\n4. End.|][|\n]",
+            "[|2.1 Term.\n]3. [Law|Venue].",
+            "[Audit|Tax].[\n3. Law.|]",
+            "[one\ntwo|é]",
+        ],
+    );
+}
+
+#[test]
 fn splices_are_whole_values_and_leave_unchanged_words_alone() {
     check(
         &BOTH,

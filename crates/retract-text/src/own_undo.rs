@@ -3,7 +3,6 @@
 use crate::checkout::{Standing, View};
 use crate::edit::Footing;
 use crate::local::{Effect, Link, Op, Operation, Ops, Target};
-use crate::rules::scraps_back;
 use crate::{ChangeId, Document, Error, OwnUndo, Version, Written};
 
 const NOT_IN_BASE: Error = Error::BadSelection("the edits to undo must be in the base version");
@@ -34,6 +33,7 @@ impl Document {
                 return Err(NOT_IN_BASE);
             }
             let retyped = document.withdrawn_by(&target);
+            let scraps = (!undo.redo).then(|| document.scraps_back(&footing, &target)).flatten();
             let target = document.history.intern(target);
             let base = document.base(&footing);
             let set = |target, taken_back| {
@@ -51,7 +51,6 @@ impl Document {
                 operation.effects.push(Effect::Target(Link::Withdraw, target));
             }
             operation.effects.extend(retyped.into_iter().map(|earlier| set(earlier, undo.redo)));
-            let scraps = scraps_back(base, &base.history.targets[target as usize]).filter(|_| !undo.redo);
             let mut repairs = document.repairs_of_own_undo(Some(&footing), &operation, target);
             repairs.extend(scraps);
             document.write_all(&footing, &[vec![operation], repairs].concat(), undo.key, allowed)

@@ -64,6 +64,10 @@ impl History {
 
     /// The stretches that two texts share, in order: each in the first, and where it starts in the other.
     fn shared(&self, own: Slots, other: Slots) -> Vec<(Slots, u32)> {
+        // The copies of an import have one text, which is long.
+        if self.is_import(own.chain) && own.len() == other.len() {
+            return vec![(own, other.start)];
+        }
         let is_same = |(a, b): &(Slot, Slot)| self.char(*a) == self.char(*b);
         let start = own.each().zip(other.each()).take_while(is_same).count() as u32;
         let end = own.each().rev().zip(other.each().rev()).take_while(is_same).count() as u32;

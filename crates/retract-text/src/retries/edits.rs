@@ -50,9 +50,13 @@ pub(crate) struct Reconciling {
     /// The last operations of the copies, and the chains that hold those or any of `again`.
     pub(super) copies: BTreeSet<Lv>,
     pub(super) chains: FxHashSet<ChainIx>,
+    /// The key of the import, if that has copies. Its author's tokens may differ in their kind.
+    import: Option<Key>,
     /// The operations before this have been checked for a hop that raced a deletion. Those pairs are yet to be followed.
     pub(super) hops_read: Lv,
     pub(super) raced_hops: Vec<(Op, Op)>,
+    /// The same check finds these runs, whose scraps may lack a tie.
+    pub(super) scraps_due: BTreeSet<RunIx>,
 }
 
 impl Reconciling {
@@ -191,8 +195,26 @@ impl History {
             let named = named.filter(|&&target| self.targets[target as usize].edits.iter().any(|it| it.covers(ops)));
             named.flat_map(|&target| &self.uses(target).links).any(|&op| self.only_withdrew_copy(op))
         };
-        let is_edit = |ops: Ops| ops.start > 0 && !is_dropped(ops);
+        let is_edit = |ops: Ops| (ops.start > 0 || self.is_import(ops.chain)) && !is_dropped(ops);
         self.carriers(key).filter(|&copy| is_edit(self.change_ops(copy))).collect()
+    }
+
+    pub(super) fn is_import(&self, chain: ChainIx) -> bool {
+        self.run_of(chain).opening.role == Role::Import
+    }
+
+    /// Whether a chain holds edits of a release that let every copy of an import stand.
+    fn predates_one_import(&self, chain: ChainIx) -> bool {
+        let opening = &self.run_of(chain).opening;
+        opening.role == Role::Edits && opening.rules < 3
+    }
+
+    /// Whether copies are imports that someone edited side by side. What they deleted of one must not go from the other.
+    fn were_left_doubled(&self, key: Key, copies: &[Lv]) -> bool {
+        let chains = (0..self.chains.len() as ChainIx).filter(|&chain| self.predates_one_import(chain));
+        let mut ends = chains.map(|chain| self.lv(Op { chain, seq: self.chain(chain).next_seq - 1 }));
+        self.reconciling.import == Some(key)
+            && ends.any(|end| copies.iter().filter(|&&copy| self.graph.reaches(&[end], copy)).count() > 1)
     }
 
     /// Those of some changes that none of the others had seen.
@@ -235,7 +257,7 @@ impl Document {
     /// The next change that it takes for every keyed edit to show once, with all that was done to any copy of it, and for
     /// a deletion to follow a hop. Call it after each new change until it gives `None`.
     pub fn reconcile(&mut self) -> Option<Written> {
-        self.merge_copies().or_else(|| self.follow_hops())
+        self.merge_copies().or_else(|| self.follow_hops()).or_else(|| self.tie_scraps())
     }
 
     /// The same for copies, on a replica that may write only as `owner`. What takes a change in another author's run is
@@ -288,6 +310,9 @@ impl Document {
             let copies = self.history.copies.contains_key(&key.name).then(|| self.history.edit_copies(key));
             if let Some(copies) = copies.filter(|copies| copies.len() > 1) {
                 let chains: Vec<ChainIx> = copies.iter().map(|&copy| self.history.graph.op(copy).chain).collect();
+                if self.history.is_import(chains[0]) {
+                    self.history.reconciling.import = Some(key);
+                }
                 self.history.reconciling.chains.extend(chains);
                 self.history.reconciling.copies.extend(&copies);
                 for run in Vec::from_iter(copies.iter().flat_map(|&copy| self.history.runs_named_by(copy))) {
@@ -331,6 +356,7 @@ impl Document {
                 let first = withdrawn(released).map(|ops| history.root(Op { chain: ops.chain, seq: ops.start }));
                 decided.extend(first.and_then(|first| history.copy_at(first)).map(|(_, key)| key));
             }
+            decided.extend(history.reconciling.import.filter(|_| history.predates_one_import(op.chain)));
             let binds = history.effects(op).iter().any(|it| it.binds() || matches!(it, Effect::Level { .. }));
             let relied_on = history.relied_on_by(op);
             let state = &mut self.history.reconciling;
@@ -350,6 +376,7 @@ impl Document {
         let merit = |copy| [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy));
         let mut ranked: Vec<_> = copies.iter().map(|&copy| (self.view().rank(copy, merit(copy)), copy)).collect();
         ranked.sort_unstable();
+        let all_stand = history.were_left_doubled(key, &copies);
         let (mut releases, mut withdrawals, mut basis) = (Vec::new(), Vec::new(), copies.clone());
         for (place, &((is_withdrawable, ..), copy)) in ranked.iter().enumerate() {
             let own = history.change_ops(copy);
@@ -359,7 +386,7 @@ impl Document {
                 let acting = self.view().acting_withdrawers(ops);
                 let earlier = history.withdrawers(ops).flat_map(|op| history.releasing(op).chain([op]));
                 basis.extend(earlier.chain([Op { chain: ops.chain, seq: ops.start }]).map(|op| history.change_at(op)));
-                if place == 0 {
+                if place == 0 || all_stand {
                     releases.extend(acting);
                 } else if acting.is_empty() && is_withdrawable {
                     withdrawals.push(history.own_target(ops));

@@ -5,7 +5,7 @@
 use crate::change::RULES;
 use crate::checkout::{MarkKind, OpSet, View};
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
-use crate::rules::{deleted, is_movable};
+use crate::rules::deleted;
 use crate::{Document, Written};
 
 impl View<'_> {
@@ -28,6 +28,15 @@ impl View<'_> {
         (is_same && !old.is_empty()).then(|| old.into_iter().zip(new.each()).collect())
     }
 
+    /// The slot that hops in effect have written for one, or else itself.
+    pub(crate) fn after_hops(self, slot: Slot) -> Slot {
+        let deleters =
+            self.marks().of_kind(self.fragment(self.point_before(slot).at).marks(), slot.n, MarkKind::Delete);
+        let hops = deleters.filter(|&op| self.acts(MarkKind::Delete, op) && self.is_upkeep(op));
+        let new = hops.filter_map(|op| Some((op, self.rewritten_by(op)?.into_iter().find(|&(old, _)| old == slot)?.1)));
+        new.min_by(|(a, _), (b, _)| self.history.by_age(a, b)).map_or(slot, |(_, new)| self.after_hops(new))
+    }
+
     /// The hops and deletions that raced on what some operations delete.
     fn raced_hops(self, Ops { chain, start, end }: Ops) -> Vec<(Op, Op)> {
         let (history, mut pairs, none) = (self.history, Vec::new(), OpSet::EMPTY);
@@ -43,12 +52,10 @@ impl View<'_> {
         });
         pairs.sort_unstable();
         pairs.dedup();
-        // A paste of a cut fetches what was typed in it meanwhile, and has to see that.
         pairs.retain(|&(hop, deletion)| {
             self.rewritten_by(hop).is_some()
                 && self.rewritten_by(deletion).is_none()
                 && history.are_concurrent(hop, deletion)
-                && !is_movable(self, deletion)
         });
         pairs
     }
@@ -60,9 +67,15 @@ impl Document {
             let (graph, from) = (&self.history.graph, self.history.reconciling.hops_read);
             let index = graph.segment_of(from);
             let (first, end) = (graph.op(from), graph.segment_end(index));
-            if !graph.segments[index].leads() {
-                let raced = self.view().raced_hops(Ops { end: first.seq + (end - from), ..first.into() });
+            let (ops, has_raced) =
+                (Ops { end: first.seq + (end - from), ..first.into() }, !graph.segments[index].leads());
+            if has_raced {
+                let raced = self.view().raced_hops(ops);
                 self.history.reconciling.raced_hops.extend(raced);
+            }
+            if has_raced || self.history.is_of_reviewer(first) {
+                let runs = self.runs_with_scraps(ops);
+                self.history.reconciling.scraps_due.extend(runs);
             }
             self.history.reconciling.hops_read = end;
         }

@@ -1,8 +1,11 @@
 //! A revert or a Ctrl-Z that holds a withdrawn copy of an edit also holds what stands in its place, for as long.
+//! So does one that holds a cut whose scraps a paste has deleted again.
 
 use super::again::Fate;
 use crate::checkout::{Standing, View};
+use crate::edit::Footing;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Target};
+use crate::rules::scraps_of;
 use crate::{Document, Version, Written};
 
 impl View<'_> {
@@ -53,7 +56,10 @@ impl View<'_> {
         found.retain(|&(op, now)| {
             self.standing(now) == Standing::InEffect && (target.own || !(self.is_kept(op) || self.is_kept(now)))
         });
-        found.into_iter().map(|(_, now)| self.history.whole_edits(now.into())).collect()
+        let mut scraps = scraps_of(self, target);
+        scraps.retain(|&(cut, op)| self.standing(op) == Standing::InEffect && (target.own || !self.is_kept(cut)));
+        let found = found.into_iter().map(|(_, now)| self.history.whole_edits(now.into()));
+        found.chain(scraps.into_iter().map(|(_, op)| op.into())).collect()
     }
 
     /// The operations that withdraw one now.
@@ -85,13 +91,24 @@ impl Document {
     /// What a revert of a target has to withdraw besides, if it leaves some edits `kept`.
     pub(crate) fn tied_to(&self, target: &Target, kept: &[Ops]) -> Vec<Ops> {
         let mut tied = self.view().untied(target, &self.view().doubled_in(target.run));
-        tied.retain(|ops| kept.iter().all(|it| it.overlap(*ops) == 0));
+        let is_kept = |ops: Ops| kept.iter().any(|it| it.overlap(ops) > 0);
+        let scraps = scraps_of(self.view(), target).into_iter().filter(|&(cut, _)| is_kept(cut.into()));
+        let scraps: Vec<Ops> = scraps.map(|(_, op)| op.into()).collect();
+        tied.retain(|ops| !is_kept(*ops) && !scraps.contains(ops));
         tied
     }
 
     /// Withdraws those while the target stands taken back.
     pub(crate) fn tying(&mut self, target: u32, tied: Vec<Ops>) -> Operation<'static> {
         Operation::with(self.withdrawing(tied).chain([Effect::Target(Link::While, target)]))
+    }
+
+    /// What gives back the scraps of some edits when their author undoes them.
+    pub(crate) fn scraps_back(&mut self, footing: &Footing, edits: &Target) -> Option<Operation<'static>> {
+        let base = self.base(footing);
+        let held = scraps_of(base, edits).into_iter().filter(|&(_, op)| base.standing(op) == Standing::InEffect);
+        let held: Vec<Ops> = held.map(|(_, op)| op.into()).collect();
+        (!held.is_empty()).then(|| Operation::with([Aside::Upkeep.effect()].into_iter().chain(self.withdrawing(held))))
     }
 
     /// Writes the next tie that a revert or a Ctrl-Z lacks.
@@ -109,6 +126,39 @@ impl Document {
         written
     }
 
+    /// Writes the next tie for scraps whose paste raced a revert or a Ctrl-Z of their cut.
+    pub(super) fn tie_scraps(&mut self) -> Option<Written> {
+        while let Some(&run) = self.history.reconciling.scraps_due.first() {
+            let written = self.untie_kept(run).or_else(|| self.tie_reverts(run));
+            if let Some(written) = written.or_else(|| self.tie_withdrawals(run)) {
+                return Some(written);
+            }
+            self.history.reconciling.scraps_due.remove(&run);
+        }
+        None
+    }
+
+    /// The runs in which some operations decide about a cut that has scraps, or give one scraps.
+    pub(super) fn runs_with_scraps(&self, Ops { chain, start, end }: Ops) -> Vec<RunIx> {
+        let (history, mut runs) = (&self.history, Vec::new());
+        let with_scraps = |target: &Target| (!scraps_of(self.view(), target).is_empty()).then_some(target.run);
+        history.chain(chain).each_effect(start..end, |_, effect| match effect {
+            Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) => {
+                let target = &history.targets[target as usize];
+                // An undo of a settlement names that, which names the edits.
+                match history.is_of_reviewer(history.opening(target.run)) && target.run < history.chain(chain).run {
+                    true => {
+                        runs.extend(history.target_ops(target).into_iter().flat_map(|it| self.runs_with_scraps(it)))
+                    }
+                    false => runs.extend(with_scraps(target)),
+                }
+            }
+            Effect::Op(Link::Unless, cut) => runs.extend(with_scraps(&history.own_target(cut.into()))),
+            _ => {}
+        });
+        runs
+    }
+
     fn basis_of(&self, tied: &[Ops], holder: Op) -> Vec<crate::local::Lv> {
         let last = tied.iter().map(|ops| Op { chain: ops.chain, seq: ops.end - 1 });
         last.chain([holder]).map(|op| self.history.change_at(op)).collect()
@@ -118,11 +168,13 @@ impl Document {
     fn untie_kept(&mut self, run: RunIx) -> Option<Written> {
         let (view, history) = (self.view(), &self.history);
         let doubled = view.doubled_in(run).into_iter().filter(|_| !history.choices(run).is_empty());
-        let (keep, tie) = doubled.into_iter().find_map(|op| {
-            let keep = view.sparers(&history.own_target(op.into())).into_iter().min_by(|a, b| history.by_age(a, b))?;
-            let now = if let Fate::Replaced(now) = view.fate(op) { now } else { op };
-            Some((keep, view.withdrawing(now).filter(|&it| view.is_tie(it)).min_by(|a, b| history.by_age(a, b))?))
-        })?;
+        let with_stand_in = |op| (op, if let Fate::Replaced(now) = view.fate(op) { now } else { op });
+        let (keep, tie) =
+            doubled.map(with_stand_in).chain(scraps_of(view, &Target::whole(run))).find_map(|(op, now)| {
+                let keep =
+                    view.sparers(&history.own_target(op.into())).into_iter().min_by(|a, b| history.by_age(a, b))?;
+                Some((keep, view.withdrawing(now).filter(|&it| view.is_tie(it)).min_by(|a, b| history.by_age(a, b))?))
+            })?;
         let basis = self.basis_of(&[tie.into()], keep);
         self.write_apart(keep, &[Operation::with([Effect::Op(Link::Release, tie)])], basis)
     }

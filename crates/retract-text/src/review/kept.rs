@@ -85,7 +85,13 @@ impl Scene<'_> {
         }
         let mut by = Vec::new();
         for slot in [stretch.slots.first(), stretch.slots.last()] {
-            let marking = |kind| view.marks().of_kind(stretch.marks, slot.n, kind);
+            // A letter that a hop has written again is back if the new one shows.
+            let slot = if comes { view.after_hops(slot) } else { slot };
+            let now = comes.then(|| view.fragment(view.point_before(slot).at));
+            if now.is_some_and(|it| it.visible()) {
+                continue;
+            }
+            let marking = |kind| view.marks().of_kind(now.map_or(stretch.marks, |it| it.marks()), slot.n, kind);
             let acting = |kind| marking(kind).filter(move |&op| view.acts(kind, op));
             if stretch.visible {
                 by.extend(acting(MarkKind::Keep));
@@ -94,7 +100,7 @@ impl Scene<'_> {
             by.extend(acting(MarkKind::Delete).filter(|&op| !self.scope.owns(op)));
             if comes {
                 acting(MarkKind::Cover).for_each(|op| by.push(blame.upholder(op)));
-                if stretch.writer != Standing::InEffect {
+                if view.standing(view.history.writer(slot)) != Standing::InEffect {
                     by.extend(blame.holders(view.history.writer(slot)));
                 }
             }

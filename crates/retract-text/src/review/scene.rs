@@ -12,6 +12,7 @@ use super::meter::{affords, spend};
 use crate::Size;
 use crate::checkout::{Form, Fragment, Mark, MarkKind, MarkList, OpSet, Standing, Stretch, View};
 use crate::local::{ChainIx, Effect, Link, Op, Ops, RunIx, Slot, Slots, Span, Target};
+use crate::rules::scraps_of;
 
 /// A line is followed this far from an edit, in characters.
 const LINE_REACH: u32 = 2_048;
@@ -39,6 +40,8 @@ pub(super) struct Scope {
     heirs: FxHashMap<Op, Edits>,
     /// The covers that they write or would bring into effect, each with its operation.
     covers: Vec<(Op, Slots)>,
+    /// The operations that delete the scraps of its cuts, each with its cut.
+    scraps: FxHashMap<Op, Op>,
 }
 
 impl Scope {
@@ -68,7 +71,15 @@ impl Scope {
                 runs.entry(history.chain(ops.chain).run).or_insert(false);
             }
         }
-        let mut scope = Self { runs, ..Self::of(view, named) };
+        let mut scraps = FxHashMap::default();
+        for (cut, op) in targets.iter().flat_map(|target| scraps_of(view, target)) {
+            let standing = view.standing_of_stand_in(op);
+            if standing != Standing::Withdrawn && wanted.is_none_or(|wanted| wanted == standing) {
+                named.push(op.into());
+                scraps.insert(op, cut);
+            }
+        }
+        let mut scope = Self { runs, scraps, ..Self::of(view, named) };
         let ties = scope.read_effects(view);
         let (borrowed, [undone, redone]) = scope.withdrawals(past, ties, &mut withdrawn);
         scope.edits = OpSet::new(history, without(&scope.named.ops, &Ops::normalize(withdrawn)));
@@ -196,8 +207,9 @@ impl Scope {
         let between = |a: Op, b: Op| Ops { chain: a.chain, start: a.seq.min(b.seq), end: a.seq.max(b.seq) + 1 };
         let deleters =
             view.marks().iter(marks).filter(|it| it.kind == MarkKind::Delete && self.edits.holds(it.op(slots.start)));
+        let edit = |op: Op| self.scraps.get(&op).copied().unwrap_or(op);
         let mut edits: SmallVec<[Ops; 2]> =
-            deleters.map(|mark| between(mark.op(slots.start), mark.op(slots.end - 1))).collect();
+            deleters.map(|mark| between(edit(mark.op(slots.start)), edit(mark.op(slots.end - 1)))).collect();
         if self.named.wrote(slots.first()) {
             // Between the edits that wrote neighbouring characters, others may have deleted text elsewhere.
             let chain = history.chain(slots.chain);

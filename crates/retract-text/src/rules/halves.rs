@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use retract_prose::is_line_end;
 
 use super::cuts::can_move;
-use super::sight::Sight;
+use super::sight::{NOBODY, Sight};
 use crate::change::Role;
-use crate::checkout::{Standing, View};
+use crate::checkout::{MarkKind, Standing, View};
 use crate::draft::Draft;
 use crate::local::{Effect, Link, Op, Operation, Ops, RunIx, Slots, Target};
 use crate::{AuthorKind, Signature};
@@ -58,6 +58,20 @@ impl Half {
             slots.extend(Some(history.written(op.into())).filter(|written| !written.is_empty()));
             slots.extend(history.effects(op).iter().filter_map(deleted));
         }
+        slots
+    }
+
+    /// The same, with the letters that a racing hop wrote for some.
+    pub fn slots_after_hops(self, view: View) -> Vec<Slots> {
+        let mut slots = Vec::new();
+        for one in self.slots(view).into_iter().flat_map(|slots| view.stretches_in(slots, NOBODY)) {
+            let mut deleters = view.marks().of_kind(one.marks, one.slots.start, MarkKind::Delete);
+            match deleters.any(|op| view.history.is_aside(op)) {
+                true => slots.extend(one.slots.each().map(|slot| Slots::from(view.after_hops(slot)))),
+                false => slots.push(one.slots),
+            }
+        }
+        slots.dedup_by(|next, last| last.join(*next));
         slots
     }
 

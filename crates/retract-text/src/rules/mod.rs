@@ -35,9 +35,9 @@ mod value;
 mod walk;
 mod window;
 
-pub(crate) use halves::{deleted, is_movable};
+pub(crate) use halves::deleted;
 pub(crate) use keystroke::plain_keystroke;
-pub(crate) use rivals::scraps_back;
+pub(crate) use rivals::scraps_of;
 pub(crate) use steady::pin_gaps;
 
 use attempt::Wanted;

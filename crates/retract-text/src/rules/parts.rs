@@ -6,6 +6,7 @@ use retract_prose::{Grain, grain_at};
 
 use super::gaps::{origins_of, slot_before};
 use super::leans::{CONTEXT, grain_of};
+use super::rivals::cut_behind;
 use super::sight::{NOBODY, Sight, State, in_order};
 use crate::checkout::{Form, MarkKind, Marker, Stretch, View};
 use crate::local::{Link, Ops, Slot};
@@ -73,8 +74,12 @@ fn spans(markers: &[Marker]) -> impl Iterator<Item = (usize, usize)> {
 /// slot before that place, and how many of the markers before `from` it has passed.
 fn start(sight: Sight, offset: u32, from: Slot, markers: &[Marker], grain: Grain) -> (Option<Slot>, usize) {
     let (view, writer) = (sight.view, sight.view.history.writer(from));
-    // Nearest first: each slot, whether it is text that could show, and whether `from` took its place.
     let hidden = view.stretches(view.point_before(from), false, NOBODY).take_while(|stretch| !stretch.visible);
+    // Scraps were on the mover's page, and left there.
+    let deleters = |one: &Stretch| sight.markers(one.marks, one.slots.start, MarkKind::Delete);
+    let is_scrap = |one: &Stretch| deleters(one).map(|op| cut_behind(view, op).is_some()).min() == Some(true);
+    let hidden = hidden.take_while(|one| !is_scrap(one));
+    // Nearest first: each slot, whether it is text that could show, and whether `from` took its place.
     let cells = hidden.flat_map(|stretch| {
         let is_text = sight.state(&stretch) != State::Dead;
         let is_replaced =

@@ -69,9 +69,7 @@ impl Haul {
         let carried = pieces.iter().flat_map(|(_, hole)| &hole.carried).map(|&ends| offsets(view, ends));
         let mut carried: Vec<_> = carried.map(|range| (range.clone(), read(view, &range))).collect();
         carried.sort_by_key(|(range, _)| range.start);
-        let cuts = || rivals.halves(view).chain([cut]);
-        let targets: Vec<_> =
-            cuts().map(|cut| cut.target(view)).chain(cuts().flat_map(|cut| cut.covers(view))).collect();
+        let targets: Vec<_> = rivals.released(view).chain([cut.target(view)]).chain(cut.covers(view)).collect();
         let shown: String = carried.iter().map(|(_, text)| &text[..]).collect();
         let text = draft.rewrites_without(&targets).iter().fold(shown, |all, hunk| all + &hunk.removed);
         Self { rivals, pieces, carried, text }
@@ -81,7 +79,7 @@ impl Haul {
 /// Gives the offset at which the pasted text ends.
 fn paste_whole(draft: &mut Draft, cut: Half, to: u32, may_adjust: bool) -> Option<u32> {
     let (view, start) = (draft.view(), draft.progress());
-    let (slots, text) = (cut.slots(view), cut.text(view));
+    let (slots, text) = (cut.slots_after_hops(view), cut.text(view));
     draft.may_move().then_some(())?;
     let Haul { rivals, pieces, mut carried, text: left } = Haul::of(draft, cut, &slots);
     let view = draft.view();

@@ -1,7 +1,6 @@
 //! Others who cut or deleted the same text at the same time as a cut. They yield to a paste that has seen them, for as
 //! long as that stands. Otherwise the paste would be a copy, which no revert reaches and a second paste doubles.
 
-use super::cuts::is_scrap;
 use super::halves::{Half, deleted, is_movable};
 use super::holes::Ends;
 use super::sight::NOBODY;
@@ -11,14 +10,23 @@ use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target}
 
 #[derive(Default)]
 pub(super) struct Rivals {
-    /// Each with the scraps that it deleted beside the cut. Those stay deleted until it is pasted.
-    edits: Vec<(Op, Vec<Slots>)>,
+    edits: Vec<Rival>,
+}
+
+struct Rival {
+    /// An edit, or what deletes the scraps of one that has yielded already.
+    op: Op,
+    /// What it deleted beside the cut. That stays deleted until it is pasted.
+    scraps: Vec<Slots>,
+    /// Itself, with its claims and others' covers unless they are only about the scraps. Otherwise an original would
+    /// stay away from a line that is back.
+    released: Vec<Op>,
 }
 
 impl Rivals {
     /// The edits in effect that only deleted, and took some of a cut's slots. They are cuts themselves, or with
     /// `any_size` whatever raced it. What else they took comes along if it is inside one of the cut's `pieces`, and
-    /// those grow by words beside them that the cut never had. One that has enough left to paste is no rival.
+    /// those grow by words beside them that the cut never had.
     pub fn of(view: View, slots: &[Slots], pieces: &mut [Ends], cut: Op, any_size: bool) -> Self {
         let (history, own) = (view.history, OpSet::of_slots(slots.iter().copied()));
         let in_effect = |op: &Op| view.standing(*op) == Standing::InEffect;
@@ -31,8 +39,9 @@ impl Rivals {
         let taken = |op: Op| history.effects(op).iter().filter_map(deleted);
         let len = |op: Op| taken(op).map(Slots::len).sum::<u32>();
         ops.retain(|&op| {
-            (op != cut && history.written(op.into()).is_empty() && !history.is_aside(op))
-                && (is_movable(view, op) || (any_size && len(op) > 1 && history.are_concurrent(op, cut)))
+            let may_yield = || is_movable(view, op) || (any_size && len(op) > 1 && history.are_concurrent(op, cut));
+            (op != cut && history.written(op.into()).is_empty() && !history.is_aside(op) && may_yield())
+                || cut_behind(view, op).is_some_and(|other| other != cut)
         });
         let place = |slot: Slot| view.order(view.point_before(slot));
         let offset = |slot: Slot| view.offset_of(view.point_before(slot)).chars;
@@ -45,19 +54,16 @@ impl Rivals {
         let is_new = |slot: Slot| {
             !was_seen(history.writer(slot)) || view.marks().of_kind(marks(slot), slot.n, MarkKind::Delete).any(was_seen)
         };
-        let outside = |op: Op, pieces: &[Ends]| -> Vec<Slot> {
-            let holds = |slot: Slot| pieces.iter().any(|&[from, to]| (place(from)..=place(to)).contains(&place(slot)));
-            taken(op).flat_map(|slots| own.others(slots)).flat_map(Slots::each).filter(|&slot| !holds(slot)).collect()
+        let holds = |pieces: &[Ends], slot: Slot| {
+            pieces.iter().any(|&[from, to]| (place(from)..=place(to)).contains(&place(slot)))
         };
-        let mut rivals = Vec::new();
+        let outside = |op: Op, pieces: &[Ends]| -> Vec<Slot> {
+            let others = taken(op).flat_map(|slots| own.others(slots));
+            others.flat_map(Slots::each).filter(|&slot| !holds(pieces, slot)).collect()
+        };
         for &op in &ops {
             let mut rest = outside(op, pieces);
             rest.retain(|&slot| !is_deleted_anyway(slot));
-            let old: String = rest.iter().filter(|&&slot| !is_new(slot)).map(|&slot| history.char(slot)).collect();
-            if !old.trim().is_empty() && !is_scrap(&old, len(op)) {
-                continue;
-            }
-            rivals.push(op);
             // A slot that the cut's author had, and left, ends what comes along.
             let grow = |end: &mut Slot, beyond: &mut dyn Iterator<Item = Slot>| {
                 let at = offset(*end);
@@ -74,38 +80,55 @@ impl Rivals {
         let with_scraps = |op: Op| {
             let mut scraps: Vec<Slots> = outside(op, pieces).into_iter().map(Slots::from).collect();
             scraps.dedup_by(|next, last| last.join(*next));
-            (op, scraps)
+            // The scraps last until it is vetoed, so what a veto would end is released.
+            let is_edit = !history.is_aside(op);
+            let mut covers: Vec<Op> = yielding_to(view, op).filter(|_| is_edit && !scraps.is_empty()).collect();
+            covers.sort_by(|a, b| history.by_age(a, b));
+            let Ops { chain, start, end } = if is_edit { history.whole_edits(op.into()) } else { op.into() };
+            let mut released: Vec<Op> = (start..end).map(|seq| Op { chain, seq }).chain(covers).collect();
+            released.retain(|&other| {
+                let mut marked = history.effects(other).iter().filter_map(claimed).peekable();
+                scraps.is_empty() || marked.peek().is_none() || marked.flat_map(Slots::each).any(|it| holds(pieces, it))
+            });
+            Rival { op, scraps, released }
         };
-        Self { edits: rivals.into_iter().map(with_scraps).collect() }
+        Self { edits: ops.iter().copied().map(with_scraps).collect() }
     }
 
-    /// Their claims go too, or an original would stay away from a line that is back.
-    pub fn halves(&self, view: View) -> impl Iterator<Item = Half> {
-        self.edits.iter().map(move |&(op, _)| Half { ops: view.history.whole_edits(op.into()), len: 0, goes_on: false })
+    pub fn released(&self, view: View) -> impl Iterator<Item = Target> {
+        let alone = move |&op: &Op| Half { ops: op.into(), len: 0, goes_on: false };
+        let covers = self.spent().flat_map(move |op| alone(&op).covers(view));
+        self.edits.iter().flat_map(|rival| &rival.released).map(move |op| alone(op).target(view)).chain(covers)
     }
 
     /// Those that have nothing left to hide.
     pub fn spent(&self) -> impl Iterator<Item = Op> {
-        self.edits.iter().filter(|(_, scraps)| scraps.is_empty()).map(|&(op, _)| op)
+        self.edits.iter().filter(|rival| rival.scraps.is_empty()).map(|rival| rival.op)
     }
 
     pub fn overrule(&self, draft: &mut Draft) {
-        for (op, scraps) in &self.edits {
+        for Rival { op, scraps, released } in &self.edits {
             let (view, aside) = (draft.view(), [Aside::Upkeep.effect()].into_iter());
-            let history = view.history;
-            let (Ops { chain, start, end }, opening) =
-                (history.whole_edits((*op).into()), history.opening(history.chain(op.chain).run));
-            // The scraps last until it is vetoed, so what a veto would end is released.
-            let mut covers: Vec<Op> = yielding_to(view, *op).filter(|_| !scraps.is_empty()).collect();
-            covers.sort_by(|a, b| history.by_age(a, b));
-            let released = (start..end).map(|seq| Op { chain, seq }).chain(covers);
-            draft.write(&Operation::with(aside.clone().chain(released.map(|op| Effect::Op(Link::Release, op)))));
+            let cut = cut_behind(view, *op).unwrap_or(*op);
+            draft
+                .write(&Operation::with(aside.clone().chain(released.iter().map(|&op| Effect::Op(Link::Release, op)))));
             if !scraps.is_empty() {
                 let deletions = scraps.iter().copied().map(Effect::Delete);
-                let ties = [Effect::Op(Link::Needs, opening), Effect::Op(Link::Unless, *op)];
-                draft.write(&Operation::with(aside.chain(deletions).chain(ties)));
+                draft.write(&Operation::with(aside.chain(deletions).chain([Effect::Op(Link::Unless, cut)])));
             }
         }
+    }
+}
+
+fn claimed(effect: &Effect) -> Option<Slots> {
+    if let Effect::Cover(slots) | Effect::Keep(slots) = *effect { Some(slots) } else { None }
+}
+
+/// The cut whose scraps an operation deletes.
+pub(super) fn cut_behind(view: View, op: Op) -> Option<Op> {
+    match *view.history.effects(op) {
+        [.., Effect::Delete(_), Effect::Op(Link::Unless, cut)] => Some(cut),
+        _ => None,
     }
 }
 
@@ -116,18 +139,16 @@ fn yielding_to(view: View<'_>, edit: Op) -> impl Iterator<Item = Op> + '_ {
     })
 }
 
-/// What gives back the scraps of those cuts among some edits that have yielded, when their author undoes them.
-pub(crate) fn scraps_back(view: View, edits: &Target) -> Option<Operation<'static>> {
+/// The cuts among some edits that have yielded, each with an operation that deletes its scraps in its place.
+pub(crate) fn scraps_of(view: View, edits: &Target) -> Vec<(Op, Op)> {
     let history = view.history;
-    let holders = edits.edits.iter().flat_map(|&ops| history.needing(ops)).filter(|&op| {
-        view.standing(op) == Standing::InEffect && history.effects(op).iter().any(|it| deleted(it).is_some())
-    });
-    let named = |effect: &Effect| if let Effect::Op(Link::Unless, cut) = *effect { Some(cut) } else { None };
-    let mut cuts: Vec<Op> = holders.flat_map(|op| history.effects(op).iter().filter_map(named)).collect();
-    cuts.sort_by(|a, b| history.by_age(a, b));
-    cuts.dedup();
-    let vetoes = cuts.iter().map(|&cut| Effect::Op(Link::Vetoes, cut));
-    (!cuts.is_empty()).then(|| Operation::with([Aside::Upkeep.effect()].into_iter().chain(vetoes)))
+    let with_cut = |op: Op| Some((cut_behind(view, op)?, op));
+    let within = |ops: Ops| history.needing(ops).filter_map(with_cut).filter(move |&(cut, _)| ops.covers(cut.into()));
+    let mut all: Vec<_> = history.target_ops(edits).into_iter().flat_map(within).collect();
+    all.retain(|&(cut, op)| view.standing(cut) == Standing::Withdrawn && view.standing(op) != Standing::Absent);
+    all.sort_by(|(_, a), (_, b)| history.by_age(a, b));
+    all.dedup();
+    all
 }
 
 impl Half {

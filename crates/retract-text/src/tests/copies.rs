@@ -5,7 +5,14 @@ use std::cell::Cell;
 use fastrand::Rng;
 
 use super::replica::{created, fresh, signed, typed};
-use crate::{ChangeId, Choice, Choices, Document, Edit, KeptKind, Key, OwnUndo, RunId, Selection, Splice, Unit};
+use crate::change::{Opening, Place, Role};
+use crate::codec::Bytes;
+use crate::history::{Namer, Path};
+use crate::local::Operation;
+use crate::{
+    AuthorKind, Change, ChangeId, Choice, Choices, Document, Edit, KeptKind, Key, OwnUndo, RunId, Selection, Signature,
+    Splice, Unit,
+};
 
 const TERMS: &str = "Pay within thirty days. Notices go by post.";
 
@@ -513,6 +520,61 @@ fn a_runs_last_change_does_not_depend_on_whether_its_close_or_an_aside_came_firs
         sides[1 - undoer].reconciled();
         heal(&mut sides);
         assert_eq!(sides[0].run(run).unwrap().last, sides[1].run(run).unwrap().last);
+    }
+}
+
+/// Replicas that each took the keyed create, with tokens of different kinds.
+fn imported_twice() -> [Document; 2] {
+    [AuthorKind::Person, AuthorKind::Admin].map(|kind| {
+        let mut side = Document::new();
+        side.create(&Signature { kind, ..signed("ada", NONCE.replace(NONCE.get() + 1)) }, TERMS, &[], Some(key()))
+            .unwrap();
+        side
+    })
+}
+
+#[test]
+fn a_text_that_was_imported_twice_shows_once_with_the_edits_of_each_side() {
+    for edited in 0..4 {
+        many_times(|| {
+            let (mut sides, mut wanted, mut runs) = (imported_twice(), TERMS.to_owned(), Vec::new());
+            for (side, (find, insert)) in [("thirty", "sixty"), ("post", "post or fax")].into_iter().enumerate() {
+                if edited >> side & 1 == 1 {
+                    runs.push(sides[side].correct("lee", find, insert).run);
+                    wanted = wanted.replace(find, insert);
+                }
+            }
+            assert_eq!(heal(&mut sides), wanted);
+            runs.push(sides[0].correct("kim", "Pay", "Settle").run);
+            assert_eq!(heal(&mut sides), wanted.replace("Pay", "Settle"));
+            for run in runs {
+                let revert = sides[1].take_back(run);
+                assert_eq!(sides[1].report(revert).unwrap().kept, []);
+            }
+            assert_eq!(heal(&mut sides), TERMS);
+        });
+    }
+}
+
+#[test]
+fn imports_stay_as_they_are_once_someone_has_deleted_one_under_earlier_rules() {
+    for deleted in [0, TERMS.len()] {
+        let [mut early, other] = imported_twice();
+        early.pull(&other);
+        let mut sides = [early.clone(), early];
+        sides[0].reconciled();
+        let old = Box::new(Opening { rules: 2, ..Opening::new(Role::Edits, &fresh("lee")) });
+        let mut bytes = Bytes::new();
+        sides[1].history.header_at(&Place::Opens(old.clone()), [].into_iter(), None, |_| unreachable!(), &mut bytes);
+        let path = Path::opening(&sides[1].history);
+        Namer::writing(&sides[1].history, &path, &[]).operation(&Operation::default()).write(old.format, &mut bytes);
+        let opening = Change::seal(bytes, None, 1);
+        sides[1].receive(&opening).unwrap();
+        let (run, mut operation) = (sides[1].history.find_run(opening.id().run).unwrap(), Operation::default());
+        sides[1].view().each_visible(deleted as u32..(deleted + TERMS.len()) as u32, |slots| operation.delete(slots));
+        let footing = sides[1].footing(run, None).unwrap();
+        sides[1].write_one(&footing, &operation, None, Ok(())).unwrap();
+        assert_eq!(heal(&mut sides), TERMS);
     }
 }
 

@@ -66,22 +66,39 @@ fn a_deletion_follows_a_hop_of_its_own_run() {
     assert_eq!(both.text(), "Send a valid invoice.");
 }
 
-/// Faults that are known. Each test states what is right, and loses its mark with the fault.
-mod open {
-    use super::*;
+#[test]
+fn a_revert_of_the_deletion_lists_only_what_stays_away() {
+    let (mut both, edits, _) = raced(&[(AT, 3)]);
+    let revert = both.take_back(edits[0].run);
+    assert_eq!(both.report(revert).unwrap().kept, []);
+    let kim = both.start("kim");
+    rewrite(&mut both, kim, "[new |]");
+    let kept = both.report(revert).unwrap().kept;
+    assert_eq!(kept.iter().map(|it| (&it.text[..], &it.by[0].0[..])).collect::<Vec<_>>(), [("new", "kim")]);
+}
 
-    #[test]
-    #[should_panic = "engine-5"]
-    fn the_word_goes_with_its_sentence() {
-        let (both, ..) = raced(&[(0, "Send a newvalid invoice.".len())]);
-        assert_eq!(both.text().trim(), "", "engine-5");
-    }
-
-    #[test]
-    #[should_panic = "engine-5"]
-    fn a_revert_of_the_deletion_lists_nothing() {
-        let (mut both, edits, _) = raced(&[(AT, 3)]);
-        let revert = both.take_back(edits[0].run);
-        assert_eq!(both.report(revert).unwrap().kept, [], "engine-5");
+#[test]
+fn the_word_goes_with_its_sentence_and_comes_along_if_that_is_pasted() {
+    for (before, after) in [("Send a ", " invoice."), ("", " invoices are due."), ("Invoices are ", ".")] {
+        // The paster has heard of nothing, of the hop, or also of what a server made of it.
+        for heard in 0..3 {
+            let mut here = created(&format!("Law applies. {before}correct{after} Tax is extra.\n"));
+            let [agent, ann, bob] = ["agent", "ann", "bob"].map(|author| here.start(author));
+            rewrite(&mut here, agent, "[correct|valid]");
+            let at = "Law applies. ".len() + before.len();
+            type_keys(&mut here, ann, at, "New");
+            let (mut there, sentence) = (here.clone(), format!("{before}Newvalid{after}"));
+            type_keys(&mut here, ann, at + 3, " ");
+            rewrite(&mut there, bob, &format!("[{sentence}|]"));
+            let without = meet([here.clone(), there.clone()]);
+            assert_eq!(without.text(), "Law applies.   Tax is extra.\n");
+            [&here, &without].into_iter().take(heard).for_each(|other| there.pull(other));
+            there.splice(bob, there.text().len(), 0, &sentence);
+            let mut both = meet([without, there]);
+            let pasted = |word| format!("Law applies.  Tax is extra.\n{before}New {word}{after}");
+            assert_eq!(both.text(), pasted("valid"), "{heard}");
+            both.take_back(agent);
+            assert_eq!(both.text(), pasted("correct"), "{heard}");
+        }
     }
 }

@@ -8,7 +8,7 @@ use fastrand::Rng;
 
 use super::oracle::Oracle;
 use super::replica::{created, signed, typed};
-use crate::{Choice, Choices, Document, Edit, RunId, Selection, Splice, Step, Unit};
+use crate::{ChangeId, Choice, Choices, Document, Edit, RunId, Selection, Splice, Step, Unit};
 
 /// The second half of a move, which a writer does at their next turn.
 enum Pending {
@@ -27,12 +27,12 @@ struct World {
     writers: Vec<Writer>,
     runs: Vec<RunId>,
     next_letter: u32,
-    /// The letters that someone deleted, those that were cut, and those that were copied or typed again.
-    deleted: BTreeSet<char>,
-    moved: BTreeSet<char>,
+    /// What each edit deleted that was no cut.
+    deletions: Vec<(ChangeId, Vec<char>)>,
+    /// The letters that were copied or typed again.
     repeated: BTreeSet<char>,
-    /// Nobody can tell these from cuts, so another's paste of one brings back all of it.
-    deleted_lines: Vec<String>,
+    /// Those that someone pasted anew, or after hearing of their deletion, which nobody can tell from a second cut.
+    pasted_over: BTreeSet<char>,
     log: Vec<String>,
 }
 
@@ -64,7 +64,7 @@ impl World {
     }
 
     /// An edit shows as asked, and a replica that got the same changes in another order plans the same.
-    fn splice(&mut self, who: usize, range: Range<usize>, insert: &str) {
+    fn splice(&mut self, who: usize, range: Range<usize>, insert: &str) -> ChangeId {
         let (is_retried, Writer { document, run, .. }) = (self.rng.u8(..8) == 0, &mut self.writers[who]);
         let (mut wanted, base): (Vec<char>, _) = (document.text().chars().collect(), document.version());
         let steps = typed(&[Splice { at: range.start, delete: range.len(), insert }]);
@@ -80,11 +80,12 @@ impl World {
             lacking.iter().filter(|change| change.id() != id).for_each(|change| _ = other.receive(change).unwrap());
             assert!(other.edit(&edit).map_or(true, |again| again.id == id), "a retry builds the same change");
         }
+        id
     }
 
     fn delete(&mut self, who: usize, text: &[char], range: Range<usize>, insert: &str) {
-        self.deleted.extend(&text[range.clone()]);
-        self.splice(who, range, insert);
+        let id = self.splice(who, range.clone(), insert);
+        self.deletions.push((id, text[range].iter().copied().filter(is_letter).collect()));
     }
 
     fn drag(&mut self, who: usize, line: Range<usize>, text: &[char]) {
@@ -103,6 +104,11 @@ impl World {
         match self.writers[who].pending.take() {
             Some(Pending::Paste(cut)) => {
                 let at = self.rng.choice(&lines).map_or(0, |line| line.start);
+                let known = self.deletions.iter().filter(|&&(id, _)| self.writers[who].document.holds(&id.into()));
+                let overruled = known.filter(|(_, letters)| letters.iter().any(|&letter| cut.contains(letter)));
+                self.pasted_over.extend(overruled.flat_map(|(_, letters)| letters));
+                // A few words that end no line are the paster's.
+                self.pasted_over.extend(cut.chars().filter(|_| !cut.ends_with('\n')));
                 self.splice(who, at..at, &cut);
             }
             Some(Pending::DeleteOriginal(copy)) => {
@@ -127,17 +133,14 @@ impl World {
         match self.rng.u8(..12) {
             0 => self.delete(who, &text, word, &new),
             1 => word.rev().for_each(|at| self.delete(who, &text, at..at + 1, "")),
-            2 => {
-                self.deleted_lines.push(spelt);
-                self.delete(who, &text, line, "");
-            }
+            2 => self.delete(who, &text, line, ""),
             3 => {
                 let new = self.line();
                 self.splice(who, line.start..line.start, &new);
             }
             4 | 5 => {
                 let (at, keys) = if self.rng.bool() { (word.start, new + " ") } else { (line.start, self.line()) };
-                (at..).zip(keys.chars()).for_each(|(at, key)| self.splice(who, at..at, &key.to_string()));
+                (at..).zip(keys.chars()).for_each(|(at, key)| _ = self.splice(who, at..at, &key.to_string()));
             }
             6 => {
                 let at = self.rng.usize(word);
@@ -146,7 +149,6 @@ impl World {
                 self.splice(who, at..at, &text[at].to_string());
             }
             7..10 => {
-                self.moved.extend(spelt.chars());
                 self.splice(who, line, "");
                 self.writers[who].pending = Some(Pending::Paste(spelt));
             }
@@ -214,13 +216,12 @@ impl World {
 
     fn follow_letters(&self, text: &str) {
         let written: BTreeSet<char> = self.log.iter().flat_map(|line| line.chars()).filter(is_letter).collect();
-        let is_moved = |line: &&String| line.chars().filter(is_letter).any(|letter| self.moved.contains(&letter));
-        let pasted = self.deleted_lines.iter().filter(is_moved).flat_map(|line| line.chars());
-        let moved: BTreeSet<char> = pasted.chain(self.moved.iter().copied()).collect();
+        let deleted: BTreeSet<char> = self.deletions.iter().flat_map(|(_, letters)| letters).copied().collect();
         for letter in written {
             let shows = text.matches(letter).count();
-            let [deleted, moved, repeated] = [&self.deleted, &moved, &self.repeated].map(|all| all.contains(&letter));
-            let most = if repeated { usize::MAX } else { usize::from(moved || !deleted) };
+            let [deleted, pasted_over, repeated] =
+                [&deleted, &self.pasted_over, &self.repeated].map(|all| all.contains(&letter));
+            let most = if repeated { usize::MAX } else { usize::from(pasted_over || !deleted) };
             let allowed = usize::from(!deleted)..=most;
             assert!(allowed.contains(&shows), "{letter} shows {shows} times");
         }
@@ -231,16 +232,15 @@ fn play_seeds(reverts: bool) {
     let seeds = std::env::var("RETRACT_SEEDS").unwrap_or("0..600".into());
     let (from, to) = seeds.split_once("..").expect("RETRACT_SEEDS is from..to");
     let fails = |&seed: &u64| {
-        let (writers, runs, deleted, moved, repeated, deleted_lines, log) = Default::default();
+        let (writers, runs, deletions, repeated, pasted_over, log) = Default::default();
         let mut world = World {
             rng: Rng::with_seed(seed),
             writers,
             runs,
             next_letter: FIRST_LETTER,
-            deleted,
-            moved,
+            deletions,
             repeated,
-            deleted_lines,
+            pasted_over,
             log,
         };
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| world.play(reverts)));

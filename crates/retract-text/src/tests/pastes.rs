@@ -3,9 +3,9 @@
 use fastrand::Rng;
 
 use super::oracle::Oracle;
-use super::replica::{created, fresh};
+use super::replica::{created, fresh, signed};
 use super::splices::{exactly, rewrite, type_keys};
-use crate::{AuthorKind, Document, Edit, OwnUndo, RunId, Selection, Signature, Splice, Step, Unit};
+use crate::{AuthorKind, Choice, Choices, Document, Edit, OwnUndo, RunId, Selection, Signature, Splice, Step, Unit};
 
 const FEES: &str = "Fees. Pay in 30 days.\n";
 const DATA: &str = "Data. Keep backups.\n";
@@ -327,41 +327,144 @@ fn a_sentence_shows_once_when_one_of_two_cutters_takes_its_number_too() {
     assert_eq!(kim.text(), ["(a) \n", DATA, LAW, sentence].concat(), "Ctrl-Z gives back what was not pasted");
 }
 
+#[test]
+fn a_sentence_shows_once_when_two_cut_it_and_a_third_cuts_its_section() {
+    let sentence = "Pay in 30 days.";
+    let mut lee = created(&[FEES, DATA, LAW].concat());
+    let runs = ["lee", "kim", "max"].map(|author| lee.start(author));
+    let (mut kim, mut max) = (lee.clone(), lee.clone());
+    rewrite(&mut max, runs[2], &format!("[{FEES}{DATA}|]"));
+    for (document, run) in [(&mut lee, runs[0]), (&mut kim, runs[1])] {
+        rewrite(document, run, &format!("[{sentence}|]"));
+        document.pull(&max);
+        document.splice(run, LAW.len(), 0, sentence);
+    }
+    max.splice(runs[2], LAW.len(), 0, &[FEES, DATA].concat());
+    lee.pull(&max);
+    assert_eq!(merged(lee, &kim).text().matches(sentence).count(), 1);
+}
+
+#[test]
+fn every_sentence_shows_once_when_three_cut_and_paste_at_once() {
+    let sentences =
+        ["Fees are due. ", "Pay in 30 days. ", "Tax is extra.", "\n", "Keep backups. ", "Test them all.", "\n"];
+    let text = sentences.concat() + LAW;
+    let ranges = [0..1, 1..2, 2..3, 0..2, 1..3, 0..4, 1..5, 4..5, 4..7, 0..7];
+    for seed in (0..400).chain([2_261]) {
+        let (mut rng, mut first) = (Rng::with_seed(seed), created(&text));
+        let runs = [1, 2, 3].map(|nonce| first.open_run(&signed("lee", nonce), None).unwrap().id.run);
+        let mut sides = [(); 3].map(|()| first.clone());
+        let mut cuts = [0, 1, 2].map(|who| {
+            let cut = sentences[ranges[rng.usize(..ranges.len())].clone()].concat();
+            rewrite(&mut sides[who], runs[who], &format!("[{cut}|]"));
+            Some(cut)
+        });
+        let mut log = format!("{cuts:?}");
+        while cuts.iter().any(Option::is_some) {
+            let (who, other) = (rng.usize(..3), rng.usize(..3));
+            if who != other {
+                let other = sides[other].clone();
+                sides[who].pull(&other);
+            } else if let Some(cut) = cuts[who].take() {
+                sides[who].splice(runs[who], sides[who].text().len(), 0, &cut);
+            }
+            log += &format!("\n{who} {other} {:?}", sides[who].text());
+        }
+        let [lee, kim, max] = sides;
+        let mut all = merged(merged(lee, &kim), &max);
+        let counts = sentences.map(|it| if it == "\n" { 1 } else { all.text().matches(it.trim()).count() });
+        assert_eq!(counts, [1; 7], "seed {seed} {log}\n{:?}", all.text());
+        all.revert(&Selection::Runs(runs.into()), &fresh("reviewer"), None).unwrap();
+        assert_eq!(all.text(), text, "{seed}");
+    }
+}
+
+#[test]
+fn taking_back_only_an_overruled_cut_gives_back_what_was_not_pasted() {
+    let sentence = "Pay in 30 days.";
+    for (rest, way, is_raced) in
+        ["(a) ", "Fees are due on demand. "].into_iter().flat_map(|it| (0..10).map(move |n| (it, n / 2, n % 2 == 1)))
+    {
+        let mut lee = created(&[rest, sentence, "\n", DATA, LAW].concat());
+        let mut kim = lee.clone();
+        let runs = [lee.start("lee"), kim.start("kim")];
+        let cut = rewrite(&mut lee, runs[0], &format!("[{rest}{sentence}|]")).id;
+        rewrite(&mut lee, runs[0], "[English|Irish]");
+        rewrite(&mut kim, runs[1], &format!("[{sentence}|]"));
+        kim.pull(&lee);
+        paste_at_end(&mut kim, runs[1], sentence);
+        if !is_raced {
+            lee.pull(&kim);
+        }
+        let (passage, story) = (lee.redline(runs[0]).unwrap().remove(0), format!("{rest:?} {way} {is_raced}"));
+        assert_eq!(passage.original.trim_end_matches(sentence), rest, "{story}");
+        let (span, whole) = (Selection::Span { first: cut, last: cut }, Selection::Runs(vec![runs[0]]));
+        let keep = Choices { named: vec![(passage.id.clone(), Choice::Keep)], ..Choices::default() };
+        let passage = Selection::Passages { run: runs[0], ids: vec![passage.id] };
+        let ways = [
+            (span, Choices::default()),
+            (passage, Choices::default()),
+            (whole.clone(), Choices::default()),
+            (whole, keep),
+        ];
+        let revert = ways.get(way).map(|(selection, choices)| {
+            let hunks = lee.preview_with(selection, choices).unwrap().hunks;
+            let revert = lee.revert_with(selection, choices, &fresh("reviewer"), None).unwrap().id.run;
+            assert_eq!(lee.effect(revert).unwrap(), hunks, "{story}");
+            revert
+        });
+        if revert.is_none() {
+            lee.undo_own(&OwnUndo { run: runs[0], base: None, first: cut, last: cut, redo: false, key: None }).unwrap();
+        }
+        let mut both = merged(lee, &kim);
+        while is_raced && both.reconcile().is_some() {}
+        let (back, law) =
+            (if way == 3 { "" } else { rest }, if way / 2 == 1 { LAW.into() } else { LAW.replace("English", "Irish") });
+        assert_eq!(both.text(), [back, "\n", DATA, &law, sentence].concat(), "{story}");
+        if let Some(revert) = revert {
+            assert_eq!(both.report(revert).unwrap().kept, [], "{story}");
+            let (reverted, undo) = (both.text(), both.bring_back(revert));
+            assert_eq!(both.text(), kim.text(), "{story}");
+            both.bring_back(undo);
+            assert_eq!(both.text(), reverted, "{story}");
+        } else {
+            both.undo_own(&OwnUndo { run: runs[0], base: None, first: cut, last: cut, redo: true, key: None }).unwrap();
+            assert_eq!(both.text(), kim.text(), "{story}");
+        }
+    }
+}
+
+#[test]
+fn an_overruled_deletion_goes_on_keeping_away_the_originals_in_what_was_not_pasted() {
+    let (sentence, line) = ("Tax is extra.", "Pay in 60 days. Tax is extra.\n");
+    let mut lee = created(&[&line.replace("60", "30"), LAW].concat());
+    let [agent, lees, kims] = ["agent", "lee", "kim"].map(|author| lee.start(author));
+    rewrite(&mut lee, agent, "[30|60]");
+    let mut kim = lee.clone();
+    rewrite(&mut lee, lees, &format!("[{line}|]"));
+    rewrite(&mut kim, kims, &format!("[{sentence}|]"));
+    kim.pull(&lee);
+    paste_at_end(&mut kim, kims, sentence);
+    kim.take_back(agent);
+    assert_eq!(kim.text(), [LAW, sentence].concat());
+    kim.take_back(lees);
+    assert_eq!(kim.text(), ["Pay in 30 days. \n", LAW, sentence].concat());
+}
+
 /// Faults that are known. Each test states what is right, and loses its mark with the fault.
 mod open {
     use super::*;
 
     #[test]
     #[should_panic = "known-2"]
-    fn a_sentence_shows_once_when_two_cut_it_and_a_third_cuts_its_section() {
-        let sentence = "Pay in 30 days.";
+    fn a_line_stays_deleted_when_its_cutter_hears_of_that_and_then_pastes() {
         let mut lee = created(&[FEES, DATA, LAW].concat());
-        let runs = ["lee", "kim", "max"].map(|author| lee.start(author));
-        let (mut kim, mut max) = (lee.clone(), lee.clone());
-        rewrite(&mut max, runs[2], &format!("[{FEES}{DATA}|]"));
-        for (document, run) in [(&mut lee, runs[0]), (&mut kim, runs[1])] {
-            rewrite(document, run, &format!("[{sentence}|]"));
-            document.pull(&max);
-            document.splice(run, LAW.len(), 0, sentence);
-        }
-        max.splice(runs[2], LAW.len(), 0, &[FEES, DATA].concat());
-        lee.pull(&max);
-        assert_eq!(merged(lee, &kim).text().matches(sentence).count(), 1, "known-2");
-    }
-
-    #[test]
-    #[should_panic = "known-2"]
-    fn a_revert_of_only_an_overruled_cut_gives_back_what_was_not_pasted() {
-        let (sentence, line) = ("Pay in 30 days.", "(a) Pay in 30 days.");
-        let mut lee = created(&[line, "\n", DATA, LAW].concat());
+        let [lees, kims] = ["lee", "kim"].map(|author| lee.start(author));
         let mut kim = lee.clone();
-        let runs = [lee.start("lee"), kim.start("kim")];
-        let cut = rewrite(&mut lee, runs[0], &format!("[{line}|]")).id;
-        rewrite(&mut lee, runs[0], "[English|Irish]");
-        rewrite(&mut kim, runs[1], &format!("[{sentence}|]"));
+        rewrite(&mut lee, lees, &format!("[{FEES}|]"));
+        rewrite(&mut kim, kims, &format!("[{FEES}|]"));
         kim.pull(&lee);
-        paste_at_end(&mut kim, runs[1], sentence);
-        kim.revert(&Selection::Span { first: cut, last: cut }, &fresh("reviewer"), None).unwrap();
-        assert_eq!(kim.text(), ["(a) \n", DATA, &LAW.replace("English", "Irish"), sentence].concat(), "known-2");
+        kim.splice(kims, kim.text().len(), 0, FEES);
+        assert_eq!(kim.text(), [DATA, LAW].concat(), "known-2");
     }
 }
