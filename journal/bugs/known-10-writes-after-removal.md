@@ -39,5 +39,6 @@ The story that replaces it has a slow clock, and failed before. Cost: up to 4 KB
 **Titles, sharing and new documents.** A change of attributes is a stint like a revert. It gets an empty mark at the start: `renamed`, `shared` or `created`. An import can name no token, since a retry
 must build the same bytes. So a peer that misses a home or a neighbour follows it with an attribute that does, and the reply's version is then that change's. Writing it always would cost every document a change.
 
-**Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right before that, or is a laptop's. Ages are not stored, so earlier edits of an open run are
-still marked if the cut-off holder that took the revocation restarts before anyone hears. A new document gets no mark if its peer reached all its neighbours, and they too had not heard.
+**Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right before that, or is a laptop's. Ages are not stored, and after a restart only the peer that gave a date can tell one.
+That one corrects no clock: a first form let it, and a peer that started with a fast clock would have had closed runs marked.
+Earlier edits of an open run are still marked if every server that held them took other changes after the revocation, and restarted or unloaded the document before it heard. A new document gets no mark if its peer reached all its neighbours, and they too had not heard.

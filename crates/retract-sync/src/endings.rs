@@ -6,13 +6,15 @@ use std::str::FromStr;
 
 use retract_text::Signature;
 
-use crate::{CLOCK_SLACK_MS, Time, fold_name};
+use crate::{CLOCK_SLACK_MS, PeerId, Time, fold_name};
 
-/// Followed by a time and a revocation, it dates that. It spreads and is stored as one itself.
+/// Followed by a time, the peer whose clock gave it, and a revocation, it dates that. It spreads and is stored as one itself.
 const DATE: &str = "at:";
 /// Followed by a duration and such a date, it says how old that is at least, by steady clocks. It travels with the date,
 /// and is never stored.
 const AGE: &str = "age:";
+/// Before the duration: it was read off a wall clock after a restart, and so shows no other clock to be slow.
+const GUESSED: &str = "~";
 
 /// Withdraws tokens and laptop credentials for good. Peers spread and store it in its printed form.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +68,12 @@ impl FromStr for Revocation {
     }
 }
 
+fn parse_date(date: &str) -> Option<(u64, Option<PeerId>, &str)> {
+    let (when, revocation) = date.strip_prefix(DATE)?.split_once(':')?;
+    let (at_ms, by) = when.split_once('/').unwrap_or((when, ""));
+    Some((at_ms.parse().ok()?, by.parse().ok(), revocation))
+}
+
 /// What this peer knows of when a token was revoked.
 #[derive(Clone, Copy)]
 pub(crate) struct Ending {
@@ -86,14 +94,14 @@ pub(crate) struct Endings {
     by_id: BTreeMap<u64, Ending>,
     /// By the digest of a name, and then by the date of the last token that is covered.
     by_name: BTreeMap<String, BTreeMap<u64, Ending>>,
-    /// The `steady_ms` of each date in the roster that has one.
-    timed: BTreeMap<String, i64>,
+    /// For each date in the roster whose age is known: whether that is guessed, and its `steady_ms`.
+    timed: BTreeMap<String, (bool, i64)>,
 }
 
 impl Endings {
     /// The roster's entry that dates a revocation made now, and its age.
-    pub fn date(credential: &str, at_ms: u64) -> Option<[String; 2]> {
-        let date = credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{at_ms}:{credential}"))?;
+    pub fn date(credential: &str, at_ms: u64, me: PeerId) -> Option<[String; 2]> {
+        let date = credential.parse::<Revocation>().ok().map(|_| format!("{DATE}{at_ms}/{me}:{credential}"))?;
         Some([format!("{AGE}0:{date}"), date])
     }
 
@@ -112,8 +120,8 @@ impl Endings {
 
     /// Of two dates for one revocation, the earlier counts.
     fn entry(&mut self, date: &str, heard_ms: u64) -> Option<&mut Ending> {
-        let (at_ms, revocation) = date.strip_prefix(DATE)?.split_once(':')?;
-        let new = Ending { at_ms: at_ms.parse().ok()?, heard_ms, behind_ms: 0, steady_ms: None };
+        let (at_ms, _, revocation) = parse_date(date)?;
+        let new = Ending { at_ms, heard_ms, behind_ms: 0, steady_ms: None };
         let known = match revocation.parse().ok()? {
             Revocation::Id(id) => self.by_id.entry(u64::from_str_radix(&id, 16).ok()?).or_insert(new),
             Revocation::Name { digest, until_ms } => {
@@ -130,6 +138,14 @@ impl Endings {
         self.count += usize::from(self.entry(credential, heard_ms).is_some());
     }
 
+    /// The same for a stored one. The clock that gave a date can still tell its age.
+    pub fn recover(&mut self, credential: &str, me: PeerId, now: Time) {
+        self.hear(credential, now.unix_ms);
+        if let Some((at_ms, ..)) = parse_date(credential).filter(|(_, by, _)| *by == Some(me)) {
+            self.note_age(credential, now.unix_ms.saturating_sub(at_ms), true, now);
+        }
+    }
+
     /// Takes the ages out of what came as the roster's entries.
     pub fn hear_ages(&mut self, told: &mut Vec<String>, now: Time) {
         told.retain(|entry| entry.strip_prefix(AGE).map(|age| self.hear_age(age, now)).is_none());
@@ -137,18 +153,29 @@ impl Endings {
 
     fn hear_age(&mut self, age: &str, now: Time) -> Option<()> {
         let (age_ms, date) = age.split_once(':')?;
-        let (age_ms, known) = (age_ms.parse::<u64>().ok()?, self.entry(date, now.unix_ms)?);
+        let guessed_ms = age_ms.strip_prefix(GUESSED);
+        self.note_age(date, guessed_ms.unwrap_or(age_ms).parse().ok()?, guessed_ms.is_some(), now)
+    }
+
+    fn note_age(&mut self, date: &str, age_ms: u64, is_guessed: bool, now: Time) -> Option<()> {
+        let known = self.entry(date, now.unix_ms)?;
         let steady_ms = now.steady_ms.cast_signed().saturating_sub_unsigned(age_ms);
         let behind_ms = known.at_ms.saturating_sub(now.unix_ms.saturating_sub(age_ms));
-        known.behind_ms = known.behind_ms.max(if behind_ms > CLOCK_SLACK_MS { behind_ms } else { 0 });
+        known.behind_ms = known.behind_ms.max(if behind_ms > CLOCK_SLACK_MS && !is_guessed { behind_ms } else { 0 });
         known.steady_ms = Some(known.steady_ms.map_or(steady_ms, |it| it.min(steady_ms)));
-        self.timed.entry(date.to_owned()).and_modify(|it| *it = steady_ms.min(*it)).or_insert(steady_ms);
+        let told = (is_guessed, steady_ms);
+        self.timed.entry(date.to_owned()).and_modify(|it| *it = told.min(*it)).or_insert(told);
         Some(())
     }
 
     /// Adds the ages of those of the roster's entries that have one.
     pub fn with_ages(&self, mut entries: Vec<String>, now: Time) -> Vec<String> {
-        let age = |date| Some(format!("{AGE}{}:{date}", now.steady_ms.cast_signed().abs_diff(*self.timed.get(date)?)));
+        let age = |date| {
+            let (is_guessed, steady_ms) = *self.timed.get(date)?;
+            let (sign, age_ms) =
+                (if is_guessed { GUESSED } else { "" }, now.steady_ms.cast_signed().abs_diff(steady_ms));
+            Some(format!("{AGE}{sign}{age_ms}:{date}"))
+        };
         entries.extend(Vec::from_iter(entries.iter().filter_map(age)));
         entries
     }

@@ -110,7 +110,7 @@ impl Node {
         node.roster.is_founded |= founds;
         node.recover_doubts(&recovered.blobs);
         node.start_membership(me, key_mark, join, &recovered.blobs);
-        node.roster.revoked().iter().for_each(|credential| node.endings.hear(credential, node.now.unix_ms));
+        node.roster.revoked().iter().for_each(|credential| node.endings.recover(credential, node.me, node.now));
         node.examine_some();
         node
     }

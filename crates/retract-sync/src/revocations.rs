@@ -65,7 +65,7 @@ impl Node {
         if self.roster.revoked().len() - self.endings.len() >= MAX_REVOCATIONS {
             return Err(Error::Refused("200,000 credentials have been revoked; make a new cluster key"));
         }
-        let date = Endings::date(credential, now.unix_ms).filter(|_| !self.is_revoked(credential));
+        let date = Endings::date(credential, now.unix_ms, self.me).filter(|_| !self.is_revoked(credential));
         self.merge_revocations(date.into_iter().flatten().chain([credential.to_owned()]).collect());
         self.follow_roster();
         Ok(())

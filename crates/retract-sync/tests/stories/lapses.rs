@@ -437,15 +437,29 @@ fn a_restart_of_all_holders_marks_no_run_that_was_left_open_long_before() {
     assert_eq!(story.marks(), [""; 0]);
 }
 
-#[test]
-#[should_panic(expected = "open: known-10")]
-fn a_revocation_on_a_cut_off_holder_that_then_restarts_marks_no_earlier_work() {
+/// The marks after a cut-off holder has revoked the token of an open run that it lacks.
+fn marks_of_earlier_work(meanwhile: impl FnOnce(&mut Story)) -> Vec<String> {
     let mut story = Story::new();
     story.cluster.isolate("ada");
     let run = story.open("ben", &eve());
     story.replace("ben", &eve(), run, "100", "200");
     story.cluster.pass(30_000);
     story.shut_out("token");
-    story.restart("ada");
-    assert_eq!(story.marks(), [""; 0], "open: known-10");
+    meanwhile(&mut story);
+    story.marks()
+}
+
+#[test]
+fn a_revocation_on_a_cut_off_holder_that_then_restarts_marks_no_earlier_work() {
+    assert_eq!(marks_of_earlier_work(|story| story.restart("ada")), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn nor_does_it_if_the_other_holders_take_a_colleagues_edit_and_restart() {
+    let marks = marks_of_earlier_work(|story| {
+        story.replace("ben", &writer("lou"), None, "notice", "word");
+        ["ben", "cyd"].into_iter().for_each(|name| story.restart(name));
+    });
+    assert_eq!(marks, [""; 0], "open: known-10");
 }
