@@ -1,11 +1,10 @@
-"""`original` gets 413 for one contested passage of over 4 million characters. Release 099a588 served it."""
+"""`original` gets 413 for one contested passage of over 4 million characters."""
 
-# open: service-13
 # needs: release, memory
 
 from _peers import call, new, ok, token, up, verdict
 
-[peer], TEXT = up(1, cap=12 << 30), "One.\nPay within 30 days.\nTwo.\n"
+[peer], TEXT = up(1), "One.\nPay within 30 days.\nTwo.\n"
 lee, bot = token("lee"), token("bot", "agent")
 doc, base = new(peer, lee, TEXT)
 draft = {"at": 5, "delete": 4, "insert": "The fee is due. " * 300_000}

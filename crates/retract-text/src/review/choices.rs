@@ -107,7 +107,7 @@ impl View<'_> {
                 Choice::Keep if skimmed.is_some() => {
                     decisions.extend(survey.keeping(&without(&passage.edits, &unseen_edits)))
                 }
-                Choice::Original if skimmed.is_some() => is_too_long |= contested,
+                Choice::Original if survey.windows.is_empty() => is_too_long |= contested,
                 Choice::Keep => {
                     decisions.extend(survey.keeping_passage(passage, &without(&passage.edits, &unseen_edits)));
                     survey.drop_spaces(passage, repairs);
@@ -122,7 +122,9 @@ impl View<'_> {
             }
         })?;
         if is_too_long {
-            return Err(Error::TooLarge("`original` cannot be chosen for one passage of over 4 million characters"));
+            return Err(Error::TooLarge(
+                "`original` cannot be chosen for a passage in which others have come near over 4 million characters",
+            ));
         }
         for (edits, target) in survey.edits_by_target(&Ops::normalize(reopened)) {
             decisions.extend(self.ending_keeps(&edits, Vec::new(), target));

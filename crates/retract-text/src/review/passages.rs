@@ -7,8 +7,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::scene::{Scene, Touched};
+use super::window::MOST_CELLS;
 use crate::Size;
-use crate::checkout::{Form, OpSet, Stretch};
+use crate::checkout::{Form, MarkKind, OpSet, Stretch};
 use crate::local::{Op, Ops, Slot, Slots};
 
 /// Changes on one line with no more than this many older characters between them read as one.
@@ -17,8 +18,13 @@ const LONGEST_BRIDGE: usize = 12;
 const LONGEST_WORD: usize = 40;
 /// A line's number is looked for in this many of its characters.
 const NUMBER_REACH: usize = 48;
+/// Whether a line starts a clause is told from this many characters, from the line end before it.
+const CLAUSE_REACH: usize = 2 * NUMBER_REACH;
+/// Each takes about 300 bytes while passages are parted.
+const MOST_CLAUSES: usize = MOST_CELLS / 4;
 
 /// A passage before its text is read.
+#[derive(Clone)]
 pub(super) struct Group {
     pub parts: Range<usize>,
     /// Normalized.
@@ -33,8 +39,9 @@ fn clause_start(text: impl Iterator<Item = char>) -> Option<Vec<char>> {
 
 impl Scene<'_> {
     /// The passages, and for each touched stretch whether only others' later text parts it from the one before.
-    pub fn group(&mut self) -> (Vec<Group>, Vec<bool>) {
-        self.cut_at_line_ends();
+    /// `is_long` says that a stretch for each line could take too much room.
+    pub fn group(&mut self, is_long: bool) -> (Vec<Group>, Vec<bool>) {
+        self.cut_at_line_ends(is_long);
         let (history, touched) = (self.view.history, &self.touched);
         let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| history.whole_edits(ops));
         let edits: Vec<SmallVec<[Ops; 2]>> = touched.iter().map(|one| whole(one).collect()).collect();
@@ -68,14 +75,63 @@ impl Scene<'_> {
         self.touched[part].stretch.slots.each().map(|slot| self.view.history.char(slot))
     }
 
-    /// Gives each row of line ends a stretch of its own.
-    fn cut_at_line_ends(&mut self) {
+    /// The numbers of the slots of each row of line ends in a stretch.
+    fn line_ends(&self, part: usize) -> impl Iterator<Item = Range<u32>> {
+        let Slots { chain, mut start, end } = self.touched[part].stretch.slots;
+        let breaks = move |n: &u32| is_line_end(self.view.history.chain(chain).char(*n));
+        std::iter::from_fn(move || {
+            let first = (start..end).find(breaks)?;
+            start = (first..end).find(|n| !breaks(n)).unwrap_or(end);
+            Some(first..start)
+        })
+    }
+
+    /// Whether a passage could end at the line end in slot `n` of a stretch. It cannot inside one edit, nor before a line
+    /// that starts no clause.
+    fn may_end_at(&self, part: usize, n: u32) -> bool {
+        let (view, one) = (self.view, &self.touched[part]);
+        let own = Slots { start: n, ..one.stretch.slots }.each().map(|slot| (one, slot));
+        let later =
+            self.touched[part + 1..].iter().flat_map(|one| one.stretch.slots.each().map(move |slot| (one, slot)));
+        let ahead: SmallVec<[_; CLAUSE_REACH]> = own.chain(later).take(CLAUSE_REACH).collect();
+        let edit = |&(one, slot): &(&Touched, Slot)| match self.scope.named.wrote(slot) {
+            true => Some(view.history.writer(slot)),
+            false => {
+                view.marks().of_kind(one.stretch.marks, slot.n, MarkKind::Delete).find(|&op| self.scope.edits.holds(op))
+            }
+        };
+        let before = match n > one.stretch.slots.start {
+            true => Some((one, Slot { n: n - 1, ..one.stretch.slots.first() })),
+            false => self.touched[..part].last().map(|last| (last, last.stretch.slots.last())),
+        };
+        let chars = || ahead.iter().map(|&(_, slot)| view.history.char(slot));
+        let after = chars().position(|c| !is_line_end(c)).and_then(|at| edit(&ahead[at]));
+        // What follows an erased draft is read in its place.
+        let is_unsure = || (one.wrote && one.deleted) || chars().take(NUMBER_REACH).all(char::is_whitespace);
+        (after.is_none() || after != before.as_ref().and_then(edit)) && (is_unsure() || clause_start(chars()).is_some())
+    }
+
+    /// All replicas count the same.
+    pub fn has_too_many_clauses(&self) -> bool {
+        let goes_on = |part: usize, n: u32| {
+            n == self.touched[part].stretch.slots.start
+                && part.checked_sub(1).and_then(|before| self.chars(before).next_back()).is_some_and(is_line_end)
+        };
+        let rows = (0..self.touched.len()).flat_map(|part| self.line_ends(part).map(move |row| (part, row.start)));
+        rows.filter(|&(part, n)| !goes_on(part, n) && self.may_end_at(part, n)).nth(MOST_CLAUSES).is_some()
+    }
+
+    /// Gives each row of line ends a stretch of its own. Of long edits, only each at which a passage could end.
+    fn cut_at_line_ends(&mut self, is_long: bool) {
         let (view, mut cut) = (self.view, Vec::with_capacity(self.touched.len()));
-        for one in &self.touched {
+        for (part, one) in self.touched.iter().enumerate() {
             let (all, mut at) = (one.stretch.slots, one.at);
-            let breaks = |n| is_line_end(view.history.chain(all.chain).char(n));
+            let is_inner = |row: &Range<u32>| all.start < row.start && row.end + CLAUSE_REACH as u32 <= all.end;
+            let rows =
+                self.line_ends(part).filter(|row| !(is_long && is_inner(row)) || self.may_end_at(part, row.start));
+            let edges = rows.flat_map(|row| [row.start, row.end]).filter(|&n| all.start < n && n < all.end);
             let mut start = all.start;
-            for end in (all.start + 1..=all.end).filter(|&n| n == all.end || breaks(n) != breaks(n - 1)) {
+            for end in edges.chain([all.end]) {
                 let stretch = Stretch { slots: Slots { start, end, ..all }, ..one.stretch };
                 let len =
                     if stretch.visible { view.fragment(stretch.at).measure(end - start) } else { Size::default() };

@@ -79,15 +79,20 @@ impl Window {
         };
         let mut window = Self::of(scene.view, zone.text.clone(), zone.fragments(scene.view), most, left_out)?;
         let mut parts = zone.touched.clone().peekable();
-        for cell in &mut window.cells {
-            let Some(&part) = parts.peek() else { break };
+        window.number_parts(|slot| {
+            let part = *parts.peek()?;
             let slots = scene.touched[part].stretch.slots;
-            if slots.overlap(cell.slot.into()) > 0 {
-                cell.part = part as u32;
-                parts.next_if(|_| cell.slot == slots.last());
-            }
-        }
+            parts.next_if(|_| slot == slots.last());
+            (slots.overlap(slot.into()) > 0).then_some(part)
+        });
         Some(window)
+    }
+
+    /// Asks for each cell in turn which touched stretch it is in.
+    pub fn number_parts(&mut self, mut part_of: impl FnMut(Slot) -> Option<usize>) {
+        for cell in &mut self.cells {
+            cell.part = part_of(cell.slot).map_or(u32::MAX, |part| part as u32);
+        }
     }
 
     /// `left_out` gives the numbers of some slots of a hidden fragment. `None` if it would have more than the `most` cells,

@@ -153,13 +153,14 @@ fn a_passage_that_is_too_long_for_a_window_is_listed_and_can_be_kept_and_its_lin
     let draft = "The fee is due. ".repeat(30_000);
     document.splices(agent, None, &[Splice { at: 5, delete: 4, insert: &draft }]);
     document.splice(lawyer, 5 + draft.len() / 2, 0, "Tax is extra. ");
-    let (run, text) = (Selection::Runs(vec![agent]), document.text());
+    let text = document.text();
     let [passage] = &document.redline(agent).unwrap()[..] else { panic!() };
     assert!(passage.original == "Pay " && passage.written == draft && passage.contested);
     assert!(text == format!("One.\n{}within 30 days.\nTwo.\n", passage.present));
     assert_eq!(passage.own.iter().map(|(_, len)| len.chars as usize).sum::<usize>(), draft.len());
-    let choices = Choices { contested: Choice::Original, ..Choices::default() };
-    assert!(matches!(document.revert_with(&run, &choices, &fresh("reviewer"), None), Err(Error::TooLarge(_))));
+    let mut chosen = document.clone();
+    chosen.choose(agent, Choice::Original);
+    assert_eq!(chosen.text(), "One.\nPay Tax is extra. within 30 days.\nTwo.\n");
     let mut kept = document.clone();
     kept.choose(agent, Choice::Keep);
     assert!(kept.text() == text);
@@ -232,10 +233,78 @@ fn a_run_across_more_text_than_a_window_holds_has_its_redline_choices_and_spots(
     }
 }
 
+/// The texts after `original` and its undo, where an agent has put so many sentences in place of some others.
+fn original_among(old: usize, new: usize, seed: u64) -> [String; 2] {
+    let (mut rng, old) = (Rng::with_seed(seed), format!("Pay{} ", " the old sum".repeat(old)));
+    let (mut document, agent, lawyer) = story(&format!("One.\n{old}within 30 days.\nTwo.\n"), &[], &[]);
+    let sentence = if rng.bool() { "The fee is due. " } else { "The fee is due.\n" };
+    document.splice(agent, 5, old.len(), "x");
+    document.splice(agent, 5, 1, &sentence.repeat(new / 2).replacen('\n', " ", 1));
+    document.splice(agent, 5 + 16 * (new / 2), 0, &sentence.repeat(new / 2));
+    for tenth in (0..=10).rev().filter(|_| rng.bool()).chain([0]).collect::<Vec<_>>() {
+        let at = 5 + 16 * (new * tenth / 10);
+        let edits = [(0, 0, "Tax is extra. "), (4, 3, "tax"), (7, 0, "s"), (8, 0, "now "), (0, 6, ""), (0, 0, "All ")];
+        let (offset, delete, insert) = rng.choice(edits).unwrap();
+        document.splice(lawyer, at + offset, delete, insert);
+    }
+    let before = document.text();
+    let revert = document.choose(agent, Choice::Original);
+    let chosen = document.text();
+    document.bring_back(revert);
+    assert!(document.text() == before, "seed {seed}");
+    [chosen.replace(" the old sum", ""), (chosen.matches(" the old sum").count() * 12 + 4 == old.len()).to_string()]
+}
+
 #[test]
-fn a_run_of_too_many_lines_has_no_redline_and_can_be_taken_back() {
+fn original_gives_the_same_in_a_passage_that_is_too_long_for_a_window_as_in_a_short_one() {
+    for seed in 0..16 {
+        let [old, new] = [[1, 30_000], [40_000, 1_000]][seed as usize % 2];
+        assert_eq!(original_among(old, new, seed), original_among(1, 1_000, seed), "seed {seed}");
+    }
+}
+
+#[test]
+fn original_is_refused_where_others_have_written_more_than_a_window_holds() {
+    let (mut document, agent, lawyer) = story("One.\nPay within 30 days.\nTwo.\n", &["[30|sixty long]"], &[]);
+    document.splice(lawyer, 22, 0, &"very ".repeat(90_000));
+    let (run, choices) = (Selection::Runs(vec![agent]), Choices { contested: Choice::Original, ..Choices::default() });
+    assert!(matches!(document.revert_with(&run, &choices, &fresh("reviewer"), None), Err(Error::TooLarge(_))));
+}
+
+/// A run that adds 110,000 lines, so many at a time.
+fn lines_of(line: &str, at_a_time: usize) -> (Document, RunId) {
     let (mut document, agent, _) = story("One.\n", &[], &[]);
-    document.splice(agent, 0, 0, &"Fee.\n".repeat(110_000));
+    for done in (0..110_000).step_by(at_a_time) {
+        document.splice(agent, done * line.len(), 0, &line.repeat(at_a_time));
+    }
+    (document, agent)
+}
+
+#[test]
+fn a_run_of_very_many_lines_has_its_redline() {
+    for (line, at_a_time) in [("Fee.\n", 110_000), ("1. Fee.\n", 110_000), ("Fee.\n", 2_000)] {
+        let (mut document, agent) = lines_of(line, at_a_time);
+        let [passage] = &document.redline(agent).unwrap()[..] else { panic!("{line}") };
+        assert!(passage.original.is_empty() && passage.written == line.repeat(110_000));
+        let cutter = document.start("lawyer");
+        document.splice(cutter, 0, line.len() * 110_000, "");
+        let [passage] = &document.redline(cutter).unwrap()[..] else { panic!("{line}") };
+        assert!(passage.written.is_empty() && passage.original == line.repeat(110_000));
+    }
+}
+
+#[test]
+fn a_long_run_is_parted_at_its_clauses() {
+    let clause = format!("1. Fees.\n{}", "The fee is due.\n".repeat(99));
+    let (mut document, agent, _) = story("One.\n", &[], &[]);
+    (0..15).for_each(|turn| _ = document.splice(agent, turn * 20 * clause.len(), 0, &clause.repeat(20)));
+    let redline = document.redline(agent).unwrap();
+    assert!(redline.len() == 300 && redline.iter().all(|it| it.written == clause));
+}
+
+#[test]
+fn a_run_of_too_many_clauses_has_no_redline_and_can_be_taken_back() {
+    let (mut document, agent) = lines_of("1. Fee.\n", 2_000);
     assert!(matches!(document.redline(agent), Err(Error::TooLarge(_))));
     document.take_back(agent);
     assert_eq!(document.text(), "One.\n");

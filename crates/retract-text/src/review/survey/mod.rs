@@ -1,5 +1,6 @@
 //! Traces passages in their windows: the words that their edits changed, and how far others' corrections reach.
 
+mod abridged;
 mod pieces;
 
 use std::cell::LazyCell;
@@ -113,10 +114,10 @@ impl<'v> Survey<'v> {
     }
 
     /// Visits the same passages with one window at a time, so that there may be any number. One that is too long for a
-    /// window has no cells, and comes with all that is known of it.
+    /// window comes with all that is known of it, and its window is abridged or missing.
     pub fn each(scene: Scene<'v>, wanted: impl Fn(&Scene, &Zone) -> bool, visit: Visit) -> Result<Self, Error> {
-        const TOO_LARGE: &str = "these edits wrote or deleted over a million lines, which is too many to list as \
-            passages; they can still be taken back whole, with no choices";
+        const TOO_LARGE: &str = "these edits wrote or deleted over a million clauses, each by itself, which is too many \
+            to list as passages; they can still be taken back whole, with no choices";
         Some(Self::new(scene, wanted, Some(visit))).filter(|it| it.unread.is_empty()).ok_or(Error::TooLarge(TOO_LARGE))
     }
 
@@ -131,11 +132,12 @@ impl<'v> Survey<'v> {
             return Self::empty(scene);
         }
         let chars: usize = scene.touched.iter().map(|one| one.stretch.slots.len() as usize).sum();
-        if !affords(chars + STRETCH_STEPS * scene.touched.len()) || (chars > MOST_CELLS && scene.has_too_many_lines()) {
+        let is_long = chars > MOST_CELLS;
+        if !affords(chars + STRETCH_STEPS * scene.touched.len()) || (is_long && scene.has_too_many_clauses()) {
             let zones = scene.zones(|_| false).into_iter().filter(|zone| is_read(&scene, zone));
             return Self { unread: zones.map(|zone| zone.text).collect(), ..Self::empty(scene) };
         }
-        let (groups, joined) = scene.group();
+        let (groups, joined) = scene.group(is_long);
         let unplaced = Unplaced::of(&scene, groups.iter().flat_map(|it| &it.edits).copied());
         let zones = scene.in_pieces(scene.zones(|part| joined[part]), &groups);
         let (mut survey, mut room, mut groups) =
@@ -163,8 +165,17 @@ impl<'v> Survey<'v> {
                     None => survey.unread.push(zone.text),
                 },
                 (None, Some(visit)) => {
-                    for (traced, passage) in groups.into_iter().filter_map(|group| survey.skim(group)) {
+                    let is_alone = groups.len() == 1;
+                    for group in groups {
+                        let Some((mut traced, passage)) = survey.skim(group.clone()) else { break };
+                        let is_contested = is_alone && passage.contested;
+                        if let Some(window) = is_contested.then(|| survey.abridged(&zone, &traced)).flatten() {
+                            survey.add(window, vec![group], true);
+                            let Some(placed) = survey.passages.pop() else { break };
+                            traced = Traced { rivals: traced.rivals, ..placed };
+                        }
                         visit(&survey, &traced, Some(passage));
+                        survey.windows.clear();
                     }
                 }
             }

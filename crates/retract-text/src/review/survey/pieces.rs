@@ -17,21 +17,8 @@ use crate::{Passage, Size};
 const LARGEST_ZONE: usize = MOST_CELLS / 4;
 /// A piece ends at the first line end between passages after this many, and anywhere between them after twice as many.
 const PIECE: usize = MOST_CELLS / 64;
-/// Each takes about 300 bytes while passages are parted.
-const MOST_LINES: usize = MOST_CELLS / 4;
 
 impl Scene<'_> {
-    pub(super) fn has_too_many_lines(&self) -> bool {
-        let slots = self.touched.iter().flat_map(|one| one.stretch.slots.each());
-        let mut was_end = false;
-        let mut rows = slots.map(|slot| is_line_end(self.view.history.char(slot))).filter(|&is_end| {
-            let is_first = is_end && !was_end;
-            was_end = is_end;
-            is_first
-        });
-        rows.nth(MOST_LINES).is_some()
-    }
-
     fn hidden_in(&self, parts: &Range<usize>) -> usize {
         self.touched[parts.clone()].iter().map(|one| (one.stretch.slots.len() - one.len.chars) as usize).sum()
     }
