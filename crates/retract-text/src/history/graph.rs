@@ -262,7 +262,11 @@ impl Graph {
 
     /// The operations of the change that holds `lv`.
     pub fn change_of(&self, lv: Lv) -> Range<Lv> {
-        let index = self.segment_of(lv);
+        self.change_in(self.segment_of(lv), lv)
+    }
+
+    /// The same where the index of its segment is known.
+    pub fn change_in(&self, index: usize, lv: Lv) -> Range<Lv> {
         let segment = &self.segments[index];
         if segment.batch { segment.lv..self.segment_end(index) } else { self.short_change_of(lv) }
     }

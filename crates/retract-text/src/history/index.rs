@@ -184,10 +184,9 @@ impl History {
     /// Some operations, widened to whole edits: each with the asides that follow it.
     pub fn whole_edits(&self, Ops { chain, mut start, mut end }: Ops) -> Ops {
         // What comes before a change in its chain differs between replicas.
-        let goes_on = |lv| self.graph.change_of(lv).start < lv;
-        let is_aside = |seq| {
-            seq < self.chain(chain).next_seq && self.is_aside(Op { chain, seq }) && goes_on(self.lv(Op { chain, seq }))
-        };
+        let goes_on = |op| self.change_of(op).start < self.lv(op);
+        let is_aside =
+            |seq| seq < self.chain(chain).next_seq && self.is_aside(Op { chain, seq }) && goes_on(Op { chain, seq });
         while start > self.chain(chain).first_seq && is_aside(start) {
             start -= 1;
         }

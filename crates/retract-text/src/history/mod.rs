@@ -6,6 +6,7 @@ mod chars;
 pub(crate) mod graph;
 mod hashes;
 mod index;
+mod lanes;
 mod naming;
 mod outlook;
 pub(crate) mod strokes;
@@ -24,6 +25,7 @@ use chain::Chain;
 use graph::{Graph, Lvs, Segment, last_where};
 pub(crate) use hashes::Hashes;
 pub(crate) use index::TargetUses;
+pub(crate) use lanes::Lanes;
 pub(crate) use naming::{Namer, Path, Resolver};
 pub(crate) use outlook::Outlook;
 pub(crate) use way::Way;
@@ -212,8 +214,20 @@ impl History {
 
     #[inline]
     fn segment(&self, op: Op) -> &Segment {
+        &self.graph.segments[self.segment_index(op)]
+    }
+
+    #[inline]
+    fn segment_index(&self, op: Op) -> usize {
         let segments = &self.chain(op.chain).segments;
-        &self.graph.segments[segments[last_where(segments, |&(seq, _)| seq <= op.seq)].1 as usize]
+        segments[last_where(segments, |&(seq, _)| seq <= op.seq)].1 as usize
+    }
+
+    /// The operations of the change that holds one.
+    pub fn change_of(&self, op: Op) -> std::ops::Range<Lv> {
+        let index = self.segment_index(op);
+        let segment = &self.graph.segments[index];
+        self.graph.change_in(index, segment.lv + (op.seq - segment.seq))
     }
 
     #[inline(always)]

@@ -1,26 +1,41 @@
 //! Whether a character shows in another version, worked out for that character alone. A checkout would cost all the
 //! changes since.
 
-use std::cell::{Cell as Memo, RefCell};
+use std::cell::{Cell as Memo, OnceCell, RefCell};
+use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::choices::Decision;
-use super::meter::{affords, spend};
+use super::meter::{affords, spent};
 use super::scene::Scope;
+use super::ties::{List, Ties};
 use super::window::Cell;
 use crate::change::Role;
 use crate::checkout::{MarkKind, MarkList, OpSet, Standing, View};
+use crate::history::Lanes;
 use crate::local::{ChainIx, Effect, Link, Op, Target};
 
 /// Asking the graph costs this much, besides its walk.
 const SAW_STEPS: usize = 8;
+/// Walks may take this many steps for each segment of the graph before [`Lanes`] are worth building.
+const WALKING_STEPS: u64 = 16;
 
-/// Which operations each writer had seen.
+/// Which operations each writer had seen, and what bears on each. Clones share what they find out.
+#[derive(Clone)]
 pub(super) struct Past<'v> {
     pub view: View<'v>,
+    found: Rc<Found>,
+}
+
+#[derive(Default)]
+struct Found {
     known: RefCell<FxHashMap<(ChainIx, ChainIx), Known>>,
+    /// The steps of all walks so far.
+    walked: Memo<u64>,
+    lanes: OnceCell<Option<Lanes>>,
+    ties: RefCell<Ties>,
 }
 
 /// For two chains, a pair of operations of which the first saw the second, and a pair of which it did not. Each
@@ -33,19 +48,20 @@ struct Known {
 
 impl<'v> Past<'v> {
     pub fn new(view: View<'v>) -> Self {
-        Self { view, known: RefCell::default() }
+        Self { view, found: Rc::default() }
     }
 
     /// Whether `other` is in an ancestor of the change that holds `op`.
     pub fn saw(&self, op: Op, other: Op) -> bool {
         let history = self.view.history;
         if op.chain == other.chain {
-            return other.seq < op.seq && history.lv(other) < history.graph.change_of(history.lv(op)).start;
+            return other.seq < op.seq && history.lv(other) < history.change_of(op).start;
         }
         if other.seq == 0 && history.run_of(other.chain).opening.role == Role::Import {
             return true;
         }
-        let mut all = self.known.borrow_mut();
+        let Found { known, walked, lanes, .. } = &*self.found;
+        let mut all = known.borrow_mut();
         let known = all.entry((op.chain, other.chain)).or_default();
         if known.saw.is_some_and(|(seq, seen)| op.seq >= seq && other.seq <= seen) {
             return true;
@@ -56,9 +72,18 @@ impl<'v> Past<'v> {
         if !affords(SAW_STEPS) {
             return false;
         }
-        let change = |op| history.graph.change_of(history.lv(op)).end - 1;
-        let reaches =
-            |op, other| history.clock(other) < history.clock(op) && history.graph.reaches(&[change(op)], change(other));
+        let is_due = walked.get() > WALKING_STEPS * history.graph.segments.len() as u64;
+        let lanes = is_due.then(|| lanes.get_or_init(|| Lanes::of(&history.graph)).as_ref()).flatten();
+        let walk = |op, other| {
+            let ([own, theirs], before) = ([op, other].map(|op| history.change_of(op).end - 1), spent());
+            let reaches = history.graph.reaches(&[own], theirs);
+            walked.set(walked.get() + spent() - before);
+            reaches
+        };
+        let reaches = |op, other| {
+            history.clock(other) < history.clock(op)
+                && lanes.and_then(|it| it.saw(history, op, other)).unwrap_or_else(|| walk(op, other))
+        };
         let last = |op: Op| Op { seq: history.chain(op.chain).next_seq - 1, ..op };
         let saw = reaches(op, other);
         if saw {
@@ -74,9 +99,13 @@ impl<'v> Past<'v> {
     pub fn includes(&self, op: Op, other: Op) -> bool {
         let history = self.view.history;
         if op.chain == other.chain {
-            return other.seq <= op.seq || history.lv(other) < history.graph.change_of(history.lv(op)).end;
+            return other.seq <= op.seq || history.lv(other) < history.change_of(op).end;
         }
         self.saw(op, other)
+    }
+
+    fn naming(&self, list: List, op: Op) -> SmallVec<[u32; 4]> {
+        self.found.ties.borrow_mut().naming(self.view.history, list, op)
     }
 }
 
@@ -216,25 +245,20 @@ impl<'a> Lens<'a> {
         if matches!(self.when, When::Now | When::Standing) {
             return self.past.view.standing(op);
         }
-        if let Some(&known) = self.standings.borrow().get(&op) {
-            return known;
-        }
-        let (view, history) = (self.past.view, self.past.view.history);
-        let (run, mut linked) = (history.chain(op.chain).run, false);
-        if !affords(2 + history.withdrawals(run).len() + history.run(run).targets.len()) || !self.has(op) {
+        let (past, history) = (self.past, self.past.view.history);
+        if !affords(2) || !self.has(op) {
             return Standing::Absent;
         }
-        let names = |target: &&u32| holds(view, &history.targets[**target as usize], op);
-        let withdrawn = matches!(self.when, When::Decided(supposal) if supposal.released.contains(&op))
-            || history.later_forms(op).any(|form| self.has(form))
-            || history.vetoes_against(op).inspect(|_| linked = true).any(|veto| self.has(veto))
-            || history.releasing(op).inspect(|_| linked = true).any(|other| self.withdraws(other))
-            || history
-                .withdrawals(run)
-                .iter()
-                .filter(names)
-                .inspect(|_| linked = true)
-                .any(|&it| self.is_withdrawn(it));
+        let bearing = past.found.ties.borrow_mut().bearing(history, op);
+        if let Some(known) = bearing.is_linked.then(|| self.standings.borrow().get(&op).copied()).flatten() {
+            return known;
+        }
+        let withdrawn = || {
+            history.later_forms(op).any(|form| self.has(form))
+                || history.vetoes_against(op).any(|veto| self.has(veto))
+                || history.releasing(op).any(|other| self.withdraws(other))
+                || past.naming(List::Withdrawals, op).into_iter().any(|it| self.is_withdrawn(it))
+        };
         let held = || match self.when {
             When::With(scope) if scope.named.holds(op) => false,
             When::Without(scope) if scope.named.holds(op) => true,
@@ -242,23 +266,21 @@ impl<'a> Lens<'a> {
             // In a preview no level says so.
             When::Decided(supposal) if supposal.scope.named.holds(op) => true,
             _ => {
-                let spares = |&choice: &Op| {
-                    let spares = |it: &Effect| matches!(it, Effect::Target(Link::Spares, edits) if names(&edits));
-                    history.effects(choice).iter().any(spares) && self.standing(choice) == Standing::InEffect
-                };
-                history.run(run).targets.iter().filter(names).any(|&target| self.is_odd(target))
-                    && !history.choices(run).iter().inspect(|_| spend(1)).any(spares)
+                let choice = |index: u32| history.choices(history.chain(op.chain).run)[index as usize];
+                let stands = |index: u32| self.standing(choice(index)) == Standing::InEffect;
+                bearing.is_reviewed
+                    && past.naming(List::Reverts, op).into_iter().any(|target| self.is_odd(target))
+                    && !past.naming(List::Keeps, op).into_iter().any(stands)
             }
         };
-        let mut conditions = history.effects(op).iter().filter(|effect| effect.binds());
-        let standing = match withdrawn {
+        let fails = || history.effects(op).iter().any(|&it| it.binds() && self.fails(op, it));
+        let is_released = matches!(self.when, When::Decided(supposal) if supposal.released.contains(&op));
+        let standing = match is_released || (bearing.is_linked && withdrawn()) {
             true => Standing::Withdrawn,
-            false if held() || conditions.by_ref().inspect(|_| linked = true).any(|&it| self.fails(op, it)) => {
-                Standing::Reverted
-            }
+            false if held() || (bearing.is_linked && fails()) => Standing::Reverted,
             false => Standing::InEffect,
         };
-        if linked {
+        if bearing.is_linked {
             self.standings.borrow_mut().insert(op, standing);
         }
         standing

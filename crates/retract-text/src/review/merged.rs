@@ -51,7 +51,7 @@ impl Document {
                     .filter(|it| it.start < it.end)
             })
         });
-        let (sieve, len) = (Sieve::new(self.view(), Some(&search.racing), stirred), self.size().chars);
+        let (sieve, len) = (Sieve::new(Past::new(self.view()), Some(&search.racing), stirred), self.size().chars);
         let start = self.offset_of(&anchor).map_or(0, |at| at.chars).min(offset);
         let (marks, end) = sieve.pass(start..len, STEP);
         search.found.extend(
@@ -81,7 +81,7 @@ impl Document {
             });
             ranges.extend(Scope::of(view, since).touched(view).iter().map(|one| one.at.chars..one.end()));
         }
-        let sieve = Sieve::new(self.view(), None, self.view().stirred());
+        let sieve = Sieve::new(Past::new(self.view()), None, self.view().stirred());
         Ok(ranges.into_iter().flat_map(|range| sieve.marks(range)).collect())
     }
 }
@@ -105,8 +105,8 @@ impl View<'_> {
     }
 
     /// Costs in proportion to the document's fragments, if any edits were concurrent or taken back.
-    pub(super) fn merged(self) -> Vec<Mark> {
-        Sieve::new(self, Some(&self.racing_runs()), self.stirred()).marks(0..self.size().chars)
+    pub(super) fn merged(self, past: &Past) -> Vec<Mark> {
+        Sieve::new(past.clone(), Some(&self.racing_runs()), self.stirred()).marks(0..self.size().chars)
     }
 }
 
@@ -130,12 +130,12 @@ pub(super) struct Sieve<'a> {
 }
 
 impl<'a> Sieve<'a> {
-    pub fn new(view: View<'a>, racing: Option<&'a FxHashSet<RunId>>, stirred: impl IntoIterator<Item = Ops>) -> Self {
-        Self { past: Past::new(view), racing, stirred: OpSet::new(view.history, stirred), scene: None }
+    pub fn new(past: Past<'a>, racing: Option<&'a FxHashSet<RunId>>, stirred: impl IntoIterator<Item = Ops>) -> Self {
+        Self { stirred: OpSet::new(past.view.history, stirred), past, racing, scene: None }
     }
 
     pub fn of(scene: &'a Scene<'a>) -> Self {
-        Self { scene: Some(scene), ..Self::new(scene.view, None, scene.scope.owned()) }
+        Self { scene: Some(scene), ..Self::new(scene.past.clone(), None, scene.scope.owned()) }
     }
 
     /// The marks of the tokens in and against a range of the text, and maybe of their neighbours.

@@ -34,6 +34,7 @@ mod scene;
 mod sparing;
 mod spots;
 mod survey;
+mod ties;
 mod unauthorized;
 mod window;
 

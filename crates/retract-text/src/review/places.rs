@@ -7,7 +7,7 @@ use super::choices::{Decision, chosen_edits, overlaps};
 use super::distance::HORIZON;
 use super::formed::SENTENCE_CONTEXT;
 use super::kept::Entry;
-use super::lens::Supposal;
+use super::lens::{Past, Supposal};
 use super::merged::{Sieve, WordSearch};
 use super::meter::{is_spent, spend};
 use super::report::{Findings, Named};
@@ -65,18 +65,21 @@ impl Document {
     /// The unsettled marks of all standing reverts, and what concurrent edits and moves came to unasked. Costs those reverts'
     /// reports, and a pass over the text.
     pub fn places(&self) -> Report {
-        self.view().places(self.view().merged())
+        let (view, past) = (self.view(), Past::new(self.view()));
+        let merged = view.merged(&past);
+        view.places(past, merged)
     }
 
     /// The same after a search, which has made that pass.
     pub fn places_after(&mut self, search: WordSearch) -> Result<Report, Error> {
         let merged = self.finish_search(search)?;
-        Ok(self.view().places(merged))
+        Ok(self.view().places(Past::new(self.view()), merged))
     }
 
     /// The one among the spots of [`Self::places`] that holds a place, without the pass.
     pub fn spot(&self, place: &str) -> Option<Spot> {
-        self.view().places(self.merged_at(place)).spots.into_iter().find(|spot| spot.ids.iter().any(|id| id == place))
+        let places = self.view().places(Past::new(self.view()), self.merged_at(place));
+        places.spots.into_iter().find(|spot| spot.ids.iter().any(|id| id == place))
     }
 
     /// Whether the reports of the standing reverts could take more than a few milliseconds.
@@ -99,7 +102,7 @@ impl Document {
         let mut settler = view.settler(place);
         // A mark that several reverts raise is in the spot of the first.
         let mut earlier = FxHashSet::default();
-        let found = view.marking().take_while(|_| view.settler(place).is_none()).find(|findings| {
+        let found = view.marking(Past::new(view)).take_while(|_| view.settler(place).is_none()).find(|findings| {
             let own = findings.names().find(|(id, _)| *id == place);
             settler = own.map_or(settler.take(), |(_, by)| by.clone());
             let is_open = own.is_some_and(|(_, by)| by.is_none());
@@ -125,7 +128,7 @@ impl Document {
     fn merged_at(&self, place: &str) -> Vec<Mark> {
         let anchor = place.split_once('-').and_then(|(_, rest)| rest.rsplit_once('-')?.0.parse().ok());
         let Some(at) = anchor.and_then(|anchor| self.offset_of(&anchor)) else { return Vec::new() };
-        Sieve::new(self.view(), None, self.view().stirred()).marks(at.chars..at.chars + SENTENCE_CONTEXT)
+        Sieve::new(Past::new(self.view()), None, self.view().stirred()).marks(at.chars..at.chars + SENTENCE_CONTEXT)
     }
 
     /// The settlement is `written.id.run`. It is listed among the reverts, and undone like one.
@@ -173,8 +176,8 @@ impl Document {
 }
 
 impl<'v> View<'v> {
-    fn places(self, merged: Vec<Mark>) -> Report {
-        self.report(self.marking(), self.loose_marks(merged), Option::is_none)
+    fn places(self, past: Past<'v>, merged: Vec<Mark>) -> Report {
+        self.report(self.marking(past), self.loose_marks(merged), Option::is_none)
     }
 
     /// The marks that belong to no revert.
@@ -231,8 +234,9 @@ impl<'v> View<'v> {
     }
 
     /// All that standing reverts found.
-    fn marking(self) -> impl Iterator<Item = Findings<'v>> {
-        let all = self.standing_reverts().take_while(|_| !is_spent()).flat_map(move |revert| self.findings(revert));
+    fn marking(self, past: Past<'v>) -> impl Iterator<Item = Findings<'v>> {
+        let all =
+            self.standing_reverts().take_while(|_| !is_spent()).flat_map(move |revert| self.findings(&past, revert));
         all.filter(|findings| findings.survey.scene.taken)
     }
 }

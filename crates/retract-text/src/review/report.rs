@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::check::Mark;
 use super::choices::{chosen_edits, overlaps};
 use super::kept::Entry;
+use super::lens::Past;
 use super::merged::Sieve;
 use super::meter::{affords, is_spent};
 use super::scene::{Scene, Zone};
@@ -44,14 +45,15 @@ impl Document {
     /// What a revert leaves alone as things stand now. An undo's report is that of the revert it undoes.
     pub fn report(&self, revert: RunId) -> Result<Report, Error> {
         let (view, run) = (self.view(), self.view().find_revert(revert)?);
-        let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(revert));
+        let past = Past::new(view);
+        let findings = view.reported_by(run).into_iter().flat_map(|revert| view.findings(&past, revert));
         Ok(Report { outvoted: view.outvoted(run), ..view.report(findings, Vec::new(), |_| true) })
     }
 }
 
 impl<'v> View<'v> {
     /// One for the targets that stand taken back, and one for the others.
-    pub(super) fn findings(self, revert: RunIx) -> Vec<Findings<'v>> {
+    pub(super) fn findings(self, past: &Past<'v>, revert: RunIx) -> Vec<Findings<'v>> {
         let history = self.history;
         let mut targets: Vec<u32> = self.selected_levels(revert).into_iter().map(|(target, _)| target).collect();
         targets.retain(|&target| history.chain(history.opening(history.targets[target as usize].run).chain).edits_text);
@@ -59,6 +61,7 @@ impl<'v> View<'v> {
         let find = |(targets, standing): (Vec<u32>, _)| {
             let named = targets.iter().map(|&target| history.targets[target as usize].clone()).collect();
             let mut scene = Scene::new(self, named, Some(standing));
+            scene.past = past.clone();
             for &own in &targets {
                 let is_odd = |&target: &u32| self.level(target) % 2 == 1;
                 let others = history.run(history.targets[own as usize].run).targets.iter().copied();

@@ -309,3 +309,48 @@ fn a_run_of_too_many_clauses_has_no_redline_and_can_be_taken_back() {
     document.take_back(agent);
     assert_eq!(document.text(), "One.\n");
 }
+
+#[test]
+fn a_report_takes_work_in_proportion_to_its_places() {
+    let steps = |places: usize| {
+        let mut rng = Rng::with_seed(1);
+        let (mut document, mut width) = (created(&"The party shall mend it.\n".repeat(places)), 25);
+        let mut runs = Vec::new();
+        for (offset, delete, letters) in [(16, 4, 4)].into_iter().chain((0..6).map(|turn| (18, turn % 2, 1))) {
+            runs.push(document.start("writer"));
+            for line in (0..places).rev() {
+                let insert: String = (0..letters).map(|_| rng.lowercase()).collect();
+                document.splice(runs[runs.len() - 1], line * width + offset, delete, &insert);
+            }
+            width += letters - delete;
+        }
+        let revert = document.take_back(runs[0]);
+        work(|| assert_eq!(document.report(revert).unwrap().spots.len(), places))
+    };
+    let (few, many) = (steps(100), steps(800));
+    assert!(many < 9 * few, "{few} steps, then {many}");
+}
+
+#[test]
+fn places_take_about_the_same_work_in_whatever_order_the_changes_arrived() {
+    let (mut rng, mut server) = (Rng::with_seed(1), created(&prose(&mut Rng::with_seed(2), 8)));
+    // A change that nobody builds on until the end. The laptop has it from the start, and the server gets it last.
+    let mut laptop = server.clone();
+    rework(&mut laptop, &mut rng, 1, 1);
+    for _ in 0..30 {
+        let mut runs = Vec::new();
+        for _ in 0..4 {
+            let mut other = server.clone();
+            runs.extend([rework(&mut server, &mut rng, 1, 2), rework(&mut other, &mut rng, 1, 2)]);
+            server.pull(&other);
+        }
+        server.take_back(runs[0]);
+        let typists = [server.start("typist"), server.start("typist")];
+        (0..200).for_each(|key| _ = server.splice(typists[key % 2], 0, key % 2, ["\n", ""][key % 2]));
+    }
+    laptop.pull(&server);
+    server.pull(&laptop);
+    assert_eq!(server.places(), laptop.places());
+    let [on_server, on_laptop] = [server, laptop].map(|it| work(|| drop(it.places())));
+    assert!(on_laptop < 2 * on_server, "{on_laptop} steps against {on_server}");
+}

@@ -68,6 +68,28 @@ fn a_revert_does_no_work_in_proportion_to_history() {
     assert!(large < 2_000 * 150, "{large} steps for 2,000 edits");
 }
 
+#[test]
+#[should_panic = "revert-reads-erased-keys"]
+fn a_revert_does_not_look_up_each_key_that_was_erased_between_its_words() {
+    let steps_among = |slips: usize| {
+        let mut document = created("");
+        let typist = document.start("lawyer");
+        for word in 0..200 {
+            (0..4).for_each(|key| _ = document.splice(typist, 5 * word + key, 0, "e"));
+            for _ in 0..slips {
+                document.splice(typist, 5 * word + 4, 0, "x");
+                document.splice(typist, 5 * word + 4, 1, "");
+            }
+            document.splice(typist, 5 * word + 4, 0, " ");
+        }
+        let agent = document.start("agent");
+        (0..200).step_by(2).for_each(|word| _ = document.splice(agent, 5 * word, 4, "fees"));
+        steps(|| _ = document.take_back(agent))
+    };
+    let (few, many) = (steps_among(0), steps_among(20));
+    assert!(many < few + 200 * 20, "revert-reads-erased-keys: {few} steps, then {many}");
+}
+
 /// Asserts that a job ten times as large takes no more than about ten times the steps.
 fn grows_linearly(job: impl Fn(usize)) {
     let (small, large) = (steps(|| job(1_000)), steps(|| job(10_000)));

@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::guards::Guard;
 use self::lives::{lives, read};
 use self::quiet::Calm;
-use self::strip::{Shows, Strip, Unit, is_wordless, words_at};
+use self::strip::{Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
 use super::choices::Decision;
 use super::lens::{Past, holds};
@@ -168,8 +168,8 @@ impl View<'_> {
     fn seams_near(self, patches: &Patches, slots: Option<&[Slots]>) -> Vec<u32> {
         let words = |slots: &Slots| {
             let ends = [self.point_before(slots.first()), self.point_after(slots.last())];
-            let [start, end] = ends.map(|point| words_at(self, self.offset_of(point).chars));
-            start.start.saturating_sub(1)..end.end + 2
+            let [start, end] = ends.map(|point| self.offset_of(point).chars);
+            words_edge(self, start, false).saturating_sub(1)..words_edge(self, end, true) + 2
         };
         let mut near: Vec<Range<u32>> = match slots {
             Some(slots) => slots.iter().take_while(|_| affords(NEARING_STEPS)).map(words).collect(),

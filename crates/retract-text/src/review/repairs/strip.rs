@@ -72,16 +72,18 @@ pub(super) struct Strip<'v> {
 
 /// The offsets of the words on the two sides of a place, and of the blanks around them.
 pub(super) fn words_at(view: View, offset: u32) -> Range<u32> {
-    let reach = |forward| {
-        let mut chars = view.chars_from(offset, forward).take(LONGEST_TOKEN).enumerate();
-        let mut passed = 0;
-        chars.find(|&(at, c)| {
-            passed += 1;
-            at > 0 && c.is_whitespace()
-        });
-        passed
-    };
-    offset - reach(false)..offset + reach(true)
+    words_edge(view, offset, false)..words_edge(view, offset, true)
+}
+
+/// One end of those.
+pub(super) fn words_edge(view: View, offset: u32, forward: bool) -> u32 {
+    let mut chars = view.chars_from(offset, forward).take(LONGEST_TOKEN).enumerate();
+    let mut passed = 0;
+    chars.find(|&(at, c)| {
+        passed += 1;
+        at > 0 && c.is_whitespace()
+    });
+    if forward { offset + passed } else { offset - passed }
 }
 
 /// Whether the text around a place has neither blanks nor letters that join into words, as in Chinese.
