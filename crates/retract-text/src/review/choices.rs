@@ -3,15 +3,16 @@
 use std::ops::Range;
 
 use super::lens::{When, holds};
+use super::previewed::Previewed;
 use super::rewrite::Rewrite;
-use super::scene::{Scene, Zone, without};
+use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
 use super::window::Cell;
 use crate::checkout::{OpSet, Standing, View};
 use crate::history::{History, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
-use crate::{Choice, Choices, Error};
+use crate::{Choice, Choices, Document, Error};
 
 /// One operation of a revert or a settlement, whose targets have no index yet.
 pub(crate) struct Decision {
@@ -49,22 +50,49 @@ pub(super) fn overlaps(sorted: &[Ops], others: &[Ops]) -> bool {
     others.iter().any(|ops| next(ops).is_some_and(|next| next.overlap(*ops) > 0))
 }
 
-impl View<'_> {
+/// Edits with the choice that was made for them, in order.
+pub(super) type Named = Vec<(Ops, Choice)>;
+
+/// The choice for a passage's edits, unless nobody has made one.
+pub(super) fn choice_for(named: &Named, edits: &[Ops], for_all: Choice, contested: bool) -> Option<Choice> {
+    let choice_of = |ops: &Ops| {
+        let next = named.get(named.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start)));
+        next.filter(|(it, _)| it.overlap(*ops) > 0).map(|(_, choice)| *choice)
+    };
+    edits.iter().find_map(choice_of).or((contested && for_all != Choice::Exact).then_some(for_all))
+}
+
+impl Document {
     /// What a revert writes besides its levels. One that changes no level decides anew only the kept passages for which
     /// it makes another choice. Of its `repairs`, those go that would change a passage with a choice.
     pub(crate) fn decisions(
-        self,
+        &mut self,
         targets: &[Target],
         choices: &Choices,
         repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
-        let history = self.history;
-        let is_raised = |target: &Target| self.is_raised(target);
+        let view = self.view();
         let mut decisions: Vec<_> =
-            targets.iter().filter(|it| is_raised(it)).flat_map(|it| self.superseding(it)).collect();
+            targets.iter().filter(|it| view.is_raised(it)).flat_map(|it| view.superseding(it)).collect();
+        let (named, is_anew) = (view.named(targets, choices)?, !targets.iter().any(|it| view.is_raised(it)));
+        let is_default = |(_, choice): &(Ops, Choice)| *choice == Choice::Exact && !is_anew;
+        if choices.contested == Choice::Exact && named.iter().all(is_default) {
+            return Ok(decisions);
+        }
+        let is_open = |it: &&Target| if is_anew { !view.sparers(it).is_empty() } else { view.is_raised(it) };
+        let open: Vec<Target> = targets.iter().filter(is_open).cloned().collect();
+        let previewed = choices.seen.as_ref().map(|seen| self.previewed(&open, (&named, choices.contested), seen));
+        let previewed = previewed.transpose()?.flatten();
+        decisions.extend(self.view().choosing(open, choices, (&named, previewed.as_ref()), repairs)?);
+        Ok(decisions)
+    }
+}
+
+impl View<'_> {
+    fn named(self, targets: &[Target], choices: &Choices) -> Result<Named, Error> {
         let (mut named, selected) = (Vec::new(), self.with_stand_ins(targets));
         for (id, choice) in &choices.named {
-            let edits = history.passage_edits([id])?;
+            let edits = self.history.passage_edits([id])?;
             let is_selected =
                 |ops: &Ops| selected.iter().any(|it| holds(self, it, Op { chain: ops.chain, seq: ops.start }));
             if !edits.iter().any(is_selected) {
@@ -72,30 +100,26 @@ impl View<'_> {
             }
             named.extend(edits.into_iter().map(|ops| (ops, *choice)));
         }
-        let is_anew = !targets.iter().any(is_raised);
-        let is_default = |(_, choice): &(Ops, Choice)| *choice == Choice::Exact && !is_anew;
-        if choices.contested == Choice::Exact && named.iter().all(is_default) {
-            return Ok(decisions);
-        }
         named.sort_by_key(|(ops, _)| *ops);
+        Ok(named)
+    }
+
+    /// What the choices write for the targets that are `open` to them.
+    fn choosing(
+        self,
+        open: Vec<Target>,
+        choices: &Choices,
+        (named, previewed): (&Named, Option<&Previewed>),
+        repairs: &mut Vec<Operation>,
+    ) -> Result<Vec<Decision>, Error> {
+        let (history, mut decisions) = (self.history, Vec::new());
         let unseen =
             choices.seen.as_ref().map(|seen| history.find_version(seen)).transpose()?.map(|it| history.cuts(&it));
         let is_unseen = |op: Op| unseen.as_ref().is_some_and(|cuts| op.seq >= cut_of(cuts, op.chain));
-        let beyond = |cut: &Op| Ops { chain: cut.chain, start: cut.seq, end: history.chain(cut.chain).next_seq };
-        let unseen_edits = Ops::normalize(unseen.iter().flatten().map(beyond));
-        let is_open = |target: &&Target| if is_anew { !self.sparers(target).is_empty() } else { is_raised(target) };
-        let open = targets.iter().filter(is_open).cloned().collect();
         let (scene, mut reopened, mut is_too_long) =
             (Scene::new(self, open, Some(Standing::InEffect)), Vec::new(), false);
-        let survey = Survey::each(scene, |_, _: &Zone| !named.is_empty(), &mut |survey, passage, skimmed| {
-            let choice_of = |ops: &Ops| {
-                let next = named.get(named.partition_point(|(it, _)| (it.chain, it.end) <= (ops.chain, ops.start)));
-                next.filter(|(it, _)| it.overlap(*ops) > 0).map(|(_, choice)| *choice)
-            };
-            let contested = !passage.rivals.iter().all(|&op| is_unseen(op));
-            let for_all = Some(choices.contested).filter(|&choice| contested && choice != Choice::Exact);
-            let Some(choice) = passage.edits.iter().find_map(choice_of).or(for_all) else { return };
-            let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, target)| !is_raised(target));
+        let mut decide = |survey: &Survey, passage: &Traced, choice, is_skimmed| {
+            let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, it)| !self.is_raised(it));
             if let Some((edits, _)) = kept {
                 // A `keep` that this reviewer had not seen beats their choice.
                 if choice == Choice::Keep || self.sparers(&edits).into_iter().any(is_unseen) {
@@ -103,22 +127,35 @@ impl View<'_> {
                 }
                 reopened.extend(edits.edits);
             }
+            let contested = !passage.rivals.iter().all(|&op| is_unseen(op));
             match choice {
-                Choice::Keep if skimmed.is_some() => {
-                    decisions.extend(survey.keeping(&without(&passage.edits, &unseen_edits)))
-                }
+                Choice::Keep if is_skimmed => decisions.extend(survey.keeping(&passage.edits)),
                 Choice::Original if survey.windows.is_empty() => is_too_long |= contested,
                 Choice::Keep => {
-                    decisions.extend(survey.keeping_passage(passage, &without(&passage.edits, &unseen_edits)));
+                    decisions.extend(survey.keeping_passage(passage, &passage.edits));
                     survey.drop_spaces(passage, repairs);
                     survey.drop_repairs(passage, repairs);
                 }
                 Choice::Original if contested => {
-                    let rewrite = survey.restoring(passage, &survey.sides(passage), &|cell| is_unseen(cell.writer));
+                    let rewrite = match previewed {
+                        Some(previewed) => previewed.restoring(survey, passage, &is_unseen),
+                        None => survey.restoring(passage, &survey.sides(passage), &|_| false),
+                    };
                     decisions.extend(survey.writing(passage, &rewrite));
                     survey.drop_repairs(passage, repairs);
                 }
                 _ => {}
+            }
+        };
+        let has_names = !previewed.map_or(named, |it| &it.chosen).is_empty();
+        let survey = Survey::each(scene, |_, _: &Zone| has_names, &mut |survey, passage, skimmed| {
+            if let Some(previewed) = previewed {
+                let parts = previewed.parts(survey, passage);
+                parts.iter().for_each(|(choice, part)| decide(survey, part, *choice, skimmed.is_some()));
+            } else if let Some(choice) =
+                choice_for(named, &passage.edits, choices.contested, !passage.rivals.is_empty())
+            {
+                decide(survey, passage, choice, skimmed.is_some());
             }
         })?;
         if is_too_long {

@@ -227,7 +227,9 @@ impl<'a> Lens<'a> {
             When::Before(edits) => edits.iter().all(|&edit| self.past.saw(edit, op)),
             When::After(edits) => edits.iter().any(|&edit| self.past.includes(edit, op)),
             When::Base(edits, scope) => !scope.named.holds(op) && edits.iter().all(|&edit| self.past.saw(edit, op)),
-            When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => true,
+            When::Now | When::Standing | When::With(_) | When::Without(_) | When::Decided(_) => {
+                op.seq < self.past.view.cut(op.chain)
+            }
         }
     }
 

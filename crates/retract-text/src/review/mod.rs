@@ -24,6 +24,7 @@ mod names;
 mod passages;
 mod pasted;
 mod places;
+mod previewed;
 mod redline;
 mod rehearsal;
 mod repairs;

@@ -4,6 +4,7 @@ use fastrand::Rng;
 
 use super::replica::{created, fresh};
 use super::review::story;
+use crate::local::{Effect, Link};
 use crate::{Action, Choice, Choices, Document, KeptKind, RunId, Selection};
 
 const LINES: &str = "One.\nThe Buyer pays all late fees monthly in cash.\nTwo.\n";
@@ -173,5 +174,75 @@ fn keep_holds_nothing_that_the_run_wrote_after_the_preview() {
         document.change(agent, "weeks[| unless waived]");
         document.revert_with(&run, &choices, &fresh("reviewer"), None).unwrap();
         assert_eq!(document.text(), "Pay within 45 weeks.");
+    }
+}
+
+/// The text after a choice that was previewed before Ben's edit.
+fn chosen_before(mut document: Document, agent: RunId, contested: Choice, by_ben: &str) -> String {
+    let (choices, ben) =
+        (Choices { contested, seen: Some(document.version()), ..Choices::default() }, document.start("ben"));
+    document.change(ben, by_ben);
+    document.revert_with(&Selection::Runs(vec![agent]), &choices, &fresh("reviewer"), None).unwrap();
+    document.text()
+}
+
+#[test]
+fn a_choice_does_not_spread_to_a_passage_that_was_joined_to_its_own_after_the_preview() {
+    let (text, edits) = ("Pay in 30 days of full delivery, up to $250.", ["[days|weeks]", "[$250|$900]"]);
+    for (choice, end) in [(Choice::Keep, "$900 net."), (Choice::Original, "$250.")] {
+        let (document, agent, _) = story(text, &edits, &["$900[| net]"]);
+        assert_eq!(
+            chosen_before(document, agent, choice, "of [full delivery, |]"),
+            format!("Pay in 30 days of up to {end}")
+        );
+    }
+}
+
+#[test]
+fn original_deletes_no_sentence_that_its_preview_kept() {
+    let (document, agent, _) = story(
+        "One.\nNotice is due.",
+        &["[|The fee shall apply. ]Notice"],
+        &["[|The Seller keeps all records. ]Notice"],
+    );
+    let text = chosen_before(document, agent, Choice::Original, "[shall apply. The|stands, and]");
+    assert_eq!(text, "One.\nstands, and Seller keeps all records. Notice is due.");
+}
+
+#[test]
+fn a_choice_that_follows_an_edit_deletes_and_keeps_no_more_than_one_that_raced_it() {
+    for seed in 0..2_000 {
+        let (mut here, mut rng) = (created("We pay all fees within 30 days of the invoice. Ok"), Rng::with_seed(seed));
+        let [agent, lee, ben] = ["agent", "lee", "ben"].map(|author| here.start(author));
+        [agent, agent, lee, lee].into_iter().for_each(|run| stir(&mut here, run, &mut rng));
+        let contested = rng.choice([Choice::Keep, Choice::Original]).unwrap();
+        let (choices, mut there) =
+            (Choices { contested, seen: Some(here.version()), ..Choices::default() }, here.clone());
+        stir(&mut here, ben, &mut rng);
+        let raced = there.choose(agent, contested);
+        there.pull(&here);
+        let revert =
+            here.revert_with(&Selection::Runs(vec![agent]), &choices, &fresh("reviewer"), None).unwrap().id.run;
+        here.assert_invariants();
+        let written = |document: &Document, revert, link| {
+            let (history, mut ops, mut slots) = (&document.history, 0, 0);
+            let chain = history.chain(history.opening(history.find_run(revert).unwrap()).chain);
+            chain.each_effect(chain.numbers::<true>(), |_, effect| match effect {
+                Effect::Target(it, target) if it == link => {
+                    ops += document
+                        .view()
+                        .edits_in(&history.targets[target as usize])
+                        .iter()
+                        .map(|it| it.len())
+                        .sum::<u32>();
+                }
+                Effect::Delete(deleted) => slots += deleted.len(),
+                _ => {}
+            });
+            (ops, slots)
+        };
+        let [(kept, deleted), (kept_then, deleted_then)] =
+            [(&here, revert), (&there, raced)].map(|(it, revert)| written(it, revert, Link::Spares));
+        assert!(kept <= kept_then && deleted <= deleted_then, "seed {seed}: {:?} {:?}", here.text(), there.text());
     }
 }

@@ -25,6 +25,7 @@ use crate::{Error, Passage};
 const WORD_MARGIN: u32 = 48;
 const CORRECTION_MARGIN: u32 = 600;
 
+#[derive(Clone)]
 pub(super) struct Traced {
     pub window: usize,
     pub parts: Range<usize>,
