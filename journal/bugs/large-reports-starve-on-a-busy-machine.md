@@ -17,7 +17,9 @@ At a load of 230, the same two calls then took 24 s each. `promise_report_starve
 
 **Costs.** On one core, a keystroke shares the processor evenly with a person's report, diff or preview. That was not measured. Each such request starts a thread.
 
-**Open.** The processor time. Half of it is in `Lens::standing`, which looks through lists of targets for each operation. No fix was tried.
+**The processor time.** For each character in each reading, `Lens::standing` looked through all the withdrawals of its run, and searched for its effects three times. `review/ties.rs` now indexes a run's withdrawals, reverts and keeps,
+and remembers which operations have any ties. In the engine alone, on a busy machine, a report of 2,000 places went from 4.2 s to 0.65 s, and that of the long recording from 3.0 s to 1.3 s, with the same answers.
+`a_report_takes_work_in_proportion_to_its_places` counts the steps: 25 times as many for 8 times the places before, and 8.1 times now. It replaces a script that judged by processor time.
 
 **The revert at 3 million operations.** `LONG=1` of `random_faults` never counted it, so the recorder ran with `--long` and no faults at cda160e. It is no hang. Writing the history took 154 s and the run 106 s,
 which is more than those fault runs last. Then all 402 attempts at the revert ran out of the recorder's 1.5 s, though 39 reverts were written: the reply waits for a report of 2,469 places.

@@ -14,3 +14,7 @@ see [review-report-panics.md](review-report-panics.md).
 
 **Profile.** After 25, 50, 100 and 200 reverts in 4,000 characters, `places` took 0.3, 0.6, 1.6 and 5.6 s, off the event loop. No function had over 8% of that, so only reports
 that are kept and brought up to date would end the growth. They were not built.
+
+**Third try.** The reverts of one call now share what they find out about operations and their ancestors. With 100 reverts that took it from 2.5 s to 1.9 s, and 400 still take 22 s. Two thirds of that is four passes over
+the later hidden fragments for each revert: its window, the search for formed words, the bridges between passages, and whether anyone came near. An index of fragments by when they lived could skip them,
+but the search's tokens and the idle soft spaces count on meeting them. It was not built.

@@ -29,3 +29,10 @@ readings, and a report marks as `unread` the pieces past its 4 million cells. Wh
 
 **A passage that is too long for a window ignored its edges.** Only edits inside it made it contested, so `keep` or `original` for all contested passages silently gave `exact` where a lawyer had typed against it.
 The test that would have shown it had been given another story. Edits against either edge now count: `reporting::a_run_of_more_erased_drafts_than_a_window_holds_can_be_listed_kept_and_taken_back`.
+
+**Fourth try: both are served, on a peer of 2 GiB.** A run of over 4 million characters is cut only at the line ends where a passage can end: between two edits, before a line that starts a clause.
+For `original`, `survey/abridged.rs` makes a window without the middle of each row of text that nobody else has come near, since the revert alone puts that right.
+Tests: the two scripts, `a_run_of_very_many_lines_has_its_redline` and `original_gives_the_same_in_a_passage_that_is_too_long_for_a_window_as_in_a_short_one`.
+
+**Left of those.** 413 stays for over a million clauses in separate edits, each of which would be a passage, and for `original` where others' own text in the passage, with 256 characters of each kind around each edit, passes 4 million.
+Release 099a588 had no such bounds, and could run out of memory.
