@@ -25,3 +25,5 @@ and remembers which operations have any ties. In the engine alone, on a busy mac
 which is more than those fault runs last. Then all 402 attempts at the revert ran out of the recorder's 1.5 s, though 39 reverts were written: the reply waits for a report of 2,469 places.
 One more revert, with those 39 standing, answered after 10.7 s of the peer's processor time and 72 s by the clock. The recorder's limit is unchanged, and the run was not repeated with the fix.
 On a copy of those disks, the fixed peer answered after 5.1 s and 27 s. Half of that time is in `Chain::stroke_of`.
+
+With the ties indexed, `SEED=7 FAULTS=14 LONG=1` passed at a load of 150 to 190, and again ended before that revert. The recorder alone, with no faults and 400 s, reached it and passed, after 45 reverts and undos had been asked for.

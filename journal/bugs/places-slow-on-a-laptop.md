@@ -19,4 +19,6 @@ all that arrived before it. A laptop holds its offline changes long before other
 
 **Test.** `places_take_about_the_same_work_in_whatever_order_the_changes_arrived`: 79 million steps against 1.1 before, and 1.2 against 1.1 now. `lanes::tests` compares the answers with a walk's.
 
+Seeds 5 and 8801 of the checker then passed, once each. The laptop's longest answers took 3.4 and 1.7 s, and the servers' 4.7 and 3.2.
+
 **Cost.** Up to 32 MiB during a review. A graph that would need more, such as a million segments with ten writers at once, is walked as before.
