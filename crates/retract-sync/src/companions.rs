@@ -3,17 +3,16 @@
 //! The last change of a request stands for all. The others, its *companions*, are undos that bear its signature with
 //! the next nonce. Saving it saves them, as its ancestors. An undo lifts all that the request which it names became: each
 //! copy of it, and the companions of each.
+//!
+//! They lie in a row in every replica's history, and are never parted: not by the end of a push, a slice or a log record,
+//! nor by a disk that falls behind. So no replica shows a part of the request.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use retract_text::{ChangeId, Document, Key, Lift, RunId, Signature, Written};
+use retract_text::{Change, ChangeId, Document, Key, Lift, RunId, Signature, Written};
 
 use crate::{DocId, Error, InForce, Node, Time, Trial};
-
-fn for_companions(signature: &Signature) -> Signature {
-    Signature { nonce: signature.nonce.wrapping_add(1), ..signature.clone() }
-}
 
 fn signed_with<'a>(document: &'a Document, signature: &'a Signature) -> impl Iterator<Item = RunId> {
     document.reverts_at(signature.time_ms).filter(move |&other| document.signature(other) == Some(signature))
@@ -21,7 +20,7 @@ fn signed_with<'a>(document: &'a Document, signature: &'a Signature) -> impl Ite
 
 /// The undos that were written with a revert or an undo, and that it stands for.
 pub fn companions(document: &Document, revert: RunId) -> Vec<RunId> {
-    let signature = document.signature(revert).map(for_companions);
+    let signature = document.signature(revert).map(Signature::for_companions);
     signature.iter().flat_map(|signature| signed_with(document, signature)).collect()
 }
 
@@ -91,7 +90,7 @@ pub(crate) fn undo_late_copy(document: &mut Document) -> Option<Written> {
         return None;
     }
     let (late, undo) = document.reverts().find_map(|undo| Some((late_part(document, undo)?, undo)))?;
-    document.undo(late, &for_companions(document.signature(undo)?), None).ok()
+    document.undo(late, &document.signature(undo)?.for_companions(), None).ok()
 }
 
 /// A part of what an undo names that it had not seen, unless lifting that would overrule another reviewer.
@@ -172,7 +171,8 @@ impl Node {
         if changes.len() == 1 {
             self.write_revert(now, doc, |document| document.take_over(changes.remove(0), None))?;
         } else {
-            self.write_drafted(doc, changes.into_iter())?;
+            self.check_writable()?;
+            self.with(doc, |replica, cx| replica.publish_together(cx, &changes)).ok_or(Error::NotOpen)??;
         }
         Ok(id)
     }
@@ -186,8 +186,12 @@ pub(crate) fn draft_with_companions(
     last: impl FnOnce(&mut Document) -> Result<Written, retract_text::Error>,
 ) -> Result<Vec<Written>, retract_text::Error> {
     let is_new = key.map(|key| copy.written_with(key)).transpose()?.flatten().is_none();
-    let undos = lifts.iter().filter(|_| is_new).map(|lift| copy.lift(lift, &for_companions(signature), None));
+    let undos = lifts.iter().filter(|_| is_new).map(|lift| copy.lift(lift, &signature.for_companions(), None));
     let mut drafted = undos.collect::<Result<Vec<_>, _>>()?;
+    if drafted.iter().flat_map(|it| &it.change).map(|it| it.bytes().len()).sum::<usize>() > Change::COMPANION_BYTES {
+        let advice = "this lifts too many reverts at once; give a shorter reason, or take back a shorter time";
+        return Err(retract_text::Error::TooLarge(advice));
+    }
     drafted.push(last(copy)?);
     Ok(drafted)
 }

@@ -1,6 +1,6 @@
 //! A client's way to an open document: reading, writing and watching it.
 
-use retract_text::{Change, ChangeId, Document, RunId, Signature, Written};
+use retract_text::{ChangeId, Document, RunId, Signature, Written};
 use serde_bytes::Bytes;
 
 use crate::wire::DocMessage;
@@ -67,19 +67,6 @@ impl Node {
             self.write_after(doc, |document| document.hand_over(id, &signature));
         }
         Ok(id)
-    }
-
-    /// Logs and pushes the changes that a copy of the document has just made: all of them, or none.
-    pub(crate) fn write_drafted(&mut self, doc: DocId, changes: impl Iterator<Item = Change>) -> Result<(), Error> {
-        self.check_writable()?;
-        let written = self.with(doc, |replica, cx| {
-            for change in changes {
-                let written = replica.document(cx.now)?.take_over(change, None)?;
-                replica.publish(cx, written);
-            }
-            Ok(())
-        });
-        written.ok_or(Error::NotOpen)?
     }
 
     /// Writes a change that builds on all the others, in the name of the run's author.

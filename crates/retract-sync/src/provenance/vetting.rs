@@ -101,12 +101,12 @@ impl Node {
     ) -> Verdict {
         let kept = self.suspects(doc, laptop).map(std::mem::take);
         let mut suspects = kept.filter(|kept| kept.stamp == stamp).unwrap_or(Suspects { stamp, ..Suspects::default() });
-        for change in changes {
-            if suspects.changes.is_empty() && self.needs_no_seal(laptop, doc, &change) {
-                self.with(doc, |replica, cx| replica.receive(cx, [change]));
+        for together in Vec::from_iter(changes).chunk_by(Change::goes_with) {
+            if suspects.changes.is_empty() && together.iter().all(|change| self.needs_no_seal(laptop, doc, change)) {
+                self.with(doc, |replica, cx| replica.receive(cx, together.iter().cloned()));
             } else {
-                suspects.bytes += change.bytes().len();
-                suspects.changes.push(change);
+                suspects.bytes += together.iter().map(|change| change.bytes().len()).sum::<usize>();
+                suspects.changes.extend_from_slice(together);
             }
         }
         match evidence {
@@ -136,14 +136,15 @@ impl Node {
             }
         }
         let (mut refused, mut has_gap) = (BTreeSet::new(), false);
-        for change in changes {
-            let (mut lacking, head) = (parents(&change), change.id().head());
+        for together in changes.chunk_by(Change::goes_with) {
+            let mut lacking = parents(&together[0]);
             lacking.retain(|parent| !self.holds(doc, &Version::from(vec![*parent])));
             has_gap |= lacking.iter().any(|parent| !refused.contains(parent));
-            if lacking.is_empty() && (sealed.contains(&head) || self.needs_no_seal(laptop, doc, &change)) {
-                self.with(doc, |replica, cx| replica.receive(cx, [change]));
+            let is_believed = |it: &Change| sealed.contains(&it.id().head()) || self.needs_no_seal(laptop, doc, it);
+            if lacking.is_empty() && together.iter().all(is_believed) {
+                self.with(doc, |replica, cx| replica.receive(cx, together.iter().cloned()));
             } else {
-                refused.insert(head);
+                refused.extend(together.iter().map(|change| change.id().head()));
             }
         }
         // A lost slice can have held the link to a seal, so the pull is repeated.

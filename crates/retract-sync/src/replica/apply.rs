@@ -1,6 +1,7 @@
 //! The one path by which a change enters a document: applied, logged, shown to watchers, and pushed if it is new.
 
 use std::collections::BTreeSet;
+use std::slice;
 
 use retract_text::{Change, ChangeId, Head, Patches, Received, Written};
 
@@ -8,7 +9,7 @@ use super::orphans::Orphan;
 use super::{Context, Loaded, Replica};
 use crate::companions::undo_late_copy;
 use crate::wire::{self, DocMessage, Stamp, Urgency};
-use crate::{Action, Changed, PeerId};
+use crate::{Action, Changed, Error, PeerId};
 
 /// Changes came live from their origin, which awaits an answer.
 #[derive(Clone, Copy)]
@@ -36,32 +37,53 @@ impl Replica {
         id
     }
 
+    /// Applies, logs and pushes a change that a copy of the document has made, after its companions.
+    pub fn publish_together(&mut self, cx: &mut Context, changes: &[Change]) -> Result<(), Error> {
+        let (before, mut intake) = (cx.clock.last(), Intake::default());
+        self.in_one_append(cx, |replica, cx| {
+            for change in changes {
+                if let Received::Applied(patches) = replica.document(cx.now)?.receive(change)? {
+                    cx.counters.changes_written += 1;
+                    intake.freed.extend(replica.record(cx, change, patches, Some(cx.me)));
+                }
+            }
+            Ok::<_, Error>(())
+        })?;
+        self.push(cx, changes, before);
+        self.finish_intake(cx, intake);
+        self.reconcile(cx);
+        Ok(())
+    }
+
     pub(super) fn log_and_push(&mut self, cx: &mut Context, written: Written) -> ChangeId {
         let Some(change) = written.change else { return written.id };
         cx.counters.changes_written += 1;
         let before = cx.clock.last();
         // A retry elsewhere can have built this very change first, and others can have built on it.
-        let freed = self.record(cx, &change, written.patches, Some(cx.me));
-        self.push(cx, &change, before);
+        let freed = self.in_one_append(cx, |replica, cx| replica.record(cx, &change, written.patches, Some(cx.me)));
+        self.push(cx, slice::from_ref(&change), before);
         self.finish_intake(cx, Intake { freed, grew: false });
         written.id
     }
 
-    /// `before` is the logical time just before the change was logged.
-    fn push(&mut self, cx: &mut Context, change: &Change, before: Stamp) {
-        let head = change.id().head();
-        let open = cx.agenda.rows.open(cx.doc, before).filter(|stamp| self.extend_unsaved(*stamp, head));
-        let stamp = open.unwrap_or_else(|| self.track(cx, head, true));
-        cx.agenda.rows.add(cx.doc, stamp, change, cx.clock.last());
+    /// The changes share a row. `before` is the logical time just before they were logged.
+    fn push(&mut self, cx: &mut Context, changes: &[Change], before: Stamp) {
+        let mut row = cx.agenda.rows.open(cx.doc, before);
+        for change in changes {
+            let head = change.id().head();
+            let open = row.filter(|stamp| self.extend_unsaved(*stamp, head));
+            let stamp = *row.insert(open.unwrap_or_else(|| self.track(cx, head, true)));
+            cx.agenda.rows.add(cx.doc, stamp, change, cx.clock.last());
+        }
     }
 
     /// Applies changes from elsewhere, and any orphans that they free. What cannot be taken now is fetched later.
     pub fn receive(&mut self, cx: &mut Context, changes: impl IntoIterator<Item = Change>) {
         let mut intake = Intake::default();
-        for change in changes {
-            if let Err(NotTaken(Some(parent))) = self.take(cx, &change, None, &mut intake) {
+        for together in Vec::from_iter(changes).chunk_by(Change::goes_with) {
+            if let Err(NotTaken(Some(parent))) = self.take(cx, together, None, &mut intake) {
                 let mut changes = Vec::new();
-                wire::put_change(&mut changes, change.bytes());
+                together.iter().for_each(|change| wire::put_change(&mut changes, change.bytes()));
                 self.keep_orphan(cx, parent, Orphan { changes, push: None });
             }
             self.take_freed(cx, &mut intake);
@@ -97,11 +119,12 @@ impl Replica {
 
     /// Unlike an orphan, a stored change may be the only copy, so it waits for any time and takes no budget.
     fn take_salvage(&mut self, cx: &mut Context, intake: &mut Intake) {
-        while let Some(mut changes) = self.loaded_mut().and_then(Loaded::take_due_salvage) {
+        while let Some(changes) = self.loaded_mut().and_then(Loaded::take_due_salvage) {
             let (before, mut lacking) = (changes.len(), BTreeSet::new());
-            changes.retain(|change| {
-                self.take(cx, change, None, intake).map_err(|NotTaken(parent)| lacking.extend(parent)).is_err()
-            });
+            let stays = |together: &&[Change]| {
+                self.take(cx, together, None, intake).map_err(|NotTaken(parent)| lacking.extend(parent)).is_err()
+            };
+            let changes: Vec<_> = changes.chunk_by(Change::goes_with).filter(stays).flatten().cloned().collect();
             self.take_freed(cx, intake);
             let is_stuck = changes.len() == before;
             let loaded = self.loaded_mut().expect("only a document in memory has salvage");
@@ -147,16 +170,16 @@ impl Replica {
     /// A push is answered only when all of it is held, so the rest waits with the first change that has to.
     fn take_row(&mut self, cx: &mut Context, mut row: &[u8], push: Option<Pushed>, intake: &mut Intake) -> bool {
         while !row.is_empty() {
-            let Ok((change, rest)) = wire::take_change(row) else {
+            let Ok((together, rest)) = wire::take_together(row) else {
                 cx.counters.bad_frames += 1;
                 return false;
             };
-            if let Err(NotTaken(missing)) = self.take(cx, &change, push.map(|push| push.origin), intake) {
+            if let Err(NotTaken(missing)) = self.take(cx, &together, push.map(|push| push.origin), intake) {
                 if let Some(parent) = missing {
                     self.keep_orphan(cx, parent, Orphan { changes: row.to_vec(), push });
                 }
                 if let Some(push) = push {
-                    cx.note_lag(push.origin, change.id().into(), false);
+                    cx.note_lag(push.origin, together[0].id().into(), false);
                 }
                 return false;
             }
@@ -168,14 +191,28 @@ impl Replica {
         true
     }
 
+    /// Takes a change with its companions. Each builds on the one before it alone, so only the first can lack a parent.
     fn take(
+        &mut self,
+        cx: &mut Context,
+        together: &[Change],
+        from: Option<PeerId>,
+        intake: &mut Intake,
+    ) -> Result<(), NotTaken> {
+        if !cx.is_writable() {
+            return Err(NotTaken(None));
+        }
+        self.in_one_append(cx, |replica, cx| together.iter().try_for_each(|it| replica.take_one(cx, it, from, intake)))
+    }
+
+    fn take_one(
         &mut self,
         cx: &mut Context,
         change: &Change,
         from: Option<PeerId>,
         intake: &mut Intake,
     ) -> Result<(), NotTaken> {
-        let loaded = self.loaded_mut().filter(|_| cx.is_writable()).ok_or(NotTaken(None))?;
+        let loaded = self.loaded_mut().ok_or(NotTaken(None))?;
         match loaded.document.receive(change) {
             Ok(Received::Applied(patches)) => {
                 intake.grew = true;
@@ -198,13 +235,24 @@ impl Replica {
         }
     }
 
+    /// A partial copy's summary follows its first changes. It would end their append, so it waits for the last.
+    fn in_one_append<T>(&mut self, cx: &mut Context, log: impl FnOnce(&mut Self, &mut Context) -> T) -> T {
+        let are_first_of_partial = self.appended == 0 && !self.state.is_whole();
+        let result = log(self, cx);
+        if are_first_of_partial && self.appended != 0 {
+            cx.agenda.mending.insert(cx.doc);
+            self.store_summary(cx);
+        }
+        result
+    }
+
     /// Logs a change that the document has just applied. The log thus has parents before children, so a durable
     /// change has durable ancestors. `origin` is the peer where the change was made, if that is known. Returns
     /// the orphans that waited for it.
     fn record(&mut self, cx: &mut Context, change: &Change, patches: Patches, origin: Option<PeerId>) -> Vec<Orphan> {
         let (doc, id) = (cx.doc, change.id());
         let loaded = self.loaded.as_mut().expect("only a document in memory applies a change");
-        let first = std::mem::replace(&mut self.appended, cx.append(change)) == 0;
+        self.appended = cx.append(change);
         self.altered = cx.clock.stamp();
         loaded.snapshots.tail_bytes += change.bytes().len();
         (loaded.summary_is_stored, loaded.touched_ms) = (false, cx.now.steady_ms);
@@ -230,10 +278,6 @@ impl Replica {
         }
         if let Some(changed) = changed {
             cx.actions.push_back(Action::Changed(changed));
-        }
-        if partial && first {
-            cx.agenda.mending.insert(doc);
-            self.store_summary(cx);
         }
         children
     }

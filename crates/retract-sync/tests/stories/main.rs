@@ -3,6 +3,7 @@
 mod catching_up;
 mod claims;
 mod cluster;
+mod companions;
 mod damage;
 mod identity;
 mod lapses;

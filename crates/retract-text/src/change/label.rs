@@ -1,6 +1,6 @@
 //! What a change says of itself, for a peer that must decide whether to take it before applying it.
 
-use super::{Change, Header, Place, WireEffect, WireOp};
+use super::{Change, Header, OPENS, Place, Role, WireEffect, WireOp};
 use crate::codec::Reader;
 use crate::{Error, Head, Signature};
 
@@ -15,7 +15,37 @@ pub struct Label<'a> {
     pub only_closes: bool,
 }
 
+impl Signature {
+    /// What the companions of a change with this signature bear.
+    pub fn for_companions(&self) -> Self {
+        Self { nonce: self.nonce.wrapping_add(1), ..self.clone() }
+    }
+}
+
 impl Change {
+    /// The most that one request's companions may take, so that a message can carry them all.
+    pub const COMPANION_BYTES: usize = 16 << 20;
+
+    /// Only an undo can be a companion.
+    #[inline]
+    pub fn is_undo(&self) -> bool {
+        let opens_undo = |header: Header| matches!(header.place, Place::Opens(it) if matches!(it.role, Role::Undo(_)));
+        self.bytes[0] & OPENS != 0 && Header::read(&mut Reader::new(self.bytes())).is_ok_and(opens_undo)
+    }
+
+    /// Whether this is a *companion*, one of the undos that a request wrote before its last change, and `next` is what
+    /// that request wrote next. Nobody may store, send or apply the one without the other.
+    #[inline]
+    pub fn goes_with(&self, next: &Self) -> bool {
+        self.is_undo() && self.leads_to(next) == Some(true)
+    }
+
+    fn leads_to(&self, next: &Self) -> Option<bool> {
+        let (own, next) = (self.label().ok()?.signature?, next.label().ok()?);
+        let theirs = next.signature?;
+        Some(next.parents == [self.id.head()] && (own == theirs || own == theirs.for_companions()))
+    }
+
     pub fn label(&self) -> Result<Label<'_>, Error> {
         let (mut reader, mut parents) = (Reader::new(self.bytes()), Vec::new());
         let header = Header::read(&mut reader)?;

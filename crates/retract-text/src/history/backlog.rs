@@ -97,20 +97,29 @@ impl Document {
         Backlog { newest_first, taken: Vec::new() }
     }
 
-    /// Takes the next changes off a backlog: about `max_bytes`, and at least one.
+    /// Takes the next changes off a backlog: about `max_bytes`, at least one, and all that [go with](Change::goes_with)
+    /// the last.
     pub fn next_changes(&self, backlog: &mut Backlog, max_bytes: usize) -> Vec<Change> {
-        let (mut changes, mut bytes) = (Vec::new(), 0);
+        let (mut changes, mut bytes) = (Vec::<Change>::new(), 0);
         if backlog.taken.is_empty() {
             backlog.taken = vec![None; TAKEN.min(backlog.operations() as usize)];
         }
         let slots = backlog.taken.len();
-        while let Some(range) = backlog.newest_first.last_mut().filter(|_| bytes < max_bytes.max(1)) {
-            range.start = self.history.graph.change_of(range.start).end;
+        while let Some(range) = backlog.newest_first.last_mut() {
+            let last_of_full = changes.last().filter(|_| bytes >= max_bytes);
+            if last_of_full.is_some_and(|last| !last.is_undo() || bytes - max_bytes > Change::COMPANION_BYTES) {
+                break;
+            }
+            let lv = self.history.graph.change_of(range.start).end - 1;
             let hash_of = |parent: Lv| match backlog.taken[parent as usize % slots] {
                 Some((lv, hash)) if lv == parent => hash,
                 _ => self.history.hash(parent),
             };
-            let (lv, change) = (range.start - 1, self.history.encode(range.start - 1, hash_of));
+            let change = self.history.encode(lv, hash_of);
+            if last_of_full.is_some_and(|last| !last.goes_with(&change)) {
+                break;
+            }
+            range.start = lv + 1;
             backlog.taken[lv as usize % slots] = Some((lv, change.id().hash));
             bytes += change.bytes().len();
             changes.push(change);
