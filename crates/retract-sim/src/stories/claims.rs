@@ -404,7 +404,8 @@ fn a_disk_that_breaks_under_a_first_snapshot_is_not_asked_to_drop_it() {
                 sim.world().note_tampering(2);
                 disk.tamper(&has_file("log-").unwrap(), |bytes| bytes.iter_mut().take(20).for_each(|it| *it ^= 1));
             }
-            pass(sim, 45).await;
+            sim.world().stop(0, false);
+            pass(sim, 15).await;
         });
     }
 }

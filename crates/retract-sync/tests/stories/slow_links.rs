@@ -240,7 +240,8 @@ fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one() {
 
 #[test]
 fn two_slow_peers_do_not_take_turns_at_having_very_large_documents_loaded() {
-    let tuning = Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, ..Tuning::default() };
+    let tuning =
+        Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, transfer_operations: u64::MAX, ..Tuning::default() };
     let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dot"], tuning);
     let docs = Vec::from_iter((0..30).map(|_| cluster.create("ada", "Pay.")));
     cluster.pass(10_000);
@@ -255,6 +256,7 @@ fn two_slow_peers_do_not_take_turns_at_having_very_large_documents_loaded() {
     for (name, _) in large {
         cluster.slow_down("ada", name, THIN);
         cluster.mend("ada", name);
+        cluster.restart_with(name, retract_store::MemoryDisk::default());
         cluster.pass(4_000);
     }
     // A line takes 19 s for one. Cyd has overtaken Ben.
