@@ -7,11 +7,10 @@
 **Cause.** `drain` knew only the losses in the roster and the doubts of servers that answered. The later loss had a greater number than the order, so it voided nothing.
 
 **Fix.** A server that returns voids each plain order for which no earlier life of it had its copies confirmed, unless it has met that member since. So does a return on the same disk, which may have been put back.
-A laptop is taken back only if it is then awaited, or was among that server's last visitors.
+The order for a laptop is voided by the neighbours of a server whose visitor it was. That server could not do it: its disk may be from before the visit.
 
 **Ruled out.** The flag whenever a second machine is silent. It misses a server that answers, and loses its disk before it has handed its copies on.
 
 **Tests.** `an_order_is_void_if_it_counted_on_…`, `so_is_one_for_a_laptop_…`, `but_an_order_that_all_have_seen_through_…`, `operate_drain_before_lost_disk_returns.py`.
 
 **Cost.** If any server was off during such an order, or restarts before it has confirmed its copies, the machine is listed as down again and needs the flag.
-Not covered: a laptop that is given up while its home is off, if that home is put back to a copy from before the laptop linked.

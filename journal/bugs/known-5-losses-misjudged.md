@@ -83,5 +83,5 @@ Cost: if one of only two known machines dies, also while a cluster forms, nothin
 **A server that was off while another restarted.** Its list of that one's visitors was old. Each server now stores its own list, and its entry has the last of each of eight earlier lives, less the laptops
 that have shown their copies since. A neighbour uses it only if it is of the same life and no older than its own, so an old disk releases nobody. One list for all lives would not do: a disk that is put back
 can have forgotten a life. Tests: `a_server_that_was_off_…`, `nor_one_that_was_there_for_the_restart_…`, `but_an_older_list_…`. Cost: a field in the entry, and a store of the roster for each visit.
-A laptop is still awaited in vain by a server that was away for more than eight such lives, or if it went off while both servers were away.
+A laptop is still awaited in vain by a server that was away for more than eight such lives, or if it went off while both servers were away (open: `no_laptop_is_awaited_that_worked_on_…`).
 The simulator's judge excused an awaited laptop after any earlier stop or loss. It now does so only for one after the laptop's last 5 s in reach of all, or for damage.

@@ -6,9 +6,11 @@
 
 **Cause.** Only a server may number a loss, and a laptop had no way to tell of its own.
 
-**Fix.** A laptop with a new, old or damaged disk raises its number by one, and the server that takes its entry puts its own next number there. If that server holds a pin of the laptop,
-it also voids the plain orders that the laptop had not confirmed its copies for.
+**Fix.** A laptop with a new, old or damaged disk raises its number by one, and the server that takes its entry puts its own next number there.
+A disk that is put back to a copy from its last run looks like a restart. So when a visitor restarts before it has had its copies confirmed, its host's neighbours count the host as unmet, and void a plain order for it
+(`knowledge/losses/restarts.rs`).
 
-**Tests.** `a_laptop_that_loses_its_disk_…`, `but_it_hinders_no_drain_…`, `operate_laptops_new_disk_is_a_loss.py`.
+**Tests.** `a_laptop_that_loses_its_disk_…`, `but_it_hinders_no_drain_…`, `nor_does_a_restart_of_a_laptop_…`, `operate_laptops_new_disk_is_a_loss.py`.
 
-**Cost.** Every server has its copies confirmed after such a loss, and an altered laptop can cause that at will. Not covered: a laptop's disk that is put back to a copy from its last run, which looks like a restart.
+**Cost.** Every server has its copies confirmed after such a loss, and an altered laptop can cause that at will.
+A server that died as a pinned laptop went off needs the flag once that laptop has restarted. `nor_is_a_cluster_that_has_given_a_machine_up` now passes it.

@@ -31,5 +31,5 @@ and one that waits for its place lets those behind it pass. The peak can be high
 
 **Fourth try.** A second such document now overtakes the first, if only answers to peers that take under 2 MB/s keep that in memory. Those answers end, and their peers ask again for the rest.
 A peer that was overtaken overtakes nobody, or two slow ones would have the documents loaded in turn. At first it did nothing, since the queue knew only a document's first asker, which was the slow peer.
-Tests: `a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one`, `two_slow_peers_do_not_take_turns_…`.
+Tests: `a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one`, `a_slow_peer_that_is_overtaken_…`. No test reaches the rule against taking turns: in each that was tried, the first document came back through the share for fetching.
 Cost: the slow peer waits for the other's repair, and its document is loaded once more. A peer that is itself fetching such a document over a slow link still fetches no second one meanwhile.

@@ -106,7 +106,7 @@ impl Node {
         let is_unmet = |member: &Member| statuses.iter().any(|it| it.unmet.contains(&member.id()));
         if !accept_loss && leaving.iter().any(|it| is_gone(it) && is_unmet(it)) {
             return Err(Error::Refused(
-                "another machine has restarted since it fell silent, so if that one's disk was put back to a copy, saved \
+                "another machine or a laptop has restarted since it fell silent, so if that one's disk was put back to a copy, saved \
                  edits may be on this one alone; bring it back, or pass `--accept-loss`, which loses nothing if no disk was",
             ));
         }
@@ -171,23 +171,17 @@ impl Node {
         self.void_orders(self.provisionally_given_up().filter(is_void).cloned().collect());
     }
 
-    /// The laptop has lost data, and had last shown its copies for the loss with this number.
-    pub(crate) fn void_orders_missed_by(&mut self, laptop: PeerId, shown: u64) {
-        let is_void = |it: &&Member| !it.is_laptop() && it.marks.lost > shown && self.has_pins_of(laptop);
-        self.void_orders(self.provisionally_given_up().filter(is_void).cloned().collect());
-    }
-
-    fn has_pins_of(&self, laptop: PeerId) -> bool {
+    pub(crate) fn has_pins_of(&self, laptop: PeerId) -> bool {
         self.summaries().any(|(_, doc)| doc.pins.contains(&laptop))
     }
 
     /// Only a server voids an order, and never its own.
-    fn provisionally_given_up(&self) -> impl Iterator<Item = &Member> {
-        let ordered = self.roster.iter().map(|it| &**it).filter(|it| it.is_given_up() && it.marks.is_provisional);
+    pub(crate) fn provisionally_given_up(&self) -> impl Iterator<Item = &Member> {
+        let ordered = self.roster.iter().map(|it| &**it).filter(|it| it.is_provisionally_given_up());
         ordered.filter(|it| !self.own_entry().is_laptop() && it.id() != self.me)
     }
 
-    fn void_orders(&mut self, members: Vec<Member>) {
+    pub(crate) fn void_orders(&mut self, members: Vec<Member>) {
         for member in members.into_iter().map(|it| reinstated(it).raised(1)) {
             self.roster.unmet.extend((!member.is_laptop()).then_some(member.id()));
             self.adopt(member);

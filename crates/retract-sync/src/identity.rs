@@ -216,7 +216,7 @@ impl Node {
         let is_known = own.marks.is_known || (theirs.marks.is_known && theirs.state != MemberState::Left);
         let is_news = self.roster.is_news(&theirs);
         let mut own = self.with_doubts_of(&theirs, own);
-        if theirs.life != own.life && (theirs.marks.is_known || own.is_laptop()) && theirs.state != MemberState::Left {
+        if theirs.life != own.life && theirs.marks.is_known && theirs.state != MemberState::Left {
             let shown_before = &mut self.knowledge.losses.shown_before;
             *shown_before = Some(theirs.marks.shown).max(*shown_before);
             // For the next life's sake. A later life is a twin's, which has shown only its own copies.

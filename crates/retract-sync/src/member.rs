@@ -148,6 +148,10 @@ impl Member {
         self.state == MemberState::Left && self.down
     }
 
+    pub(crate) fn is_provisionally_given_up(&self) -> bool {
+        self.is_given_up() && self.marks.is_provisional
+    }
+
     pub(crate) fn is_silent(&self) -> bool {
         self.down || self.marks.silences % 2 == 1
     }

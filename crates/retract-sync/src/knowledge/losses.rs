@@ -6,6 +6,7 @@
 
 mod newcomers;
 mod partners;
+mod restarts;
 mod visits;
 
 use std::collections::BTreeSet;
@@ -30,6 +31,7 @@ pub(crate) struct Losses {
     pub shown_before: Option<u64>,
     showing: Option<Showing>,
     newcomers: newcomers::Newcomers,
+    restarts: restarts::Restarts,
     visits: visits::Visits,
 }
 
@@ -72,16 +74,12 @@ impl Node {
     }
 
     /// Takes a laptop's own entry. It tells of a loss by raising its number, but only a server chooses the new one.
-    pub(crate) fn number_loss_of(&mut self, mut laptop: Member) -> Option<Member> {
+    pub(crate) fn number_loss_of(&self, mut laptop: Member) -> Option<Member> {
         let (known, next) = (self.member(laptop.id()).map(|it| it.marks).unwrap_or_default(), self.next_loss());
         if laptop.marks.lost > next.max(known.lost) {
             return None;
         }
-        if laptop.marks.lost > known.lost {
-            laptop.marks.lost = next;
-            self.void_orders_missed_by(laptop.id(), known.shown.max(laptop.marks.shown));
-        }
-        laptop.marks.lost = laptop.marks.lost.max(known.lost);
+        laptop.marks.lost = if laptop.marks.lost > known.lost { next } else { known.lost };
         Some(laptop)
     }
 

@@ -72,7 +72,8 @@ fn nor_is_a_cluster_that_has_given_a_machine_up() {
     cluster.peer("dot").config.join = vec!["ben".into()];
     cluster.restart_with("dot", MemoryDisk::default());
     cluster.pass(4_000);
-    cluster.drain("ben", "ada").unwrap();
+    // A plain order would be void once the laptop has restarted.
+    cluster.order_drain("ben", "ada", true).unwrap();
     assert_waits_for_the_laptop(&mut cluster, doc);
 }
 
@@ -599,9 +600,18 @@ fn an_order_is_void_if_it_counted_on_a_machine_that_comes_back_with_another_disk
 
 #[test]
 fn so_is_one_for_a_laptop_whose_home_was_off() {
-    for is_emptied in [true, false] {
+    for copy in 0..3 {
         let (mut cluster, doc) = office();
-        let old = if is_emptied { MemoryDisk::default() } else { cluster.peer("ada").disk.durable_copy() };
+        // Its disk says that the pin is saved only after another start.
+        cluster.power_off("laptop");
+        cluster.start("laptop");
+        cluster.pass(3_000);
+        cluster.power_off("laptop");
+        cluster.pass(3_000);
+        let before_its_visit = cluster.peer("ada").disk.durable_copy();
+        cluster.start("laptop");
+        cluster.pass(3_000);
+        let old = [MemoryDisk::default(), before_its_visit, cluster.peer("ada").disk.durable_copy()][copy].clone();
         strand(&mut cluster, doc);
         cluster.power_off("ada");
         cluster.heal();
@@ -636,14 +646,15 @@ fn but_an_order_that_all_have_seen_through_outlasts_any_restart_or_new_disk() {
 
 #[test]
 fn a_laptop_that_loses_its_disk_leaves_its_home_with_the_only_copy() {
-    for (is_emptied, is_given_up_first) in [(true, false), (false, false), (true, true), (false, true)] {
+    for (copy, is_given_up_first) in (0..3).flat_map(|copy| [(copy, false), (copy, true)]) {
         let (mut cluster, doc) = office();
         cluster.peer("laptop").config.join = vec!["ben".into()];
         cluster.power_off("laptop");
-        let old = if is_emptied { MemoryDisk::default() } else { cluster.peer("laptop").disk.durable_copy() };
+        let of_an_earlier_run = cluster.peer("laptop").disk.durable_copy();
         cluster.start("laptop");
         cluster.add("dot", |_| {});
         cluster.pass(4_000);
+        let old = [MemoryDisk::default(), of_an_earlier_run, cluster.peer("laptop").disk.durable_copy()][copy].clone();
         let home = cluster.holders(doc)[0];
         let rest = Vec::from_iter(["ada", "ben", "cyd", "dot"].into_iter().filter(|name| *name != home));
         rest.iter().for_each(|far| [home, "laptop"].into_iter().for_each(|near| cluster.cut(near, far)));
@@ -659,7 +670,7 @@ fn a_laptop_that_loses_its_disk_leaves_its_home_with_the_only_copy() {
         cluster.peer("laptop").config.join = vec![rest[0].into()];
         cluster.restart_with("laptop", old);
         cluster.pass(6_000);
-        let case = format!("{is_emptied} {is_given_up_first}");
+        let case = format!("{copy} {is_given_up_first}");
         assert!(!says_safe(&mut cluster, rest[0]), "{case}");
         assert!(matches!(cluster.drain(rest[0], home), Err(Error::Refused(_))), "{case}");
         cluster.start(home);
@@ -685,4 +696,39 @@ fn but_it_hinders_no_drain_that_was_seen_through_or_comes_later() {
         cluster.pass(4_000);
         assert!(says_safe(&mut cluster, "ada"), "{name}");
     }
+}
+
+#[test]
+fn nor_does_a_restart_of_a_laptop_that_has_worked_on_without_that_home() {
+    for is_given_up_first in [false, true] {
+        let (mut cluster, doc) = office();
+        cluster.add("dot", |_| {});
+        cluster.pass(4_000);
+        let home = *cluster.holders(doc).iter().find(|name| **name != "ada").unwrap();
+        cluster.power_off(home);
+        cluster.pass(if is_given_up_first { 3_000 } else { 12_000 });
+        for is_due in [is_given_up_first, !is_given_up_first] {
+            if is_due {
+                cluster.drain("ada", home).unwrap();
+            } else {
+                cluster.power_off("laptop");
+                cluster.start("laptop");
+            }
+            cluster.pass(4_000);
+        }
+        assert!(says_safe(&mut cluster, "ada"), "{is_given_up_first}");
+    }
+}
+
+#[test]
+fn a_laptop_that_was_given_up_and_stays_linked_is_not_let_in_again_by_a_restart() {
+    let (mut cluster, _) = office();
+    cluster.drain("ben", "laptop").unwrap();
+    for (name, disk) in [("ada", None), ("cyd", Some(MemoryDisk::default()))] {
+        cluster.pass(4_000);
+        let disk = disk.unwrap_or(cluster.peer(name).disk.durable_copy());
+        cluster.restart_with(name, disk);
+    }
+    cluster.pass(4_000);
+    assert!(cluster.node("ben").members().all(|member| !member.is_laptop()));
 }

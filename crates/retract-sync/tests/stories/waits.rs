@@ -303,3 +303,20 @@ fn in_a_large_cluster_restarts_await_no_laptop_that_has_left_and_hinder_no_later
     cluster.pass(3_000);
     cluster.drain(names[0], names[9]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "open: known-5")]
+fn no_laptop_is_awaited_that_worked_on_while_two_servers_were_off() {
+    let (mut cluster, _) = office();
+    cluster.add("dot", |_| {});
+    cluster.add("eve", |_| {});
+    cluster.pass(4_000);
+    let away = ["ada", "ben"];
+    away.into_iter().for_each(|name| cluster.power_off(name));
+    cluster.pass(30_000);
+    cluster.power_off("laptop");
+    cluster.pass(3_000);
+    away.into_iter().for_each(|name| cluster.start(name));
+    cluster.pass(6_000);
+    assert!(says_safe(&mut cluster, "cyd"), "open: known-5");
+}

@@ -26,17 +26,12 @@ impl Node {
         self.gossip.store_in_time();
     }
 
-    /// The member was given up on the belief that this server has all that the two had saved. It stopped before it had
-    /// handed that on, and has not met the member since.
+    /// The server was given up on the belief that this server has all that the two had saved. It stopped before it had
+    /// handed that on, and has not met that server since.
     pub(crate) fn may_have_failed(&self, member: &Member) -> bool {
         let (own, losses) = (self.own_entry(), &self.knowledge.losses);
-        let is_unmet = if member.is_laptop() {
-            let was_here = own.past_visitors.iter().any(|past| past.laptops.contains(&member.id()));
-            losses.is_roster_old && (was_here || self.is_awaited(member.id()))
-        } else {
-            losses.is_roster_old || self.roster.unmet.contains(&member.id())
-        };
-        is_unmet
+        (losses.is_roster_old || self.roster.unmet.contains(&member.id()))
+            && !member.is_laptop()
             && losses.shown_before.is_some_and(|shown| shown < member.marks.lost)
             && own.state != MemberState::Left
             && own.profile.machine != member.profile.machine

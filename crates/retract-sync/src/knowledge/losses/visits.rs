@@ -56,9 +56,11 @@ impl Node {
 
     pub(crate) fn review_visits(&mut self) {
         for host in Vec::from_iter(self.roster.visitors.keys().copied()) {
-            // Without a link, it could not say that they have left.
-            self.want(host);
-            self.ask_visitors_if_absent(host);
+            if self.member(host).is_some_and(|it| it.state != MemberState::Left) {
+                // Without a link, it could not say that they have left.
+                self.want(host);
+                self.ask_visitors_if_absent(host);
+            }
         }
         self.review_past_visitors();
         if self.knowledge.losses.visits.own.keys().all(|laptop| self.links.is_laptop(*laptop)) {
@@ -206,14 +208,18 @@ impl Node {
         }
     }
 
-    /// A server that has left has handed on what it had, or is a loss of its own.
+    /// A server that has left has handed on what it had, or is a loss of its own. The list of one that was given up stays
+    /// while the order can turn out void.
     pub(crate) fn await_visitors_of_ended_lives(&mut self) {
+        self.notice_restarts_in_visits();
         let mut laptops = Vec::new();
         for (host, mut visitors) in std::mem::take(&mut self.roster.visitors) {
-            if let Some(&number) = self.knowledge.losses.visits.asked.get(&host) {
+            let given_up = self.member(host).filter(|it| it.is_provisionally_given_up()).map(|it| it.marks.lost);
+            if let Some(number) = self.knowledge.losses.visits.asked.get(&host).copied().or(given_up) {
                 let count = visitors.laptops.len();
                 visitors.laptops.retain(|laptop| self.has_yet_to_show(*laptop, number));
                 if visitors.laptops.len() < count {
+                    visitors.is_altered = true;
                     self.gossip.store_in_time();
                 }
             }
@@ -224,7 +230,9 @@ impl Node {
                     visitors.laptops.retain(|laptop| later.is_none_or(|past| past.laptops.contains(laptop)));
                     laptops.extend(visitors.laptops);
                 }
-                Some(member) if member.state != MemberState::Left => _ = self.roster.visitors.insert(host, visitors),
+                Some(member) if member.state != MemberState::Left || given_up.is_some() => {
+                    self.roster.visitors.insert(host, visitors);
+                }
                 _ => {}
             }
         }
