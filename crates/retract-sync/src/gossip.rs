@@ -226,8 +226,8 @@ impl Node {
             let news = members.into_iter().find(own).filter(|member| self.roster.is_news(member));
             if let Some(member) = news.and_then(|member| self.number_loss_of(Arc::unwrap_or_clone(member))) {
                 self.merge_member(member.into());
-                self.retire_former_ids(from);
             }
+            self.retire_former_ids(from);
         } else {
             self.settle_identity(&members, whole);
             if whole && self.own_entry().is_laptop() {
@@ -283,7 +283,10 @@ impl Node {
         } else if self.roster.is_news(&member) {
             self.contacts.seeds.remove(&member.profile.address);
             self.contacts.restart_grace(member.id(), self.now.steady_ms);
-            self.adopt(member);
+            self.adopt(member.clone());
+            if member.is_laptop() {
+                self.retire_former_ids_at(&member.profile);
+            }
         }
     }
 

@@ -291,7 +291,19 @@ impl Node {
     /// Gives up on a laptop's other IDs: that of its credential, if it has since found its old one, and those that the
     /// first release left behind at each renewal. Their pins would count as copies for good.
     pub(crate) fn retire_former_ids(&mut self, laptop: PeerId) {
-        self.retire_others_at(laptop, |other, present| [present.life, Life::default()].contains(&other.life));
+        // The link under its credential's ID, which joined in this life, can outlast the news of the old one.
+        let is_guess = |member: &Member| member.joined_ms == member.life.started_ms;
+        self.retire_others_at(laptop, |other, present| {
+            other.life == Life::default() || (other.life == present.life && !is_guess(present))
+        });
+    }
+
+    /// The same for the linked laptops in this place. It may have told each of its IDs to another server.
+    pub(crate) fn retire_former_ids_at(&mut self, place: &Profile) {
+        let is_there = |peer: &PeerId| self.member(*peer).is_some_and(|it| it.profile.has_place_of(place));
+        for laptop in Vec::from_iter(self.links.open.keys().copied().filter(is_there)) {
+            self.retire_former_ids(laptop);
+        }
     }
 
     fn retire_others_at(&mut self, peer: PeerId, is_former: impl Fn(&Member, &Member) -> bool) {

@@ -264,3 +264,25 @@ fn an_empty_peer_that_guesses_the_id_of_one_that_has_moved_is_no_loss() {
     let lost = Vec::from_iter(lost.map(|member| member.profile.name.as_str()));
     assert!(lost.is_empty(), "{lost:?}");
 }
+
+#[test]
+fn a_new_disk_leaves_no_second_laptop_if_no_server_heard_both_of_its_ids_from_itself() {
+    let (mut cluster, _) = office();
+    let old = cluster.id("laptop");
+    cluster.power_off("laptop");
+    ["ben", "cyd"].into_iter().for_each(|far| cluster.cut("ada", far));
+    cluster.pass(3_000);
+    cluster.peer("laptop").config.me.id = PeerId(99);
+    cluster.restart_with("laptop", MemoryDisk::default());
+    while cluster.node("laptop").id() != old {
+        cluster.pass(1);
+    }
+    cluster.cut("laptop", "ada");
+    cluster.pass(4_000);
+    ["ben", "cyd"].into_iter().for_each(|far| cluster.mend("ada", far));
+    cluster.pass(4_000);
+    cluster.heal();
+    cluster.pass(4_000);
+    let laptops = cluster.node("ada").members().filter(|it| it.is_laptop()).map(Member::id);
+    assert_eq!(Vec::from_iter(laptops), [old]);
+}
