@@ -46,7 +46,8 @@ Cost: someone who corrects a line and then deletes it sees the correction come b
   Redlines and reports read it as the cut.
 - Scraps in front of the sentence travelled with it, as hidden text does. They now stay.
 
-Keeping the need for the opening beside the tie failed: a `keep` that raced the paste was lost.
+Keeping the need for the opening beside the tie failed: a `keep` that raced the paste was lost. Tying only a deletion that is in effect failed too, as the author of the fix found:
+the scraps went again when a paste that had been taken back returned (`what_a_revert_of_a_cut_gave_back_stays_when_the_paste_that_overruled_it_returns`).
 
 Tests: `every_sentence_shows_once_when_three_cut_and_paste_at_once`, `taking_back_only_an_overruled_cut_gives_back_what_was_not_pasted` and
 `an_overruled_deletion_goes_on_keeping_away_the_originals_in_what_was_not_pasted`.

@@ -5,7 +5,7 @@ use super::again::Fate;
 use crate::checkout::{Standing, View};
 use crate::edit::Footing;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Target};
-use crate::rules::scraps_of;
+use crate::rules::possible_scraps_of;
 use crate::{Document, Version, Written};
 
 impl View<'_> {
@@ -56,10 +56,20 @@ impl View<'_> {
         found.retain(|&(op, now)| {
             self.standing(now) == Standing::InEffect && (target.own || !(self.is_kept(op) || self.is_kept(now)))
         });
-        let mut scraps = scraps_of(self, target);
-        scraps.retain(|&(cut, op)| self.standing(op) == Standing::InEffect && (target.own || !self.is_kept(cut)));
         let found = found.into_iter().map(|(_, now)| self.history.whole_edits(now.into()));
-        found.chain(scraps.into_iter().map(|(_, op)| op.into())).collect()
+        found.chain(self.untied_scraps(target)).collect()
+    }
+
+    /// The deletions of a target's scraps that lack its tie. One that is out of effect can come back with its paste.
+    fn untied_scraps(self, target: &Target) -> Vec<Ops> {
+        let history = self.history;
+        let is_its = |link: Op| match history.effects(link).last() {
+            Some(&Effect::Target(Link::While, held)) => history.find_target(target) == Some(held),
+            _ => target.own && history.is_aside(link),
+        };
+        let mut scraps = possible_scraps_of(self, target);
+        scraps.retain(|&(cut, op)| !self.withdrawing(op).any(is_its) && (target.own || !self.is_kept(cut)));
+        scraps.into_iter().map(|(_, op)| op.into()).collect()
     }
 
     /// The operations that withdraw one now.
@@ -92,7 +102,7 @@ impl Document {
     pub(crate) fn tied_to(&self, target: &Target, kept: &[Ops]) -> Vec<Ops> {
         let mut tied = self.view().untied(target, &self.view().doubled_in(target.run));
         let is_kept = |ops: Ops| kept.iter().any(|it| it.overlap(ops) > 0);
-        let scraps = scraps_of(self.view(), target).into_iter().filter(|&(cut, _)| is_kept(cut.into()));
+        let scraps = possible_scraps_of(self.view(), target).into_iter().filter(|&(cut, _)| is_kept(cut.into()));
         let scraps: Vec<Ops> = scraps.map(|(_, op)| op.into()).collect();
         tied.retain(|ops| !is_kept(*ops) && !scraps.contains(ops));
         tied
@@ -105,9 +115,7 @@ impl Document {
 
     /// What gives back the scraps of some edits when their author undoes them.
     pub(crate) fn scraps_back(&mut self, footing: &Footing, edits: &Target) -> Option<Operation<'static>> {
-        let base = self.base(footing);
-        let held = scraps_of(base, edits).into_iter().filter(|&(_, op)| base.standing(op) == Standing::InEffect);
-        let held: Vec<Ops> = held.map(|(_, op)| op.into()).collect();
+        let held = self.base(footing).untied_scraps(edits);
         (!held.is_empty()).then(|| Operation::with([Aside::Upkeep.effect()].into_iter().chain(self.withdrawing(held))))
     }
 
@@ -141,7 +149,7 @@ impl Document {
     /// The runs in which some operations decide about a cut that has scraps, or give one scraps.
     pub(super) fn runs_with_scraps(&self, Ops { chain, start, end }: Ops) -> Vec<RunIx> {
         let (history, mut runs) = (&self.history, Vec::new());
-        let with_scraps = |target: &Target| (!scraps_of(self.view(), target).is_empty()).then_some(target.run);
+        let with_scraps = |target: &Target| (!possible_scraps_of(self.view(), target).is_empty()).then_some(target.run);
         history.chain(chain).each_effect(start..end, |_, effect| match effect {
             Effect::Level { target, .. } | Effect::Target(Link::Withdraw | Link::While, target) => {
                 let target = &history.targets[target as usize];
@@ -170,7 +178,7 @@ impl Document {
         let doubled = view.doubled_in(run).into_iter().filter(|_| !history.choices(run).is_empty());
         let with_stand_in = |op| (op, if let Fate::Replaced(now) = view.fate(op) { now } else { op });
         let (keep, tie) =
-            doubled.map(with_stand_in).chain(scraps_of(view, &Target::whole(run))).find_map(|(op, now)| {
+            doubled.map(with_stand_in).chain(possible_scraps_of(view, &Target::whole(run))).find_map(|(op, now)| {
                 let keep =
                     view.sparers(&history.own_target(op.into())).into_iter().min_by(|a, b| history.by_age(a, b))?;
                 Some((keep, view.withdrawing(now).filter(|&it| view.is_tie(it)).min_by(|a, b| history.by_age(a, b))?))

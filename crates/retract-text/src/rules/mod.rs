@@ -37,7 +37,7 @@ mod window;
 
 pub(crate) use halves::deleted;
 pub(crate) use keystroke::plain_keystroke;
-pub(crate) use rivals::scraps_of;
+pub(crate) use rivals::{possible_scraps_of, scraps_of};
 pub(crate) use steady::pin_gaps;
 
 use attempt::Wanted;

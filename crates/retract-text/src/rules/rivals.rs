@@ -141,11 +141,18 @@ fn yielding_to(view: View<'_>, edit: Op) -> impl Iterator<Item = Op> + '_ {
 
 /// The cuts among some edits that have yielded, each with an operation that deletes its scraps in its place.
 pub(crate) fn scraps_of(view: View, edits: &Target) -> Vec<(Op, Op)> {
+    let mut all = possible_scraps_of(view, edits);
+    all.retain(|&(cut, _)| view.standing(cut) == Standing::Withdrawn);
+    all
+}
+
+/// The same, with those that would yield again if a paste were brought back.
+pub(crate) fn possible_scraps_of(view: View, edits: &Target) -> Vec<(Op, Op)> {
     let history = view.history;
     let with_cut = |op: Op| Some((cut_behind(view, op)?, op));
     let within = |ops: Ops| history.needing(ops).filter_map(with_cut).filter(move |&(cut, _)| ops.covers(cut.into()));
     let mut all: Vec<_> = history.target_ops(edits).into_iter().flat_map(within).collect();
-    all.retain(|&(cut, op)| view.standing(cut) == Standing::Withdrawn && view.standing(op) != Standing::Absent);
+    all.retain(|&(cut, op)| !view.is_vetoed(history, cut) && view.standing(op) != Standing::Absent);
     all.sort_by(|(_, a), (_, b)| history.by_age(a, b));
     all.dedup();
     all

@@ -451,6 +451,32 @@ fn an_overruled_deletion_goes_on_keeping_away_the_originals_in_what_was_not_past
     assert_eq!(kim.text(), ["Pay in 30 days. \n", LAW, sentence].concat());
 }
 
+#[test]
+fn what_a_revert_of_a_cut_gave_back_stays_when_the_paste_that_overruled_it_returns() {
+    let (rest, sentence) = ("Fees are due on demand. ", "Pay in 30 days.");
+    for is_revert in [false, true] {
+        let mut lee = created(&[rest, sentence, "\n", LAW].concat());
+        let mut kim = lee.clone();
+        let runs = [lee.start("lee"), kim.start("kim")];
+        rewrite(&mut lee, runs[0], &format!("[{rest}{sentence}|]"));
+        rewrite(&mut kim, runs[1], &format!("[{sentence}|]"));
+        kim.pull(&lee);
+        let paste = kim.splice(runs[1], kim.text().len(), 0, sentence).id;
+        let ctrl_z = |redo| OwnUndo { run: runs[1], base: None, first: paste, last: paste, redo, key: None };
+        if is_revert {
+            let revert = kim.take_back(runs[1]);
+            kim.take_back(runs[0]);
+            kim.bring_back(revert);
+        } else {
+            kim.undo_own(&ctrl_z(false)).unwrap();
+            kim.take_back(runs[0]);
+            kim.undo_own(&ctrl_z(true)).unwrap();
+        }
+        assert_eq!(kim.text(), [rest, "\n", LAW, sentence].concat());
+        assert!(kim.reconcile().is_none());
+    }
+}
+
 /// Faults that are known. Each test states what is right, and loses its mark with the fault.
 mod open {
     use super::*;
