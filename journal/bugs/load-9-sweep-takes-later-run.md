@@ -47,6 +47,10 @@ Tests: `stories/clocks.rs`, and `sweep_on_fast_clock_takes_later_run.py`. The st
 run beside a right clock that restarts, so it now wants the run named and the sweep incomplete.
 
 Cost: a nonce has 40 random bits, not 64. About 4 more bytes in each answer to a survey. If a sweep is begun where few servers answer and that peer restarts, the author's runs in between are in doubt although all clocks are right.
+If it is given up, so are all later ones.
 
-**Still open.** A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
-Doubting every run of a restarted server would keep a sweep from finishing after any crash. Both have a story.
+A breaker found that a sweep from an offline laptop was never complete on a server, which cannot read that clock and so doubted every later run. There the laptop's clock is now believed.
+Test: `a_sweep_that_is_begun_on_an_offline_laptop_is_completed_on_a_server`.
+
+**Still open.** If that laptop was slow, a resume on a server leaves earlier work. A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
+Doubting every run of a restarted server would keep a sweep from finishing after any crash. Each has a story.

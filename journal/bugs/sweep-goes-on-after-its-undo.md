@@ -4,9 +4,10 @@
 
 **Cause.** An undo counted a pending document as done and left no trace in it, so the sweep's step wrote its revert afterwards.
 
-**Fix.** In such a document the undo writes the sweep's revert and undoes it. A step that comes later finds its key used. One that races on another replica is a second copy of a keyed request, which is undone when it turns up.
-A mere marker would have needed a rule of its own for that race.
+**Fix.** In such a document the undo writes an empty change under a key of the sweep's, and a step that finds it does nothing. Once that is saved, the undo asks the replicas again, and undoes any revert that came first.
 
-**Tests.** `a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_afterwards` and `sweep_goes_on_after_its_undo.py`.
+**First try.** The undo wrote the sweep's revert and undid it. A breaker found that the pair lifted a lawyer's own revert from an offline laptop, and that the revert stayed if its undo was refused.
 
-**Cost.** Those documents get a revert and an undo in their history, and show the reverted text for a moment. A resume after an undo no longer takes them back.
+**Tests.** `a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_afterwards`, `sweep_goes_on_after_its_undo.py` and `sweep_undo_lifts_others_revert.py`.
+
+**Cost.** One empty change and a second round trip in those documents. A resume after an undo no longer takes them back. By the code, a revert so large that it is planned on a copy can still land just after the note, until the undo is repeated.

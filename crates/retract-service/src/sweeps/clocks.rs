@@ -129,7 +129,8 @@ impl Witness {
         let by_own_ms = own.map(|it| since(it.unix_ms)).filter(|it| (it - by_median_ms).abs() > slack_ms);
         let by_own_ms = by_own_ms.unwrap_or(by_median_ms);
         let (running_ms, most_ms) = (own.map_or(0, |it| it.unset_for_ms.into()), by_own_ms.max(by_median_ms));
-        match was_alone {
+        // No other peer ever reads a laptop's clock, so there it is believed, like the dates of its runs.
+        match was_alone && (own.is_some() || !self.is_laptop) {
             false => [by_own_ms.min(by_median_ms), most_ms],
             // It was fast, and nothing tells by how much.
             true if most_ms + slack_ms < running_ms => [running_ms, found.clock_ms.into()],

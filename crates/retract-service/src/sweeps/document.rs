@@ -8,6 +8,7 @@ use retract_text::{ChangeId, Document, Preview, Report, RevertInfo, RunId, RunIn
 
 use super::clocks::Order;
 use super::plan::{Bound, Cut, Plan};
+use crate::docs::write_attributes;
 use crate::extract::{Body, Name, Reply, wait_ms};
 use crate::failure::{Failure, Result};
 use crate::handle::Handle;
@@ -65,12 +66,17 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
     if let Bound::Cut(cut) = bound {
         work.only = Some(handle.read(|document| Ok(cut.select(document, &plan.author, Order::Earlier))).await?);
     }
+    let may_go_on = action == SweepAction::Undo && !call_off(handle, plan, &work, wait).await?;
     let mut swept = visit_this_copy(handle, plan, work.clone(), action, wait).await?;
     if let Bound::Cut(cut) = bound
         && action != SweepAction::Undo
         && let Some(doubt) = handle.read(|document| doubt(document, plan, cut, &work)).await?
     {
         return Ok(failed(swept, doubt));
+    }
+    if may_go_on {
+        let why = "a replica on which the sweep may still be at work is out of reach; undo it again";
+        swept.error.get_or_insert(*Failure::new(Code::Unavailable, why).0);
     }
     let why = match action {
         SweepAction::Look | SweepAction::Revert if !heard_all => {
@@ -85,6 +91,27 @@ pub async fn visit(handle: &Handle, plan: &Plan, bound: &Bound, action: SweepAct
     Ok(swept)
 }
 
+/// The sweep may still be on its way to a document, so an undo leaves a note there that stops it. Says whether it is
+/// sure that this copy has every revert that the sweep will make.
+async fn call_off(handle: &Handle, plan: &Plan, work: &AuthorWork, wait: u64) -> Result<bool> {
+    let note = handle.with(|node, now| {
+        let read =
+            |it: &mut Document| Ok::<_, Failure>((progress(it, plan, work)?, it.written_with(plan.called_off())?));
+        Ok(match node.read(now, handle.doc, read)?? {
+            ((done, Some(_)), _) if done.is_empty() => {
+                Some(write_attributes(node, now, handle, &[], Some(plan.called_off()))?)
+            }
+            (_, note) => note,
+        })
+    });
+    let Some(note) = note.await? else { return Ok(true) };
+    handle.saved(note, wait).await?;
+    // The note has gone out to every replica ahead of this question, so each answers with any revert that it made first.
+    let since = handle.api.core.with(|node, _| node.moment());
+    reverts::select(handle, RevertScope::Author(work.clone()), Default::default(), wait).await?;
+    Ok(handle.api.core.peek(|node| node.unheard(handle.doc, since).is_empty()))
+}
+
 /// Names the work that the sweep leaves because it may be later, and that keeps it from being complete.
 fn doubt(document: &Document, plan: &Plan, cut: &Cut, work: &AuthorWork) -> Result<Option<Failure>> {
     let doubted = AuthorWork { only: Some(cut.select(document, &plan.author, Order::InDoubt)), ..work.clone() };
@@ -95,7 +122,7 @@ fn doubt(document: &Document, plan: &Plan, cut: &Cut, work: &AuthorWork) -> Resu
         let why = "no clock can tell whether this work began before the sweep, so it stays";
         Failure::new(
             Code::Conflict,
-            format!("{why}: {}; take it back singly, or start another sweep", names.join(", ")),
+            format!("{why}: {}; revert what is earlier, or start another sweep", names.join(", ")),
         )
     }))
 }
@@ -122,18 +149,13 @@ async fn visit_this_copy(
     wait: u64,
 ) -> Result<SweptDoc> {
     rights::require_good_token(&handle.api, &handle.caller)?;
-    // The sweep may still be on its way here. So an undo makes its revert first, and the sweep then finds that done.
-    let writes = match action {
-        SweepAction::Undo => handle.read(|document| Ok(parts(document, plan).is_empty())).await?,
-        action => action == SweepAction::Revert,
-    };
-    if writes {
+    if action == SweepAction::Revert {
         write_if_slow(handle, plan, &work).await?;
     }
     let written = handle.with(|node, now| {
         let (mut done, left) = node.read(now, handle.doc, |document| progress(document, plan, &work))??;
         match left {
-            Some(left) if writes => {
+            Some(left) if action == SweepAction::Revert => {
                 let (signature, key) = (node.sign(now, &handle.caller.writer(), &plan.reason), plan.key(done.len()));
                 done.push(vec![node.take_back(
                     now,
@@ -159,7 +181,15 @@ async fn visit_this_copy(
         whole = Some(whole.into_iter().fold(part, |part, earlier| join(earlier, part)));
     }
     match whole {
-        None => unswept(handle, work).await,
+        None => match handle.read(|document| Ok(document.written_with(plan.called_off())?)).await? {
+            Some(note) => {
+                let runs =
+                    |it: &mut Document| Ok(describe(handle.doc, it, &runs_in_effect(it, &work), &work.lifts(it)));
+                let saved = handle.saved(note, wait).await?;
+                Ok(SweptDoc { state: SweptState::Restored, saved, ..handle.read(runs).await? })
+            }
+            None => unswept(handle, work).await,
+        },
         Some(whole) if has_more && action == SweepAction::Look => Ok(SweptDoc { state: SweptState::Pending, ..whole }),
         Some(whole) => {
             let check = |document: &mut Document| match action {
@@ -193,7 +223,8 @@ async fn write_if_slow(handle: &Handle, plan: &Plan, work: &AuthorWork) -> Resul
 /// There is one, unless a replica made it while it lacked some of the work. That is then the next part.
 fn progress(document: &Document, plan: &Plan, work: &AuthorWork) -> Result<(Vec<Vec<ChangeId>>, Option<AuthorWork>)> {
     let Some(first) = document.written_with(plan.key(0))? else {
-        let is_none = runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty();
+        let is_none = document.written_with(plan.called_off())?.is_some()
+            || (runs_in_effect(document, work).is_empty() && work.lifts(document).is_empty());
         return Ok((Vec::new(), (!is_none).then(|| work.clone())));
     };
     let done = parts(document, plan);

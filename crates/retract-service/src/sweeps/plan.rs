@@ -189,6 +189,11 @@ impl Plan {
         Key::new("", &name, &to_json(&(&self.author, self.since_ms, self.until_ms)))
     }
 
+    /// Of the empty change by which an undo stops the sweep in a document that it has yet to reach.
+    pub fn called_off(&self) -> Key {
+        self.key(u32::MAX as usize)
+    }
+
     /// Hashed again, since a caller's own key for a new document could be the one that the nonce was made from.
     pub fn record(&self) -> DocId {
         DocId::for_key("", &URL_SAFE_NO_PAD.encode(self.nonce))

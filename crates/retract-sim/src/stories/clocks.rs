@@ -205,3 +205,38 @@ fn a_sweep_leaves_a_run_that_has_seen_its_revert_whatever_its_date() {
 fn a_sweep_leaves_a_later_run_on_a_slow_laptop_where_it_has_made_no_revert() {
     assert_that_a_later_run_on_a_slow_laptop_stays(false, "open: later work goes");
 }
+
+/// A sweep is begun on an offline laptop with this clock, and resumed on a server.
+fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, why: &'static str) {
+    play(async move |sim, ada| {
+        let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
+        sim.world().peers[laptop].set_skew(skew_ms);
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        let edit =
+            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+        pass(sim, 5).await;
+        cut_off(sim, &[laptop], 1);
+        agent.require::<EditReply>(0, &edit("30", "60")).await.unwrap();
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+        let name = ada.require::<Sweep>(laptop, &start).await.unwrap().sweep.unwrap();
+        cut_off(sim, &[laptop], -1);
+        pass(sim, 30).await;
+        agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
+        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3], "{why}");
+    });
+}
+
+#[test]
+fn a_sweep_that_is_begun_on_an_offline_laptop_is_completed_on_a_server() {
+    assert_that_a_laptops_sweep_takes_only_earlier_work(0, "");
+}
+
+#[test]
+#[should_panic = "open: earlier work stays"]
+fn a_sweep_that_is_begun_on_a_slow_offline_laptop_is_completed_on_a_server() {
+    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, "open: earlier work stays");
+}

@@ -1,6 +1,6 @@
 //! Sweeps that are resumed or undone with work that they have yet to reach.
 
-use retract_api::{EditReply, RevertReply, Sweep};
+use retract_api::{EditReply, RevertList, RevertReply, Sweep};
 use retract_service::access::Kind;
 use retract_sync::DocId;
 use serde_json::{Value, json};
@@ -79,5 +79,8 @@ fn a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_after
         ada.require::<Value>(2, &late).await.unwrap();
         pass(sim, 1).await;
         assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
+        let reverts: RevertList = ada.require(0, &Request::get_in(doc, "/reverts")).await.unwrap();
+        assert!(reverts.reverts.is_empty());
+        assert!(step(ada, &name, "resume").await.complete);
     });
 }
