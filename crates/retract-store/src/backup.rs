@@ -21,7 +21,7 @@ pub struct Copied {
     pub operations: u64,
     /// Damage that was met in the folder, and documents that left it too soon. What could be read was copied.
     pub problems: Vec<String>,
-    /// Damage in the folder that a restore has made good, as far as it can tell.
+    /// Damage in the folder that a restore has made good, as far as it can tell, or that a backup has lost nothing by.
     pub mended: Vec<String>,
 }
 
@@ -51,7 +51,8 @@ pub fn backup_with_revocations(disk: &impl Disk, revoked: &BTreeSet<String>, out
         Ok(())
     })?;
     let missed = |doc| format!("document {}: it moved to other peers before it was read", files::hex(doc));
-    copied.problems.extend(unseen.left.iter().map(missed).chain(unseen.damage));
+    copied.problems.extend(unseen.left.iter().map(missed).chain(unseen.damage.open));
+    copied.mended = [unseen.damage.unmet, unseen.damage.mended].concat();
     out.end()?;
     Ok(copied)
 }

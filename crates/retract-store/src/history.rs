@@ -12,6 +12,8 @@ pub struct Verified {
     pub operations: u64,
     /// In words for the operator. Empty if all is well.
     pub problems: Vec<String>,
+    /// Damaged bytes that the peer has met, and that no document needs any more.
+    pub mended: Vec<String>,
 }
 
 /// Why stored bytes do not give a whole document.
@@ -27,7 +29,7 @@ pub enum Problem {
 /// folder of a running peer: pass [`crate::Folder::read_only`].
 pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
     let mut verified = Verified::default();
-    let damage = view::for_each_document(disk, |doc, stored| {
+    let view::Unseen { damage, .. } = view::walk(disk, |doc, stored| {
         let (document, mut problem) = stored.rebuild();
         problem = problem.or_else(|| document.verify().err().map(Problem::Refused));
         verified.documents += 1;
@@ -35,8 +37,8 @@ pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
         verified.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
         Ok(())
     })?;
-    verified.problems.extend(damage);
-    Ok(verified)
+    verified.problems.extend([damage.open, damage.unmet].concat());
+    Ok(Verified { mended: damage.mended, ..verified })
 }
 
 /// A document, and the changes to it whose parents it lacks.

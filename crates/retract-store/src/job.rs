@@ -13,7 +13,7 @@ use crate::disk::is_obstacle;
 use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
 use crate::reading::patiently;
-use crate::record;
+use crate::record::{self, Place};
 use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket};
 
 #[derive(Debug)]
@@ -42,7 +42,16 @@ pub(crate) enum Work {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Answer(Completion),
-    Snapshot { doc: DocKey, through: Ticket, note: Note },
+    /// The answer about a damaged document, with the records of its tail that could not be read.
+    Damaged {
+        answer: Completion,
+        places: Vec<Place>,
+    },
+    Snapshot {
+        doc: DocKey,
+        through: Ticket,
+        note: Note,
+    },
     Segment,
     Nothing,
     Blocked(String),
@@ -99,11 +108,14 @@ impl Job {
     /// Safe to repeat from wherever it stopped: a file is always written anew, and a missing one counts as removed.
     fn perform(&self, disk: &impl Disk) -> io::Result<Outcome> {
         Ok(match &self.work {
-            Work::Load(load) => Outcome::Answer(Completion::Loaded { doc: load.doc, stored: load.run(disk)? }),
-            Work::Check(load) if load.run(disk)?.damaged => {
-                Outcome::Answer(Completion::SnapshotWanted { doc: load.doc })
-            }
-            Work::Check(_) => Outcome::Nothing,
+            Work::Load(load) => match (load.doc, load.run(disk)?) {
+                (doc, (stored, _)) if !stored.damaged => Outcome::Answer(Completion::Loaded { doc, stored }),
+                (doc, (stored, places)) => Outcome::Damaged { answer: Completion::Loaded { doc, stored }, places },
+            },
+            Work::Check(load) => match load.run(disk)? {
+                (stored, _) if !stored.damaged => Outcome::Nothing,
+                (_, places) => Outcome::Damaged { answer: Completion::SnapshotWanted { doc: load.doc }, places },
+            },
             _ if self.broken.load(Ordering::Relaxed) => return Err(io::Error::other("an earlier write failed")),
             Work::Snapshot { doc, through, note, bytes } => {
                 files::write_sealed(disk, &Name::Snapshot { doc: *doc, generation: note.generation }, bytes)?;
@@ -159,12 +171,17 @@ impl Load {
         }
     }
 
-    fn run(&self, disk: &impl Disk) -> io::Result<Stored> {
+    fn run(&self, disk: &impl Disk) -> io::Result<(Stored, Vec<Place>)> {
         self.run_on(|name| Ok(files::open_unless_lost(disk, name)?.map(Rc::new)))
     }
 
     /// Checks every checksum again, since the disk may have gone bad after the start. `open` gives `None` for a lost file.
-    pub fn run_on<F: DiskFile>(&self, open: impl Fn(&Name) -> io::Result<Option<Rc<F>>>) -> io::Result<Stored> {
+    /// Also gives the places of the records that fail.
+    pub fn run_on<F: DiskFile>(
+        &self,
+        open: impl Fn(&Name) -> io::Result<Option<Rc<F>>>,
+    ) -> io::Result<(Stored, Vec<Place>)> {
+        let mut failed = Vec::new();
         let mut stored =
             Stored { damaged: self.damaged, missing: self.gaps, unnamed: self.unnamed_gaps, ..Stored::default() };
         if let Some(name) = &self.snapshot {
@@ -179,10 +196,11 @@ impl Load {
                 let read = file.as_deref().map_or(Ok(None), |file| self.read_changes(file, appended));
                 let changes = stored.note_reading(read, appended.count > self.accounted_for);
                 stored.unnamed += u32::from(changes.is_none() && appended.count > self.accounted_for);
+                failed.extend(changes.is_none().then_some(appended.place));
                 stored.changes.extend(changes.into_iter().flatten());
             }
         }
-        Ok(stored)
+        Ok((stored, failed))
     }
 
     fn read_changes(&self, file: &impl DiskFile, appended: &Appended) -> io::Result<Option<Vec<Vec<u8>>>> {

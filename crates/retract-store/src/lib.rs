@@ -11,6 +11,7 @@ mod backup_file;
 mod cleaner;
 mod disk;
 mod files;
+mod findings;
 mod history;
 mod index;
 mod job;
@@ -31,7 +32,8 @@ pub use history::{Problem, Verified, operations_with, receive_in_any_order, veri
 pub use job::{Blocked, Finished, Job};
 pub use memory::MemoryDisk;
 pub use messages::*;
-pub use store::{Options, Store};
+pub use reading::PastErrors;
+pub use store::{LOST_LOG, Options, Store};
 pub use view::{for_each_document, read_blobs};
 
 #[derive(Debug, thiserror::Error)]

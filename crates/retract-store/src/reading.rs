@@ -1,6 +1,6 @@
 //! Reading from a disk that may fail. One failed read says nothing about the bytes, so each is tried again.
 
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 
 use crate::DiskFile;
 
@@ -12,6 +12,45 @@ const UNREAD: u8 = 0xff;
 
 pub(crate) fn patiently<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     (1..TRIES).fold(call(), |result, _| result.or_else(|_| call()))
+}
+
+/// Reads a file from its start, and goes on after each block that cannot be read.
+pub struct PastErrors<R> {
+    from: R,
+    at: u64,
+    size: u64,
+    /// Why the last such block could not.
+    pub unread: Option<io::Error>,
+}
+
+impl<R> PastErrors<R> {
+    /// An error beyond `size` is passed on, and so is any in a pipe, which has none.
+    pub fn new(from: R, size: u64) -> Self {
+        Self { from, at: 0, size, unread: None }
+    }
+}
+
+impl<R: Read + Seek> Read for PastErrors<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let len = match self.from.read(into) {
+            Err(_) if self.at < self.size => {
+                let block_end = (self.at + 1).next_multiple_of(BLOCK_BYTES as u64).min(self.size);
+                let len = into.len().min((block_end - self.at) as usize);
+                let (from, block) = (&mut self.from, &mut into[..len]);
+                if let Err(cause) =
+                    patiently(|| from.seek(SeekFrom::Start(self.at)).and_then(|_| from.read_exact(block)))
+                {
+                    block.fill(UNREAD);
+                    from.seek(SeekFrom::Start(self.at + len as u64))?;
+                    self.unread = Some(cause);
+                }
+                len
+            }
+            read => read?,
+        };
+        self.at += len as u64;
+        Ok(len)
+    }
 }
 
 /// As much of a file as can be read.

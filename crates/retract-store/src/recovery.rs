@@ -10,6 +10,7 @@
 //! | A segment is missing, or ends before the next `Begin` says | yes | Damage | Report it |
 //! | Bytes that the disk refuses to read | no | Perhaps confirmed records | Report it, cut nothing, and go on in a new segment |
 //! | Anything but the records that the segment's witness lists | either | Damage | The same |
+//! | Blobs, and a log without a record | | The whole log is lost | Report it, and begin a new one |
 //! | A damaged file header | | Damage | Report it, and read the records |
 //! | A whole file header of a later version | | Another format | Refuse to start, and change nothing |
 //!
@@ -20,21 +21,21 @@
 use std::collections::BTreeSet;
 
 use crate::files::{self, Name};
+use crate::findings::Findings;
 use crate::index::{Appended, Index, Note};
 use crate::reading::Readable;
 use crate::record::{self, Header, Kind, Place, Remains};
 use crate::witness::{Testimony, Witnessed};
 use crate::{DocKey, Error};
 
-/// Reports past this many are only counted.
-const MAX_REPORTS: usize = 100;
-
 /// What the segments that were read add up to.
 pub(crate) struct Replayed {
     pub index: Index,
     pub end: End,
     pub torn_bytes: u64,
-    pub damage: Vec<String>,
+    pub damage: Findings,
+    /// No blob is written before the log has a record, and this one has none.
+    pub has_lost_log: bool,
     /// The segments that have some of it.
     pub damaged_segments: BTreeSet<Name>,
     /// What the witnesses lack about the records that were accepted.
@@ -53,7 +54,7 @@ pub(crate) enum End {
 
 enum Found {
     Record { place: Place, size: u32, header: Header, note: Option<Note>, unlisted: Vec<Witnessed> },
-    Unreadable { place: Place, size: u64, owner: Owner, witnessed: Vec<Witnessed> },
+    Unreadable { place: Place, size: u64, owner: Owner, witnessed: Vec<Witnessed>, is_traced: bool },
 }
 
 /// Whose append some unreadable bytes began with.
@@ -73,9 +74,8 @@ pub(crate) struct Replay {
     skipped: bool,
     /// Where the last bytes end that are no record, and cannot be taken for a torn write.
     uncut: Option<Place>,
-    damage: Vec<String>,
+    damage: Findings,
     damaged_segments: BTreeSet<Name>,
-    unreported: usize,
     unlisted: Vec<Witnessed>,
 }
 
@@ -88,12 +88,14 @@ impl Replay {
         testimony: &Testimony,
     ) -> Result<(), Error> {
         if let Some((offset, cause)) = unread {
-            self.report(format!("a part of {} cannot be read: {cause}", Name::Segment(segment)));
+            let words = format!("a part of {} cannot be read: {cause}", Name::Segment(segment));
+            self.damage.add_traced(words, segment, 0..*offset);
             self.damaged_segments.insert(Name::Segment(segment));
             self.uncut = Some(Place { segment, offset: *offset });
         }
         if !files::check_header(&Name::Segment(segment), bytes)? {
-            self.report(format!("the header of {} is damaged", Name::Segment(segment)));
+            let words = format!("the header of {} is damaged", Name::Segment(segment));
+            self.damage.add_traced(words, segment, 0..files::HEADER_BYTES as u64);
         }
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
         let synced = testimony.end() as usize;
@@ -124,7 +126,14 @@ impl Replay {
                         .map_or(Owner::Nobody, Owner::Perhaps),
                 };
                 let witnessed = testimony.within(at as u64..next as u64).to_vec();
-                self.undecided.push(Found::Unreadable { place: place(at), size: (next - at) as u64, owner, witnessed });
+                // The witness must list every record that was here. After its last, only unused room may follow.
+                let listed_to = witnessed.iter().try_fold(at as u64, |end, it| {
+                    (it.place.offset <= end).then(|| end.max(after(it.place, it.size).offset))
+                });
+                let is_traced =
+                    listed_to.is_some_and(|end| end >= next as u64 || (next >= used && end >= synced as u64));
+                let (size, is_traced) = ((next - at) as u64, is_traced && synced > 0);
+                self.undecided.push(Found::Unreadable { place: place(at), size, owner, witnessed, is_traced });
                 at = next;
             }
         }
@@ -140,12 +149,14 @@ impl Replay {
         } else {
             self.cut_torn_tail()
         };
-        self.find_damaged_documents(names);
-        if self.unreported > 0 {
-            self.damage.push(format!("and {} more", self.unreported));
+        let has_lost_log = matches!(end, End::Nowhere) && names.iter().any(|name| matches!(name, Name::Blob(_)));
+        if has_lost_log {
+            self.damage.add("the whole log is missing, with every change that no snapshot holds".into());
+            self.damaged_segments.extend(names.iter().filter(|name| name.segment().is_some()).cloned());
         }
+        self.find_damaged_documents(names);
         let Self { index, damage, damaged_segments, unlisted, .. } = self;
-        Replayed { index, end, torn_bytes, damage, damaged_segments, unlisted }
+        Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
     }
 
     fn cut_torn_tail(&mut self) -> (End, u64) {
@@ -176,9 +187,14 @@ impl Replay {
                     self.apply(place, size, header, note);
                     self.unlisted.extend(unlisted);
                 }
-                Found::Unreadable { place, size, owner, witnessed } => {
+                Found::Unreadable { place, size, owner, witnessed, is_traced } => {
                     let file = Name::Segment(place.segment);
-                    self.report(format!("{size} bytes of {file} are damaged, from byte {}", place.offset));
+                    let words = format!("{size} bytes of {file} are damaged, from byte {}", place.offset);
+                    if is_traced {
+                        self.damage.add_traced(words, place.segment, place.offset..place.offset + size);
+                    } else {
+                        self.damage.add(words);
+                    }
                     self.skipped = true;
                     self.damaged_segments.insert(file);
                     if witnessed.first().is_none_or(|first| first.place != place)
@@ -225,7 +241,11 @@ impl Replay {
         if let Some(end) = self.end.filter(|_| !self.skipped) {
             let follows = kind == Kind::Begin && place.segment == end.segment + 1 && count == end.offset;
             if place != end && !follows {
-                self.report(format!("the log has a hole after byte {} of {}", end.offset, Name::Segment(end.segment)));
+                self.damage.add(format!(
+                    "the log has a hole after byte {} of {}",
+                    end.offset,
+                    Name::Segment(end.segment)
+                ));
             }
         }
         (self.end, self.skipped) = (Some(after(place, size)), false);
@@ -277,15 +297,7 @@ impl Replay {
         }
         let damaged: Vec<DocKey> = self.index.iter().filter(|(_, entry)| entry.damaged).map(|(&doc, _)| doc).collect();
         for doc in damaged {
-            self.report(format!("a part of document {} is missing", files::hex(&doc)));
-        }
-    }
-
-    fn report(&mut self, damage: String) {
-        if self.damage.len() < MAX_REPORTS {
-            self.damage.push(damage);
-        } else {
-            self.unreported += 1;
+            self.damage.add(format!("a part of document {} is missing", files::hex(&doc)));
         }
     }
 }

@@ -11,14 +11,18 @@ use crate::appends::Row;
 use crate::cleaner::Cleaner;
 use crate::disk::is_obstacle;
 use crate::files::{self, Name};
+use crate::findings::Met;
 use crate::index::{Appended, Entry, Index, Note, OUTDATED};
 use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
 use crate::reading::{Readable, patiently, read_around_errors};
-use crate::record::Kind;
+use crate::record::{Kind, Place};
 use crate::recovery::{Replay, Replayed};
 use crate::witness::Testimony;
 use crate::{Completion, Disk, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
+
+/// The blob that a start fills when it finds the whole log gone. The peer empties it once it has told the cluster.
+pub const LOST_LOG: &str = "lost-log";
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -55,6 +59,7 @@ pub struct Store<D: Disk> {
     log: Log<D::File>,
     pub(crate) index: Index,
     cleaner: Cleaner,
+    met: Met,
     /// The segments before the one being written, oldest first.
     closed_segments: VecDeque<u64>,
     next_segment: NextSegment,
@@ -76,15 +81,23 @@ impl<D: Disk> Store<D> {
     /// Reads the log, cuts a torn tail, and clears away what a crash left behind. All that it reports is durable.
     pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
         let names = files::list(&disk)?;
-        let Replayed { index, end, torn_bytes, damage, damaged_segments, unlisted } = replay(&disk, &names)?;
+        let Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted } =
+            replay(&disk, &names)?;
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
-        let mut recovered = Recovered { docs, torn_bytes, damage, ..Recovered::default() };
-        let damaged_blobs = files::read_blobs(&disk, &names, &mut recovered)?;
+        let mut recovered = Recovered { docs, torn_bytes, damage: damage.in_words(), ..Recovered::default() };
+        let mut damaged_blobs = files::read_blobs(&disk, &names, &mut recovered)?;
         let litter: Vec<&Name> = names.iter().filter(|name| is_litter(name, &index)).collect();
         if !recovered.damage.is_empty() {
             // The note that made such a snapshot the newest may be what was damaged.
             let doubtful = litter.iter().copied().filter(|name| matches!(name, Name::Snapshot { .. }));
             files::set_aside(&disk, damaged_segments.iter().chain(doubtful))?;
+        }
+        if has_lost_log {
+            // The new log would hide it from a start after a crash.
+            let blob = Name::Blob(LOST_LOG.into());
+            files::write_sealed(&disk, &blob, &[1])?;
+            damaged_blobs.retain(|damaged| *damaged != blob);
+            recovered.blobs.insert(LOST_LOG.into(), vec![1]);
         }
 
         let log = Log::recover(&disk, &names, end, &unlisted, options.segment_bytes)?;
@@ -97,6 +110,7 @@ impl<D: Disk> Store<D> {
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
             cleaner: Cleaner::plan(&index, log.durable.segment, &options),
+            met: damage.places(),
             closed_segments: files::segments_ever(&names).range(..log.durable.segment).copied().collect(),
             next_segment: NextSegment::Absent,
             last_generation: index.values().map(|entry| entry.note.generation).max().unwrap_or(0),
@@ -116,6 +130,9 @@ impl<D: Disk> Store<D> {
         };
         rescued.into_iter().for_each(|doc| store.put_note(doc));
         store.log.commit()?;
+        if store.met != Met::decode(recovered.blobs.remove(Met::BLOB)) {
+            store.store_met();
+        }
         Ok((store, recovered))
     }
 
@@ -166,6 +183,11 @@ impl<D: Disk> Store<D> {
             self.answers.push(Completion::Unblocked);
         }
         match finished.0 {
+            Ok(Outcome::Damaged { answer, places }) => {
+                self.note_met(places);
+                self.finish(Finished(Ok(Outcome::Answer(answer))));
+            }
+            Ok(Outcome::Answer(Completion::BlobStored { name })) if name == Met::BLOB => {}
             Ok(Outcome::Answer(answer @ Completion::Loaded { .. })) => self.answers.push(answer),
             _ if self.failure.is_some() => {}
             Ok(Outcome::Answer(answer)) => self.answers.push(answer),
@@ -301,6 +323,18 @@ impl<D: Disk> Store<D> {
         entry.damaged = false;
         self.put_note(doc);
         self.staged_answers.push(Completion::SnapshotStored { doc, through });
+    }
+
+    fn note_met(&mut self, places: Vec<Place>) {
+        let known = self.met.0.len();
+        self.met.0.extend(places);
+        if self.met.0.len() > known {
+            self.store_met();
+        }
+    }
+
+    fn store_met(&mut self) {
+        self.staged_jobs.push(Work::Blob { name: Met::BLOB.into(), bytes: self.met.encode() });
     }
 
     fn put_note(&mut self, doc: DocKey) {

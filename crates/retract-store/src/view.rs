@@ -5,6 +5,7 @@ use std::io;
 use std::rc::Rc;
 
 use crate::files::{self, Name};
+use crate::findings::{Damage, Met};
 use crate::job::Load;
 use crate::reading::read_around_errors;
 use crate::record::{self, Place};
@@ -23,18 +24,18 @@ type OpenFiles<F> = BTreeMap<Name, Rc<F>>;
 /// What a walk did not visit.
 pub(crate) struct Unseen {
     /// The damage found outside the documents.
-    pub damage: Vec<String>,
+    pub damage: Damage,
     /// Documents that were dropped before they could be read.
     pub left: BTreeSet<DocKey>,
 }
 
 /// Visits each document that stays in the folder once, with at least all that was durable when the call began. Returns
-/// the damage found outside the documents.
+/// the damage found outside the documents, unless the peer has mended it.
 pub fn for_each_document(
     disk: &impl Disk,
     visit: impl FnMut(DocKey, Stored) -> Result<(), Error>,
 ) -> Result<Vec<String>, Error> {
-    walk(disk, visit).map(|unseen| unseen.damage)
+    walk(disk, visit).map(|Unseen { damage, .. }| [damage.open, damage.unmet].concat())
 }
 
 /// Those that are whole.
@@ -62,7 +63,7 @@ pub(crate) fn walk(
         owed.sort_by_key(|(doc, entry)| is_safe(entry.snapshot(**doc)));
         for (&doc, entry) in owed {
             // Compaction may have replaced the document's files since the replay, which looks the same as damage.
-            let stored = Load::new(doc, entry).run_on(|name| match open.get(name) {
+            let (stored, _) = Load::new(doc, entry).run_on(|name| match open.get(name) {
                 Some(file) => Ok(Some(file.clone())),
                 None => Ok(files::open_unless_lost(disk, name)?.map(Rc::new)),
             })?;
@@ -75,9 +76,11 @@ pub(crate) fn walk(
             }
         }
         if !unfinished {
-            let mut recovered = Recovered { damage: replayed.damage, ..Recovered::default() };
+            let mut recovered = Recovered::default();
             files::read_blobs(disk, &names, &mut recovered)?;
-            return Ok(Unseen { damage: recovered.damage, left: &put_off - &visited });
+            let mut damage = replayed.damage.sort(&Met::decode(recovered.blobs.remove(Met::BLOB)));
+            damage.open.extend(recovered.damage);
+            return Ok(Unseen { damage, left: &put_off - &visited });
         }
     }
 }

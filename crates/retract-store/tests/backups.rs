@@ -1,11 +1,12 @@
 //! Backup, restore and verify, on real documents.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Cursor, Read, Seek, SeekFrom};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use retract_store::{
-    Appends, Completion, Disk, DocKey, Folder, MemoryDisk, Options, Request, Store, backup, backup_with_revocations,
-    for_each_document, read_blobs, restore, restored_revocations, verify,
+    Appends, Completion, Disk, DocKey, Folder, MemoryDisk, Options, PastErrors, Request, Store, backup,
+    backup_with_revocations, for_each_document, read_blobs, restore, restored_revocations, verify,
 };
 use retract_text::{AuthorKind, Document, Edit, RunId, Selection, Signature, Splice, Unit, Written};
 
@@ -359,4 +360,100 @@ fn the_revocations_of_several_backups_add_up() {
         restore(&file[..], &mut store_on(&disk)).unwrap();
     }
     assert_eq!(Vec::from_iter(restored_revocations(&read_blobs(&disk).unwrap())), ["eve", "mal"]);
+}
+
+/// A file of which one sector gives an error, as does every read that includes it.
+struct BadSector(Cursor<Vec<u8>>, u64);
+
+impl Read for BadSector {
+    fn read(&mut self, into: &mut [u8]) -> std::io::Result<usize> {
+        let (at, bad) = (self.0.position(), self.1 * 4096);
+        let is_hit = at < bad + 4096 && at + into.len() as u64 > bad && at < self.0.get_ref().len() as u64;
+        if is_hit { Err(std::io::Error::other("bad sector")) } else { self.0.read(into) }
+    }
+}
+
+impl Seek for BadSector {
+    fn seek(&mut self, to: SeekFrom) -> std::io::Result<u64> {
+        self.0.seek(to)
+    }
+}
+
+#[test]
+fn an_unreadable_sector_in_a_backup_costs_only_the_documents_in_it() {
+    let file = backed_up(&holding(0..200));
+    let in_sector = 4096 * 200 / file.len() as u64 + 2;
+    assert!(in_sector < 50);
+    for sector in 0..file.len().div_ceil(4096) as u64 {
+        let disk = MemoryDisk::default();
+        let mut from = PastErrors::new(BadSector(Cursor::new(file.clone()), sector), file.len() as u64);
+        assert!(restore(&mut from, &mut store_on(&disk)).is_err() && from.unread.is_some(), "sector {sector}");
+        assert!(verify(&disk).unwrap().documents >= 200 - in_sector, "sector {sector}");
+    }
+}
+
+const FIRST: &str = "log-0000000001";
+
+/// One segment holds all of it.
+fn edited(disk: &MemoryDisk) -> Replica<MemoryDisk> {
+    let mut replica = Replica { document: Document::new(), store: roomy_store(disk), ticket: 0 };
+    replica.write(|document| document.create(&signature("ann", 0), "Pay in 30 days.", &[], None).unwrap());
+    replica.run("agent", 7, 2, "sixty");
+    replica.run("lawyer", 0, 3, "Settle");
+    replica
+}
+
+fn roomy_store(disk: &MemoryDisk) -> Store<MemoryDisk> {
+    Store::open(disk.clone(), Options { segment_bytes: 16 << 10, log_segments: 9 }).unwrap().0
+}
+
+fn flip(disk: &MemoryDisk, text: &str) {
+    disk.tamper(FIRST, |bytes| {
+        let at = bytes.windows(text.len()).position(|window| window == text.as_bytes()).unwrap();
+        bytes[at] ^= 1;
+    });
+}
+
+/// Whether `verify` passes, and whether `backup` does.
+fn passes(disk: &MemoryDisk) -> [bool; 2] {
+    [verify(disk).unwrap().problems, backup(disk, Vec::new()).unwrap().problems].map(|problems| problems.is_empty())
+}
+
+#[test]
+fn damage_fails_verify_and_backup_until_it_is_mended_and_new_damage_is_still_found() {
+    let faults: [fn(&MemoryDisk); 2] = [|disk| flip(disk, "sixty"), |disk| disk.fail_reads(FIRST, 0..1, u64::MAX)];
+    for (number, is_met_at_start) in [(0, false), (0, true), (1, true)] {
+        let disk = MemoryDisk::default();
+        let mut replica = edited(&disk);
+        faults[number](&disk);
+        assert_eq!(passes(&disk), [false; 2]);
+        if is_met_at_start {
+            replica.store = roomy_store(&disk);
+        } else {
+            replica.store.submit(Request::Check { doc: DOC });
+        }
+        replica.store.settle();
+        assert_eq!(passes(&disk), [false; 2]);
+        replica.snapshot();
+        assert_eq!(passes(&disk), [true; 2], "fault {number}, met at a start: {is_met_at_start}");
+        assert!(!verify(&disk).unwrap().mended.is_empty());
+        assert_eq!(restored(&[&backed_up(&disk)]).unwrap().text(), "Settle in sixty days.");
+        if number == 0 {
+            flip(&disk, "Pay in");
+            assert_eq!(passes(&disk), [false, true], "the peer has not met this, and no document needs it");
+            roomy_store(&disk).settle();
+            assert_eq!(passes(&disk), [true; 2]);
+        }
+    }
+}
+
+#[test]
+fn damage_that_no_witness_traces_may_have_taken_anything() {
+    let disk = MemoryDisk::default();
+    let mut replica = edited(&disk);
+    replica.snapshot();
+    flip(&disk, "sixty");
+    disk.remove("witness-0000000001").unwrap();
+    roomy_store(&disk).settle();
+    assert_eq!(passes(&disk), [false; 2]);
 }

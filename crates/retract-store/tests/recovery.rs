@@ -1,7 +1,8 @@
 //! The recovery table, row by row, and then over every byte of a small log.
 
 use retract_store::{
-    Appends, Completion, Disk, DiskFile, DocKey, Error, Folder, MemoryDisk, Options, Recovered, Request, Store, Stored,
+    Appends, Completion, Disk, DiskFile, DocKey, Error, Folder, LOST_LOG, MemoryDisk, Options, Recovered, Request,
+    Store, Stored,
 };
 
 const A: DocKey = [0xa; 16];
@@ -149,6 +150,22 @@ fn snapshots_outlive_the_loss_of_the_whole_log() {
     peer.snapshot(A, "only copy");
     peer.disk.remove(FIRST).unwrap();
     assert_eq!(Peer::on(peer.disk).restart().read(A).trim_end_matches(" !"), "only copy");
+}
+
+#[test]
+fn blobs_without_a_log_show_that_it_was_lost_also_at_later_starts() {
+    let losses: [fn(&MemoryDisk); 2] = [|disk| disk.remove(FIRST).unwrap(), |disk| disk.tamper(FIRST, Vec::clear)];
+    for lose in losses {
+        let mut peer = Peer::new();
+        peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![1] });
+        assert!(!peer.restart().found.blobs.contains_key(LOST_LOG));
+        peer.commit(&[(A, "one")]);
+        lose(&peer.disk);
+        peer.disk.remove(WITNESS).unwrap();
+        let peer = Peer::on(peer.disk);
+        assert!(peer.found.damage.iter().any(|damage| damage.contains("the whole log is missing")));
+        assert_eq!([&peer.found.blobs[LOST_LOG], &peer.restart().found.blobs[LOST_LOG]], [&[1]; 2]);
+    }
 }
 
 #[test]

@@ -9,12 +9,15 @@ mod partners;
 mod restarts;
 mod visits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+use retract_store::{LOST_LOG, Request};
 
 use crate::catalog::{CopyRole, pins_of};
+use crate::member::Start;
 use crate::replica::Replica;
 use crate::wire::Stamp;
-use crate::{DocId, Member, MemberState, Node, PeerId, Summary};
+use crate::{Action, DocId, Member, MemberState, Node, PeerId, Summary};
 
 /// How many copies are offered for confirmation at a time, and how long the homes get for them.
 const BATCH: usize = 2_000;
@@ -25,6 +28,8 @@ pub(crate) struct Losses {
     /// This peer has lost data, and the roster does not say so yet.
     pub is_unannounced: bool,
     is_of_disk: bool,
+    /// The folder says that its log was lost, and does until a roster with that loss is stored.
+    is_log_lost: bool,
     /// It has had an earlier life, and has yet to make a ring of another machine's roster in this one.
     pub is_roster_old: bool,
     /// The last loss that an earlier life has shown its copies for. `None` if none can have saved anything.
@@ -36,6 +41,15 @@ pub(crate) struct Losses {
 }
 
 impl Losses {
+    pub fn recover(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
+        let is_log_lost = blobs.get(LOST_LOG).is_some_and(|mark| !mark.is_empty());
+        let mut losses = Self { is_log_lost, ..Self::default() };
+        if is_log_lost {
+            losses.note_lost_disk();
+        }
+        losses
+    }
+
     /// The folder is new, or older than this peer's last start.
     pub fn note_lost_disk(&mut self) {
         (self.is_unannounced, self.is_of_disk, self.is_roster_old) = (true, true, true);
@@ -83,7 +97,17 @@ impl Node {
         Some(laptop)
     }
 
+    /// The loss is announced before this life's first roster is stored.
+    fn review_lost_log(&mut self) {
+        let Losses { is_log_lost, is_unannounced, .. } = self.knowledge.losses;
+        if is_log_lost && !is_unannounced && self.own_entry().start == Start::Stored {
+            self.knowledge.losses.is_log_lost = false;
+            self.actions.push_back(Action::Disk(Request::PutBlob { name: LOST_LOG.into(), bytes: Vec::new() }));
+        }
+    }
+
     pub(crate) fn review_losses(&mut self) {
+        self.review_lost_log();
         self.review_visits();
         self.review_partners();
         self.seek_known_servers();

@@ -91,7 +91,12 @@ pub(crate) struct Knowledge {
 impl Knowledge {
     pub fn recover(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
         let settling = Settling::recover(blobs.get(settling::BLOB).map(Vec::as_slice));
-        Self { settling, ends: Ends::recover(blobs.get(ends::BLOB)), ..Self::default() }
+        Self {
+            settling,
+            ends: Ends::recover(blobs.get(ends::BLOB)),
+            losses: losses::Losses::recover(blobs),
+            ..Self::default()
+        }
     }
 
     /// A clock that is set forward looks the same, and costs a moment's doubt.

@@ -148,3 +148,28 @@ fn a_pull_whose_slices_the_disk_cannot_keep_up_with_is_asked_again_at_once() {
     let longest_ms = standstills[1..standstills.len() - 1].iter().max().unwrap();
     assert!(*longest_ms <= 4 * OFFICE_ROUND_TRIP_MS, "{standstills:?}");
 }
+
+#[test]
+fn a_server_that_has_lost_its_whole_log_says_so_once_however_soon_it_is_restarted() {
+    use retract_store::Disk;
+    for is_cut_short in [false, true] {
+        let (mut cluster, doc) = crate::laptops::office();
+        crate::losses::strand(&mut cluster, doc);
+        cluster.power_off("ada");
+        let disk = cluster.peer("ada").disk.clone();
+        let lost = disk.list().unwrap().into_iter().filter(|name| !name.starts_with("blob-"));
+        lost.for_each(|name| disk.remove(&name).unwrap());
+        cluster.start("ada");
+        if is_cut_short {
+            cluster.power_off("ada");
+            cluster.start("ada");
+        }
+        let loss = |cluster: &mut Cluster| cluster.node("ben").members().map(|member| member.marks.lost).max();
+        crate::losses::assert_waits_for_the_laptop(&mut cluster, doc);
+        let announced = loss(&mut cluster);
+        cluster.power_off("ada");
+        cluster.start("ada");
+        cluster.pass(3_000);
+        assert!(announced > Some(0) && loss(&mut cluster) == announced);
+    }
+}

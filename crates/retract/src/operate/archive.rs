@@ -1,13 +1,13 @@
 //! `retract backup`, `restore` and `verify`. They work on a peer's folder, and need no token or key.
 
 use std::fs::{File, Permissions};
-use std::io::{BufReader, BufWriter};
+use std::io::BufWriter;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use retract_peer::Node;
-use retract_store::{Copied, Folder, Options, Store};
+use retract_store::{Copied, Folder, Options, PastErrors, Store};
 
 use crate::draft::write_whole;
 use crate::terminal::count;
@@ -32,6 +32,7 @@ impl Backup {
         let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
+        report_unneeded(&copied.mended);
         report(&copied.problems, "the backup holds only what could be read")
     }
 }
@@ -71,8 +72,13 @@ impl Restore {
 }
 
 fn restore_file(path: &Path, store: &mut Store<Folder>) -> Result<()> {
-    let Copied { documents, operations, problems, mended } =
-        retract_store::restore_with_summaries(BufReader::new(File::open(path)?), store, Node::stored_version)?;
+    let file = File::open(path)?;
+    let mut from = PastErrors::new(&file, file.metadata()?.len());
+    let restored = retract_store::restore_with_summaries(&mut from, store, Node::stored_version);
+    if let Some(cause) = from.unread {
+        eprintln!("{}: a part of it cannot be read: {cause}", path.display());
+    }
+    let Copied { documents, operations, problems, mended } = restored?;
     for damage in mended {
         eprintln!("{damage}; the backup has replaced it, and its old files are kept as damaged-*");
     }
@@ -92,14 +98,19 @@ impl Verify {
     pub fn run(self) -> Result<()> {
         let verified = retract_store::verify(&Folder::read_only(&self.dir)?)?;
         println!("Checked {}.", amount(verified.documents, verified.operations));
+        report_unneeded(&verified.mended);
         report(&verified.problems, "the folder is damaged")?;
-        println!("Every checksum and hash is right.");
+        println!("Every {}checksum and hash is right.", if verified.mended.is_empty() { "" } else { "other " });
         Ok(())
     }
 }
 
 fn amount(documents: u64, operations: u64) -> String {
     format!("{} with {}", count(documents, "document"), count(operations, "operation"))
+}
+
+fn report_unneeded(damage: &[String]) {
+    damage.iter().for_each(|damage| println!("No document needs these bytes any more: {damage}."));
 }
 
 fn report(problems: &[String], verdict: &str) -> Result<()> {
