@@ -54,3 +54,6 @@ Test: `a_sweep_that_is_begun_on_an_offline_laptop_is_completed_on_a_server`.
 
 **Still open.** If that laptop was slow, a resume on a server leaves earlier work. A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
 Doubting every run of a restarted server would keep a sweep from finishing after any crash. Each has a story.
+
+A breaker found the mirror, which is open too: earlier work stays if a silent server's *fast* clock is put right with a restart (`sweep_misses_work_of_fast_clock_put_right.py`).
+Not tried: putting a run in doubt while it is dated after the present. That would help only until its date has passed.
