@@ -398,11 +398,19 @@ impl View<'_> {
         levels
     }
 
-    /// Those, and then the levels of their twins.
+    /// Those, and then the levels of their twins: all that an undo wrote along with them, and any that stand now.
     pub(crate) fn levels_with_twins(&self, revert: RunIx) -> Vec<(u32, u32)> {
         let selected = self.selected_levels(revert);
-        let twins = selected.iter().flat_map(|&(target, level)| self.twins(revert, target, level));
-        selected.iter().copied().chain(twins).collect()
+        let mut levels = self.levels_written(revert);
+        levels.retain(|&(target, _)| !self.history.targets[target as usize].own);
+        let along = levels.len();
+        for (twin, level) in selected.iter().flat_map(|&(target, level)| self.twins(revert, target, level)) {
+            match levels[selected.len()..along].iter_mut().find(|(target, _)| *target == twin) {
+                Some((_, written)) => *written = level.max(*written),
+                None => levels.push((twin, level)),
+            }
+        }
+        levels
     }
 
     /// The earliest of the changes that wrote a target's present level.

@@ -144,10 +144,12 @@ fn a_word_that_two_reviewers_write_again_shows_once_and_goes_with_their_choices(
 #[test]
 fn a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_original() {
     let Dispute { document, run, edits: [first, _] } = Dispute::new(1);
-    let [(mut here, restored), (there, _)] = [(); 2].map(|()| {
-        let mut side = document.clone();
-        side.choose(run, Choice::Keep);
-        let part = side.revert(&Selection::Span { first, last: first }, &fresh("ann"), None).unwrap().id.run;
+    let [(mut here, restored), (there, _)] = [10, 20].map(|nonce| {
+        // The first spot is that of the oldest revert.
+        let (mut side, at) = (document.clone(), |step| Signature { time_ms: step, ..signed("ann", nonce + step) });
+        let keep = Choices { contested: Choice::Keep, ..Choices::default() };
+        side.revert_with(&Selection::Runs(vec![run]), &keep, &at(1), None).unwrap();
+        let part = side.revert(&Selection::Span { first, last: first }, &at(2), None).unwrap().id.run;
         let plan = side.plan(&side.places().spots[0].ids[0], Action::Restore, true).unwrap();
         let restored = side.settle(plan, &fresh("ann"), None).unwrap().id.run;
         side.bring_back(part);
@@ -158,4 +160,21 @@ fn a_keep_that_an_undo_revived_has_no_vote_while_its_own_side_has_chosen_origina
     // Without that choice, this side is for `keep` again.
     here.bring_back(restored);
     assert_eq!(here.text(), document.text());
+}
+
+#[test]
+fn an_undo_of_an_undo_takes_back_both_reverts_that_named_one_run_in_two_ways() {
+    let Dispute { document, run, edits: [first, last] } = Dispute::new(1);
+    let ids = document.passages(run).unwrap().into_iter().map(|it| it.id).collect();
+    for named in [Selection::Span { first, last }, Selection::Passages { run, ids }] {
+        let (mut here, mut there) = (document.clone(), document.clone());
+        there.choose(run, Choice::Keep);
+        let choices = Choices { contested: Choice::Original, ..Choices::default() };
+        let mut latest = here.revert_with(&named, &choices, &fresh("ben"), None).unwrap().id.run;
+        here.pull(&there);
+        for is_taken_back in [false, true, false, true, false] {
+            latest = here.bring_back(latest);
+            assert_eq!((here.revert_info(latest).unwrap().reverted, here.text()), (is_taken_back, document.text()));
+        }
+    }
 }
