@@ -1,6 +1,6 @@
 # engine-7: resent keys showed twice in a forked run
 
-Partly open. Two shortcuts for keys compared chains, which replicas cut differently once a run forks. So two peers planned one key differently, and the keys
+Fixed. Two shortcuts for keys compared chains, which replicas cut differently once a run forks. So two peers planned one key differently, and the keys
 after it had other parents. Both now compare operations and rows.
 
 Test: `backspaces_are_planned_alike_whichever_branch_of_a_run_came_first` in `tests/splices.rs`. No cost.
@@ -19,5 +19,15 @@ That history would not shrink below about 100 steps, and 58,000 short ones of it
 nearly all because `keystroke.rs` took the last letters of each piece for the end of a hidden word. `Sight::walk_on` now says which pieces are only more of the last, and `keystroke.rs`, `bearing.rs`
 and `open_cuts.rs` take those as one. That changes no plan in a run without forks.
 
-Still open, in `forks::open`: 5 of 16,000 differ in a claim on a replacement. `site.rs` and `replacement.rs` judge a part by its first slot, and a part cannot span two chains.
-Cutting every piece at each change would end that, but makes every walk over typed text go letter by letter, and was not tried.
+**Fourth try.** 5 of 16,000 still differed in a claim on a replacement. Cutting every piece at each change was not needed. Printing both plans showed three causes.
+
+| Cause | Fix |
+| --- | --- |
+| A claim needed the deleter of a part's first slot | It asks both ends of the part, or its outer letters |
+| A site that was long enough at once kept its parts in backward order, so its covers were in another order too | They are reversed |
+| The walk ended at the part that made the site long enough, which was a letter on one replica and a row on the other | It finishes the row |
+
+Test: `forks::so_is_a_claim_on_a_replacement`. Cost: none. A shown row has 32 characters at most.
+
+**A fourth cause,** in seeds 498 and 864 of the random histories. A revert of a span had parted a row of the run's keys, and a part was judged by its first slot. One replica had cut the row
+there and the other had not. `Sight::parted` now cuts it there on all. A row of backspaces that a span parts is not cut so, and no seed has shown that.

@@ -1,6 +1,6 @@
 # revert-1: a revert, undo or Ctrl-Z shows a word that nobody wrote
 
-Open in part: see the last section, and `retract-traffic/tests/open.rs`. Also check-3, user-8, engine-14 and known-3.
+Open in part: see the last section, [the third round](words-third-round.md), which fixed its item 5, and `retract-traffic/tests/open.rs`. Also check-3, user-8, engine-14 and known-3.
 
 **How it showed.** `30`, `60`, `65`, without the first edit, gave `3 5`. `30+15` corrected to `60+10` left `6010`. Text of ab9a881 gave
 `$250,000,000`. 332 of 28,560 stories ended at such a word.

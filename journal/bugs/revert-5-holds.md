@@ -1,6 +1,6 @@
 # revert-5: a claim holds too much
 
-Partly fixed. With revert-6 and revert-7 this is known-4. [testing.md](../../docs/testing.md#generated-drafting) has the counts.
+Partly fixed, and [the third round](words-third-round.md) fixed items 3 and, in part, 6 of what is left. With revert-6 and revert-7 this is known-4. [testing.md](../../docs/testing.md#generated-drafting) has the counts.
 
 **How it showed.** An original stayed away, or a run's word stayed, outside rules 3 and 4, or the result depended on the way of typing.
 

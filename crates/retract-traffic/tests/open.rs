@@ -71,22 +71,6 @@ heal
 }
 
 #[test]
-#[should_panic(expected = "! Unreported")]
-fn a_word_that_is_stranded_in_a_passage_stays_reported_when_its_writer_types_on() {
-    play(
-        r#"text "Seller reside.\nVolume defend.\n"
-bot1 quote "[|18.8% seat support ]reside"
-kim1 select "sea[t|t 81.8%]"
-revert bot1 "18.8%"
-kim1 backspace "81.8%[| beyond]"
-agent1 send "[defend|current]"
-agent1 send "current[| address]"
-revert agent1 "address"
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! WordFormed")]
 fn two_reverts_that_race_form_no_word() {
     play(
@@ -99,6 +83,448 @@ lee1 backspace "oply[ |-]"
 agent1 quote "[$706,050|604]"
 revert kim1
 revert agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn adding_to_ones_own_word_forms_none_while_its_passage_is_taken_back() {
+    play(
+        r#"text "Petition.\n"
+lee1 backspace "[Petition|Milestone]"
+split
+lee1 splice "Milestone[|s]"
+revert lee1 "Milestone"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn retyping_ones_own_word_joins_nothing_while_its_passage_is_taken_back() {
+    play(
+        r#"text "Withdraw.\nForm.\n"
+split
+bot1 move quote "Form.\n" "[|]Withdraw"
+lee1 splice "[Form|Bankrupt]"
+heal
+revert lee1 "Bankrupt"
+undo lee1 "Bankrupt"
+split
+lee1 backspace "[Bankrupt|Report]"
+undo lee1 "Bankrupt"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn the_guard_of_a_revert_parts_no_suffix_that_races_it() {
+    play(
+        r#"text "Herein. Maintain arise.\n"
+agent1 quote "[arise|modify 646]"
+agent1 send "[646|future]"
+revert agent1 "future"
+split
+kim2 splice "arise[|ing]"
+undo agent1 "future"
+revert agent1 "future"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn a_moved_sentence_is_set_apart_from_a_cut_that_races_it() {
+    play(
+        r#"text "Injury. Person.\nRecord perform. Restore.\n"
+split
+agent1 quote "[|Proper. ]Person"
+lee1 move select " Proper. Person." "perform.[|]"
+kim1 select "[perform. |]"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn erasing_a_line_sets_apart_the_long_hidden_text_in_it() {
+    play(
+        r#"text "Heading. Compete 635.\nWritten improve mediate.\n"
+agent1 quote "[635|53.1% $532,150]"
+lee1 move backspace "Written improve mediate.\n" "[|]Written"
+kim1 backspace "[$532,150|budget]"
+split
+agent1 quote "[Compete 53.1% budget.|Deem.]"
+lee1 backspace "[Heading. Deem.\n|]"
+revert agent1
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordFormed")]
+fn a_suffix_that_was_parted_from_its_word_does_not_stay_alone() {
+    play(
+        r#"text "Insurance. Include.\n"
+agent1 send "[Include|Vote]"
+lee1 splice "Vote[|-based]"
+agent1 send "Vote[| fiduciary]"
+agent1 send "fiduciary[| actual]"
+agent1 send "actual[| holiday]"
+bot1 quote "[actual|disclaim]"
+revert agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! MergedUnmarked")]
+fn a_scrap_that_a_race_left_stays_marked_after_a_revert() {
+    play(
+        r#"text "Delay. Claim execute revise.\n"
+agent1 quote "[revise|compensate]"
+split
+bot1 quote "[execute |]"
+agent1 send "[execute compensate|sample]"
+agent1 send "sample[| reject]"
+agent1 send "reject[| exempt]"
+agent1 send "exempt[| surety]"
+bot1 quote "[ Claim compensate.|]"
+agent1 send "surety[| deadline]"
+heal
+split
+lee1 select "[surety|utility]"
+kim2 select "[ deadline|]"
+lee1 select "[deadline|heading outage]"
+kim2 select "surety[|-based]"
+heal
+revert bot1 "execute"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn a_repair_keeps_the_last_letter_of_a_word_that_was_mended_in_a_race() {
+    play(
+        r#"text "Deed client venue.\n"
+agent1 quote "[ venue|]"
+lee1 splice "[client|support]"
+bot1 send "[support|remain]"
+bot1 send "remain[| ground]"
+split
+agent1 send "[ground|herein]"
+agent1 send "herein[| within]"
+agent1 send "within[| interim]"
+kim1 backspace "remai[n ground|n supplier]"
+heal
+bot1 quote "[supplier|misuse eligible]"
+revert kim1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn overwriting_a_word_keeps_away_none_that_a_race_had_joined_to_it() {
+    play(
+        r#"text "Invest estate address.\n"
+split
+agent1 quote "[ estate|]"
+kim2 backspace "[estate|assure]"
+heal
+revert kim2
+agent2 send "[address|exclusive]"
+undo kim2
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypedWordLost")]
+fn a_restored_sentence_is_not_short_for_the_words_that_have_returned_in_it() {
+    play(
+        r#"text "Advance, lien facility destroy elect patent.\n"
+agent1 quote "[|exercise $29,500 ]lien"
+agent1 quote "[$29,500 lien|$208,500]"
+lee1 select "[exercise $208,500 facility |]"
+agent1 quote "[Advance, destroy elect patent|Seize]"
+revert agent1
+undo agent1
+revert lee1 "exercise"
+undo agent1
+lee1 splice "el[e|i]ct"
+undo agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_hyphen_before_a_long_replacement_does_not_keep_its_original_away() {
+    play(
+        r#"text "Place. Prefer belief.\n"
+bot1 quote "[belief|design 843 restore target]"
+kim2 backspace "Prefer[ |-]"
+revert bot1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_sentence_that_a_run_wrote_over_twice_returns_with_the_words_of_others() {
+    play(
+        r#"text "Total. Feature.\n"
+agent1 quote "[Feature.|Trade estate attorney legal.]"
+bot1 send "[legal|price]"
+agent1 quote "[Trade estate attorney price.|Infringe.]"
+agent1 send "[Infringe|Hazard]"
+agent2 quote "[Hazard|Custody]"
+revert agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_cut_line_returns_after_the_lines_around_it_were_changed() {
+    play(
+        r#"text "Data. Follow.\nOccupy.\nBenefit.\n"
+bot1 quote "[Follow|822]"
+agent1 quote "[Data. 822.\n|]"
+lee1 splice "Occupy[|-based]"
+bot1 quote "[Occupy-based.\n|]"
+agent1 quote "[Benefit|Version]"
+revert bot1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn typing_words_back_keeps_away_only_those() {
+    play(
+        r#"text "Advance deposit.\nMonitor.\n"
+agent2 quote "[deposit|consult holder indirect]"
+agent2 quote "[indirect|seller]"
+lee1 paste "[ seller|]"
+revert lee1
+undo lee1
+kim1 splice "holder[| seller]"
+undo lee1
+revert agent2
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_separate_cut_just_before_a_replacement_is_no_part_of_it() {
+    play(
+        r#"text "Apply. Undue 526.\n"
+agent1 quote "526[| suffer revenue]"
+kim1 backspace "[526 |]"
+kim1 backspace "[|$918,050 ]revenue"
+kim1 splice "[suffer $918,050 revenue|225]"
+revert kim1 "526"
+undo kim1 "526"
+agent1 quote "[225|97.8%]"
+undo kim1 "526"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! OriginalMissing")]
+fn a_revert_of_a_passage_does_not_hold_what_its_run_wrote_meanwhile() {
+    play(
+        r#"text "Renew. Trade notary represent recover.\n"
+agent1 send "[Trade notary represent recover|Indirect]"
+split
+agent1 send "Indirect[| market]"
+revert agent1 "Indirect"
+undo agent1 "Indirect"
+heal
+bot1 send "[Indirect|Service]"
+undo agent1 "Indirect"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordStays")]
+fn a_hold_does_not_grow_over_what_the_run_wrote_later() {
+    play(
+        r#"text "Reimburse, $33,700.\n"
+agent1 send "[$33,700|secure]"
+agent1 send "secure[| construe]"
+lee1 splice "[|non-]secure"
+agent1 send "construe[| third]"
+lee1 backspace "[non-secure|327]"
+revert agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordStays")]
+fn erasing_ones_own_word_holds_none_that_a_race_put_beside_it() {
+    play(
+        r#"text "Collateral merger upon.\n"
+kim1 splice "[merger|destroy]"
+split
+kim1 backspace "[|mortgage software ]upon"
+agent2 send "[Collateral destroy upon|Relevant]"
+heal
+kim1 splice "[software |]"
+revert agent2
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! WordStays")]
+fn an_edit_that_races_the_revert_of_its_passage_holds_no_old_spelling() {
+    play(
+        r#"text "Landlord knowledge.\n"
+agent1 quote "knowledge.[| Adverse 66.2% 82.5%.]"
+kim1 backspace "8[2|5].5%"
+split
+kim1 backspace "[66.2% |]"
+revert agent1 "Adverse"
+revert kim1 "85.5%"
+heal
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! Misplaced")]
+fn a_word_that_is_typed_before_long_hidden_text_stays_outside_it() {
+    play(
+        r#"text "Invest render. Collateral pledge derive shall.\n"
+agent1 quote "render.[| Project refer attempt local. Error receipt discretion closing furnish.]"
+lee3 move backspace " Collateral pledge derive shall." "furnish.[|]"
+revert agent1
+agent2 send "[Collateral pledge derive shall|Forum]"
+lee4 backspace "[|Trade ]Forum"
+undo agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! Misplaced")]
+fn a_line_that_is_typed_while_the_one_before_it_moves_keeps_its_place() {
+    play(
+        r#"text "Excuse.\nDiscount. Impair.\nRepair.\n"
+agent1 quote "[Discount. |]"
+lee2 paste-all "[Impair|Conflict]"
+split
+lee2 backspace "[|Control trust.\n]Conflict"
+bot1 move quote "Excuse.\n" "[|]Repair"
+heal
+agent2 send "[trust|basis]"
+revert lee2
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! NotExact")]
+fn a_slip_changes_nothing_that_a_revert_gives() {
+    play(
+        r#"text "Import prevail.\n"
+agent1 send "[prevail|intend]"
+agent1 send "intend[| pending]"
+lee1 splice "[intend|prevail]"
+revert agent1
+undo agent1
+bot1 quote "[ prevail|]"
+lee1 backspace slip "pending[|]"
+revert bot1
+undo agent1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! NotExact")]
+fn an_undo_that_changes_no_word_takes_no_space_away() {
+    play(
+        r#"text "Precede. Belief amount change fiduciary.\n"
+agent1 send "[fiduciary|upgrade]"
+agent1 send "upgrade[| import]"
+agent1 send "[change|trade]"
+revert agent1 "import"
+revert agent1
+split
+lee1 splice "[ Belief amount change fiduciary.|]"
+kim1 splice "[amount change|specify change]"
+heal
+undo agent1 "import"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! Unreported")]
+fn a_word_whose_last_letter_its_writer_retyped_is_reported_whole() {
+    play(
+        r#"text "Source. Order calendar.\n"
+lee1 paste "[|books convey ]calendar"
+lee1 backspace "conve[y calendar|y]"
+revert lee1
+agent1 quote "[calendar|undue]"
+undo lee1
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypingMatters")]
+fn overwriting_a_word_together_with_ones_own_holds_the_same_by_keys() {
+    play(
+        r#"text "Mortgage counsel.\n"
+lee2 select "counsel[|, appoint 27]"
+agent2 quote "[27|110]"
+lee2 select "[appoint 110|$867,450]"
+revert agent2
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypingMatters")]
+fn a_word_goes_to_the_same_side_of_hidden_text_by_keys() {
+    play(
+        r#"text "Commence convey.\n"
+agent1 quote "[Commence convey.|Market partial.]"
+bot1 quote "[|681 ]partial"
+revert agent1 "Market"
+lee1 backspace "[convey 681|892]"
+undo agent1 "Market"
+"#,
+    );
+}
+
+#[test]
+#[should_panic(expected = "! TypingMatters")]
+fn a_line_that_is_typed_by_keys_is_a_passage_of_its_own() {
+    play(
+        r#"text "Nominee.\n"
+agent1 send "[Nominee|Debt]"
+kim1 splice "[|Instruct.\n]Debt"
+kim1 select "Debt[|ed]"
+revert kim1 "Debted"
 "#,
     );
 }

@@ -15,6 +15,7 @@ mod clauses;
 mod cues;
 mod distance;
 mod formed;
+mod idle_keys;
 mod kept;
 mod lens;
 mod merged;

@@ -60,6 +60,8 @@ impl Scene<'_> {
                 let gap = self.bridge(index, [&edits[index], &edits[index + 1]]);
                 joined[index + 1] = index < reach || gap.is_some();
                 let is_tied = edits[index + 1].iter().flat_map(ends).any(|op| last_touched[&op] > index + 1);
+                // Keys make the same passages as a splice, which ties a line end to the line after it.
+                let is_tied = is_tied || (gap > Some(0) && self.is_followed(index + 1));
                 if index < reach || gap.is_some_and(|gap| !has_words || !self.ends_clause(first, index, gap, is_tied)) {
                     continue;
                 }
@@ -68,7 +70,14 @@ impl Scene<'_> {
             groups.push(Group { parts: first..index + 1, edits: ops });
             (first, has_words) = (index + 1, false);
         }
+        self.add_idle_keys(&mut groups);
         (groups, joined)
+    }
+
+    /// Whether the edits did the same to a stretch as to one directly after it.
+    fn is_followed(&self, part: usize) -> bool {
+        let one = &self.touched[part];
+        self.touched.get(part + 1).is_some_and(|next| next.at.chars == one.end() && next.wrote == one.wrote)
     }
 
     fn chars(&self, part: usize) -> impl DoubleEndedIterator<Item = char> {

@@ -128,7 +128,14 @@ impl Site<'_> {
         for pair in rows.windows(2) {
             let forward = is_apart[pair[1][0]];
             let (word, cut) = (read(pair[usize::from(!forward)], !forward), read(pair[usize::from(forward)], forward));
-            letters.extend_from_slice(&cut[..joined_len(&spell(&word), &spell(&cut), forward)]);
+            let [left, right] = if forward { [word[0], cut[0]] } else { [cut[0], word[0]] };
+            // Words that were cut at different times can lie side by side and never have touched.
+            if history.is_row(left, right)
+                || self.sight.is_spelt_with(left, right)
+                || self.sight.is_spelt_with(right, left)
+            {
+                letters.extend_from_slice(&cut[..joined_len(&spell(&word), &spell(&cut), forward)]);
+            }
         }
         let (letters, mut left) = (OpSet::of_slots(letters.into_iter().map(Slots::from)), Vec::new());
         for (&part, &is_apart) in parts.iter().zip(is_apart) {

@@ -9,9 +9,9 @@ use super::sight::{Sight, State};
 use super::{bearing, judging, moves, splice};
 use crate::Splice;
 use crate::change::Role;
-use crate::checkout::{Form, Standing};
+use crate::checkout::{Form, MarkKind, Standing};
 use crate::draft::Draft;
-use crate::local::{Aside, Effect, Link, RunIx, Slot};
+use crate::local::{Aside, Effect, Link, Op, RunIx, Slot};
 
 /// How much text on each side shows the comparison which lines and values are whole, and how long a sentence can be.
 const CONTEXT: usize = 1_000;
@@ -97,8 +97,12 @@ fn sentence_at(sight: Sight, offset: u32) -> Option<Range<u32>> {
 fn supply(draft: &mut Draft, sentence: Range<u32>, run: RunIx) {
     let (sight, mut claim, mut edges, mut kept_last) = (draft.sight(), Claim::new(Aside::Supplied), Vec::new(), false);
     for (offset, (_, slot, stretch)) in sentence.clone().zip(sight.shown_from(sentence.start, true)) {
-        let keeps =
-            sight.run_of(slot.chain) == run && stretch.form == Form::Text && sight.state(&stretch) == State::Shown;
+        // A value that a third run has changed is no word of this one's, and stays only with that change.
+        let is_changed =
+            |op: Op| ![run, sight.run].contains(&sight.run_of(op.chain)) && sight.is_claim(op, Aside::Value);
+        let keeps = sight.run_of(slot.chain) == run
+            && (stretch.form, sight.state(&stretch)) == (Form::Text, State::Shown)
+            && !sight.markers(stretch.marks, 0, MarkKind::Keep).any(is_changed);
         if keeps {
             claim.keep(sight, slot);
         }

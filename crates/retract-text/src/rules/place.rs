@@ -12,7 +12,7 @@ use super::halves::is_movable;
 use super::leans::{CLOSES, Choice, Kind, among_markers, opens};
 use super::moves::write_markers;
 use super::replacement::is_stop;
-use super::sight::{NOBODY, Sight, State};
+use super::sight::{LONGEST_WORD, NOBODY, Sight, State, joined_len};
 use super::window::{Cell, Focus, Window};
 use crate::AuthorKind;
 use crate::checkout::{Form, MarkKind, Stretch};
@@ -66,7 +66,25 @@ pub(super) fn end_of_replaced(sight: Sight, offset: u32, last: Slot, earlier: Op
     let cells = &window.cells[window.gap.clone()];
     let goes_on = |op: Op| Some(op) == earlier && sight.can_go_on(op);
     let first = cells.iter().position(|cell| own_deleter(sight, cell).is_some_and(goes_on));
-    end_of_cut(sight, cells, first, sight.view.history.char(last)).map_or(last, |end| cells[end].slot)
+    let end = end_of_cut(sight, cells, first, sight.view.history.char(last));
+    let (last, rest) = end.map_or((last, cells), |end| (cells[end].slot, &cells[end + 1..]));
+    rest[..hidden_ending(sight, last, rest)].last().map_or(last, |cell| cell.slot)
+}
+
+/// How many hidden cells after a value's last slot end another spelling of it. Text before them would part that.
+fn hidden_ending(sight: Sight, last: Slot, cells: &[Cell]) -> usize {
+    let text = cells.iter().enumerate().filter(|(_, it)| it.state != State::Dead || it.form == Form::Marker);
+    let ending = text.take_while(|(_, it)| it.state == State::Returnable && sight.is_spelt_with(last, it.slot));
+    let (indices, chars): (Vec<usize>, Vec<char>) =
+        ending.map(|(index, it)| (index, it.char)).take(LONGEST_WORD).unzip();
+    indices[..joined_len(&[sight.view.history.char(last)], &chars, true)].last().map_or(0, |index| index + 1)
+}
+
+/// Whether `text` goes on with another run's word at `left`, where a cut that began with `next` took the words after it.
+/// It goes before that cut, or whatever others put among those words would part it from its own.
+pub(super) fn is_ending(sight: Sight, left: Slot, next: char, text: &str) -> bool {
+    let is_word = text.starts_with(char::is_alphabetic) && sight.view.history.char(left).is_alphabetic();
+    is_word && next == ' ' && !sight.is_own(left.chain)
 }
 
 fn own_deleter(sight: Sight, cell: &Cell) -> Option<Op> {
@@ -186,10 +204,13 @@ fn typed_cells(sight: Sight, window: &Window, edit: Op) -> Vec<usize> {
     if window.shown_before(window.gap.start).is_none_or(|left| cells[left].state != State::Own) {
         return typed;
     }
+    // A revert ends the typing, unless that was against the next word, which it has held.
+    let holds_next = cells.get(window.gap.end).is_some_and(|right| sight.own_claims(right.marks).next().is_some());
+    let time = |op: Op| if holds_next { sight.clock(op) } else { sight.turned_at(op) };
     let last_event = |cell: &Cell| {
         let touches = sight.touches(cell.slot, cell.marks).into_iter().map(|touch| touch.op);
         let taken = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).filter(|_| cell.state == State::Taken);
-        touches.chain(taken).filter(|_| cell.form == Form::Text).map(|op| sight.clock(op)).max().unwrap_or(0)
+        touches.chain(taken).filter(|_| cell.form == Form::Text).map(time).max().unwrap_or(0)
     };
     let right = cells.get(window.gap.end).filter(|right| right.form == Form::Text);
     let mut since = cells[window.gap.clone()]
@@ -370,8 +391,12 @@ impl<'a> Gap<'a> {
         let latest = (start..end).filter_map(|index| Some((self.replaced_at(index)?, index))).max();
         let cut_end = latest.and_then(|(_, at)| end_of_cut(self.sight, &self.cells[..end], Some(at), ' '));
         let replaced_at = |index: usize| self.replaced_at(index).filter(|_| Some(index) <= cut_end);
-        // An agent's whole line does not take the place of the first words of the next.
-        let is_own_line = self.sight.view.history.run(self.sight.run).opening.signature.kind == AuthorKind::Agent
+        // A whole line that comes at once does not take the place of the first words of the next.
+        let is_agent = self.sight.view.history.run(self.sight.run).opening.signature.kind == AuthorKind::Agent;
+        let is_pasted = self.is_typed_at.is_none()
+            && text.contains(is_letter)
+            && self.before.last().is_none_or(|&c| is_line_end(c));
+        let is_own_line = (is_agent || is_pasted)
             && text.ends_with(is_line_end)
             && self.after.first().is_some_and(|&c| !is_line_end(c));
         let ends_line = |index: usize| is_line_end(self.cells[index].char);
@@ -380,6 +405,11 @@ impl<'a> Gap<'a> {
         // One backspace too many took the space before a hidden word, and now it is typed again.
         let first = (start..end).find(|&index| self.cells[index].state != State::Dead).map(|index| &self.cells[index]);
         let is_space_again = text == " " && first.is_some_and(|first| first.state == State::Taken && first.char == ' ');
+        let left = start.checked_sub(1).map(|left| self.cells[left].slot);
+        let cut = first.filter(|first| first.state == State::Taken);
+        if cut.zip(left).is_some_and(|(cut, left)| is_ending(self.sight, left, cut.char, text)) {
+            return start;
+        }
         let side = match self.last_hider() {
             None => start,
             Some(hider) if is_space_again || self.is_inside_cut(hider) => start,
@@ -412,7 +442,9 @@ impl<'a> Gap<'a> {
         // Any place between the same two pieces of returnable text is as good, but for edits that are made meanwhile.
         let from = self.returnable(start..side).next_back().map_or(start, |index| index + 1);
         let to = self.returnable(side..end).next().unwrap_or(end);
-        let place = taken(from..to).map_or(if joins_right && !joins_left { to } else { from }, |replaced| replaced + 1);
+        let after =
+            |last: usize| last + 1 + hidden_ending(self.sight, self.cells[last].slot, &self.cells[last + 1..end]);
+        let place = taken(from..to).map_or(if joins_right && !joins_left { to } else { from }, after);
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;
         if is_unsure { end } else { place }

@@ -7,18 +7,17 @@ use retract_prose::{holds_sentence, is_letter, is_line_end, sentences, values};
 
 use super::bearing::SITE_BREAKS;
 use super::claim::{Claim, OpList, in_agreed_order};
-use super::sight::{NOBODY, State, in_order};
+use super::sight::{LONGEST_WORD, NOBODY, State, in_order};
 use super::site::{Part, Reach, Site};
-use crate::checkout::{MarkKind, Standing, Stretch};
+use crate::checkout::{Form, MarkKind, OpSet, Standing, Stretch};
 use crate::local::{Aside, Effect, Link, Op, Slot};
 
 /// How far the rest of a sentence is read.
 const LONGEST_SENTENCE: usize = 1_000;
 
-/// One of the run's words that someone has deleted, in whose place the same author's words now stand.
+/// A letter of the run's words that someone has deleted, in whose place the same author's words now stand.
 #[derive(Clone, Copy)]
 struct Overwritten {
-    part: Part,
     letter: Slot,
     offset: u32,
     deleted_at: u32,
@@ -98,8 +97,30 @@ impl<'a> Site<'a> {
     }
 
     fn keep_away(&self, claim: &mut Claim) {
-        self.old_parts().for_each(|part| claim.cover(part.stretch.slots));
+        self.cover(claim, self.old_parts());
         self.inherit(claim);
+    }
+
+    /// Covers some parts, and the hidden letters that other spellings of their values have. Those must not return alone.
+    fn cover<'b>(&self, claim: &mut Claim, parts: impl Iterator<Item = &'b Part>) {
+        let (view, parts) = (self.sight.view, Vec::from_iter(parts.map(|part| part.stretch.slots)));
+        let (covered, mut passed) = (OpSet::of_slots(parts.iter().copied()), Vec::new());
+        let letters = |edge: Slot, forward: bool| -> Vec<Slot> {
+            let from = if forward { view.point_after(edge) } else { view.point_before(edge) };
+            let beside = view.stretches(from, forward, NOBODY).take_while(|it| !it.visible && it.form != Form::Marker);
+            let beside = beside.flat_map(|it| in_order(it.slots, forward).map(move |slot| (slot, it.form)));
+            let beside = beside.take(LONGEST_WORD).filter(|&(_, form)| form == Form::Text).map(|(slot, _)| slot);
+            let belongs =
+                |&slot: &Slot| !view.history.char(slot).is_whitespace() && self.sight.is_spelt_with(edge, slot);
+            beside.take_while(|&slot| !covered.wrote(slot)).take_while(belongs).collect()
+        };
+        for slots in parts {
+            let before = letters(slots.first(), false).into_iter().rev();
+            before.filter(|slot| !passed.contains(slot)).for_each(|slot| claim.cover(slot.into()));
+            claim.cover(slots);
+            passed = letters(slots.last(), true);
+            passed.iter().for_each(|&slot| claim.cover(slot.into()));
+        }
     }
 
     /// The replacement stays as it is now, and its original stays away.
@@ -124,9 +145,9 @@ impl<'a> Site<'a> {
         };
         let mut is_sentence = || {
             let went_at = self.old_parts().filter_map(|part| self.touched_at(part)).max().unwrap_or(self.since);
-            let before = self.side(false, went_at).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
+            let before = self.side(false, went_at, false).map(|(c, ..)| c).find(|&c| is_stop(c) || is_letter(c));
             chars.extend(
-                self.side(true, went_at)
+                self.side(true, went_at, false)
                     .map(|(c, ..)| c)
                     .next()
                     .filter(|&c| before.is_none_or(is_stop) && !is_line_end(c)),
@@ -139,8 +160,7 @@ impl<'a> Site<'a> {
         // What the run cut after its word had gone was never replaced by that.
         let seen_at = self.changed_at(None).max(overwritten.map(|it| it.deleted_at));
         let is_replaced = |part: &&Part| part.is_rewritten || (part.is_old() && self.touched_at(part) < seen_at);
-        let replaced = self.parts.iter().filter(|_| stays_away).filter(is_replaced);
-        replaced.for_each(|part| claim.cover(part.stretch.slots));
+        self.cover(claim, self.parts.iter().filter(|_| stays_away).filter(is_replaced));
         if !stays_away {
             self.repeated().into_iter().for_each(|slot| claim.cover(slot.into()));
         }
@@ -186,7 +206,7 @@ impl<'a> Site<'a> {
         if let Some(Overwritten { letter, .. }) = overwritten.filter(|_| claim.lacks_subject()) {
             claim.keep(sight, letter);
         }
-        let earlier_deletion = overwritten.into_iter().flat_map(|it| self.deleters(&it.part));
+        let earlier_deletion = overwritten.into_iter().flat_map(|it| self.deleters(it.letter));
         claim.needs = self.one_a_run(if short { earlier_deletion.collect() } else { self.helpers().collect() });
     }
 
@@ -214,8 +234,8 @@ impl<'a> Site<'a> {
         ops.into_iter().for_each(|op| claim.inherit(sight, op));
     }
 
-    fn deleters(&self, part: &Part) -> impl Iterator<Item = Op> + use<'a> {
-        self.sight.markers(part.stretch.marks, part.stretch.slots.start, MarkKind::Delete)
+    fn deleters(&self, slot: Slot) -> impl Iterator<Item = Op> + use<'a> {
+        self.sight.markers(self.sight.marks_of(slot), slot.n, MarkKind::Delete)
     }
 
     /// The operations without which some of the run's words would still stand.
@@ -223,7 +243,11 @@ impl<'a> Site<'a> {
         let words = self
             .new_parts()
             .filter(|part| part.state != State::Taken && !self.sight.covers_for_sure(part.stretch.marks));
-        words.flat_map(|part| self.deleters(part).chain(self.holders(part).filter(|_| part.state.shows())))
+        // Replicas may cut a row of keys into other parts. The latest is at one end.
+        words.flat_map(|part| {
+            let ends = [part.stretch.slots.first(), part.stretch.slots.last()].into_iter();
+            ends.flat_map(|end| self.deleters(end)).chain(self.holders(part).filter(|_| part.state.shows()))
+        })
     }
 
     /// The latest of each third run among some operations.
@@ -242,11 +266,24 @@ impl<'a> Site<'a> {
         let is_deleted = |part: &&Part| {
             part.state == State::Taken
                 || (!part.state.shows()
-                    && self.deleters(part).any(|op| author(sight.run_of(op.chain)) == author(sight.run)))
+                    && self
+                        .deleters(part.stretch.slots.first())
+                        .any(|op| author(sight.run_of(op.chain)) == author(sight.run)))
         };
-        let overwritten = self.new_parts().filter(is_deleted).filter_map(|&part| {
-            let letter = part.stretch.slots.each().find(|&slot| is_letter(sight.view.history.char(slot)))?;
-            let offset = sight.offset_of(part.stretch.slots.first());
+        let outer_letters = |part: &Part| {
+            let mut letters = part.stretch.slots.each().filter(|&slot| is_letter(sight.view.history.char(slot)));
+            [letters.next(), letters.next_back()].into_iter().flatten()
+        };
+        // Who deleted an original before the run or at the same time has not written over what its revert brought back.
+        let is_unaware = |letter: Slot| {
+            let cut = sight.touch(letter, sight.marks_of(letter), self.run).filter(|touch| !touch.wrote);
+            let saw =
+                |op: Op, cut: Op| sight.clock(op) > sight.clock(cut) && !sight.view.history.are_concurrent(op, cut);
+            cut.is_some_and(|cut| !self.deleters(letter).any(|op| saw(op, cut.op)))
+        };
+        let letters = self.new_parts().filter(is_deleted).flat_map(outer_letters).filter(|&letter| !is_unaware(letter));
+        let overwritten = letters.filter_map(|letter| {
+            let offset = sight.offset_of(letter);
             // Letters that only end or begin an older word are no word in its place.
             let word_time = |forward| {
                 let mut side = sight.shown_from(offset, forward).take(LONGEST_SENTENCE).peekable();
@@ -260,11 +297,9 @@ impl<'a> Site<'a> {
             if tried.is_none_or(|(known, _)| known != offset) {
                 tried = Some((offset, word_time(true).max(word_time(false))));
             }
-            let ends = [part.stretch.slots.first(), part.stretch.slots.last()];
-            let deleters = ends.into_iter().flat_map(|end| sight.markers(sight.marks_of(end), end.n, MarkKind::Delete));
-            let deleted_at = deleters.map(|op| sight.clock(op)).max().unwrap_or(0);
+            let deleted_at = self.deleters(letter).map(|op| sight.clock(op)).max().unwrap_or(0);
             let time = tried?.1?.max(deleted_at);
-            Some(Overwritten { part, letter, offset, deleted_at, time, first_time: time })
+            Some(Overwritten { letter, offset, deleted_at, time, first_time: time })
         });
         overwritten.reduce(|one, other| Overwritten {
             deleted_at: one.deleted_at.max(other.deleted_at),
@@ -356,7 +391,8 @@ impl<'a> Site<'a> {
 
     /// Whether the words on both sides are deleted, or at a sentence's edge the rest of it. Lists those who did that.
     fn has_lost_its_sides(&self, deleters: &mut Vec<Op>) -> bool {
-        let mut sides = [false, true].map(|forward| self.side(forward, self.since).peekable());
+        let since = self.shown_since();
+        let mut sides = [false, true].map(|forward| self.side(forward, since, true).peekable());
         // Each side from the original's last letter to the next one, and whether a sentence ends on the way.
         let mut stop_stands = false;
         let at_edge = [false, true].map(|forward| {
@@ -384,18 +420,20 @@ impl<'a> Site<'a> {
                 .take_while(|&(c, ..)| if whole_sentence { !is_stop(c) } else { is_letter(c) })
                 .filter(|(c, ..)| is_letter(*c))
             {
-                if stretch.visible {
+                // Replicas may cut a row of backspaces into other stretches, so the letter itself is asked.
+                deleters.extend(self.deleters(slot));
+                // A word that went with a revert or an undo was not deleted from beside the site.
+                if stretch.visible || self.deleters(slot).all(|op| self.sight.clock(op) < since) {
                     return false;
                 }
-                // Replicas may cut a row of backspaces into other stretches, so the letter itself is asked.
-                deleters.extend(self.sight.markers(self.sight.marks_of(slot), slot.n, MarkKind::Delete));
             }
         }
         deleters.iter().any(|op| self.sight.is_own(op.chain))
     }
 
     /// The characters that stood on one side of the site at some time, with the run's words, nearest first.
-    fn side(&self, forward: bool, time: u32) -> impl Iterator<Item = (char, Slot, Stretch)> {
+    /// `with_returned` adds older ones that have come back since.
+    fn side(&self, forward: bool, time: u32, with_returned: bool) -> impl Iterator<Item = (char, Slot, Stretch)> {
         let (sight, mut touched) = (self.sight, self.touched());
         let edge = if forward { touched.next_back() } else { touched.next() };
         let from = edge.map(|slots| {
@@ -409,7 +447,8 @@ impl<'a> Site<'a> {
         let slots = text.flat_map(move |stretch| {
             let touch = sight.touch(stretch.slots.first(), stretch.marks, self.run);
             let stood = move |slot: &Slot| {
-                touch.map_or_else(|| self.was_there(*slot, time), |touch| touch.shows_it && stretch.visible)
+                let is_back = with_returned && stretch.visible && sight.written_at(*slot) < time;
+                touch.map_or_else(|| is_back || self.was_there(*slot, time), |touch| touch.shows_it && stretch.visible)
             };
             in_order(stretch.slots, forward)
                 .filter(stood)

@@ -238,6 +238,39 @@ impl<'a> Sight<'a> {
         self.shown_from(offset, forward).take(len)
     }
 
+    /// The operations that mark a slot in one way, or would after an undo. Those are among the dead marks, which can be many.
+    pub fn marking(self, slot: Slot, kind: MarkKind) -> impl Iterator<Item = Op> + 'a {
+        let (view, marks) = (self.view, self.marks_of(slot));
+        let may_return = view.standing_targets().next().is_some();
+        let all = may_return.then(|| view.marks().of_kind(marks, slot.n, kind)).into_iter().flatten();
+        let live = (!may_return).then(|| view.marks().live_of_kind(marks, slot.n, kind)).into_iter().flatten();
+        all.filter(move |&op| matches!(view.standing(op), Standing::InEffect | Standing::Reverted))
+            .chain(live.filter(move |&op| view.standing(op) == Standing::InEffect))
+    }
+
+    /// Whether `other` is part of a spelling that someone changed in or against the value of `letter`, and that has this letter too.
+    pub fn is_spelt_with(&self, letter: Slot, other: Slot) -> bool {
+        let wrote_on = |run: RunIx| {
+            run == self.run_of(other.chain)
+                && self.marking(letter, MarkKind::Delete).all(|op| self.run_of(op.chain) != run)
+        };
+        let mut claims = self.marking(letter, MarkKind::Keep).filter(|&op| self.is_claim(op, Aside::Value));
+        claims.any(|op| wrote_on(self.run_of(op.chain)) || self.marking(other, MarkKind::Keep).any(|it| it == op))
+    }
+
+    /// When an edit came to stand as it does: when it was made, or last taken back.
+    pub fn turned_at(&self, op: Op) -> u32 {
+        let (view, history) = (self.view, self.view.history);
+        let holds = |&&target: &&u32| {
+            let edits = &history.targets[target as usize].edits;
+            view.level(target) % 2 == 1 && (edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0))
+        };
+        let targets = history.run_of(op.chain).targets.iter().filter(|_| view.standing(op) == Standing::Reverted);
+        let writes = |&target: &u32| history.uses(target).levels.iter().filter(move |it| it.1 == view.level(target));
+        let reverts = targets.filter(holds).flat_map(writes).filter(|it| view.standing(it.0) != Standing::Absent);
+        reverts.map(|&(revert, _)| self.clock(revert) + 1).min().unwrap_or_else(|| self.clock(op))
+    }
+
     /// When the latest deletion in effect of a stretch's first slot was made.
     pub fn deleted_at(&self, stretch: &Stretch) -> Option<u32> {
         self.markers(stretch.marks, stretch.slots.start, MarkKind::Delete).map(|op| self.clock(op)).max()

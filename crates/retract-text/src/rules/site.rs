@@ -87,6 +87,7 @@ impl<'a> Site<'a> {
         site.since = if sight.run_of(seed.chain) == touch.run { sight.written_at(seed) } else { since };
         site.extend(point, false, touch.wrote, PROBE_BREAKS);
         if site.reach == Reach::Enough && touch.wrote {
+            site.parts.reverse();
             return site;
         }
         let has_row = touch.wrote || site.parts.iter().take_while(|part| !part.bridges).any(Part::is_written);
@@ -136,6 +137,11 @@ impl<'a> Site<'a> {
     /// The Lamport time of the run's latest edit here.
     pub fn last_touch(&self) -> Option<u32> {
         self.parts.iter().filter_map(|part| self.touched_at(part)).max()
+    }
+
+    /// Since when the site has shown as it does. Only what stood beside it from then on is its surroundings.
+    pub fn shown_since(&self) -> u32 {
+        if self.standing == Standing::Reverted { self.sight.turned_at(self.seed_edit) } else { self.since }
     }
 
     /// When the run last wrote or deleted some of a part.
@@ -222,14 +228,21 @@ impl<'a> Site<'a> {
     }
 
     /// How many characters of a part that the run left alone showed at some time. Past `LONGEST_BRIDGE` they end a row.
-    fn width_at(&self, part: &Part, time: u32) -> u32 {
+    /// What raced both the site's first edit and the edit `next` came later, whatever its time.
+    fn width_at(&self, part: &Part, time: u32, next: Op) -> u32 {
         let is_its_own =
             (self.sight.run_of(part.stretch.slots.chain), part.stretch.writer) == (self.run, self.standing);
         if part.touch.is_some() || (is_its_own && !part.state.shows()) || !self.may_be_flank(&part.stretch) {
             return 0;
         }
         // A stretch was written in order, and erased from one of its ends.
-        let there = |forward| in_order(part.stretch.slots, forward).take_while(|&slot| self.was_there(slot, time));
+        let raced =
+            |op: Op| [self.seed_edit, next].iter().all(|&edit| self.sight.view.history.are_concurrent(op, edit));
+        let is_earlier = |op: Op| {
+            let clock = self.sight.clock(op);
+            clock < time && !(clock > 0 && raced(op))
+        };
+        let there = |forward| in_order(part.stretch.slots, forward).take_while(|&slot| self.showed(slot, &is_earlier));
         let breaks_row = |c| is_letter(c) || is_line_end(c) || matches!(c, '.' | '!' | '?' | '|' | '\t');
         let width = |slot| if breaks_row(self.sight.view.history.char(slot)) { LONGEST_BRIDGE + 1 } else { 1 };
         let from = |forward| there(forward).take(LONGEST_BRIDGE as usize + 1).map(width).sum::<u32>();
@@ -243,11 +256,21 @@ impl<'a> Site<'a> {
         // The parts up to `sure` belong to the site. Those up to `tied` do if more of the run's words follow.
         let (mut sure, mut tied, mut tied_at) = (self.parts.len(), self.parts.len(), 0);
         let (mut shown, mut firm, mut stands) = (0, 0, self.parts.iter().any(|part| self.stands(part)));
-        for (stretch, breaks) in sight.walk(from, forward) {
+        let mut is_enough = false;
+        let run = self.run;
+        let walk = sight.walk_on(from, forward).flat_map(|(stretch, breaks, goes_on)| {
+            let pieces = sight.parted(stretch, run, forward).into_iter().enumerate();
+            pieces.map(move |(index, piece)| (piece, breaks, goes_on || index > 0))
+        });
+        for (stretch, breaks, goes_on) in walk {
+            if is_enough && !goes_on {
+                break;
+            }
             let part = self.part(stretch);
             let Some(began) = self.began(&part) else {
                 if stretch.visible {
-                    (shown, firm) = (shown + stretch.slots.len(), firm + self.width_at(&part, self.since));
+                    (shown, firm) =
+                        (shown + stretch.slots.len(), firm + self.width_at(&part, self.since, self.seed_edit));
                 }
                 if firm > LONGEST_BRIDGE || breaks > tied_at + MOST_PASSED.0 || shown > MOST_PASSED.1 {
                     break;
@@ -260,8 +283,9 @@ impl<'a> Site<'a> {
                 return;
             }
             let (time, mut width, mut bridges) = (began.max(self.since), 0, SmallVec::<[usize; 4]>::new());
+            let edit = part.touch.map_or_else(|| sight.view.history.writer(stretch.slots.first()), |touch| touch.op);
             for index in tied..self.parts.len() {
-                let more = if width > LONGEST_BRIDGE { 0 } else { self.width_at(&self.parts[index], time) };
+                let more = if width > LONGEST_BRIDGE { 0 } else { self.width_at(&self.parts[index], time, edit) };
                 width += more;
                 bridges.extend((more > 0).then_some(index));
             }
@@ -290,13 +314,17 @@ impl<'a> Site<'a> {
                 let began = added.iter().filter_map(|part| self.began(part)).min();
                 stands = stands || added.iter().any(|part| self.stands(part));
                 (sure, self.since) = (tied, self.since.min(began.unwrap_or(u32::MAX)));
-                if stands && part.is_new() && self.words(forward) > SHORT && !self.is_outgrown() {
-                    self.reach = Reach::Enough;
-                    return;
-                }
+                is_enough =
+                    is_enough || (stands && part.is_new() && self.words(forward) > SHORT && !self.is_outgrown());
             }
         }
-        let is_buried = |part: &&Part| part.touch.is_none() && !part.bridges && self.width_at(part, self.since) == 0;
+        if is_enough {
+            self.reach = Reach::Enough;
+            return;
+        }
+        let is_buried = |part: &&Part| {
+            part.touch.is_none() && !part.bridges && self.width_at(part, self.since, self.seed_edit) == 0
+        };
         let buried = self.parts[sure..].iter().take_while(is_buried).count();
         self.parts.truncate(sure + buried);
     }
@@ -309,14 +337,20 @@ impl<'a> Site<'a> {
 
     /// Whether a slot that the run left alone showed at Lamport time `time`.
     pub fn was_there(&self, slot: Slot, time: u32) -> bool {
-        self.sight.written_at(slot) < time
-            && self.sight.view.shows_if(slot, self.sight.marks_of(slot), |kind, op| self.acted_at(kind, op, time))
+        self.showed(slot, &|op| self.sight.clock(op) < time)
     }
 
-    /// Whether a mark or a writer counted at a Lamport time, as far as reverts and undos go.
-    fn acted_at(&self, kind: MarkKind, op: Op, time: u32) -> bool {
-        let (sight, view, history) = (self.sight, self.sight.view, self.sight.view.history);
-        let is_earlier = |op: Op| view.standing(op) != Standing::Absent && sight.clock(op) < time;
+    /// Whether a slot showed when only some earlier operations had been written.
+    fn showed(&self, slot: Slot, is_earlier: &impl Fn(Op) -> bool) -> bool {
+        let view = self.sight.view;
+        is_earlier(view.history.writer(slot))
+            && view.shows_if(slot, self.sight.marks_of(slot), |kind, op| self.acted(kind, op, is_earlier))
+    }
+
+    /// Whether a mark or a writer counted then, as far as reverts and undos go.
+    fn acted(&self, kind: MarkKind, op: Op, is_earlier: &impl Fn(Op) -> bool) -> bool {
+        let (view, history) = (self.sight.view, self.sight.view.history);
+        let is_earlier = |op: Op| view.standing(op) != Standing::Absent && is_earlier(op);
         let holds = |target: &&u32| {
             let edits = &history.targets[**target as usize].edits;
             edits.is_empty() || edits.iter().any(|ops| ops.overlap(op.into()) > 0)
@@ -336,5 +370,27 @@ impl<'a> Site<'a> {
     /// The parts that the run wrote or deleted.
     pub fn touched(&self) -> impl DoubleEndedIterator<Item = Slots> {
         self.parts.iter().filter(|part| part.touch.is_some()).map(|part| part.stretch.slots)
+    }
+}
+
+impl Sight<'_> {
+    /// A stretch in pieces, nearest first, that end where a revert of a passage has parted a run's edits. Replicas may
+    /// have cut it there already, and its first slot speaks for all of a part.
+    fn parted(self, stretch: Stretch, run: RunIx, forward: bool) -> SmallVec<[Stretch; 1]> {
+        let (view, history, slots) = (self.view, self.view.history, stretch.slots);
+        let targets = history.run(run).targets.iter().filter(|_| self.run_of(slots.chain) == run);
+        let targets = targets.filter(|&&target| view.level(target) > 0).map(|&it| &history.targets[it as usize]);
+        let edits = targets.filter(|it| !it.own).flat_map(|it| &it.edits).filter(|ops| ops.chain == slots.chain);
+        let ends = edits.map(|&ops| history.written(ops)).flat_map(|written| [written.start, written.end]);
+        let mut ends: SmallVec<[u32; 2]> = ends.filter(|&n| slots.start < n && n < slots.end).collect();
+        if ends.is_empty() {
+            return [stretch].into();
+        }
+        ends.extend([slots.start, slots.end]);
+        ends.sort_unstable();
+        ends.dedup();
+        let piece = |slots: Slots| Stretch { slots, marks: self.marks_of(slots.first()), ..stretch };
+        let pieces = ends.windows(2).map(|pair| piece(Slots { start: pair[0], end: pair[1], ..slots }));
+        if forward { pieces.collect() } else { pieces.rev().collect() }
     }
 }

@@ -139,7 +139,12 @@ pub(super) fn operation<'a>(draft: &Draft, splice: &Splice<'a>) -> (Operation<'a
         operation.delete(slots);
     });
     if !splice.insert.is_empty() {
+        let left = at.checked_sub(1).filter(|_| ends.is_some()).map(|left| sight.view.slot_at(left).0);
+        let is_ending = |first| {
+            left.is_some_and(|left| place::is_ending(sight, left, sight.view.history.char(first), splice.insert))
+        };
         operation.origins = match ends {
+            Some((first, _)) if is_ending(first) => origins_after(sight.view, left, false),
             Some((_, last)) => {
                 let end = place::end_of_replaced(sight, at + splice.delete as u32, last, draft.last());
                 origins_after(sight.view, Some(end), true)

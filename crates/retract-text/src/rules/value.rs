@@ -352,8 +352,12 @@ impl Spot<'_> {
                 _ if cell.is_soft() && is_deleted_by(cell, run) => true,
                 _ if cell.form == Form::Ready => sight.written_at(cell.slot) < time,
                 _ => {
-                    let goes =
-                        || sight.touches(cell.slot, cell.marks).iter().any(|touch| touch.run == run && touch.shows_it);
+                    let covers =
+                        |op: Op| sight.run_of(op.chain) == run && sight.view.standing(op) == Standing::Reverted;
+                    let goes = || {
+                        sight.touches(cell.slot, cell.marks).iter().any(|touch| touch.run == run && touch.shows_it)
+                            || sight.marking(cell.slot, MarkKind::Cover).any(covers)
+                    };
                     self.showed(cell) && sight.written_at(cell.slot) < time && !goes()
                 }
             });

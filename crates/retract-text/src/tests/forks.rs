@@ -75,12 +75,9 @@ fn an_edit_is_planned_alike_wherever_its_runs_have_forked() {
     assert_eq!((from.parse().unwrap()..to.parse().unwrap()).filter(fails).collect::<Vec<_>>(), [0; 0]);
 }
 
-/// Faults that are known. Each test states what is right, and loses its mark with the fault.
-mod open {
-    #[test]
-    #[should_panic = "engine-7"]
-    fn a_claim_on_a_replacement_is_planned_alike() {
-        let seeds = [101_226, 300_834, 302_711, 400_577, 403_645];
-        assert!(seeds.into_iter().all(|seed| super::play(seed).is_ok()), "engine-7");
+#[test]
+fn so_is_a_claim_on_a_replacement() {
+    for seed in [101_226, 300_834, 302_711, 400_577, 403_645] {
+        assert_eq!(play(seed), Ok(()), "seed {seed}");
     }
 }

@@ -19,6 +19,7 @@ use self::lives::{lives, read};
 use self::quiet::Calm;
 use self::strip::{Shows, Strip, Unit, is_wordless, words_at, words_edge};
 use self::tiling::Repair;
+use super::blame::Blame;
 use super::choices::Decision;
 use super::lens::{Past, holds};
 use super::meter::affords;
@@ -408,6 +409,14 @@ impl Repairer<'_> {
                 Standing::Absent => {}
             }
         }
+        // The rest of a word may be away only for as long as someone's claim keeps it so.
+        let (mut blame, mut claims) = (Blame::new(view), Vec::new());
+        for cell in repair.grounds.iter().map(|&index| &strip.cells[index]).filter(|cell| cell.form == Form::Text) {
+            let covers = strip.marking(cell, MarkKind::Cover).filter(|&op| view.acts(MarkKind::Cover, op));
+            claims.extend(covers.filter(|&op| history.is_claim(op, Aside::Replacement)).map(|op| blame.upholder(op)));
+        }
+        claims.sort_by(|a, b| history.by_age(a, b));
+        needs.extend(claims);
         let mut seen = FxHashSet::default();
         needs.retain(|&op| seen.insert(op));
         (needs, targets)

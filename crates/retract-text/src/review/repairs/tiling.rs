@@ -132,7 +132,14 @@ impl<'a> Tiling<'a> {
         let is_replaced =
             |word: &Unit| self.lives[word].birth(view).is_some() && self.lives[word].enders().any(replaces);
         let is_another = |owner: &Owner| matches!(*owner, Owner::Found(other) if other != word && is_replaced(other));
+        // An edit that only added letters to a word has not replaced it.
+        let is_deleted = |&index: &usize| self.strip.marking(&self.strip.cells[index], MarkKind::Delete).any(replaces);
+        let is_kept = |&index: &usize| {
+            self.strip.marking(&self.strip.cells[index], MarkKind::Keep).any(|op| view.acts(MarkKind::Keep, op))
+        };
         is_replaced(word)
+            && word.cells().iter().any(is_deleted)
+            && !word.cells().iter().any(is_kept)
             && self.chosen().any(|other| self.rank(other) > self.rank(word))
             && !self.owners.iter().any(is_another)
     }
