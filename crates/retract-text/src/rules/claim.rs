@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::open_cuts::OpenCuts;
 use super::sight::{NOBODY, Sight};
-use crate::checkout::{MarkKind, Standing, Stretch};
+use crate::checkout::{MarkKind, OpSet, Standing, Stretch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 
@@ -137,7 +137,15 @@ impl Claim {
         let (restated, inherits): (OpList, OpList) = self.inherits.iter().copied().partition(yields);
         let effects = restated.iter().flat_map(|&op| history.effects(op));
         let inherited = effects.filter_map(|it| if let Effect::Inherit(op) = *it { Some(op) } else { None });
-        let covers = restated.iter().flat_map(|&op| sight.unexcused_covers(op)).map(Effect::Cover);
+        // Each slot once, or every heir would state it more often than the last.
+        let (mut covers, own) = (Vec::new(), self.effects.iter().filter(|_| !restated.is_empty()));
+        let mut covered: Vec<Slots> =
+            own.filter_map(|it| if let Effect::Cover(slots) = *it { Some(slots) } else { None }).collect();
+        for &op in &restated {
+            let (known, first) = (OpSet::of_slots(covered.iter().copied()), covered.len());
+            covered.extend(sight.unexcused_covers(op).flat_map(|slots| known.others(slots)));
+            covers.extend(covered[first..].iter().copied().map(Effect::Cover));
+        }
         self.inherits = inherits.into_iter().chain(inherited).collect();
         let mut open_cuts = OpenCuts::new(sight);
         for effect in std::mem::take(&mut self.effects).into_iter().chain(covers) {
