@@ -11,3 +11,6 @@ Found by a tester of the clients, at 223dd08.
 **Tests.** Three rows of `clients/retries.json`, and `client_stays_with_cut_off_peer.py`.
 
 **Cost.** Where no peer has the changes, as after a restore, the refusal takes two waits, 10 s.
+
+**The first fix caused a bug,** which its tester found. Commands left a cut-off peer at once, also the one that alone held the user's unsaved work, and also with `--stale`. They now move only when that peer knows no
+such run or revert. `client_leaves_peer_with_unsaved_work.py`.

@@ -10,3 +10,6 @@ Found by a tester of the operator's tools, at 223dd08.
 false alarm on one server would have removed whoever was added while it was off.
 
 **Test.** `operate_loss_opens_restricted_document.py`, also with `JOIN=1`.
+
+**The first fix caused a bug,** which its tester found. After a crash the stored list trails the log, and restating it removed someone whose grant was intact. The list is now restated only if its summary is
+from after the lost edit. A restriction behind that edit which the summary lacked was not restated at all, so intact changes of access among the salvage are now written again as they are. `operate_loss_restates_stale_list.py`.

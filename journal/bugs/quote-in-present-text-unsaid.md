@@ -11,3 +11,5 @@ Found by a tester of the clients, at 223dd08, with no fault.
 **Test.** `client_run_takes_in_others_unsaid.py`.
 
 **Cost.** After such a reply a run refuses offsets and whole texts until it is given a `base` that was read.
+
+**Second try.** The fix's tester found the same after `rewrite` of a clause that was read later than the run's base. The Python and TypeScript runs treat that as `adjusted` too. `client_clause_rewrite_takes_in_others.py`.

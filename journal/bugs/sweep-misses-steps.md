@@ -9,3 +9,6 @@ Found by a tester of the core, at 223dd08.
 **Fix.** The engine works out for each target what the highest level of anyone else's step says, and lifts the author's last step on just the targets that stand otherwise. Settlements are targets too.
 
 **Test.** `sweep_misses_steps_of_its_author.py`.
+
+**Second try.** The fix's tester swept, undid the sweep and swept again: nothing was lifted, since the undo counted as another reviewer's wish. Counting every undo of an undo as the first step would overrule
+a reviewer who redoes by hand. So a lift now bears a mark, and only its undo stands for the step that it puts back. `sweep_again_lifts_nothing.py`.

@@ -63,12 +63,15 @@ export class Run {
     return this.#inTurn(async () => {
       const onlyQuotes = edits.every((edit) => "find" in edit || "before" in edit || "after" in edit);
       const start = this.#keyed.get(key) ?? this.version;
-      const unread = base === undefined && this.#adjusted === start;
+      let unread = base === undefined && this.#adjusted === start;
       if (unread && !onlyQuotes) {
         const message =
           "this run's text has others' changes in it; read the text again, and pass its version as `base`";
         throw new Refused({ code: "conflict", message, version: this.version }, false);
       }
+      // Whoever read one clause at another version has not seen what else that holds.
+      const byClause = edits.every((edit) => "text" in edit && edit.clause);
+      unread ||= byClause && ((base ?? start) !== start || this.#adjusted === start);
       try {
         return await this.#send(edits, base ?? start, key, start, unread);
       } catch (error) {

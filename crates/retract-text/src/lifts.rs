@@ -3,20 +3,22 @@
 use rustc_hash::FxHashSet;
 
 use crate::change::Role;
-use crate::local::{RunIx, Target};
+use crate::local::{Effect, Link, RunIx, Target};
 use crate::{Document, RunId};
 
 /// An undo of a revert, a settlement or an undo, which may leave some of its targets as they are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lift {
     pub revert: RunId,
-    /// These hold only for the document that they were found in, and its copies.
-    pub(crate) spared: FxHashSet<u32>,
+    /// If the revert was lifted before and put back: the undo that did so, whose levels it now has.
+    pub(crate) put_back_by: Option<RunId>,
+    /// These hold only for the document that they were found in, and its copies. `None` for a plain undo.
+    pub(crate) spared: Option<FxHashSet<u32>>,
 }
 
 impl From<RunId> for Lift {
     fn from(revert: RunId) -> Self {
-        Self { revert, spared: FxHashSet::default() }
+        Self { revert, put_back_by: None, spared: None }
     }
 }
 
@@ -25,6 +27,7 @@ impl Document {
     /// as the highest level of any other step left it, unless it is in a run of edits that `is_exempt`.
     pub fn lifts(&self, is_cancelled: impl Fn(RunId) -> bool, is_exempt: impl Fn(RunId) -> bool) -> Vec<Lift> {
         let (history, view) = (&self.history, self.view());
+        let is_cancelled = |step: RunId| is_cancelled(step) || is_cancelled(self.step_put_back(step));
         let is_settlement = |run: RunIx| history.run(run).opening.role == Role::Settle;
         let is_astray = |target: u32| {
             let run = history.targets[target as usize].run;
@@ -40,15 +43,30 @@ impl Document {
             let run = view.find_revert(revert).ok()?;
             let mut levels = view.levels_with_twins(run);
             if is_settlement(run) {
-                let Some(own) = history.find_target(&Target::whole(run)) else { return Some(revert.into()) };
+                let Some(own) = history.find_target(&Target::whole(run)) else {
+                    return Some(Lift { revert, put_back_by: None, spared: Some(FxHashSet::default()) });
+                };
                 levels = vec![(own, 0)];
             }
             let (turns, stays): (Vec<_>, Vec<_>) = (levels.into_iter()).partition(|&(target, level)| {
                 level == view.level(target) && is_astray(target) && turned.insert(target)
             });
-            let spared = stays.into_iter().map(|(target, _)| target).collect();
-            (!turns.is_empty()).then_some(Lift { revert, spared })
+            let (named, spared) = (self.step_put_back(revert), Some(stays.into_iter().map(|it| it.0).collect()));
+            (!turns.is_empty()).then_some(Lift {
+                revert: named,
+                put_back_by: (named != revert).then_some(revert),
+                spared,
+            })
         };
         self.reverts().filter(|&revert| is_cancelled(revert)).filter_map(lift).collect()
+    }
+
+    /// The undo of a lift is no decision of its own, and stands for the step that it puts back. Any other step is itself.
+    fn step_put_back(&self, step: RunId) -> RunId {
+        let is_lift = |&undo: &RunId| {
+            let effects = self.history.find_run(undo).map(|run| self.history.effects(self.history.opening(run)));
+            effects.is_ok_and(|effects| effects.iter().any(|effect| matches!(effect, Effect::Op(Link::Judges, _))))
+        };
+        self.undone_by_undo(step).filter(is_lift).and_then(|lift| self.undone_by_undo(lift)).unwrap_or(step)
     }
 }

@@ -120,9 +120,9 @@ impl Document {
     }
 
     fn undoing(&mut self, lift: &Lift, repairs: bool) -> Result<Vec<Operation<'static>>, Error> {
-        let run = self.view().find_revert(lift.revert)?;
+        let run = self.view().find_revert(lift.put_back_by.unwrap_or(lift.revert))?;
         let mut levels = self.view().levels_with_twins(run);
-        levels.retain(|(target, _)| !lift.spared.contains(target));
+        levels.retain(|(target, _)| lift.spared.as_ref().is_none_or(|spared| !spared.contains(target)));
         let is_lifted = |(target, _): &(u32, u32)| self.history.targets[*target as usize].own;
         levels.extend(self.view().levels_written(run).into_iter().filter(is_lifted));
         if self.history.run(run).opening.role == Role::Settle {
@@ -142,7 +142,8 @@ impl Document {
         let undone = self.history.opening(run);
         let repairs = if needs_none { Vec::new() } else { self.repairs_at(undone, &levels, &held, &lifted) };
         let effects = levels.into_iter().map(|(target, level)| Effect::Level { target, level });
-        Ok([Operation::with(effects)].into_iter().chain(repairs).collect())
+        let mark = lift.spared.as_ref().map(|_| Effect::Op(Link::Judges, undone));
+        Ok([Operation::with(effects.chain(mark))].into_iter().chain(repairs).collect())
     }
 
     fn odd_ones(&self, targets: &[u32]) -> Vec<Target> {

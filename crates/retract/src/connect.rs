@@ -141,7 +141,7 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     // Asking by ID touches one replica, and a list asks every peer.
     let doc = client.doc(name).reading(read.clone());
     if let Some(about) = found(doc.brief().await)? {
-        return at_best_peer(doc, about).await;
+        return Ok((doc, about));
     }
     let by_prefix = api::ListDocs { prefix: Some(name.into()), ..Default::default() };
     let by_title = api::ListDocs { q: Some(name.into()), ..Default::default() };
@@ -173,13 +173,6 @@ pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(D
     let doc = client.doc(only("document", name, entries(docs))?);
     let doc = doc.reading(read);
     let about = doc.brief().await?;
-    at_best_peer(doc, about).await
-}
-
-/// A peer that is cut off would say of saved runs and reverts that there are none.
-async fn at_best_peer(doc: Doc, about: api::Doc) -> Result<(Doc, api::Doc)> {
-    let has_moved = about.replicas.iter().any(|replica| !replica.in_touch) && doc.leave_cut_off_peer().await;
-    let about = if has_moved { doc.brief().await? } else { about };
     Ok((doc, about))
 }
 
@@ -188,17 +181,28 @@ pub async fn find_run(doc: &Doc, name: &str) -> Result<String> {
     if let Some(run) = found(doc.run(name).await)? {
         return Ok(run.run);
     }
-    let runs = doc.runs(&starting_with(name)?).await?.runs.into_iter();
+    let page = starting_with(name)?;
+    let runs = listed_anywhere(doc, || async { Ok(doc.runs(&page).await?.runs) }).await?.into_iter();
     only("run", name, runs.map(|run| (run.run, format!("{}: {}", run.author, run.label))).collect())
 }
 
 pub async fn find_revert(doc: &Doc, name: &str) -> Result<api::Revert> {
-    let mut reverts = doc.reverts(&starting_with(name)?).await?.reverts;
+    let page = starting_with(name)?;
+    let mut reverts = listed_anywhere(doc, || async { Ok(doc.reverts(&page).await?.reverts) }).await?;
     if reverts.is_empty() {
         reverts.extend(found(doc.report(name).await)?.map(|report| report.revert));
     }
     only("revert", name, reverts.iter().map(|revert| (revert.revert.clone(), revert.author.clone())).collect())?;
     Ok(reverts.remove(0))
+}
+
+/// A peer that is cut off would say of saved runs and reverts that there are none.
+async fn listed_anywhere<T, F>(doc: &Doc, list: impl Fn() -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<Vec<T>>>,
+{
+    let here = list().await?;
+    if here.is_empty() && doc.leave_cut_off_peer().await { list().await } else { Ok(here) }
 }
 
 fn starting_with(prefix: &str) -> Result<api::Page> {

@@ -124,6 +124,9 @@ class Run:
         if unread and not only_quotes:
             message = "this run's text has others' changes in it; read the text again, and pass its version as `base`"
             raise Refused({"code": "conflict", "message": message, "version": self.version})
+        # Whoever read one clause at another version has not seen what else that holds.
+        by_clause = all(isinstance(edit, Rewrite) and edit.clause for edit in edits)
+        unread |= by_clause and (base not in (None, start) or self._adjusted == start)
         try:
             return self._send(edits, base or start, key, start, unread)
         except Refused as error:

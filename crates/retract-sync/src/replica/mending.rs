@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use retract_store::{Appends, Listed, Request};
-use retract_text::{AuthorKind, Change, Document, Head, Version};
+use retract_text::{AuthorKind, Change, Document, Head, Signature, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Loaded, Replica};
@@ -18,7 +18,7 @@ use crate::catch_up::CatchUp;
 use crate::jobs::Built;
 use crate::knowledge::Condition;
 use crate::wire::Quality;
-use crate::{Access, AccessAction, DocId, Node, PeerId, Writer};
+use crate::{Access, AccessAction, AccessChange, DocId, Node, PeerId, Writer};
 
 /// Starts a stored summary that has a [`Damage`] before it.
 const DAMAGE_FORMAT: u8 = 0xd1;
@@ -44,9 +44,9 @@ pub(crate) struct Damage {
     pub may_be_intact: bool,
     #[serde(skip)]
     is_accepted: bool,
-    /// The changes of access that could still be read.
+    /// The changes of access that could still be read, if `access` is from a later moment than all that could.
     #[serde(skip)]
-    access_read: BTreeSet<String>,
+    access_read: Option<BTreeSet<String>>,
     #[serde(skip)]
     standstill: Option<Standstill>,
 }
@@ -112,7 +112,9 @@ impl Replica {
         let was_whole = self.state.is_whole() || (self.state.condition() == Condition::Damaged && self.is_created());
         let access = self.summary.access.clone();
         let damage = cx.knowledge.damage.entry(cx.doc).or_insert(Damage { was_whole, access, ..Damage::default() });
-        damage.access_read = Access::of(&built.document).history().map(|(name, _)| name).collect();
+        if lost_some {
+            damage.access_read = Some(Access::of(&built.document).history().map(|(name, _)| name).collect());
+        }
         let (missing, unnamed) = if summary_was_old { (built.missing, built.unnamed) } else { (0, 0) };
         let had = retract_store::operations_with(&built.document, &built.salvage) + u64::from(unnamed);
         damage.operations = damage.operations.max(had);
@@ -279,17 +281,39 @@ impl Node {
         if self.with(doc, Replica::waits_for_holders)? {
             return Some(CatchUp::Waiting);
         }
-        self.restate_restriction(doc);
+        if self.with(doc, |replica, cx| replica.is_created() && !cx.is_on_laptop())? {
+            self.rescue_access_changes(doc);
+            self.restate_restriction(doc);
+        }
         None
+    }
+
+    /// Writes again the intact changes of access that build on a lost edit. Each is an attribute that says whose it is.
+    fn rescue_access_changes(&mut self, doc: DocId) -> Option<()> {
+        let Loaded { document, salvage, .. } = self.docs[&doc].loaded()?;
+        let labels = salvage.as_ref()?.changes.iter().filter_map(|change| change.label().ok());
+        let is_wanted = |&(name, value): &(&str, &str)| {
+            AccessChange::read(name, value).is_some() && document.attribute(name).is_none()
+        };
+        let wanted = labels.flat_map(|label| label.attributes).filter(is_wanted);
+        let wanted: Vec<_> = wanted.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
+        for (name, value) in wanted {
+            let signature = self.sign_recovery();
+            self.write_after(doc, |document| document.set_attributes(&[(&name, &value)], &signature, None))?;
+        }
+        Some(())
+    }
+
+    fn sign_recovery(&mut self) -> Signature {
+        self.sign(self.now, &Writer { author: RESTATER.into(), kind: AuthorKind::Admin, token: None }, "")
     }
 
     /// Writes again what a lost change of access had done, so that it reaches new holders and outlasts the alarm. What
     /// was granted by changes that came from other holders stands.
     fn restate_restriction(&mut self, doc: DocId) -> Option<()> {
-        self.with(doc, |replica, cx| replica.is_created() && !cx.is_on_laptop())?.then_some(())?;
         let damage = self.knowledge.damage.get(&doc).filter(|damage| !damage.access.is_empty())?;
-        let access = Access::of(&self.docs[&doc].loaded()?.document);
-        let fetched: Vec<_> = access.history().filter(|(name, _)| !damage.access_read.contains(name)).collect();
+        let (read, access) = (damage.access_read.as_ref()?, Access::of(&self.docs[&doc].loaded()?.document));
+        let fetched: Vec<_> = access.history().filter(|(name, _)| !read.contains(name)).collect();
         let is_let_in =
             |name: &String| damage.access.contains(name) || fetched.iter().any(|(_, it)| it.added.contains(name));
         let wanted = match access.authors() {
@@ -298,8 +322,7 @@ impl Node {
         };
         let wanted =
             wanted.map(|names| names.into_iter().filter(|it| !it.is_empty() && is_let_in(it)).collect::<Vec<_>>());
-        let writer = Writer { author: RESTATER.into(), kind: AuthorKind::Admin, token: None };
-        let signature = self.sign(self.now, &writer, "");
+        let signature = self.sign_recovery();
         let change = access.change_to(wanted.as_deref(), &signature);
         // From here on the document's own list holds, and may be changed as usual.
         let before = std::mem::take(&mut self.knowledge.damage.get_mut(&doc)?.access);
