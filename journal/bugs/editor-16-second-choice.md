@@ -11,10 +11,10 @@
 **Second try.** Over HTTP, 254 second choices gave the text of a first one, and their undos were exact. But their dry runs and receipts listed no marks, although `places` then had some: a settlement has no
 targets, so it had no findings. Its report now has those of the reverts that it adds to (`restoring::choosing_anew_previews_and_reports_the_marks_that_it_leaves`).
 
-**Open.** A second choice that is sent before the preview has reloaded names the old preview as `previewed`, so the reviewer loses to their own `keep`. The receipt says so, and a repeat works.
-That made the editor's test fail now and then. It now waits for the preview, and "a second choice stands although the preview has yet to catch up…" shows the race, marked as expected to fail.
+**A race that was left.** A second choice that was sent before the preview had reloaded named the old preview as `previewed`, so the reviewer lost to their own `keep`.
+That made the editor's test fail now and then. It now waits for the preview, and "a second choice stands although the preview has yet to catch up…" shows the race.
 
 **A fix that was undone,** in 08c514c. The editor named the version of the reviewer's last revert instead. That version also holds what colleagues did since the preview, so a second `original` deleted
 a correction that nobody had been shown. Asking that the first reply did not say `moved` was no help, since a `keep` does not say it. "but it deletes no correction that no preview has shown" guards that.
 
-**Left to try.** Hold the button until a preview that was asked for after the revert is on screen.
+**Its fix.** A choice yields only to another reviewer's unseen `keep`. `previewed` stays the version that was shown, so unseen corrections are still spared.

@@ -9,3 +9,5 @@ Found by a tester of the clients, at 223dd08.
 **Fix.** The texts are compared without the run's later moves, and an edit whose words still show anywhere is not undone. One that its author's own reverts hold is.
 
 **Test.** `user_mcp_repeat_after_move.py`.
+
+**Second try.** The fix's tester found that it made a repeat redo an edit which a reviewer had reverted too, so all who hold the edit must be its author. A sentence that is deleted and written back is a move, so the present text is compared as well. `user_mcp_repeat_after_reverts.py`.

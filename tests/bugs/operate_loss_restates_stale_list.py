@@ -28,10 +28,10 @@ share(OPEN, ["ada"])
 time.sleep(3)
 share(GRANT, ["ada", "max"])
 share(OPEN, None)
-words = dict(zip(docs, ["sixtyish", "fortyish", "ninetyish"]))
+words = dict(zip(docs, ["sixtyish", "fortyish", "ninetyish"], strict=True))
 [edit(P[0], ADA, doc, "30", word) for doc, word in words.items()]
 share(SHUT, ["ada"])
-time.sleep(float(os.environ.get("WAIT", 0.3)))
+time.sleep(float(os.environ.get("WAIT", "0.3")))
 (stop if os.environ.get("CONTROL") else kill)(*P)
 [flip(p, word.encode()) for p in P for word in words.values()]
 start(P, P)

@@ -47,4 +47,13 @@ for case in revert, undo, settlement:
     if second["complete"] and (got := text(P, doc)) != wanted:
         bad = True
         print(f"{case.__name__}: complete with {len(second['docs'])} documents, {got!r} for {wanted!r}")
+
+doc, _ = new(P, ADA, "Pay within 30 days.")
+eves = ok(P, token("eve"), doc + "/reverts", {"run": run(ADA, "30", "45")})["revert"]
+ok(P, token("max"), f"{doc}/reverts/{eves}/undo", {})
+for author in "max", "eve":
+    ok(P, BEN, "/sweeps", {"author": author})
+if (got := text(P, doc)) != "Pay within 45 days.":
+    bad = True
+    print(f"a revert that the sweep of another author put back: {got!r}")
 verdict(bad)

@@ -194,7 +194,7 @@ test("a second choice stands although the preview has yet to catch up with the r
   await ana.button("Take back this change").click();
   await ana.shows(/./, ".receipt");
   const text = await settled();
-  stillFails(() => expect(text).toBe("Pay within 30 days."));
+  expect(text).toBe("Pay within 30 days.");
 });
 
 test("but it deletes no correction that no preview has shown", async () => {

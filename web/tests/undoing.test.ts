@@ -119,7 +119,6 @@ test.for([1, 2])(
     await ana.press("Control+v");
     await world.agreeOn(fees + law + term, doc, tabs);
     await ana.saved();
-    ana.network.delayMs = 500;
     for (const key of ["Control+z", "Control+y"]) for (let time = 0; time < times; time++) await ana.press(key);
     await ana.place("Fees");
     await ana.type("!");

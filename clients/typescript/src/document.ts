@@ -29,7 +29,9 @@ const unit = "utf16";
 const readAt = new WeakMap<string[], string>();
 
 function dated<T extends { version: string; spots: replies.Spot[] }>(reply: T): T {
-  for (const spot of reply.spots) readAt.set(spot.ids, reply.version);
+  // The revert itself changes the places that its dry run listed.
+  const isDryRun = "revert" in reply && reply.revert === null;
+  for (const spot of isDryRun ? [] : reply.spots) readAt.set(spot.ids, reply.version);
   return reply;
 }
 

@@ -207,7 +207,9 @@ pub async fn is_undone(handle: &Handle, change: ChangeId) -> Result<bool> {
     handle
         .on_copy(move |copy| {
             let [before, after, now] = copy.texts_around(&change)?;
-            Ok(retract_prose::is_undone(&before, &after, &now) && !copy.still_adds_words(&change)?)
+            // A sentence that is deleted and written back is a move too.
+            let has_gone_back = [now, copy.text()].iter().any(|now| retract_prose::is_undone(&before, &after, now));
+            Ok(has_gone_back && !copy.still_adds_words(&change)?)
         })
         .await
 }

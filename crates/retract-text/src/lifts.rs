@@ -61,12 +61,18 @@ impl Document {
         self.reverts().filter(|&revert| is_cancelled(revert)).filter_map(lift).collect()
     }
 
-    /// The undo of a lift is no decision of its own, and stands for the step that it puts back. Any other step is itself.
+    /// The undo of a lift, and the lift of an undo, are no decisions of their own. They stand for the step that they
+    /// put back. Any other step is itself.
     fn step_put_back(&self, step: RunId) -> RunId {
         let is_lift = |&undo: &RunId| {
             let effects = self.history.find_run(undo).map(|run| self.history.effects(self.history.opening(run)));
             effects.is_ok_and(|effects| effects.iter().any(|effect| matches!(effect, Effect::Op(Link::Judges, _))))
         };
-        self.undone_by_undo(step).filter(is_lift).and_then(|lift| self.undone_by_undo(lift)).unwrap_or(step)
+        let is_older = |one, other| self.history.find_run(one).ok() < self.history.find_run(other).ok();
+        let put_back = |&step: &RunId| {
+            let undo = self.undone_by_undo(step).filter(|undo| is_lift(undo) || is_lift(&step))?;
+            self.undone_by_undo(undo).filter(|&earlier| is_older(earlier, step))
+        };
+        std::iter::successors(Some(step), put_back).last().unwrap_or(step)
     }
 }

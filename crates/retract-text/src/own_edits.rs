@@ -10,9 +10,10 @@ impl Document {
         Ok(self.has_edits(&self.beyond(self.find_edit_run(run)?, &self.cuts_at(version)?)))
     }
 
-    /// Whether a change's run has edits that the change had not seen. Costs in proportion to the changes since.
+    /// Whether a change's run has operations that the change had not seen. Costs in proportion to the changes since.
     pub fn has_later_edits(&self, change: &ChangeId) -> Result<bool, Error> {
-        self.lacks_edits_of(&(*change).into(), change.run)
+        // Writing a deleted sentence back in its place only withdraws the deletion, and writes nothing.
+        Ok(!self.beyond(self.find_edit_run(change.run)?, &self.cuts_at(&(*change).into())?).edits.is_empty())
     }
 
     /// Whether a change was made on more than `base` and its run's opening. Costs in proportion to the changes between.
@@ -23,12 +24,15 @@ impl Document {
         Ok(graph.parents(history.find_change(change)?.1).iter().any(|&parent| !graph.reaches(&known, parent)))
     }
 
-    /// Whether a change stands taken back by reverts of its own author.
+    /// Whether a change stands taken back by reverts that its own author alone has made.
     pub fn is_reverted_by_its_author(&self, change: &ChangeId) -> Result<bool, Error> {
         let (history, view, own) = (&self.history, self.view(), self.target_of(change)?);
         let (run, edits) = (history.run(own.run), view.edits_in(&own));
         let by_author = |op: Op| history.run_of(op.chain).opening.signature.author == run.opening.signature.author;
-        let is_own = |&&target: &&u32| view.level(target) % 2 == 1 && view.level_writer(target).is_some_and(by_author);
+        let is_own = |&&target: &&u32| {
+            let mut writers = history.uses(target).levels.iter().filter(|(_, level)| *level == view.level(target));
+            view.level(target) % 2 == 1 && writers.all(|&(op, _)| by_author(op))
+        };
         let held = run.targets.iter().filter(is_own).flat_map(|&it| history.target_ops(&history.targets[it as usize]));
         let held = Ops::normalize(held);
         let is_held = |ops: &Ops| held.iter().map(|other| other.overlap(*ops)).sum::<u32>() == ops.len();

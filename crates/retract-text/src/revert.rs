@@ -33,7 +33,7 @@ impl Document {
             let (targets, mut levels) = (document.select(selection)?, Operation::default());
             let lifted = document.lifted_by(selection, &targets);
             let mut repairs = document.repairs_for(&targets, &document.odd_ones(&lifted));
-            let decisions = document.decisions(&targets, choices, &mut repairs)?;
+            let decisions = document.decisions(&targets, (choices, Some(&signature.author)), &mut repairs)?;
             let is_of_author = matches!(selection, Selection::Author(_));
             if !decisions.is_empty() && !targets.iter().any(|target| document.view().is_raised(target)) {
                 return document.settle_anew(decisions, signature, key);
@@ -70,7 +70,7 @@ impl Document {
     pub fn try_planning(&mut self, selection: &Selection, choices: &Choices) -> Result<(), Error> {
         let targets = self.select(selection)?;
         let mut repairs = self.repairs_for(&targets, &self.odd_ones(&self.lifted_by(selection, &targets)));
-        self.decisions(&targets, choices, &mut repairs).map(drop)
+        self.decisions(&targets, (choices, None), &mut repairs).map(drop)
     }
 
     /// Ends what agents chose to keep of a target that stands taken back already. They answer to their reviewers.
@@ -166,7 +166,7 @@ impl Document {
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let repairs = self.repairs_for(&targets, &lifted);
         let contested = self.view().contested(&targets, &repairs);
-        let is_plain = self.decisions(&targets, choices, &mut Vec::new())?.is_empty() && repairs.is_empty();
+        let is_plain = self.decisions(&targets, (choices, None), &mut Vec::new())?.is_empty() && repairs.is_empty();
         let (report, hunks) = if is_plain && !has_choices {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
             let report = self.view().supposed_report(&targets);

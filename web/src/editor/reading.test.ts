@@ -46,6 +46,7 @@ test.for([
   ["The **<Fees** and _Taxes>_ are due", "Charges", "The **Charges** are due"],
   ["The **<Fees** and **Taxes> and Dues** are due", "Charges", "The **Charges and Dues** are due"],
   ["The ***<Fees** and Taxes>* are due", "Charges", "The ***Charges*** are due"],
+  ["The _<Fees_ and **Taxes> and Dues** are due", "Charges", "The _Charges_ **and Dues** are due"],
   ["See [<Terms](a) and [Policy>](b).", "Rules", "See [Rules](a)."],
   ["It is **<not>** due", "", "It is  due"],
   ["It is **_<not>_ yet** due", "", "It is ** yet** due"],

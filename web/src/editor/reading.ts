@@ -78,5 +78,7 @@ export function replacementFor([before, found, after]: [string, string, string],
     if (!length && (rest || opening.length || !takesCloser(mark))) break;
     closing.splice(0, Infinity, (rest = rest.slice(length)));
   }
-  return { insert: kept + closing.join("") + opening.join(""), left, right };
+  // A mark opens nothing before a space.
+  const spaces = opening.length ? /^ */.exec(after.slice(right))![0] : "";
+  return { insert: kept + closing.join("") + spaces + opening.join(""), left, right: right + spaces.length };
 }

@@ -32,7 +32,8 @@ class RevertOptions(TypedDict, total=False):
 
 
 def _dated(reply: WithSpots) -> WithSpots:
-    for spot in reply.spots:
+    # The revert itself changes the places that its dry run listed.
+    for spot in reply.spots if getattr(reply, "revert", True) else []:
         vars(spot)[READ_AT] = reply.version
     return reply
 

@@ -68,7 +68,7 @@ impl Document {
     pub(crate) fn decisions(
         &mut self,
         targets: &[Target],
-        choices: &Choices,
+        (choices, reviewer): (&Choices, Option<&str>),
         repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
         let view = self.view();
@@ -83,7 +83,7 @@ impl Document {
         let open: Vec<Target> = targets.iter().filter(is_open).cloned().collect();
         let previewed = choices.seen.as_ref().map(|seen| self.previewed(&open, (&named, choices.contested), seen));
         let previewed = previewed.transpose()?.flatten();
-        decisions.extend(self.view().choosing(open, choices, (&named, previewed.as_ref()), repairs)?);
+        decisions.extend(self.view().choosing(open, (choices, reviewer), (&named, previewed.as_ref()), repairs)?);
         Ok(decisions)
     }
 }
@@ -108,7 +108,7 @@ impl View<'_> {
     fn choosing(
         self,
         open: Vec<Target>,
-        choices: &Choices,
+        (choices, reviewer): (&Choices, Option<&str>),
         (named, previewed): (&Named, Option<&Previewed>),
         repairs: &mut Vec<Operation>,
     ) -> Result<Vec<Decision>, Error> {
@@ -121,8 +121,9 @@ impl View<'_> {
         let mut decide = |survey: &Survey, passage: &Traced, choice, is_skimmed| {
             let kept = survey.edits_by_target(&passage.edits).into_iter().find(|(_, it)| !self.is_raised(it));
             if let Some((edits, _)) = kept {
-                // A `keep` that this reviewer had not seen beats their choice.
-                if choice == Choice::Keep || self.sparers(&edits).into_iter().any(is_unseen) {
+                // Another's `keep` that this reviewer had not seen beats their choice.
+                let is_others = |op: &Op| reviewer != Some(&history.run_of(op.chain).opening.signature.author);
+                if choice == Choice::Keep || self.sparers(&edits).into_iter().filter(is_others).any(is_unseen) {
                     return;
                 }
                 reopened.extend(edits.edits);
