@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import type { RevertReply } from "../src/api/types";
-import { stillFails, type Tab, World } from "./browser";
+import { type Tab, World } from "./browser";
 
 const world = World.forEachTest();
 const PAY = "The Hirer will pay each invoice within 30 days.";

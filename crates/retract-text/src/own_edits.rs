@@ -1,6 +1,6 @@
 //! What a run has itself written beyond one of its changes, or beyond a version.
 
-use crate::checkout::Watch;
+use crate::checkout::{Standing, Watch};
 use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
 use crate::{ChangeId, Document, Error, RunId, Version};
 
@@ -47,8 +47,17 @@ impl Document {
         let [all, later] =
             [&history.graph.parents(last)[..], &[last]].map(|heads| self.beyond(own.run, &history.cuts(heads)));
         let moves = if self.moves_in(&own).is_empty() { self.moves_in(&later) } else { Vec::new() };
-        let moves = Target { edits: Ops::normalize(moves), ..own };
-        Ok([all, later, moves].map(|target| self.text_without(target)))
+        let is_withdrawn = |ops: &Ops| self.view().standings_of(*ops).all(|it| it.0 == Standing::Withdrawn);
+        let edits = self.view().edits_in(&own);
+        let was_withdrawn = !edits.is_empty() && edits.iter().all(is_withdrawn);
+        let parents: Version = history.graph.parents(last).iter().map(|&parent| history.id(parent).head()).collect();
+        let now = self.text_without(Target { edits: Ops::normalize(moves), ..own });
+        Ok(if was_withdrawn {
+            // A paste has ended its cut for good, so only the past shows what that did.
+            [self.text_at(&parents)?, self.text_at(&(*change).into())?, now]
+        } else {
+            [self.text_without(all), self.text_without(later), now]
+        })
     }
 
     /// Whether words that a change wrote still show, wherever they are by now.
