@@ -14,3 +14,7 @@ The order for a laptop is voided by the neighbours of a server whose visitor it 
 **Tests.** `an_order_is_void_if_it_counted_on_…`, `so_is_one_for_a_laptop_…`, `but_an_order_that_all_have_seen_through_…`, `operate_drain_before_lost_disk_returns.py`.
 
 **Cost.** If any server was off during such an order, or restarts before it has confirmed its copies, the machine is listed as down again and needs the flag.
+
+**A hole in that fix,** found by a breaker. The new disk confirmed its copies for its own loss before it heard of the order, which had a lower number. After one more restart the order looked seen through.
+A server now notes no number while it has an unmet server. Tests: `an_order_is_void_also_if_…`, `operate_new_disk_restarts_before_it_hears.py`.
+Cost: if it then dies too, it needs the flag.

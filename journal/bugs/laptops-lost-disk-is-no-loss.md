@@ -14,3 +14,6 @@ A disk that is put back to a copy from its last run looks like a restart. So whe
 
 **Cost.** Every server has its copies confirmed after such a loss, and an altered laptop can cause that at will.
 A server that died as a pinned laptop went off needs the flag once that laptop has restarted. `nor_is_a_cluster_that_has_given_a_machine_up` now passes it.
+
+**Wrong at first.** Only the server that numbered the loss voided an order, and only if it held a pin. A breaker showed that, and the copy from the last run, with `operate_laptops_new_disk_joins_elsewhere.py`
+and `operate_laptop_is_put_back.py`. The neighbours' rule closes both.

@@ -148,7 +148,12 @@ impl Node {
         }
     }
 
+    /// The number also answers for lower ones that this server has not heard of, and one of those may be the order that
+    /// gives up an unmet server. A later life must still find that void.
     fn end_showing_if_done(&mut self) {
+        if !self.own_entry().is_laptop() && (self.knowledge.losses.is_roster_old || !self.roster.unmet.is_empty()) {
+            return;
+        }
         if let Some(showing) = self.knowledge.losses.showing.take_if(|showing| showing.docs.is_empty()) {
             let mut own = self.own_entry().clone();
             own.marks.shown = showing.loss;

@@ -732,3 +732,34 @@ fn a_laptop_that_was_given_up_and_stays_linked_is_not_let_in_again_by_a_restart(
     cluster.pass(4_000);
     assert!(cluster.node("ben").members().all(|member| !member.is_laptop()));
 }
+
+#[test]
+fn an_order_is_void_also_if_the_new_disk_has_restarted_or_was_replaced_before_it_heard() {
+    for is_replaced in [false, true] {
+        let mut cluster = five();
+        cluster.written("ada", creation(DOC, "Pay.", None), 1_000).unwrap();
+        cluster.pass(5_000);
+        let homes = cluster.holders(DOC);
+        let rest = Vec::from_iter(FIVE.into_iter().filter(|name| !homes.contains(name)));
+        for near in [homes[0], homes[1], rest[0]] {
+            [homes[2], rest[1]].into_iter().for_each(|far| cluster.cut(near, far));
+        }
+        cluster.append_saved(homes[0], DOC, " Mine.");
+        homes[..2].iter().for_each(|name| cluster.power_off(name));
+        cluster.pass(3_000);
+        cluster.drain(homes[2], homes[0]).unwrap();
+        cluster.pass(1_000);
+        cluster.peer(homes[1]).config.join = vec![rest[0].into()];
+        cluster.restart_with(homes[1], MemoryDisk::default());
+        cluster.pass(8_000);
+        let disk = if is_replaced { MemoryDisk::default() } else { cluster.peer(homes[1]).disk.durable_copy() };
+        cluster.restart_with(homes[1], disk);
+        cluster.pass(3_000);
+        cluster.heal();
+        assert!((0..60).all(|_| (cluster.pass(100), !says_safe(&mut cluster, homes[2])).1), "{is_replaced}");
+        cluster.start(homes[0]);
+        cluster.pass(6_000);
+        assert!(says_safe(&mut cluster, homes[2]));
+        assert_eq!(cluster.read(homes[2], DOC).unwrap(), "Pay. Mine.");
+    }
+}
