@@ -8,8 +8,8 @@ import os
 import shutil
 import time
 
-from _known import ADMIN, cluster, cut, give_up, heal, need, settle, status, text, until
-from _peers import call, new, ok, token, verdict
+from _known import ADMIN, cluster, cut, give_up, heal, settle, status, text, until
+from _peers import new, ok, token, verdict
 
 P, ADA = cluster(5), token("ada")
 doc, _ = new(P[0], ADA, "Pay in 30 days.")
