@@ -149,7 +149,8 @@ impl Node {
     pub(crate) fn compare_digests(&mut self, from: PeerId, previous: Beat, beat: Beat) {
         let (own, stamp, now_ms) = (self.digests.total(from), self.stamp(), self.now.steady_ms);
         let same_ring = beat.vouch.epoch == self.ring.epoch();
-        let Some(link) = self.links.open.get_mut(&from) else { return };
+        // An old digest can match although the far end has since told of more.
+        let Some(link) = self.links.open.get_mut(&from).filter(|link| !link.is_overtaken) else { return };
         let comparison = &mut link.comparison;
         let quiet =
             std::mem::replace(&mut comparison.own_digest_at_last_beat, own) == own && previous.docs == beat.docs;
@@ -253,6 +254,8 @@ impl Node {
     pub(crate) fn on_have(&mut self, from: PeerId, doc: DocId, Held { version, is_whole }: Held, order: Order) {
         let is_server = self.links.is_server(from);
         let is_held = self.holds(doc, &version);
+        let order =
+            if self.links.open.get(&from).is_some_and(|link| link.is_overtaken) { Order::Unknown } else { order };
         if is_server && !is_held {
             self.note_due(doc, from, Version::clone(&version), order);
         }

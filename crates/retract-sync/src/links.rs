@@ -40,6 +40,9 @@ pub(crate) struct Link {
     pub refused: BTreeSet<DocId>,
     /// The prompt frame that should arrive next. Any other shows that something may be lost.
     pub expected: u32,
+    /// One past the greatest number that a prompt frame has had, and whether the last one's was lower.
+    newest: u32,
+    pub is_overtaken: bool,
     sent: u32,
     frame: Vec<u8>,
     due_ms: Option<u64>,
@@ -63,6 +66,8 @@ impl Link {
             grants: BTreeMap::new(),
             refused: BTreeSet::new(),
             expected: 0,
+            newest: 0,
+            is_overtaken: false,
             sent: 0,
             frame: Vec::new(),
             due_ms: None,
@@ -169,6 +174,8 @@ impl Links {
         } else if let Some(header) = whole {
             link.comparison.trusted &= header.number == link.expected;
             link.expected = header.number.wrapping_add(1);
+            link.is_overtaken = header.number.wrapping_sub(link.newest).cast_signed() < 0;
+            link.newest = if link.is_overtaken { link.newest } else { link.expected };
             let clock = self.now_ms as u16;
             link.far_clock = Some(header.clock.wrapping_sub(clock));
             if let Some(echo) = header.echo {

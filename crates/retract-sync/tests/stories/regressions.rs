@@ -214,3 +214,29 @@ fn a_mended_copy_of_a_restricted_document_is_restricted() {
     assert_eq!(cluster.read("cyd", doc).unwrap(), "Pay.");
     assert_eq!(cluster.node("cyd").summary(doc).unwrap().access, ["lawyer"]);
 }
+
+#[test]
+fn an_announcement_that_was_overtaken_settles_no_later_one() {
+    let mut cluster = Cluster::of(&["ada", "ben", "cyd"]);
+    let doc = cluster.create("ada", "Old");
+    cluster.pass(5_000);
+    let run = cluster.open_run("ada", doc, "amy");
+    cluster.pass(1);
+    cluster.append("ada", doc, "amy", Some(run), " one");
+    cluster.pass(5);
+    // Cyd has the first edit. Word of that is slow, and so is the second edit.
+    cluster.peer("cyd").receives_late_ms = 2_000;
+    cluster.pass(900);
+    let sent_ms = cluster.now().steady_ms;
+    cluster.append("ada", doc, "amy", Some(run), " two");
+    cluster.pass(5);
+    cluster.peer("cyd").receives_late_ms = 0;
+    while cluster.node("cyd").status().behind == 0 {
+        cluster.pass(1);
+    }
+    cluster.peer("cyd").receives_late_ms = 2_000;
+    while cluster.now().steady_ms < sent_ms + 1_990 {
+        assert_eq!(cluster.node("cyd").status().behind, 1);
+        cluster.pass(1);
+    }
+}
