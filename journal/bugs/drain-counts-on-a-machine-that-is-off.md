@@ -18,3 +18,6 @@ The order for a laptop is voided by the neighbours of a server whose visitor it 
 **A hole in that fix,** found by a breaker. The new disk confirmed its copies for its own loss before it heard of the order, which had a lower number. After one more restart the order looked seen through.
 A server now notes no number while it has an unmet server. Tests: `an_order_is_void_also_if_…`, `operate_new_disk_restarts_before_it_hears.py`.
 Cost: if it then dies too, it needs the flag.
+
+**Open.** `status` can say Safe a moment before each server has stored that it saw the order through. A restart just then lists the machine as down again, and nothing is lost: `a_power_cut_the_moment_after_safe_voids_no_order`.
+Safe could wait for that mark. That was not tried.

@@ -763,3 +763,17 @@ fn an_order_is_void_also_if_the_new_disk_has_restarted_or_was_replaced_before_it
         assert_eq!(cluster.read(homes[2], DOC).unwrap(), "Pay. Mine.");
     }
 }
+
+#[test]
+#[should_panic(expected = "open: drain-counts")]
+fn a_power_cut_the_moment_after_safe_voids_no_order() {
+    let mut cluster = five();
+    cluster.power_off("eve");
+    cluster.pass(3_000);
+    cluster.drain("ada", "eve").unwrap();
+    assert!((0..100).any(|_| says_safe(&mut cluster, "ada")));
+    FIVE[..4].iter().for_each(|name| cluster.power_off(name));
+    FIVE[..4].iter().for_each(|name| cluster.start(name));
+    cluster.pass(6_000);
+    assert!(says_safe(&mut cluster, "ada"), "open: drain-counts");
+}
