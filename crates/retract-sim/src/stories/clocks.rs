@@ -1,7 +1,7 @@
 //! Sweeps that are begun across a cut while clocks are wrong, and resumed after the heal.
 
 use http::Method;
-use retract_api::{EditReply, Sweep};
+use retract_api::{Draining, EditReply, Sweep};
 use retract_service::access::Kind;
 use retract_store::Options;
 use retract_sync::Tuning;
@@ -76,7 +76,7 @@ fn assert_sweep(writer: usize, sweeper: usize, clocks: [Fault; 4], doubted: Opti
             pass(sim, 1).await;
             let text = if doubted == Some(0) { "Pay in 60 weeks." } else { "Pay in 30 weeks." };
             assert_eq!(texts(ada, doc).await, [text; 3], "{why}");
-            assert_eq!(resumed.complete, doubted.is_none(), "{resumed:?}");
+            assert_eq!(resumed.complete, doubted.is_none(), "{why} {resumed:?}");
             if let Some(which) = doubted {
                 let message = &resumed.docs[0].error.as_ref().unwrap().message;
                 assert!(message.contains(&runs[which]) && !message.contains(&runs[1 - which]), "{message}");
@@ -165,6 +165,39 @@ fn a_sweep_leaves_a_later_run_on_a_slow_server_although_those_that_answered_have
 #[should_panic = "open: later work goes"]
 fn a_sweep_leaves_a_later_run_on_a_slow_server_that_is_then_put_right_with_a_restart() {
     assert_sweep(0, 1, [&|sim| slow(sim, 0), NONE, NONE, &repair], Some(1), "open: later work goes");
+}
+
+#[test]
+#[should_panic = "open: never complete"]
+fn a_sweep_that_is_begun_alone_is_completed_if_its_server_restarts_after_a_later_run() {
+    assert_sweep(1, 0, [NONE, NONE, NONE, &|sim| restart(sim, 0)], None, "open: never complete");
+}
+
+#[test]
+#[should_panic = "open: never complete"]
+fn a_sweep_that_is_begun_alone_is_completed_once_its_server_is_given_up() {
+    play(async |sim, ada| {
+        add_machine(sim, &setup(Tuning::default(), Options::default()), None);
+        pass(sim, 10).await;
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[0], 1);
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+        let name = ada.require::<Sweep>(0, &start).await.unwrap().sweep.unwrap();
+        cut_off(sim, &[0], -1);
+        pass(sim, 10).await;
+        sim.world().stop(0, false);
+        pass(sim, 10).await;
+        let drain = Request::post("/v1/cluster/drain", json!({"machine": "m0"}));
+        assert!(Client::new(sim, "operator", Kind::Admin).require::<Draining>(1, &drain).await.unwrap().given_up);
+        pass(sim, 30).await;
+        let edit = Request::post_in(doc, "/edits", json!({"edits": [{"find": "days", "replace": "weeks"}]}));
+        agent.require::<EditReply>(1, &edit).await.unwrap();
+        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
+        let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
+        assert!(resumed.unreachable.is_empty() && resumed.docs.iter().all(|doc| doc.revert.is_none()), "{resumed:?}");
+        assert!(resumed.complete, "open: never complete {resumed:?}");
+    });
 }
 
 /// A sweep misses a server. A slow laptop then begins a run, and the sweep is resumed.
