@@ -39,6 +39,17 @@ The story that replaces it has a slow clock, and failed before. Cost: up to 4 KB
 **Titles, sharing and new documents.** A change of attributes is a stint like a revert. It gets an empty mark at the start: `renamed`, `shared` or `created`. An import can name no token, since a retry
 must build the same bytes. So a peer that misses a home or a neighbour follows it with an attribute that does, and the reply's version is then that change's. Writing it always would cost every document a change.
 
-**Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right before that, or is a laptop's. Ages are not stored, and after a restart only the peer that gave a date can tell one.
+**What that fix broke.** Its tester found three faults, which all came from believing one server's wall clock.
+
+- A server that returned with a slow clock corrected every date that it had ever given, and so marked closed, saved runs. It now corrects only a stint that was unsaved when it heard, and whose date its clock has reached.
+  Correcting all that the present process has dated would not do: a virtual machine that is paused and resumed is slow within one process, and cannot tell.
+- A slow server that restarted with the right time believed the date of its copy's growth, and cleared an open run's marks. That date now vouches for unsaved changes only if the steady clock had the first of them before the revocation.
+- Holders that had restarted had no age, so they said nothing of what they held, and a stale holder's word stood. For saved work the date alone now suffices.
+
+Tests: `a_server_that_returns_with_a_slow_clock_marks_no_earlier_run`, `a_slow_server_that_restarts_with_the_right_time_hides_no_edit_of_an_open_run` and
+`a_holder_that_was_down_marks_nothing_that_the_others_had_saved_before_they_restarted`. Cost: two cases are again as they were before ages. A slow server's closed run escapes if it is saved
+before the server hears. And an open run's earlier, unsaved edits are marked if their server restarts between the revocation and hearing of it.
+
+**Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right or the run is saved before that, or if the clock is a laptop's. Ages are not stored, and after a restart only the peer that gave a date can tell one.
 That one corrects no clock: a first form let it, and a peer that started with a fast clock would have had closed runs marked.
-Earlier edits of an open run are still marked if every server that held them took other changes after the revocation, and restarted or unloaded the document before it heard. A new document gets no mark if its peer reached all its neighbours, and they too had not heard.
+Earlier edits of an open run are still marked if every server that held them took other changes after the revocation, and restarted or unloaded the document before it heard. A new document gets no mark if its peer reached all its neighbours, and they too had not heard, or if it had yet to notice a cut.

@@ -259,6 +259,18 @@ impl Document {
         runs.into_iter().flat_map(stints).filter(|(_, stint)| test(&stint.by)).collect()
     }
 
+    /// How many operations this replica had before so many latest changes.
+    pub fn operations_before_last(&self, changes: u64) -> u64 {
+        let graph = &self.history.graph;
+        let starts = std::iter::successors(Some(graph.len), |end| Some(graph.change_of(end.checked_sub(1)?).start));
+        starts.zip(0..=changes).last().map_or(0, |(start, _)| start.into())
+    }
+
+    /// Whether this replica had all of a stint when it held so many operations.
+    pub fn held_whole(&self, stint: &Stint, held: u64) -> bool {
+        stint.ends(&self.history).into_iter().all(|(op, _)| u64::from(self.history.lv(op)) < held)
+    }
+
     /// Whether a change that has just been written with a token begins a stint.
     pub fn needs_handover(&self, change: ChangeId, token: Option<TokenId>) -> bool {
         let history = &self.history;

@@ -1,6 +1,6 @@
 //! What a revoked token does on a server that has not heard.
 
-use retract_api::{DocCreated, EditReply, Places, Why};
+use retract_api::{DocCreated, EditReply, Places, RunOpened, Why};
 use retract_service::access::Kind;
 use retract_sync::DocId;
 use serde_json::{Value, json};
@@ -9,6 +9,7 @@ use super::claims::cut_off;
 use super::{pass, play, terms};
 use crate::calls::{Client, Request, name};
 use crate::tasks::Sim;
+use crate::world::MS;
 
 async fn revoke(sim: &Sim, peer: usize, bearer: &Client) {
     let revoke = Request::post("/v1/tokens/revoke", json!({"token": bearer.claims.id}));
@@ -55,6 +56,57 @@ fn a_wrong_clock_hides_no_run_of_a_revoked_token_and_marks_no_earlier_one() {
             assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "{peer} {restarts}");
         });
     }
+}
+
+#[test]
+fn a_server_that_returns_with_a_slow_clock_marks_no_earlier_run() {
+    // After the longer absence, its clock reads later than the run's date.
+    for (is_saved, away_s) in [(true, 3), (true, 70), (false, 3)] {
+        play(async move |sim, ada| {
+            let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+            pass(sim, 1).await;
+            cut_off(sim, &[2], i32::from(!is_saved));
+            write(&eve, doc, "Pay", "Settle").await;
+            pass(sim, 10).await;
+            sim.world().stop(2, false);
+            revoke(sim, 0, &eve).await;
+            pass(sim, away_s).await;
+            sim.world().peers[2].set_skew(-60_000);
+            cut_off(sim, &[2], -i32::from(!is_saved));
+            sim.world().start(2);
+            pass(sim, 15).await;
+            marks(ada, doc).await;
+            pass(sim, 2).await;
+            assert_eq!(marks(ada, doc).await, [], "{is_saved} {away_s}");
+        });
+    }
+}
+
+#[test]
+fn a_slow_server_that_restarts_with_the_right_time_hides_no_edit_of_an_open_run() {
+    play(async |sim, ada| {
+        sim.world().peers[2].set_skew(-60_000);
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        let open = Request::post_in(doc, "/runs", json!({"label": "Work"}));
+        let run = eve.require::<RunOpened>(0, &open).await.unwrap().run;
+        let edit = |find, replace| {
+            let edit = json!({"run": run, "edits": [{"find": find, "replace": replace}], "wait_ms": 300});
+            Request::post_in(doc, "/edits", edit)
+        };
+        eve.require::<EditReply>(0, &edit("Pay", "Settle")).await.unwrap();
+        pass(sim, 1).await;
+        cut_off(sim, &[2], 1);
+        pass(sim, 3).await;
+        revoke(sim, 0, &eve).await;
+        eve.require::<EditReply>(2, &edit("days", "years")).await.unwrap();
+        pass(sim, 10).await;
+        sim.world().stop(2, false);
+        sim.world().peers[2].set_skew(0);
+        sim.world().start(2);
+        cut_off(sim, &[2], -1);
+        pass(sim, 15).await;
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())]);
+    });
 }
 
 #[test]
@@ -106,5 +158,40 @@ fn a_slow_clock_that_is_put_right_before_its_server_hears_hides_no_run() {
         cut_off(sim, &[2], -1);
         pass(sim, 15).await;
         assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "open: known-10");
+    });
+}
+
+#[test]
+#[should_panic = "open: known-10"]
+fn a_slow_clock_hides_no_run_that_is_saved_before_its_server_hears() {
+    play(async |sim, ada| {
+        sim.world().peers[2].set_skew(-60_000);
+        let ((doc, _), eve) = (terms(ada).await, Client::new(sim, "eve", Kind::Person));
+        cut_off(sim, &[0], 1);
+        revoke(sim, 0, &eve).await;
+        write(&eve, doc, "days", "years").await;
+        pass(sim, 5).await;
+        cut_off(sim, &[0], -1);
+        pass(sim, 15).await;
+        assert_eq!(marks(ada, doc).await, [(Why::Unauthorized, "years.".into())], "open: known-10");
+    });
+}
+
+#[test]
+#[should_panic = "open: known-10"]
+fn a_new_document_is_marked_although_its_peer_has_yet_to_notice_that_it_is_cut_off() {
+    play(async |sim, ada| {
+        let eve = Client::new(sim, "eve", Kind::Person);
+        cut_off(sim, &[2], 1);
+        // It takes effect at once, and the reply waits for the silent server.
+        let (there, bearer) = (sim.clone(), eve.clone());
+        assert!(sim.within(100 * MS, async move { revoke(&there, 0, &bearer).await }).await.is_none());
+        let create = Request::post("/v1/docs", json!({"title": "Deed", "text": "Void.", "wait_ms": 300}));
+        let doc = name::<DocId>(&eve.require::<DocCreated>(2, &create).await.unwrap().id);
+        pass(sim, 5).await;
+        cut_off(sim, &[2], -1);
+        pass(sim, 15).await;
+        assert!(eve.ask::<Value>(2, &Request::get_in(doc, "/places"), None).await.result.is_err());
+        assert_eq!(marks(ada, doc).await, [(Why::Created, String::new())], "open: known-10");
     });
 }

@@ -22,6 +22,8 @@ const MOST_GROWTH: usize = 256;
 pub(crate) struct Vigil {
     /// How many operations it had then.
     operations: u64,
+    /// How many of those came before any change that was written here and was not saved.
+    saved: u64,
     /// What was known of revocations at the last look at all its runs. `None` if another is due.
     revocations: Option<usize>,
     /// When the copy was last seen incomplete. What it held before then says nothing.
@@ -37,9 +39,9 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub fn after_load(document: &Document, grown_ms: Option<u64>) -> Self {
-        let operations = document.operations();
-        Self { operations, stored: grown_ms.map(|grown_ms| (grown_ms, operations)), ..Self::default() }
+    pub fn after_load(document: &Document, grown_ms: Option<u64>, unsaved_changes: u64) -> Self {
+        let (operations, saved) = (document.operations(), document.operations_before_last(unsaved_changes));
+        Self { operations, saved, stored: grown_ms.map(|grown_ms| (grown_ms, operations)), ..Self::default() }
     }
 
     fn note_size(&mut self, now_ms: u64, operations: u64) {
@@ -56,11 +58,16 @@ impl Vigil {
 
     /// How many operations the copy surely had when a token was revoked. Its age and its date must agree on that, since
     /// the one can have been delayed on its way, and the other is from another clock.
-    fn held_at(&self, ending: Ending, now: Time) -> Option<u64> {
+    ///
+    /// A slow clock may have been put right since it dated `stored`. So what no other server has seen is taken
+    /// to be no older than `unsaved_since_ms`, which is by the steady clock.
+    fn held_at(&self, ending: Ending, now: Time, unsaved_since_ms: Option<u64>) -> Option<u64> {
         let by_date_ms = i128::from(now.steady_ms) - i128::from(now.unix_ms) + i128::from(ending.at_ms);
-        let then_ms = by_date_ms.min(ending.steady_ms?.into());
+        let then_ms = ending.steady_ms.map_or(by_date_ms, |it| by_date_ms.min(it.into()));
         let stored = self.stored.filter(|(grown_ms, _)| grown_ms.saturating_add(ending.behind_ms) <= ending.at_ms);
-        self.growth.iter().rfind(|(at_ms, _)| i128::from(*at_ms) <= then_ms).copied().or(stored).map(|(_, held)| held)
+        let most = if unsaved_since_ms.is_some_and(|it| i128::from(it) > then_ms) { self.saved } else { u64::MAX };
+        let seen = self.growth.iter().rfind(|(at_ms, _)| i128::from(*at_ms) <= then_ms);
+        seen.map(|(_, held)| *held).or(stored.map(|(_, held)| held.min(most)))
     }
 
     pub fn note_access_changed(&mut self) {
@@ -69,7 +76,7 @@ impl Vigil {
 
     /// A copy that was made at so many operations has taken the document's place.
     pub fn note_merge(&mut self, copied: u64) {
-        self.operations = self.operations.min(copied);
+        (self.operations, self.saved) = (self.operations.min(copied), self.saved.min(copied));
         self.growth.retain(|(_, operations)| *operations <= copied);
         self.note_access_changed();
     }
@@ -115,7 +122,7 @@ impl Replica {
         let Some(loaded) = self.loaded.as_deref_mut() else { return };
         let (vigil, operations) = (&mut loaded.vigil, loaded.document.operations());
         if !is_whole {
-            *vigil = Vigil { operations, partial_ms: cx.now.unix_ms, ..Vigil::default() };
+            *vigil = Vigil { operations, saved: vigil.saved, partial_ms: cx.now.unix_ms, ..Vigil::default() };
             return;
         }
         vigil.note_size(cx.now.steady_ms, operations);
@@ -126,6 +133,12 @@ impl Replica {
             let has_seen_all = vigil.revocations.replace(cx.endings.revision()) == Some(cx.endings.revision());
             let found = self.find_lapses(cx, if has_seen_all { held } else { 0 }, held);
             found.chunks(LAPSES_PER_CHANGE).for_each(|lapses| self.write_lapses(cx, lapses));
+        }
+        // Only now, since the link that brings a revocation also saves what has waited for it.
+        if self.unsaved().is_none()
+            && let Some(loaded) = self.loaded.as_deref_mut()
+        {
+            loaded.vigil.saved = operations;
         }
     }
 
@@ -154,9 +167,15 @@ impl Replica {
     ) -> Option<Lapse> {
         let (Loaded { document, vigil, activity, .. }, Ending { at_ms, behind_ms, .. }) = (self.in_memory(), ending);
         let heard_ms = ending.heard_ms.max(vigil.partial_ms).saturating_add(behind_ms);
-        let is_own = stint.by.origin.parse() == Ok(cx.me);
-        let revoked = Revoked { at_ms, heard_ms, slow_by_ms: if is_own { behind_ms } else { 0 } };
-        if let Some(then) = vigil.held_at(ending, cx.now).filter(|_| !revoked.is_prompt()) {
+        let is_saved = document.held_whole(stint, vigil.saved);
+        // The clock may have fallen behind since it dated the stint, so saved work keeps its dates. So does any whose
+        // date the clock has yet to reach.
+        let is_slow = !is_saved && stint.by.origin.parse() == Ok(cx.me) && stint.by.time_ms <= ending.heard_ms;
+        let revoked = Revoked { at_ms, heard_ms, slow_by_ms: if is_slow { behind_ms } else { 0 } };
+        let unsaved_since_ms = self.unsaved().map(|(since_ms, _)| since_ms);
+        // Without an age, nothing would show that the clock is slow.
+        let recalls = !revoked.is_prompt() && (is_saved || ending.steady_ms.is_some());
+        if let Some(then) = vigil.held_at(ending, cx.now, unsaved_since_ms).filter(|_| recalls) {
             // That is as good as having heard at once.
             return document.lapse_by_revocation(stint, Revoked { heard_ms: at_ms, ..revoked }, held.min(then), None);
         }

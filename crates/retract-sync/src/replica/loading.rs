@@ -140,7 +140,11 @@ impl Replica {
         cx.agenda.residency.memory_bytes += built.document.memory_bytes();
         cx.agenda.residency.room.note_weight(cx.doc, built.document.memory_bytes());
         self.loaded = Some(Box::new(Loaded {
-            vigil: Vigil::after_load(&built.document, self.summary.grown_ms()),
+            vigil: Vigil::after_load(
+                &built.document,
+                self.summary.grown_ms(),
+                self.unsaved().map_or(0, |(_, count)| count),
+            ),
             document: built.document,
             touched_ms: cx.now.steady_ms,
             unasked_for: wants_snapshot,

@@ -437,6 +437,29 @@ fn a_restart_of_all_holders_marks_no_run_that_was_left_open_long_before() {
     assert_eq!(story.marks(), [""; 0]);
 }
 
+#[test]
+fn a_holder_that_was_down_marks_nothing_that_the_others_had_saved_before_they_restarted() {
+    let mut story = Story::new();
+    story.cluster.add("dan", |_| {});
+    story.cluster.pass(20_000);
+    let holders = story.cluster.holders(story.doc);
+    let apart = story.cluster.names().into_iter().find(|name| !holders.contains(name)).unwrap();
+    let (up, down) = (&holders[..2], holders[2]);
+    let run = story.open(up[0], &eve());
+    story.replace(up[0], &eve(), run, "notice", "word");
+    story.cluster.pass(20_000);
+    story.cluster.power_off(down);
+    story.replace(up[0], &eve(), run, "100", "200");
+    story.cluster.pass(20_000);
+    up.iter().for_each(|name| story.restart(name));
+    story.revoke(apart, Revocation::Id(format!("{:016x}", 1)));
+    up.iter().for_each(|name| story.restart(name));
+    up.iter().for_each(|name| story.cluster.cut(down, name));
+    story.cluster.start(down);
+    story.cluster.pass(2_000);
+    assert_eq!(story.marks(), [""; 0]);
+}
+
 /// The marks after a cut-off holder has revoked the token of an open run that it lacks.
 fn marks_of_earlier_work(meanwhile: impl FnOnce(&mut Story)) -> Vec<String> {
     let mut story = Story::new();
