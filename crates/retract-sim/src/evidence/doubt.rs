@@ -86,12 +86,13 @@ impl World {
         }
     }
 
-    /// Damage to a file can be found at any later time.
+    /// Damage to a file can be found at any later time, and a dead machine becomes a loss when it is given up.
     fn may_be_awaited(&self, laptop: &Peer) -> bool {
         let visit = laptop.calm_us..laptop.stops_us.last().map_or(0, |off| off + SETTLING);
         let servers = self.peers.iter().filter(|it| !it.is_laptop());
         servers.flat_map(|it| &it.stops_us).any(|at| visit.contains(at))
             || self.was_data_lost_since(laptop.calm_us)
+            || self.audit.dead.is_some()
             || self.audit.tampered.iter().any(|&it| !self.peers[it].is_laptop())
     }
 
