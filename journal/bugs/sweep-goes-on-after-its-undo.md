@@ -10,4 +10,8 @@
 
 **Tests.** `a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_afterwards`, `sweep_goes_on_after_its_undo.py` and `sweep_undo_lifts_others_revert.py`.
 
+**Without the record.** A tester saw it once more with a `previewed` sweep. The undo ran on a server that the sweep's record had yet to reach, took the sweep to select nothing, and so left no note.
+Such an undo now leaves its note wherever the author has work in effect, and lists those documents as `restored`, also any that the sweep would not have touched.
+Tests: `an_undo_stops_a_sweep_whose_record_it_cannot_read`, and `sweep_goes_on_after_undo_without_record.py`, which showed it in 3 of 9 runs before and 0 of 6 after.
+
 **Cost.** One empty change and a second round trip in those documents. A resume after an undo no longer takes them back. By the code, a revert so large that it is planned on a copy can still land just after the note, until the undo is repeated.

@@ -134,7 +134,8 @@ impl Sweeper {
     async fn run_again(self, wait: Option<u64>) -> Result<Reply<Sweep>> {
         let scope = match self.plan.scope(&self.api).await {
             // An undo finds the sweep's reverts by their key, so it must not depend on a record that may be lost.
-            Err(_) if self.action == SweepAction::Undo => Scope::until(0),
+            // The record may also be on its way, so the sweep is called off wherever the author has work.
+            Err(_) if self.action == SweepAction::Undo => Scope::until(u64::MAX),
             scope => scope?,
         };
         let found = find(&self.api, &self.caller, &self.plan).await?;

@@ -84,3 +84,24 @@ fn a_sweep_that_is_undone_takes_back_nothing_in_a_document_that_it_reaches_after
         assert!(step(ada, &name, "resume").await.complete);
     });
 }
+
+#[test]
+fn an_undo_stops_a_sweep_whose_record_it_cannot_read() {
+    play(async |sim, ada| {
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        cut_off(sim, &[2], 1);
+        pass(sim, 5).await;
+        write(&agent, doc, "30", "60").await;
+        pass(sim, 1).await;
+        let look = Request::post("/v1/sweeps", json!({"author": "agent", "dry_run": true}));
+        let preview = ada.require::<Sweep>(0, &look).await.unwrap().preview;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "previewed": preview, "wait_ms": 300}));
+        let name = ada.require::<Sweep>(2, &start).await.unwrap().sweep.unwrap();
+        assert!(!step(ada, &name, "undo").await.complete);
+        cut_off(sim, &[2], -1);
+        pass(sim, 10).await;
+        assert!(step(ada, &name, "resume").await.complete);
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 60 days."; 3]);
+    });
+}
