@@ -52,8 +52,14 @@ If it is given up, so are all later ones.
 A breaker found that a sweep from an offline laptop was never complete on a server, which cannot read that clock and so doubted every later run. There the laptop's clock is now believed.
 Test: `a_sweep_that_is_begun_on_an_offline_laptop_is_completed_on_a_server`.
 
-**Still open.** If that laptop was slow, a resume on a server leaves earlier work. A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
-Doubting every run of a restarted server would keep a sweep from finishing after any crash. Each has a story.
+**A slow laptop.** That left earlier work if the laptop was slow. A server now tells a laptop the time when their link comes up, in one small message (`Clock`), and the laptop's sweep records how far it was behind.
+On a server, runs within that lag are in doubt. They are not taken, since the server that told the time may have been fast. A resume on the laptop settles them.
+Test: `a_server_names_earlier_work_that_a_slow_offline_laptops_sweep_leaves_in_doubt`, which replaces a story that wanted the server to take the run.
 
-A breaker found the mirror, which is open too: earlier work stays if a silent server's *fast* clock is put right with a restart (`sweep_misses_work_of_fast_clock_put_right.py`).
-Not tried: putting a run in doubt while it is dated after the present. That would help only until its date has passed.
+**A fast server that is put right with a restart.** A breaker found that earlier work on it stayed. A run that bears an earlier mark of its peer's, and is dated after the present process or setting began, had a fast clock, and is now in doubt.
+Right clocks give no such run. Tests: `sweep_misses_work_of_fast_clock_put_right.py` and `a_sweep_names_earlier_work_on_a_fast_server_that_is_put_right_with_a_restart`.
+Cost: some 20 bytes a server, for at most 64, in each step of a sweep that missed a server and meets later work.
+
+**Still open.** Earlier work stays if the slow laptop has met no server since its process began, or if the fast server's last restart came after the run's date. All that the resume then sees is the same as with right clocks and a later run.
+It would take clock readings that are kept on disk. A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
+Doubting every run of a restarted server would keep a sweep from finishing after any crash. Each has a story.

@@ -5,7 +5,6 @@ CONTROL=1 restarts it with its clock still fast.
 """
 
 # needs: cc
-# open: load-9
 
 import os
 import time

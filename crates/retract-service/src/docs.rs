@@ -154,6 +154,8 @@ pub struct Found {
     pub slow_clocks: Vec<SlowClock>,
     /// This peer, if it is one. No other laptop's clock is read.
     pub laptop: Option<PeerId>,
+    /// As [`Node::clock_lag_ms`].
+    pub lag_ms: u64,
 }
 
 async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
@@ -194,6 +196,7 @@ async fn find(api: &Api, caller: &Caller, filter: Filter) -> Result<Found> {
         slowest_clock_ms,
         slow_clocks,
         laptop: api.core.peek(|node| node.profile().owner.is_some().then(|| node.id())),
+        lag_ms: api.core.with(|node, now| node.clock_lag_ms(now)),
     })
 }
 

@@ -138,6 +138,7 @@ impl Node {
         self.introduce_to(peer);
         self.begin_visit(peer);
         self.ask_for_revocations(peer);
+        self.tell_the_time(peer);
         self.beat(peer);
         self.confirm_unsaved_with(peer);
         self.advance_all_requests();

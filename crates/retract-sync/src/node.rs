@@ -365,6 +365,7 @@ impl Node {
                 Message::AskRevocations { stamp, digest, count } => self.on_ask_revocations(from, stamp, digest, count),
                 Message::Revocations { stamp, revoked } => self.on_revocations(from, stamp, revoked),
                 Message::Visitors(visitors) => self.on_visitors(from, visitors),
+                Message::Clock { unix_ms } => self.on_clock(from, unix_ms),
                 Message::Survey { id, question } => self.on_survey(from, id, question),
                 Message::Report { id, number, report } => self.on_report(from, id, number, *report),
             }

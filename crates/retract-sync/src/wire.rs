@@ -77,6 +77,10 @@ pub(crate) enum Message<'a> {
         lacking: Vec<(DocId, Lack)>,
     },
     Visitors(Visitors),
+    /// What a server's clock reads, for a laptop whose link has just come up.
+    Clock {
+        unix_ms: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

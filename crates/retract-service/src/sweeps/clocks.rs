@@ -3,6 +3,8 @@
 //! A clock is believed unless something shows that it has been wrong. Then a run's date may not tell whether it began
 //! before the sweep, and the run is in doubt.
 
+use std::cmp::Reverse;
+
 use retract_sync::{CLOCK_SLACK_MS, PeerClock, PeerId, Reading};
 use retract_text::Signature;
 use serde::{Deserialize, Serialize};
@@ -41,17 +43,43 @@ struct Dial {
     otherwise: Span,
 }
 
+/// When a peer's clock was last set, or its process began. It was fast if it gave a later date before that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Setting {
+    peer: PeerId,
+    mark: u64,
+    latest_ms: u64,
+}
+
+impl Setting {
+    fn of(PeerClock { peer, reading, .. }: &PeerClock) -> Self {
+        let unset_for_ms = i128::from(reading.unset_for_ms);
+        let set_ms = match reading.set_range_ms {
+            [0, 0] => reading.process.into(),
+            _ => i128::from(reading.unix_ms) - unset_for_ms + unset_for_ms / DRIFT,
+        };
+        Self { peer: *peer, mark: reading.marks()[0], latest_ms: time(set_ms + SLACK_MS) }
+    }
+
+    fn belies(&self, begun: &Signature) -> bool {
+        begun.time_ms > self.latest_ms
+            && Reading::mark_in(begun.nonce) != self.mark
+            && begun.origin.parse() == Ok(self.peer)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clocks {
     usual: Span,
     dials: Vec<Dial>,
+    settings: Vec<Setting>,
 }
 
 impl Clocks {
     /// `recorded` has readings of that moment.
     pub fn at(floor_ms: u64, recorded: &[(PeerId, u64)]) -> Self {
         let dial = |&(peer, read_ms): &(PeerId, u64)| Dial { peer, marked: Vec::new(), otherwise: Span::at(read_ms) };
-        Self { usual: Span::at(floor_ms), dials: recorded.iter().map(dial).collect() }
+        Self { usual: Span::at(floor_ms), dials: recorded.iter().map(dial).collect(), settings: Vec::new() }
     }
 
     pub fn order(&self, begun: &Signature) -> Order {
@@ -62,12 +90,16 @@ impl Clocks {
         match self.dials.iter().find(|dial| begun.origin.parse() == Ok(dial.peer)).map_or(self.usual, of_run) {
             Span(least_ms, _) if begun.time_ms <= least_ms => Order::Earlier,
             Span(_, most_ms) if begun.time_ms <= most_ms => Order::InDoubt,
+            _ if self.settings.iter().any(|it| it.belies(begun)) => Order::InDoubt,
             _ => Order::Later,
         }
     }
 
     /// All that is dated after this is later than the sweep.
     pub fn latest_ms(&self) -> u64 {
+        if !self.settings.is_empty() {
+            return u64::MAX;
+        }
         let spans = self.dials.iter().flat_map(|dial| dial.marked.iter().map(|(_, it)| it).chain([&dial.otherwise]));
         spans.map(|span| span.1).fold(self.usual.1, u64::max)
     }
@@ -82,6 +114,8 @@ pub struct Witness {
     set_by_ms: i64,
     /// A clock that seems to have been set forward may have slept instead, as a laptop's is likely to.
     is_laptop: bool,
+    /// How far a laptop's clock may have been behind, by the last server that it met.
+    lag_ms: u64,
 }
 
 fn time(time_ms: i128) -> u64 {
@@ -92,7 +126,8 @@ impl Witness {
     pub fn choose(found: &Found) -> Option<Self> {
         let clock = found.clocks.iter().find(|clock| clock.behind_ms.unsigned_abs() <= CLOCK_SLACK_MS)?;
         let (peer, it, is_laptop) = (clock.peer, clock.reading, found.laptop == Some(clock.peer));
-        Some(Self { peer, read_ms: it.unix_ms, process: it.process, set_by_ms: it.set_by_ms, is_laptop })
+        let lag_ms = if is_laptop { found.lag_ms } else { 0 };
+        Some(Self { peer, read_ms: it.unix_ms, process: it.process, set_by_ms: it.set_by_ms, is_laptop, lag_ms })
     }
 
     pub fn look_back(&self, found: &Found, floor_ms: u64, recorded: &[(PeerId, u64)]) -> Clocks {
@@ -110,6 +145,11 @@ impl Witness {
                 clocks.dials.extend(past.dial(clock, clocks.usual));
             }
         }
+        let last_work_ms = found.docs.iter().map(|(_, listing)| listing.author_ms).max().unwrap_or(0);
+        // A clock that has run unset since long before the sweep matters least.
+        clocks.settings = found.clocks.iter().map(Setting::of).filter(|it| it.latest_ms < last_work_ms).collect();
+        clocks.settings.sort_by_key(|it| Reverse(it.latest_ms));
+        clocks.settings.truncate(if last_work_ms > least_ms.min(floor_ms) { MOST_WRONG_CLOCKS } else { 0 });
         clocks
     }
 
@@ -129,9 +169,9 @@ impl Witness {
         let by_own_ms = own.map(|it| since(it.unix_ms)).filter(|it| (it - by_median_ms).abs() > slack_ms);
         let by_own_ms = by_own_ms.unwrap_or(by_median_ms);
         let (running_ms, most_ms) = (own.map_or(0, |it| it.unset_for_ms.into()), by_own_ms.max(by_median_ms));
-        // No other peer ever reads a laptop's clock, so there it is believed, like the dates of its runs.
+        // No other peer ever reads a laptop's clock, so there it is believed, but for its lag.
         match was_alone && (own.is_some() || !self.is_laptop) {
-            false => [by_own_ms.min(by_median_ms), most_ms],
+            false => [by_own_ms.min(by_median_ms) - if was_alone { self.lag_ms.into() } else { 0 }, most_ms],
             // It was fast, and nothing tells by how much.
             true if most_ms + slack_ms < running_ms => [running_ms, found.clock_ms.into()],
             true => [running_ms.min(most_ms), most_ms],

@@ -125,6 +125,25 @@ fn a_sweep_takes_earlier_work_on_a_fast_server_that_was_silent() {
 }
 
 #[test]
+fn a_sweep_names_earlier_work_on_a_fast_server_that_is_put_right_with_a_restart() {
+    assert_sweep(0, 1, [&|sim| fast(sim, 0), NONE, &repair, NONE], Some(0), "");
+}
+
+#[test]
+fn a_later_run_on_a_right_clock_is_not_put_in_doubt_by_a_restart() {
+    for writer in [0, 2] {
+        assert_sweep(writer, 1, [NONE, NONE, NONE, &|sim| (0..3).for_each(|it| restart(sim, it))], None, "");
+    }
+}
+
+#[test]
+#[should_panic = "open: earlier work stays"]
+fn a_sweep_names_earlier_work_on_a_fast_server_that_restarts_after_its_date() {
+    let clocks: [Fault; 4] = [&|sim| sim.world().peers[0].set_skew(5_000), NONE, &repair, &|sim| restart(sim, 0)];
+    assert_sweep(0, 1, clocks, Some(0), "open: earlier work stays");
+}
+
+#[test]
 fn a_restart_with_right_clocks_puts_no_run_in_doubt() {
     for (writer, sweeper) in [(0, 1), (1, 0), (0, 0)] {
         assert_that_only_earlier_work_goes(
@@ -239,8 +258,9 @@ fn a_sweep_leaves_a_later_run_on_a_slow_laptop_where_it_has_made_no_revert() {
     assert_that_a_later_run_on_a_slow_laptop_stays(false, "open: later work goes");
 }
 
-/// A sweep is begun on an offline laptop with this clock, and resumed on a server.
-fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, why: &'static str) {
+/// A sweep is begun on an offline laptop with this clock, and resumed on a server. That must leave a later run, and take
+/// an earlier one, or else name it until the laptop has taken it.
+fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, restarts: bool, why: &'static str) {
     play(async move |sim, ada| {
         let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
         sim.world().peers[laptop].set_skew(skew_ms);
@@ -249,27 +269,45 @@ fn assert_that_a_laptops_sweep_takes_only_earlier_work(skew_ms: i64, why: &'stat
             |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
         pass(sim, 5).await;
         cut_off(sim, &[laptop], 1);
-        agent.require::<EditReply>(0, &edit("30", "60")).await.unwrap();
+        if restarts {
+            restart(sim, laptop);
+        }
+        let earlier = agent.require::<EditReply>(0, &edit("30", "60")).await.unwrap().run;
         pass(sim, 5).await;
         let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
         let name = ada.require::<Sweep>(laptop, &start).await.unwrap().sweep.unwrap();
         cut_off(sim, &[laptop], -1);
         pass(sim, 30).await;
-        agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
+        let later = agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap().run;
         let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
-        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete);
+        let resumed = ada.require::<Sweep>(1, &resume).await.unwrap();
+        assert_eq!(resumed.complete, skew_ms == 0, "{why}");
+        if !resumed.complete {
+            let message = &resumed.docs[0].error.as_ref().unwrap().message;
+            assert!(message.contains(&earlier) && !message.contains(&later), "{message}");
+            for peer in [laptop, 1] {
+                assert!(ada.require::<Sweep>(peer, &resume).await.unwrap().complete);
+            }
+        }
         pass(sim, 1).await;
-        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3], "{why}");
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
     });
 }
 
 #[test]
 fn a_sweep_that_is_begun_on_an_offline_laptop_is_completed_on_a_server() {
-    assert_that_a_laptops_sweep_takes_only_earlier_work(0, "");
+    for restarts in [false, true] {
+        assert_that_a_laptops_sweep_takes_only_earlier_work(0, restarts, "");
+    }
+}
+
+#[test]
+fn a_server_names_earlier_work_that_a_slow_offline_laptops_sweep_leaves_in_doubt() {
+    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, false, "");
 }
 
 #[test]
 #[should_panic = "open: earlier work stays"]
-fn a_sweep_that_is_begun_on_a_slow_offline_laptop_is_completed_on_a_server() {
-    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, "open: earlier work stays");
+fn a_server_names_earlier_work_although_the_slow_laptop_has_restarted_offline() {
+    assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, true, "open: earlier work stays");
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::mix;
+use crate::wire::Message;
 use crate::{Node, PeerId, Time};
 
 /// Clocks that are no further apart agree, and one that moves by no more has not been set.
@@ -42,6 +43,29 @@ impl Node {
     pub(crate) fn nonce(&mut self, now: Time) -> u64 {
         self.surveys.clock.read(now).marks()[0] << RANDOM_BITS | self.random() >> (u64::BITS - RANDOM_BITS)
     }
+
+    /// No survey reads a laptop's clock, so the laptop has to know for itself whether that is slow.
+    pub(crate) fn tell_the_time(&mut self, peer: PeerId) {
+        if self.links.is_laptop(peer) {
+            self.links.send(peer, &Message::Clock { unix_ms: self.now.unix_ms });
+        }
+    }
+
+    pub(crate) fn on_clock(&mut self, from: PeerId, unix_ms: u64) {
+        if self.links.is_server(from) {
+            let own = self.surveys.clock.read(self.now);
+            self.surveys.clock.told = Some((unix_ms.wrapping_sub(own.unix_ms).cast_signed(), own.set_by_ms));
+        }
+    }
+
+    /// How far a laptop's clock may be behind that of the last server that it has met, or zero if nothing says that it is.
+    pub fn clock_lag_ms(&mut self, now: Time) -> u64 {
+        let set_by_ms = self.surveys.clock.read(now).set_by_ms;
+        // What passes for a setting forward may have been a sleep.
+        let lag = |(lead_ms, then_ms): (i64, i64)| lead_ms.saturating_add(then_ms.saturating_sub(set_by_ms).max(0));
+        let lag_ms = self.surveys.clock.told.map_or(0, lag).try_into().unwrap_or(0);
+        if lag_ms > CLOCK_SLACK_MS { lag_ms + CLOCK_SLACK_MS } else { 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +81,8 @@ pub struct PeerClock {
 pub(super) struct Watch {
     /// The last reading, and when by the steady clock.
     last: Option<(Reading, u64)>,
+    /// How far ahead the last server to tell the time was, and [`Reading::set_by_ms`] then.
+    told: Option<(i64, i64)>,
 }
 
 impl Watch {
