@@ -31,7 +31,13 @@ pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &s
                 back alone; choose among the run's passages instead";
         return Err(Failure::new(Code::Conflict, message));
     }
-    let inside = passages.into_iter().enumerate().filter(|&(index, _)| clauses.is_in(index, &span));
+    let rest = clauses.rest_elsewhere(&span);
+    let is_of_rest = |index: usize, passage: &Passage| {
+        // What shows at the clause's old place is another clause's by now.
+        let may_be = passage.moved_from.is_none() && (present.is_none() || passage.present.trim().is_empty());
+        may_be && rest.as_ref().is_some_and(|rest| clauses.is_in(index, rest) && !clauses.sticks_out(index, rest))
+    };
+    let inside = passages.into_iter().enumerate().filter(|(at, it)| clauses.is_in(*at, &span) || is_of_rest(*at, it));
     let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
     if ids.is_empty() { Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause")) } else { Ok(ids) }
 }
@@ -121,6 +127,28 @@ mod tests {
             for index in (0..clauses.len()).filter(|&index| clauses[index][0] != clauses[index][1]) {
                 let got = taken_back(&old, &new, &(index + 1).to_string()).map_err(|it| it.0.message);
                 assert_eq!(got, Ok(text(&|it| it == index)), "seed {seed}, clause {}: {old:?} to {new:?}", index + 1);
+            }
+        }
+    }
+
+    #[test]
+    fn a_clause_that_is_moved_and_changed_goes_back_whole() {
+        let clauses = [
+            "1. Audits are free.\nThey are held in May.\n",
+            "2. Visits are made each month.\nThey take a day.\nThey need notice.\n",
+            "3. Repairs are made at cost.\nParts are extra.\nLabour is not.\n",
+            "4. Travel is charged as follows.\nEach trip by rail costs $300.\n",
+            "5. Ohio law applies.\nIts courts decide.\nNo jury sits.\n",
+        ];
+        for (heading, gap) in [("", ""), ("", "\n"), ("## ", "\n")] {
+            let text = |clauses: &[&str]| Vec::from_iter(clauses.iter().map(|it| format!("{heading}{it}"))).join(gap);
+            let (old, changed) = (text(&clauses), clauses[3].replace("300", "900"));
+            for place in [0, 1] {
+                let mut new = clauses.to_vec();
+                new.remove(3);
+                new.insert(place, &changed);
+                let new = text(&new).replace("No jury", "A jury");
+                assert_eq!(taken_back(&old, &new, "4").unwrap(), old.replace("No jury", "A jury"), "{new:?}");
             }
         }
     }

@@ -15,6 +15,8 @@ pub struct Clauses<'a> {
     added: Vec<(usize, usize)>,
     /// Where each passage is in the full text, without the white space at its ends. A move is in two places.
     spans: Vec<[Range<usize>; 2]>,
+    /// Each end of a move: where it begins with its white space, its passage, and which of the passage's spans it is.
+    moves: Vec<(usize, usize, usize)>,
 }
 
 impl<'a> Clauses<'a> {
@@ -27,6 +29,7 @@ impl<'a> Clauses<'a> {
         let mut ends: Vec<_> =
             other_ends.chain(passages.iter().enumerate().map(|(index, it)| (it.at, index, false))).collect();
         ends.sort_by_key(|&(at, ..)| at);
+        let mut moves = Vec::new();
         for (at, index, is_other_end) in ends {
             let (passage, at, shift) = (&passages[index], at.chars as usize, added.last().map_or(0, |last| last.1));
             let hidden = if passage.reverted { &passage.written } else { &passage.original };
@@ -40,6 +43,8 @@ impl<'a> Clauses<'a> {
             };
             if passage.moved_from.is_none() {
                 spans[index][1] = span.clone();
+            } else {
+                moves.push((at + shift, index, usize::from(is_other_end)));
             }
             spans[index][usize::from(is_other_end)] = span;
             if is_gone {
@@ -49,7 +54,7 @@ impl<'a> Clauses<'a> {
             }
         }
         let full = (!added.is_empty()).then(|| outline(&(full + rest.as_str())));
-        Self { present, full, added, spans }
+        Self { present, full, added, spans, moves }
     }
 
     /// The outline in which to look for a clause that the present text lacks.
@@ -67,6 +72,19 @@ impl<'a> Clauses<'a> {
         let from = self.outline().partition_point(|it| it.span.chars.start < start);
         let same = self.outline().get(from).filter(|it| it.span.chars.start == start);
         same.map_or(start..self.in_full(clause.span.chars.end), |it| it.span.chars.clone())
+    }
+
+    /// If the run moved a clause's first lines: what follows them at the move's other end, up to the next clause. The
+    /// lines that it replaced on the way lie there.
+    pub fn rest_elsewhere(&self, clause: &Range<usize>) -> Option<Range<usize>> {
+        let has_head = |&&(start, passage, end): &&(usize, usize, usize)| {
+            start <= clause.start && (clause.start + 1..=clause.end).contains(&self.spans[passage][end].end)
+        };
+        let &(_, passage, end) = self.moves.iter().find(has_head)?;
+        let (start, outline) = (self.spans[passage][1 - end].end, self.outline());
+        let depth = clause_at(outline, clause.start).map_or(0, |it| it.depth);
+        let next = outline.iter().find(|it| it.span.chars.start >= start && it.depth <= depth);
+        Some(start..next.map_or(usize::MAX, |it| it.span.chars.start))
     }
 
     /// Whether a passage is in some characters of the full text.

@@ -1,0 +1,11 @@
+# Taking back a clause that was moved and changed left its new lines behind
+
+Found by a tester of the engine's fixes, at 7463270. 099a588 has it too.
+
+**How it showed.** One whole text moved clause 4 up and changed $300 to $900 in its second line. After a revert of clause 4, that line stood under clause 1.
+
+**Cause.** The unchanged lines are a move, and the changed one is deleted at the old place and written at the new. A clause was looked for in one place only, so one of those two was left out.
+
+**Fix.** If a move holds the clause's first line, what follows the move's other end up to the next clause is part of it too.
+
+**Tests.** `a_clause_that_is_moved_and_changed_goes_back_whole`, and `review_moved_clause_leaves_new_lines.py`.
