@@ -15,3 +15,7 @@ If such an edit turns up after the merge, the merge is released.
 **Tests.** `a_text_that_was_imported_twice_shows_once_with_the_edits_of_each_side`, `imports_stay_as_they_are_once_someone_has_deleted_one_under_earlier_rules`, `promise_create_with_other_token_doubles.py`.
 
 **Cost.** If both sides have edited, one side's edits are written again, a change each. The withdrawn import stays in the history, and in the list of runs.
+
+**The fix caused a loss,** which its tester found. A text that 099a588 had left doubled, and nobody had edited, still showed twice after the upgrade, since copies merge only when a document grows. Deleting one copy then
+set off the merge, which withdrew the other. The rule had looked only at edits of earlier releases. Now any edit that was made while both copies showed leaves them as they are:
+`imports_stay_as_they_are_once_someone_has_deleted_one`.

@@ -14,3 +14,5 @@ Found by a tester of the core, at 223dd08.
 a reviewer who redoes by hand. So a lift now bears a mark, and only its undo stands for the step that it puts back. `sweep_again_lifts_nothing.py`.
 
 The lift of an undo stands for the step that it puts back in the same way. If two authors made the same revert, a sweep of each still leaves it, as the API's page says: a sweep that finds nothing to lift writes nothing.
+
+A second tester found the same after undo, redo and undo, so the whole line of undos is now followed: `revert_of_author_after_redo_lifts_nothing.py`.

@@ -27,7 +27,8 @@ impl Document {
     /// as the highest level of any other step left it, unless it is in a run of edits that `is_exempt`.
     pub fn lifts(&self, is_cancelled: impl Fn(RunId) -> bool, is_exempt: impl Fn(RunId) -> bool) -> Vec<Lift> {
         let (history, view) = (&self.history, self.view());
-        let is_cancelled = |step: RunId| is_cancelled(step) || is_cancelled(self.step_put_back(step));
+        let stands_for = |step: RunId| if is_cancelled(step) { step } else { self.step_put_back(step) };
+        let is_cancelled = |step: RunId| is_cancelled(stands_for(step));
         let is_settlement = |run: RunIx| history.run(run).opening.role == Role::Settle;
         let is_astray = |target: u32| {
             let run = history.targets[target as usize].run;
@@ -51,7 +52,7 @@ impl Document {
             let (turns, stays): (Vec<_>, Vec<_>) = (levels.into_iter()).partition(|&(target, level)| {
                 level == view.level(target) && is_astray(target) && turned.insert(target)
             });
-            let (named, spared) = (self.step_put_back(revert), Some(stays.into_iter().map(|it| it.0).collect()));
+            let (named, spared) = (stands_for(revert), Some(stays.into_iter().map(|it| it.0).collect()));
             (!turns.is_empty()).then_some(Lift {
                 revert: named,
                 put_back_by: (named != revert).then_some(revert),
@@ -61,7 +62,7 @@ impl Document {
         self.reverts().filter(|&revert| is_cancelled(revert)).filter_map(lift).collect()
     }
 
-    /// The undo of a lift, and the lift of an undo, are no decisions of their own. They stand for the step that they
+    /// A lift and the undos that follow from it are no decisions of their own. They stand for the step that they
     /// put back. Any other step is itself.
     fn step_put_back(&self, step: RunId) -> RunId {
         let is_lift = |&undo: &RunId| {
@@ -69,10 +70,10 @@ impl Document {
             effects.is_ok_and(|effects| effects.iter().any(|effect| matches!(effect, Effect::Op(Link::Judges, _))))
         };
         let is_older = |one, other| self.history.find_run(one).ok() < self.history.find_run(other).ok();
-        let put_back = |&step: &RunId| {
-            let undo = self.undone_by_undo(step).filter(|undo| is_lift(undo) || is_lift(&step))?;
-            self.undone_by_undo(undo).filter(|&earlier| is_older(earlier, step))
-        };
-        std::iter::successors(Some(step), put_back).last().unwrap_or(step)
+        let undone = |&step: &RunId| self.undone_by_undo(step).filter(|&earlier| is_older(earlier, step));
+        let line: Vec<RunId> = std::iter::successors(Some(step), undone).collect();
+        // Every second step of a line does the same.
+        let beyond_lifts = line.iter().rposition(is_lift).map_or(0, |oldest| (oldest + 1).next_multiple_of(2));
+        line[beyond_lifts.min((line.len() - 1) / 2 * 2)]
     }
 }

@@ -52,6 +52,8 @@ pub(crate) struct Reconciling {
     pub(super) chains: FxHashSet<ChainIx>,
     /// The key of the import, if that has copies. Its author's tokens may differ in their kind.
     import: Option<Key>,
+    /// Someone edited those copies side by side. What they deleted of one must not go from the other.
+    is_left_doubled: bool,
     /// The operations before this have been checked for a hop that raced a deletion. Those pairs are yet to be followed.
     pub(super) hops_read: Lv,
     pub(super) raced_hops: Vec<(Op, Op)>,
@@ -203,18 +205,11 @@ impl History {
         self.run_of(chain).opening.role == Role::Import
     }
 
-    /// Whether a chain holds edits of a release that let every copy of an import stand.
-    fn predates_one_import(&self, chain: ChainIx) -> bool {
-        let opening = &self.run_of(chain).opening;
-        opening.role == Role::Edits && opening.rules < 3
-    }
-
-    /// Whether copies are imports that someone edited side by side. What they deleted of one must not go from the other.
-    fn were_left_doubled(&self, key: Key, copies: &[Lv]) -> bool {
-        let chains = (0..self.chains.len() as ChainIx).filter(|&chain| self.predates_one_import(chain));
-        let mut ends = chains.map(|chain| self.lv(Op { chain, seq: self.chain(chain).next_seq - 1 }));
-        self.reconciling.import == Some(key)
-            && ends.any(|end| copies.iter().filter(|&&copy| self.graph.reaches(&[end], copy)).count() > 1)
+    /// Whether an edit was made while two copies of the import showed, as they did in earlier releases.
+    fn saw_import_doubled(&self, op: Op) -> bool {
+        let is_edit = || self.run_of(op.chain).opening.role == Role::Edits && !self.is_decision(op);
+        let showed = |&copy: &Lv| self.graph.reaches(&[self.lv(op)], copy) && !self.saw_withdrawn(op, copy);
+        self.reconciling.import.is_some_and(|key| is_edit() && self.carriers(key).filter(showed).count() > 1)
     }
 
     /// Those of some changes that none of the others had seen.
@@ -356,10 +351,12 @@ impl Document {
                 let first = withdrawn(released).map(|ops| history.root(Op { chain: ops.chain, seq: ops.start }));
                 decided.extend(first.and_then(|first| history.copy_at(first)).map(|(_, key)| key));
             }
-            decided.extend(history.reconciling.import.filter(|_| history.predates_one_import(op.chain)));
+            let leaves_doubled = !history.reconciling.is_left_doubled && history.saw_import_doubled(op);
+            decided.extend(history.reconciling.import.filter(|_| leaves_doubled));
             let binds = history.effects(op).iter().any(|it| it.binds() || matches!(it, Effect::Level { .. }));
             let relied_on = history.relied_on_by(op);
             let state = &mut self.history.reconciling;
+            state.is_left_doubled |= leaves_doubled;
             (state.surveyed_to, state.ties_due) = (lv + 1, state.ties_due || binds);
             state.built_on.extend(built_on.iter().map(|(copy, _)| copy));
             state.relied_on.extend(relied_on.iter().map(|(copy, _)| copy));
@@ -376,7 +373,7 @@ impl Document {
         let merit = |copy| [&history.reconciling.built_on, &history.reconciling.relied_on].map(|it| it.contains(&copy));
         let mut ranked: Vec<_> = copies.iter().map(|&copy| (self.view().rank(copy, merit(copy)), copy)).collect();
         ranked.sort_unstable();
-        let all_stand = history.were_left_doubled(key, &copies);
+        let all_stand = history.reconciling.import == Some(key) && history.reconciling.is_left_doubled;
         let (mut releases, mut withdrawals, mut basis) = (Vec::new(), Vec::new(), copies.clone());
         for (place, &((is_withdrawable, ..), copy)) in ranked.iter().enumerate() {
             let own = history.change_ops(copy);
