@@ -9,4 +9,4 @@ The node then announces a lost disk, and empties the blob once a roster with tha
 
 Tests: `blobs_without_a_log_show_that_it_was_lost_also_at_later_starts`, `a_server_that_has_lost_its_whole_log_says_so_once_however_soon_it_is_restarted`, and `operate_lost_log_goes_unnoticed.py`.
 
-Cost: none. Not tried: deleting only the oldest or newest segments, each with its witness. By the code, a document that lay wholly in those then looks as on a disk that was put back to an older copy.
+Cost: none. Deleting only some segments is [another bug](lost-segment-goes-unnoticed.md).

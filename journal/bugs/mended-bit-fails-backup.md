@@ -7,7 +7,6 @@ and says so. `verify` also requires that the peer has met each one, at a start o
 
 Not chosen: retiring a damaged segment early. That forces a snapshot of a document with a loss, after which a sector that comes back to life is no longer read.
 
-Tests: `damage_fails_verify_and_backup_until_it_is_mended_and_new_damage_is_still_found`, `damage_that_no_witness_traces_may_have_taken_anything`, and `operate_mended_bit_fails_backup.py`.
+Tests: `damage_fails_verify_and_backup_until_it_is_mended_and_new_damage_is_still_found` and `operate_mended_bit_fails_backup.py`.
 
-Cost: one small file in a folder that has had damage. Where the witness is damaged too, nobody knows what was lost, and both commands go on failing until the segment goes.
-A loss that no holder can make good passes `verify` once its document has a new snapshot. It is `status` that keeps that alarm.
+Cost: one small file in a folder that has had damage. It left two bugs: [a damaged witness](damaged-witness-fails-backup.md), and [a loss under a new snapshot](snapshot-hides-loss-from-verify.md).

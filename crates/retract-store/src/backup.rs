@@ -7,7 +7,7 @@ use retract_text::{Change, Document, Version};
 
 use crate::backup_file::{Entry, Kind, Reader, Writer};
 use crate::files::Name;
-use crate::history::Salvage;
+use crate::history::{LacksSome, Salvage};
 use crate::{Appends, Completion, Disk, DocKey, Error, Problem, Request, Store, Stored, files, index, record, view};
 
 /// The blob in which a restore leaves a backup's revocations for the peer.
@@ -28,17 +28,23 @@ pub struct Copied {
 /// Writes at least all that was durable when the call began, or names what it lacks. Works on the folder of a running
 /// peer: pass [`crate::Folder::read_only`].
 pub fn backup(disk: &impl Disk, out: impl Write) -> Result<Copied, Error> {
-    backup_with_revocations(disk, &BTreeSet::new(), out)
+    backup_with_revocations(disk, &BTreeSet::new(), |_, _| false, out)
 }
 
-/// The store cannot read a roster, so its caller says what is revoked there.
-pub fn backup_with_revocations(disk: &impl Disk, revoked: &BTreeSet<String>, out: impl Write) -> Result<Copied, Error> {
+/// The store cannot read a roster or a summary, so its caller says what is revoked, and which documents have a loss.
+pub fn backup_with_revocations(
+    disk: &impl Disk,
+    revoked: &BTreeSet<String>,
+    lacks_some: LacksSome,
+    out: impl Write,
+) -> Result<Copied, Error> {
     let (mut copied, mut out) = (Copied::default(), Writer::begin(out)?);
     if !revoked.is_empty() {
         out.put(Kind::Revocations, DocKey::default(), &pack(revoked))?;
     }
-    let unseen = view::walk(disk, |doc, stored| {
+    let unseen = view::walk(disk, |doc, stored, summary| {
         let (Salvage { document, loose }, problem) = stored.salvage();
+        let problem = problem.or_else(|| lacks_some(summary, &document).then_some(Problem::Lost));
         copied.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));
         if document.operations() > 0 {
             copied.documents += 1;

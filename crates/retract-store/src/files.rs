@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use crate::disk::is_obstacle;
 use crate::reading::{patiently, read_around_errors};
+use crate::span::Span;
 use crate::{Disk, DiskFile, DocKey, Error, Recovered};
 
 /// Rises with any format that a file may hold, so that an earlier release refuses the folder before it changes anything.
@@ -31,6 +32,7 @@ pub(crate) enum Name {
         generation: u64,
     },
     Blob(String),
+    Span(Span),
     /// The one file that is being written. Jobs run one at a time.
     Unfinished,
 }
@@ -46,6 +48,10 @@ impl Name {
             Some(("log", number)) => Name::Segment(number.parse::<NonZeroU32>().ok()?.get().into()),
             Some(("witness", number)) => Name::Witness(number.parse::<NonZeroU32>().ok()?.get().into()),
             Some(("blob", name)) => Name::Blob(name.into()),
+            Some(("span", rest)) => {
+                let (first, last) = rest.split_once('-')?;
+                Name::Span(Span { first: first.parse().ok()?, last: last.parse().ok()? })
+            }
             Some(("doc", rest)) => {
                 let (doc, generation) = rest.split_once('-')?;
                 let doc = u128::from_str_radix(doc, 16).ok()?.to_be_bytes();
@@ -64,6 +70,7 @@ impl fmt::Display for Name {
             Name::Witness(number) => write!(f, "witness-{number:010}"),
             Name::Snapshot { doc, generation } => write!(f, "doc-{}-{generation}", hex(doc)),
             Name::Blob(name) => write!(f, "blob-{name}"),
+            Name::Span(Span { first, last }) => write!(f, "span-{first}-{last}"),
             Name::Unfinished => f.write_str("unfinished"),
         }
     }

@@ -16,6 +16,8 @@ pub(crate) struct Met(pub BTreeSet<Place>);
 
 impl Met {
     pub const BLOB: &str = "damage-met";
+    /// Has the ends of the untraced stretches that [`crate::LOST_LOG`] was last set for.
+    pub const UNTRACED_BLOB: &str = "damage-untraced";
 
     pub fn encode(&self) -> Vec<u8> {
         self.0.iter().flat_map(|place| [place.segment, place.offset]).flat_map(u64::to_le_bytes).collect()
@@ -27,9 +29,18 @@ impl Met {
     }
 }
 
-/// Each in words, and with its bytes if it is *traced*: any document that it took something from is marked as damaged.
+/// Each in words, and with its extent.
 #[derive(Default)]
-pub(crate) struct Findings(Vec<(String, Option<Range<Place>>)>);
+pub(crate) struct Findings(Vec<(String, Extent)>);
+
+enum Extent {
+    /// Any document that these bytes took something from is marked as damaged.
+    Traced(Range<Place>),
+    /// Nothing says what lay between these places, so the peer tells the cluster as after a lost disk.
+    Untraced([Place; 2]),
+    /// Something is missing now.
+    Open,
+}
 
 /// Findings in words for the operator.
 #[derive(Default)]
@@ -44,11 +55,16 @@ pub(crate) struct Damage {
 
 impl Findings {
     pub fn add(&mut self, words: String) {
-        self.0.push((words, None));
+        self.0.push((words, Extent::Open));
     }
 
     pub fn add_traced(&mut self, words: String, segment: u64, bytes: Range<u64>) {
-        self.0.push((words, Some(Place { segment, offset: bytes.start }..Place { segment, offset: bytes.end })));
+        let place = |offset| Place { segment, offset };
+        self.0.push((words, Extent::Traced(place(bytes.start)..place(bytes.end))));
+    }
+
+    pub fn add_untraced(&mut self, words: String, bytes: Range<Place>) {
+        self.0.push((words, Extent::Untraced([bytes.start, bytes.end])));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -56,21 +72,32 @@ impl Findings {
     }
 
     pub fn places(&self) -> Met {
-        Met(self.0.iter().filter_map(|(_, bytes)| Some(bytes.as_ref()?.start)).collect())
+        let starts = self.0.iter().filter_map(|(_, extent)| match extent {
+            Extent::Traced(Range { start, .. }) | Extent::Untraced([start, _]) => Some(*start),
+            Extent::Open => None,
+        });
+        Met(starts.collect())
+    }
+
+    /// Where each untraced stretch starts and ends.
+    pub fn untraced(&self) -> Met {
+        let ends = self.0.iter().filter_map(|(_, it)| if let Extent::Untraced(ends) = it { Some(*ends) } else { None });
+        Met(ends.flatten().collect())
     }
 
     pub fn in_words(&self) -> Vec<String> {
         abridge(self.0.iter())
     }
 
-    /// A damaged document is a finding too, so while there is one, all are open.
-    pub fn sort(&self, met: &Met) -> Damage {
-        if self.0.iter().any(|(_, bytes)| bytes.is_none()) {
+    /// A damaged document is a finding too, so while there is one, all are open. `made_up` has the untraced stretches
+    /// that the cluster has made up for.
+    pub fn sort(&self, met: &Met, made_up: &Met) -> Damage {
+        if self.0.iter().any(|(_, extent)| matches!(extent, Extent::Open)) || !self.untraced().0.is_subset(&made_up.0) {
             return Damage { open: self.in_words(), ..Damage::default() };
         }
-        let is_met = |bytes: &Range<Place>| met.0.range(bytes.clone()).next().is_some();
-        let those = |wanted| abridge(self.0.iter().filter(|(_, bytes)| bytes.as_ref().is_some_and(is_met) == wanted));
-        Damage { open: Vec::new(), unmet: those(false), mended: those(true) }
+        let is_unmet = |it: &Extent| matches!(it, Extent::Traced(bytes) if met.0.range(bytes.clone()).next().is_none());
+        let those = |wanted| abridge(self.0.iter().filter(|(_, extent)| is_unmet(extent) == wanted));
+        Damage { open: Vec::new(), unmet: those(true), mended: those(false) }
     }
 }
 

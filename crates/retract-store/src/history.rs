@@ -21,17 +21,28 @@ pub struct Verified {
 pub enum Problem {
     #[error("a part of it is missing or fails its checksum")]
     Damaged,
+    #[error("it has lost changes to damage, and they have not come back")]
+    Lost,
     #[error(transparent)]
     Refused(retract_text::Error),
 }
 
+/// Whether a summary says that the copy has had more than this document, before some damage.
+pub type LacksSome = fn(&[u8], &Document) -> bool;
+
 /// Checks every checksum, then rehashes and replays every document's history. Changes nothing, and works on the
 /// folder of a running peer: pass [`crate::Folder::read_only`].
 pub fn verify(disk: &impl Disk) -> Result<Verified, Error> {
+    verify_with_summaries(disk, |_, _| false)
+}
+
+/// The store cannot read a summary, so its caller says which documents have a loss that a snapshot has since covered.
+pub fn verify_with_summaries(disk: &impl Disk, lacks_some: LacksSome) -> Result<Verified, Error> {
     let mut verified = Verified::default();
-    let view::Unseen { damage, .. } = view::walk(disk, |doc, stored| {
+    let view::Unseen { damage, .. } = view::walk(disk, |doc, stored, summary| {
         let (document, mut problem) = stored.rebuild();
         problem = problem.or_else(|| document.verify().err().map(Problem::Refused));
+        problem = problem.or_else(|| lacks_some(summary, &document).then_some(Problem::Lost));
         verified.documents += 1;
         verified.operations += document.operations();
         verified.problems.extend(problem.map(|problem| format!("document {}: {problem}", files::hex(&doc))));

@@ -14,6 +14,7 @@ use crate::files::{self, Name};
 use crate::index::{Appended, Entry, Note};
 use crate::reading::patiently;
 use crate::record::{self, Place};
+use crate::span::Shift;
 use crate::{Completion, Disk, DiskFile, DocKey, Stored, Ticket};
 
 #[derive(Debug)]
@@ -32,9 +33,26 @@ pub struct Finished(pub(crate) io::Result<Outcome>);
 pub(crate) enum Work {
     Load(Load),
     Check(Load),
-    Snapshot { doc: DocKey, through: Ticket, note: Note, bytes: Vec<u8> },
-    Blob { name: String, bytes: Vec<u8> },
-    Segment { number: u64, bytes: u64 },
+    Snapshot {
+        doc: DocKey,
+        through: Ticket,
+        note: Note,
+        bytes: Vec<u8>,
+    },
+    Blob {
+        name: String,
+        bytes: Vec<u8>,
+    },
+    /// Writes the last segment of the new span.
+    Segment {
+        shift: Shift,
+        bytes: u64,
+    },
+    /// Removes the oldest segment.
+    Retire {
+        number: u64,
+        shift: Shift,
+    },
     SetAside(Vec<Name>),
     Remove(Name),
 }
@@ -125,8 +143,13 @@ impl Job {
                 files::write_sealed(disk, &Name::Blob(name.clone()), bytes)?;
                 Outcome::Answer(Completion::BlobStored { name: name.clone() })
             }
-            Work::Segment { number, bytes } => {
-                files::write_segment(disk, *number, *bytes).map(|()| Outcome::Segment)?
+            Work::Segment { shift, bytes } => {
+                files::write_segment(disk, shift.to.last, *bytes)?;
+                shift.store(disk).map(|()| Outcome::Segment)?
+            }
+            Work::Retire { number, shift } => {
+                shift.store(disk)?;
+                remove(disk, &Name::Segment(*number)).map(|()| Outcome::Nothing)?
             }
             Work::SetAside(names) => files::set_aside(disk, names).map(|()| Outcome::Nothing)?,
             Work::Remove(name) => remove(disk, name).map(|()| Outcome::Nothing)?,

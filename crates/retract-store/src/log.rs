@@ -38,7 +38,7 @@ impl<F: DiskFile> Log<F> {
             End::Commit(_, end) => end.segment,
             End::Damaged(_) => files::segments_ever(names).pop_last().unwrap_or(0),
         };
-        for number in files::segments_ever(names).into_iter().filter(|&number| number > active) {
+        for number in files::segments_ever(names).into_iter().rev().filter(|&number| number > active) {
             job::remove(disk, &Name::Segment(number))?;
         }
         let previous_end = match end {

@@ -11,6 +11,7 @@
 //! | Bytes that the disk refuses to read | no | Perhaps confirmed records | Report it, cut nothing, and go on in a new segment |
 //! | Anything but the records that the segment's witness lists | either | Damage | The same |
 //! | Blobs, and a log without a record | | The whole log is lost | Report it, and begin a new one |
+//! | The span names a first or last segment that is gone, with its witness | | That end of the log is lost | Report it |
 //! | A damaged file header | | Damage | Report it, and read the records |
 //! | A whole file header of a later version | | Another format | Refuse to start, and change nothing |
 //!
@@ -25,6 +26,7 @@ use crate::findings::Findings;
 use crate::index::{Appended, Index, Note};
 use crate::reading::Readable;
 use crate::record::{self, Header, Kind, Place, Remains};
+use crate::span::Span;
 use crate::witness::{Testimony, Witnessed};
 use crate::{DocKey, Error};
 
@@ -34,7 +36,7 @@ pub(crate) struct Replayed {
     pub end: End,
     pub torn_bytes: u64,
     pub damage: Findings,
-    /// No blob is written before the log has a record, and this one has none.
+    /// All of it, or segments at one of its ends.
     pub has_lost_log: bool,
     /// The segments that have some of it.
     pub damaged_segments: BTreeSet<Name>,
@@ -72,6 +74,7 @@ pub(crate) struct Replay {
     /// Where the last record that was applied ends, and whether anything was skipped since.
     end: Option<Place>,
     skipped: bool,
+    last_segment: Option<u64>,
     /// Where the last bytes end that are no record, and cannot be taken for a torn write.
     uncut: Option<Place>,
     damage: Findings,
@@ -87,6 +90,13 @@ impl Replay {
         Readable { bytes, unread, .. }: &Readable,
         testimony: &Testimony,
     ) -> Result<(), Error> {
+        let place = |at: usize| Place { segment, offset: at as u64 };
+        if let Some(before) = self.last_segment.replace(segment).filter(|before| before + 1 != segment) {
+            let start = Place { segment: before + 1, offset: 0 };
+            self.damage.add_untraced(format!("{} is missing", Name::Segment(start.segment)), start..place(0));
+        }
+        let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        let synced = testimony.end() as usize;
         if let Some((offset, cause)) = unread {
             let words = format!("a part of {} cannot be read: {cause}", Name::Segment(segment));
             self.damage.add_traced(words, segment, 0..*offset);
@@ -95,12 +105,13 @@ impl Replay {
         }
         if !files::check_header(&Name::Segment(segment), bytes)? {
             let words = format!("the header of {} is damaged", Name::Segment(segment));
-            self.damage.add_traced(words, segment, 0..files::HEADER_BYTES as u64);
+            if used == 0 && synced == 0 {
+                self.damage.add_untraced(words, place(0)..place(files::HEADER_BYTES));
+            } else {
+                self.damage.add_traced(words, segment, 0..files::HEADER_BYTES as u64);
+            }
         }
-        let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        let synced = testimony.end() as usize;
         let from = |at: usize| bytes.get(at..).unwrap_or_default();
-        let place = |at: usize| Place { segment, offset: at as u64 };
         let mut at = files::HEADER_BYTES;
         while at < used.max(synced) {
             let parsed = record::parse(from(at), place(at));
@@ -140,8 +151,8 @@ impl Replay {
         Ok(())
     }
 
-    /// `names` are the folder's files, sorted.
-    pub fn finish(mut self, names: &[Name]) -> Replayed {
+    /// `log_names` are the folder's files when the segments were opened, and `names` those now. Both are sorted.
+    pub fn finish(mut self, log_names: &[Name], names: &[Name]) -> Replayed {
         let start = self.undecided.first().map(Found::place);
         let (end, torn_bytes) = if self.uncut.is_some_and(|uncut| start.is_none_or(|start| start < uncut)) {
             self.settle();
@@ -149,11 +160,24 @@ impl Replay {
         } else {
             self.cut_torn_tail()
         };
-        let has_lost_log = matches!(end, End::Nowhere) && names.iter().any(|name| matches!(name, Name::Blob(_)));
+        // Neither is written before the log has a record.
+        let is_later = |name: &Name| matches!(name, Name::Blob(_) | Name::Span(_));
+        let mut has_lost_log = matches!(end, End::Nowhere) && log_names.iter().any(is_later);
         if has_lost_log {
             self.damage.add("the whole log is missing, with every change that no snapshot holds".into());
             self.damaged_segments.extend(names.iter().filter(|name| name.segment().is_some()).cloned());
+        } else if let Some(span) = Span::among(log_names) {
+            for number in span.missing_ends(&files::segments_ever(log_names)) {
+                self.damage.add(format!(
+                    "{} is missing, with every change in it that no snapshot holds",
+                    Name::Segment(number)
+                ));
+                has_lost_log = true;
+            }
         }
+        // A gap after the last record is not seen again, since the log goes on from that record.
+        let last_gap = self.damage.untraced().0.pop_last();
+        has_lost_log |= matches!((end, last_gap), (End::Commit(_, end), Some(gap)) if gap.segment > end.segment);
         self.find_damaged_documents(names);
         let Self { index, damage, damaged_segments, unlisted, .. } = self;
         Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
@@ -193,7 +217,7 @@ impl Replay {
                     if is_traced {
                         self.damage.add_traced(words, place.segment, place.offset..place.offset + size);
                     } else {
-                        self.damage.add(words);
+                        self.damage.add_untraced(words, place..Place { offset: place.offset + size, ..place });
                     }
                     self.skipped = true;
                     self.damaged_segments.insert(file);
@@ -241,11 +265,8 @@ impl Replay {
         if let Some(end) = self.end.filter(|_| !self.skipped) {
             let follows = kind == Kind::Begin && place.segment == end.segment + 1 && count == end.offset;
             if place != end && !follows {
-                self.damage.add(format!(
-                    "the log has a hole after byte {} of {}",
-                    end.offset,
-                    Name::Segment(end.segment)
-                ));
+                let words = format!("the log has a hole after byte {} of {}", end.offset, Name::Segment(end.segment));
+                self.damage.add_untraced(words, end..place);
             }
         }
         (self.end, self.skipped) = (Some(after(place, size)), false);

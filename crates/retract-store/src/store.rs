@@ -17,11 +17,13 @@ use crate::job::{self, Load, Outcome, Work};
 use crate::log::Log;
 use crate::reading::{Readable, patiently, read_around_errors};
 use crate::record::{Kind, Place};
-use crate::recovery::{Replay, Replayed};
+use crate::recovery::{End, Replay, Replayed};
+use crate::span::{Shift, Span};
 use crate::witness::Testimony;
 use crate::{Completion, Disk, DocKey, Error, Finished, Job, Recovered, Request, Ticket};
 
-/// The blob that a start fills when it finds the whole log gone. The peer empties it once it has told the cluster.
+/// The blob that a start sets to `[1]` when some of the log is gone, and nothing says whose changes it held. The peer empties it
+/// once the cluster has made up for that.
 pub const LOST_LOG: &str = "lost-log";
 
 #[derive(Clone, Debug)]
@@ -60,6 +62,8 @@ pub struct Store<D: Disk> {
     pub(crate) index: Index,
     cleaner: Cleaner,
     met: Met,
+    /// As it will be when the jobs are done.
+    span: Span,
     /// The segments before the one being written, oldest first.
     closed_segments: VecDeque<u64>,
     next_segment: NextSegment,
@@ -92,26 +96,42 @@ impl<D: Disk> Store<D> {
             let doubtful = litter.iter().copied().filter(|name| matches!(name, Name::Snapshot { .. }));
             files::set_aside(&disk, damaged_segments.iter().chain(doubtful))?;
         }
-        if has_lost_log {
+        let untraced = damage.untraced();
+        let told =
+            Met::decode(recovered.blobs.remove(Met::UNTRACED_BLOB).filter(|_| recovered.blobs.contains_key(LOST_LOG)));
+        if has_lost_log || !untraced.0.is_subset(&told.0) {
             // The new log would hide it from a start after a crash.
-            let blob = Name::Blob(LOST_LOG.into());
-            files::write_sealed(&disk, &blob, &[1])?;
-            damaged_blobs.retain(|damaged| *damaged != blob);
+            for (name, bytes) in [(LOST_LOG, vec![1]), (Met::UNTRACED_BLOB, untraced.encode())] {
+                let blob = Name::Blob(name.into());
+                files::write_sealed(&disk, &blob, &bytes)?;
+                damaged_blobs.retain(|damaged| *damaged != blob);
+            }
             recovered.blobs.insert(LOST_LOG.into(), vec![1]);
         }
 
+        let mut stored_span = Span::among(&names);
+        let is_stale = |name: &&Name| matches!(name, Name::Span(span) if Some(*span) != stored_span);
+        names.iter().filter(is_stale).try_for_each(|name| job::remove(&disk, name))?;
+        if let (Some(span), End::Commit(_, end)) = (&mut stored_span, end) {
+            // Later segments are about to go.
+            span.shift(Span { first: span.first.min(end.segment), last: end.segment }).store(&disk)?;
+        }
         let log = Log::recover(&disk, &names, end, &unlisted, options.segment_bytes)?;
+        let last = log.durable.segment;
+        let closed_segments: VecDeque<u64> = files::segments_ever(&names).range(..last).copied().collect();
+        let span = Span { first: closed_segments.front().copied().unwrap_or(last), last };
         // Only now is the note that replaced a snapshot sure to be durable.
         litter.into_iter().try_for_each(|name| job::remove(&disk, name))?;
         damaged_blobs.iter().try_for_each(|blob| files::move_aside(&disk, blob))?;
-        disk.sync_names()?;
+        Shift { from: stored_span, to: span }.store(&disk)?;
 
         let unnoted = index.iter().filter(|(_, entry)| entry.note.generation != 0 && entry.noted_in.is_none());
         let rescued: Vec<DocKey> = unnoted.map(|(&doc, _)| doc).collect();
         let mut store = Store {
             cleaner: Cleaner::plan(&index, log.durable.segment, &options),
             met: damage.places(),
-            closed_segments: files::segments_ever(&names).range(..log.durable.segment).copied().collect(),
+            span,
+            closed_segments,
             next_segment: NextSegment::Absent,
             last_generation: index.values().map(|entry| entry.note.generation).max().unwrap_or(0),
             disk,
@@ -256,7 +276,8 @@ impl<D: Disk> Store<D> {
         let end = self.log.durable;
         match self.next_segment {
             NextSegment::Absent if end.offset >= self.options.segment_bytes / 2 => {
-                self.staged_jobs.push(Work::Segment { number: end.segment + 1, bytes: self.options.segment_bytes });
+                let shift = self.span.shift(Span { last: end.segment + 1, ..self.span });
+                self.staged_jobs.push(Work::Segment { shift, bytes: self.options.segment_bytes });
                 self.next_segment = NextSegment::Writing;
             }
             NextSegment::Ready if end.offset >= self.options.segment_bytes && !self.log.is_unused() => {
@@ -272,8 +293,9 @@ impl<D: Disk> Store<D> {
         }
         // The segment with the newest record always stays, so that a log without records is known to be new or lost.
         let free_before = self.cleaner.free_before.min(self.log.durable.segment - u64::from(self.log.is_unused()));
-        while let Some(segment) = self.closed_segments.pop_front_if(|segment| *segment < free_before) {
-            self.staged_jobs.push(Work::Remove(Name::Segment(segment)));
+        while let Some(number) = self.closed_segments.pop_front_if(|segment| *segment < free_before) {
+            let first = self.closed_segments.front().copied().unwrap_or(self.log.durable.segment);
+            self.staged_jobs.push(Work::Retire { number, shift: self.span.shift(Span { first, ..self.span }) });
         }
         Ok(())
     }
@@ -361,13 +383,13 @@ fn replay(disk: &impl Disk, names: &[Name]) -> Result<Replayed, Error> {
         replay.read_segment(number, &read, &Testimony::read(disk, number))?;
         (has_read_any, unread) = (has_read_any || read.has_read_any, read.unread.or(unread));
     }
-    unread.filter(|_| !has_read_any).map_or_else(|| Ok(replay.finish(names)), |(_, cause)| Err(cause.into()))
+    unread.filter(|_| !has_read_any).map_or_else(|| Ok(replay.finish(names, names)), |(_, cause)| Err(cause.into()))
 }
 
 fn is_litter(name: &Name, index: &Index) -> bool {
     match name {
         Name::Snapshot { doc, generation } => index.get(doc).is_none_or(|entry| entry.note.generation != *generation),
-        Name::Segment(_) | Name::Witness(_) | Name::Blob(_) => false,
+        Name::Segment(_) | Name::Witness(_) | Name::Blob(_) | Name::Span(_) => false,
         Name::Unfinished => true,
     }
 }

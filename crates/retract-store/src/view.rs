@@ -7,11 +7,12 @@ use std::rc::Rc;
 use crate::files::{self, Name};
 use crate::findings::{Damage, Met};
 use crate::job::Load;
-use crate::reading::read_around_errors;
+use crate::reading::{Readable, read_around_errors};
 use crate::record::{self, Place};
 use crate::recovery::{Replay, Replayed};
+use crate::span::Span;
 use crate::witness::Testimony;
-use crate::{Disk, DocKey, Error, Recovered, Stored};
+use crate::{Disk, DocKey, Error, LOST_LOG, Recovered, Stored};
 
 /// How often to look again for something that the peer may have moved, before calling it damaged.
 const ATTEMPTS: usize = 8;
@@ -33,9 +34,9 @@ pub(crate) struct Unseen {
 /// the damage found outside the documents, unless the peer has mended it.
 pub fn for_each_document(
     disk: &impl Disk,
-    visit: impl FnMut(DocKey, Stored) -> Result<(), Error>,
+    mut visit: impl FnMut(DocKey, Stored) -> Result<(), Error>,
 ) -> Result<Vec<String>, Error> {
-    walk(disk, visit).map(|Unseen { damage, .. }| [damage.open, damage.unmet].concat())
+    walk(disk, |doc, stored, _| visit(doc, stored)).map(|Unseen { damage, .. }| [damage.open, damage.unmet].concat())
 }
 
 /// Those that are whole.
@@ -45,10 +46,10 @@ pub fn read_blobs(disk: &impl Disk) -> Result<BTreeMap<String, Vec<u8>>, Error> 
     Ok(recovered.blobs)
 }
 
-/// Also visits the documents that are dropped meanwhile, as far as the process may keep their files open.
+/// Also visits the documents that are dropped meanwhile, as far as the process may keep their files open. Each comes with its summary.
 pub(crate) fn walk(
     disk: &impl Disk,
-    mut visit: impl FnMut(DocKey, Stored) -> Result<(), Error>,
+    mut visit: impl FnMut(DocKey, Stored, &[u8]) -> Result<(), Error>,
 ) -> Result<Unseen, Error> {
     let (mut visited, mut put_off) = (BTreeSet::new(), BTreeSet::new());
     let mut attempts_left = ATTEMPTS;
@@ -72,13 +73,15 @@ pub(crate) fn walk(
                 put_off.insert(doc);
             } else {
                 visited.insert(doc);
-                visit(doc, stored)?;
+                visit(doc, stored, &entry.note.summary)?;
             }
         }
         if !unfinished {
             let mut recovered = Recovered::default();
             files::read_blobs(disk, &names, &mut recovered)?;
-            let mut damage = replayed.damage.sort(&Met::decode(recovered.blobs.remove(Met::BLOB)));
+            let is_made_up = recovered.blobs.get(LOST_LOG).is_some_and(Vec::is_empty);
+            let made_up = Met::decode(recovered.blobs.remove(Met::UNTRACED_BLOB).filter(|_| is_made_up));
+            let mut damage = replayed.damage.sort(&Met::decode(recovered.blobs.remove(Met::BLOB)), &made_up);
             damage.open.extend(recovered.damage);
             return Ok(Unseen { damage, left: &put_off - &visited });
         }
@@ -102,46 +105,52 @@ fn open_snapshots<D: Disk>(disk: &D, replayed: &Replayed, open: &mut OpenFiles<D
 type Replaying<F> = (Vec<Name>, Replayed, OpenFiles<F>);
 
 fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
-    let mut segments = open_segments(disk)?;
-    if segments.is_empty() {
+    let (log_names, open) = open_segments(disk)?;
+    if open.is_empty() {
         return Err(Error::Invalid("the folder holds no Retract log".into()));
     }
+    let read =
+        |segment| open.get(&Name::Segment(segment)).map_or(Ok(Readable::default()), |it| read_around_errors(&**it));
+    let mut segments = Vec::from_iter(files::segments_ever(&log_names));
     // A segment made ready for later is left out. All but the last of the rest are then closed for good.
-    let (last, file) = &segments[segments.len() - 1];
-    let first_record = Place { segment: *last, offset: files::HEADER_BYTES as u64 };
-    let read = read_around_errors(file)?;
-    let begun = read.unread.is_some()
-        || Testimony::read(disk, *last).end() > 0
-        || read.bytes.get(files::HEADER_BYTES..).and_then(|rest| record::parse(rest, first_record)).is_some();
-    if !begun && segments.len() > 1 {
+    let last = segments[segments.len() - 1];
+    let first_record = Place { segment: last, offset: files::HEADER_BYTES as u64 };
+    let Readable { bytes, unread, .. } = read(last)?;
+    let begun = unread.is_some()
+        || Testimony::read(disk, last).end() > 0
+        || bytes.iter().all(|&byte| byte == 0)
+        || bytes.get(files::HEADER_BYTES..).and_then(|rest| record::parse(rest, first_record)).is_some();
+    if !begun && segments.contains(&(last - 1)) {
         segments.pop();
     }
     let mut replay = Replay::default();
-    for (number, (segment, file)) in segments.iter().enumerate() {
-        let testimony = Testimony::read(disk, *segment);
-        let mut read = read_around_errors(file)?;
-        if number + 1 == segments.len() {
+    for &segment in &segments {
+        let testimony = Testimony::read(disk, segment);
+        let mut found = read(segment)?;
+        if segments.last() == Some(&segment) {
             // A read can pass a spot just before the peer writes there, and still see the commit after it.
             // Up to where two reads agree, nothing was missed.
-            let again = read_around_errors(file)?.bytes;
-            read.bytes.truncate(read.bytes.iter().zip(&again).take_while(|(a, b)| a == b).count());
+            let again = read(segment)?.bytes;
+            found.bytes.truncate(found.bytes.iter().zip(&again).take_while(|(a, b)| a == b).count());
         }
-        replay.read_segment(*segment, &read, &testimony)?;
+        replay.read_segment(segment, &found, &testimony)?;
     }
     let names = files::list(disk)?;
-    let replayed = replay.finish(&names);
-    Ok((names, replayed, segments.into_iter().map(|(number, file)| (Name::Segment(number), Rc::new(file))).collect()))
+    let replayed = replay.finish(&log_names, &names);
+    Ok((names, replayed, open))
 }
 
-/// Opens all the segments of one moment.
-fn open_segments<D: Disk>(disk: &D) -> Result<Vec<(u64, D::File)>, Error> {
-    let numbers = || io::Result::Ok(files::list(disk)?.iter().filter_map(Name::segment).collect::<Vec<_>>());
+/// Opens all the segments of one moment, and gives the folder's files at that moment.
+fn open_segments<D: Disk>(disk: &D) -> Result<(Vec<Name>, OpenFiles<D::File>), Error> {
+    let log_of = |names: &[Name]| {
+        (Vec::from_iter(names.iter().filter_map(Name::segment)), files::segments_ever(names), Span::among(names))
+    };
     for _ in 0..ATTEMPTS {
-        let before = numbers()?;
-        let opened: io::Result<Vec<_>> =
-            before.iter().map(|&number| Ok((number, disk.open(&Name::Segment(number).to_string())?))).collect();
-        if numbers()? == before {
-            return Ok(opened?);
+        let before = files::list(disk)?;
+        let open = |name: Name| disk.open(&name.to_string()).map(|file| (name, Rc::new(file)));
+        let opened: io::Result<_> = before.iter().filter_map(Name::segment).map(Name::Segment).map(open).collect();
+        if log_of(&files::list(disk)?) == log_of(&before) {
+            return Ok((before, opened?));
         }
     }
     Err(Error::Invalid("the log changes too fast to be read; try again".into()))

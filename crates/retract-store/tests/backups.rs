@@ -5,7 +5,7 @@ use std::io::{Cursor, Read, Seek, SeekFrom};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use retract_store::{
-    Appends, Completion, Disk, DocKey, Folder, MemoryDisk, Options, PastErrors, Request, Store, backup,
+    Appends, Completion, Disk, DocKey, Folder, LOST_LOG, MemoryDisk, Options, PastErrors, Request, Store, backup,
     backup_with_revocations, for_each_document, read_blobs, restore, restored_revocations, verify,
 };
 use retract_text::{AuthorKind, Document, Edit, RunId, Selection, Signature, Splice, Unit, Written};
@@ -356,7 +356,7 @@ fn the_revocations_of_several_backups_add_up() {
     let disk = MemoryDisk::default();
     for name in ["eve", "mal"] {
         let mut file = Vec::new();
-        backup_with_revocations(&holding(0..1), &BTreeSet::from([name.into()]), &mut file).unwrap();
+        backup_with_revocations(&holding(0..1), &BTreeSet::from([name.into()]), |_, _| false, &mut file).unwrap();
         restore(&file[..], &mut store_on(&disk)).unwrap();
     }
     assert_eq!(Vec::from_iter(restored_revocations(&read_blobs(&disk).unwrap())), ["eve", "mal"]);
@@ -448,12 +448,38 @@ fn damage_fails_verify_and_backup_until_it_is_mended_and_new_damage_is_still_fou
 }
 
 #[test]
-fn damage_that_no_witness_traces_may_have_taken_anything() {
+fn damage_that_no_witness_traces_may_have_taken_anything_until_the_cluster_has_made_up_for_it() {
     let disk = MemoryDisk::default();
     let mut replica = edited(&disk);
     replica.snapshot();
     flip(&disk, "sixty");
     disk.remove("witness-0000000001").unwrap();
-    roomy_store(&disk).settle();
-    assert_eq!(passes(&disk), [false; 2]);
+    for more in ["Pay in", "Settle"] {
+        for _ in 0..2 {
+            roomy_store(&disk).settle();
+            assert_eq!((passes(&disk), &read_blobs(&disk).unwrap()[LOST_LOG][..]), ([false; 2], &[1][..]));
+        }
+        roomy_store(&disk).put_blob_now(LOST_LOG, &[]).unwrap();
+        roomy_store(&disk).settle();
+        assert_eq!(passes(&disk), [true; 2]);
+        flip(&disk, more);
+        disk.remove("witness-0000000001").unwrap();
+        assert_eq!(passes(&disk), [false; 2]);
+    }
+}
+
+#[test]
+fn a_missing_segment_whose_witness_is_left_fails_verify_until_its_documents_are_mended() {
+    for number in 1..4 {
+        let (disk, options) = (MemoryDisk::default(), Options { segment_bytes: 200, log_segments: 99 });
+        let open = || Store::open(disk.clone(), options.clone()).unwrap().0;
+        let mut replica = Replica { document: Document::new(), store: open(), ticket: 0 };
+        replica.write(|document| document.create(&signature("ann", 0), "Pay in 30 days.", &[], None).unwrap());
+        (0..9).for_each(|run| _ = replica.run(&format!("agent{run}"), 0, 0, "So. "));
+        disk.remove(&format!("log-{number:010}")).unwrap();
+        assert_eq!(passes(&disk), [false; 2]);
+        replica.store = open();
+        replica.snapshot();
+        assert_eq!(passes(&disk), [true; 2], "segment {number}");
+    }
 }

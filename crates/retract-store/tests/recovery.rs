@@ -2,7 +2,7 @@
 
 use retract_store::{
     Appends, Completion, Disk, DiskFile, DocKey, Error, Folder, LOST_LOG, MemoryDisk, Options, Recovered, Request,
-    Store, Stored,
+    Store, Stored, for_each_document,
 };
 
 const A: DocKey = [0xa; 16];
@@ -168,6 +168,65 @@ fn blobs_without_a_log_show_that_it_was_lost_also_at_later_starts() {
     }
 }
 
+fn segments(disk: &MemoryDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
+}
+
+#[test]
+fn any_segments_that_are_deleted_with_their_witnesses_are_missed_once() {
+    let disk = MemoryDisk::default();
+    let (store, found) = Store::open(disk.clone(), Options { log_segments: 4, ..options() }).unwrap();
+    let mut peer = Peer { disk, store, found, ticket: 0 };
+    for number in 0..60 {
+        for answer in peer.commit(&[([number / 12; 16], "Pay in 30 days.")]) {
+            if let Completion::SnapshotWanted { doc } = answer {
+                peer.store.submit(Request::Drop { doc });
+            }
+        }
+    }
+    let logs = segments(&peer.disk);
+    assert!(logs.len() > 3 && logs[0] != FIRST, "{logs:?}");
+    let stretches = (0..logs.len()).flat_map(|from| (from..logs.len()).map(move |to| from..=to));
+    for (stretch, is_emptied) in stretches.flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let disk = peer.disk.durable_copy();
+        for log in &logs[stretch.clone()] {
+            if is_emptied {
+                disk.tamper(log, Vec::clear)
+            } else {
+                disk.remove(log).unwrap()
+            }
+            _ = disk.remove(&log.replace("log", "witness"));
+        }
+        disk.sync_names().unwrap();
+        let is_reported = for_each_document(&disk, |_, _| Ok(())).map_or(true, |damage| !damage.is_empty());
+        assert!(is_reported, "{stretch:?}");
+        for operations in 0..40 {
+            let crashing = disk.durable_copy();
+            crashing.fail_after(Some(operations));
+            _ = Store::open(crashing.clone(), options());
+            let after = Peer::on(crashing.after_power_loss(&mut fastrand::Rng::with_seed(operations)));
+            assert_eq!(after.found.blobs.get(LOST_LOG), Some(&vec![1]), "{stretch:?}, {operations} operations");
+        }
+        let mut after = Peer::on(disk);
+        after.ask(Request::PutBlob { name: LOST_LOG.into(), bytes: Vec::new() });
+        assert_eq!(after.restart().found.blobs[LOST_LOG], [], "{stretch:?}, emptied: {is_emptied}");
+    }
+}
+
+#[test]
+fn the_same_segment_is_missed_a_second_time() {
+    let mut peer = Peer::new();
+    for _ in 0..2 {
+        while segments(&peer.disk).len() < 3 {
+            peer.commit(&[(A, "one")]);
+        }
+        ["log-0000000002", "witness-0000000002"].iter().for_each(|name| peer.disk.remove(name).unwrap());
+        peer = Peer::on(peer.disk);
+        assert_eq!(peer.found.blobs[LOST_LOG], [1]);
+        peer.ask(Request::PutBlob { name: LOST_LOG.into(), bytes: Vec::new() });
+    }
+}
+
 #[test]
 fn any_flipped_byte_is_noticed_and_never_served() {
     let mut peer = Peer::new();
@@ -214,7 +273,7 @@ fn a_folder_of_the_first_version_opens_and_is_then_closed_to_its_release() {
     let mut peer = Peer::new();
     peer.snapshot(A, "start");
     peer.commit(&[(A, "one")]);
-    peer.disk.remove(WITNESS).unwrap();
+    [WITNESS, "span-1-1"].iter().for_each(|name| peer.disk.remove(name).unwrap());
     for name in peer.disk.list().unwrap() {
         peer.disk.tamper(&name, |bytes| {
             bytes[8] = 1;

@@ -28,8 +28,8 @@ pub(crate) struct Losses {
     /// This peer has lost data, and the roster does not say so yet.
     pub is_unannounced: bool,
     is_of_disk: bool,
-    /// The folder says that its log was lost, and does until a roster with that loss is stored.
-    is_log_lost: bool,
+    /// The folder says so until the cluster has made up for it.
+    lost_log: Option<LostLog>,
     /// It has had an earlier life, and has yet to make a ring of another machine's roster in this one.
     pub is_roster_old: bool,
     /// The last loss that an earlier life has shown its copies for. `None` if none can have saved anything.
@@ -40,11 +40,20 @@ pub(crate) struct Losses {
     visits: visits::Visits,
 }
 
+/// Some of the log is gone, and nothing says whose changes it held. The number is the byte in [`LOST_LOG`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LostLog {
+    Found = 1,
+    /// A roster with the loss is stored.
+    Announced = 2,
+}
+
 impl Losses {
     pub fn recover(blobs: &BTreeMap<String, Vec<u8>>) -> Self {
-        let is_log_lost = blobs.get(LOST_LOG).is_some_and(|mark| !mark.is_empty());
-        let mut losses = Self { is_log_lost, ..Self::default() };
-        if is_log_lost {
+        let mark = blobs.get(LOST_LOG).and_then(|mark| mark.first());
+        let lost_log = mark.map(|&it| if it == LostLog::Announced as u8 { LostLog::Announced } else { LostLog::Found });
+        let mut losses = Self { lost_log, ..Self::default() };
+        if lost_log == Some(LostLog::Found) {
             losses.note_lost_disk();
         }
         losses
@@ -99,11 +108,25 @@ impl Node {
 
     /// The loss is announced before this life's first roster is stored.
     fn review_lost_log(&mut self) {
-        let Losses { is_log_lost, is_unannounced, .. } = self.knowledge.losses;
-        if is_log_lost && !is_unannounced && self.own_entry().start == Start::Stored {
-            self.knowledge.losses.is_log_lost = false;
-            self.actions.push_back(Action::Disk(Request::PutBlob { name: LOST_LOG.into(), bytes: Vec::new() }));
-        }
+        let Losses { lost_log, is_unannounced, .. } = self.knowledge.losses;
+        let next = match lost_log {
+            Some(LostLog::Found) if !is_unannounced && self.own_entry().start == Start::Stored => {
+                Some(LostLog::Announced)
+            }
+            Some(LostLog::Announced) if self.is_own_loss_made_up_for() => None,
+            _ => return,
+        };
+        self.knowledge.losses.lost_log = next;
+        let bytes = Vec::from_iter(next.map(|it| it as u8));
+        self.actions.push_back(Action::Disk(Request::PutBlob { name: LOST_LOG.into(), bytes }));
+    }
+
+    /// There are servers on other machines, and each has had its copies confirmed since this peer's last loss.
+    fn is_own_loss_made_up_for(&self) -> bool {
+        let own = self.own_entry();
+        let servers = self.roster.iter().filter(|it| !it.is_laptop() && it.state != MemberState::Left);
+        let others = servers.filter(|it| it.profile.machine != own.profile.machine);
+        others.map(|it| it.marks.shown).min().is_some_and(|shown| shown >= own.marks.lost)
     }
 
     pub(crate) fn review_losses(&mut self) {

@@ -270,6 +270,11 @@ impl Node {
         Some(noted_version(summary)?.heads().iter().chain(damage.expected.heads()).copied().collect())
     }
 
+    /// Whether a stored summary tells of damage that this document does not make good.
+    pub fn is_lacking(summary: &[u8], document: &Document) -> bool {
+        Damage::take_from(summary).is_some_and(|(damage, _)| !damage.is_made_good_by(document))
+    }
+
     /// How catching up ends for now, if the copy still lacks some of what it had. The holders in reach have answered.
     pub(crate) fn hold_back_for_mending(&mut self, doc: DocId, unreachable: &[PeerId]) -> Option<CatchUp> {
         if !self.with(doc, |replica, cx| replica.is_being_mended(cx))? {

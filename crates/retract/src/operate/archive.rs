@@ -28,7 +28,9 @@ impl Backup {
         let folder = Folder::read_only(&self.dir)?;
         super::peer::allow_many_open_files();
         let revoked = Node::stored_revocations(&retract_store::read_blobs(&folder)?);
-        let fill = |file: &File| Ok(retract_store::backup_with_revocations(&folder, &revoked, BufWriter::new(file))?);
+        let fill = |file: &File| {
+            Ok(retract_store::backup_with_revocations(&folder, &revoked, Node::is_lacking, BufWriter::new(file))?)
+        };
         let copied = write_whole(&self.file, Permissions::from_mode(0o600), false, fill)
             .with_context(|| format!("cannot back up to {path}"))?;
         println!("Wrote {} to {path}.", amount(copied.documents, copied.operations));
@@ -96,7 +98,7 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let verified = retract_store::verify(&Folder::read_only(&self.dir)?)?;
+        let verified = retract_store::verify_with_summaries(&Folder::read_only(&self.dir)?, Node::is_lacking)?;
         println!("Checked {}.", amount(verified.documents, verified.operations));
         report_unneeded(&verified.mended);
         report(&verified.problems, "the folder is damaged")?;
