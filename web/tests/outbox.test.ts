@@ -293,7 +293,8 @@ test("editor-7: what only a laptop holds is not called saved after its peer is k
   await ana.type(" net");
   await world.agreeOn("Pay within 60 days net", doc, [ana], [LAPTOP]);
   await ana.shows("Only on one machine", ".save-state");
-  const token = /rt\d\.[\w-]+\.[\w-]+/.exec(await ana.storage())![0];
+  // The storage also has a stub of it, with 22 characters of the signature.
+  const token = /rt\d\.[\w-]+\.[\w-]{23,}/.exec(await ana.storage())![0];
   await ana.page.context().close();
   await world.cluster.kill(LAPTOP);
   await world.cluster.restart(LAPTOP);
