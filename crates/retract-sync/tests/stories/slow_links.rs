@@ -238,27 +238,49 @@ fn a_very_large_transfer_to_a_slow_peer_holds_up_no_other_very_large_one() {
     assert!(pass_until_caught_up(&mut cluster, "cyd", &large, 80_000).is_some());
 }
 
-#[test]
-fn a_slow_peer_that_is_overtaken_still_gets_its_very_large_document() {
+/// Ben and then Cyd get a thin line to Ada, who alone can send them so many very large documents each. Also gives how
+/// many loads Ada had made before.
+fn link_two_slow_peers(each: usize, are_wiped: bool) -> (Cluster, [Vec<DocId>; 2], u64) {
     let tuning =
         Tuning { memory_budget_bytes: 1 << 20, idle_ms: 1_000, transfer_operations: u64::MAX, ..Tuning::default() };
-    let mut cluster = Cluster::tuned(&["ada", "ben", "cyd", "dot"], tuning);
-    let docs = Vec::from_iter((0..30).map(|_| cluster.create("ada", "Pay.")));
+    let (mut cluster, slow) = (Cluster::tuned(&["ada", "ben", "cyd", "dot"], tuning), ["ben", "cyd"]);
+    let docs = Vec::from_iter((0..30 * each).map(|_| cluster.create("ada", "Pay.")));
     cluster.pass(10_000);
-    let large = ["ben", "cyd"]
-        .map(|name| (name, *docs.iter().find(|doc| cluster.holders(**doc) == ["ada", name, "dot"]).unwrap()));
-    large.iter().for_each(|(name, _)| cluster.isolate(name));
-    for (doc, seed) in large.iter().flat_map(|(_, doc)| (0..60).map(|seed| (*doc, seed))) {
+    let large = slow.map(|name| {
+        Vec::from_iter(docs.iter().copied().filter(|doc| cluster.holders(*doc) == ["ada", name, "dot"]).take(each))
+    });
+    assert!(large.iter().all(|docs| docs.len() == each));
+    slow.iter().for_each(|name| cluster.isolate(name));
+    for (doc, seed) in large.iter().flatten().flat_map(|doc| (0..60).map(|seed| (*doc, seed))) {
         cluster.append_saved("ada", doc, &noise(seed, 40_000));
     }
     cluster.pass(70_000);
-    for (name, _) in large {
+    let loads = cluster.node("ada").counters().loads;
+    for name in slow {
         cluster.slow_down("ada", name, THIN);
         cluster.mend("ada", name);
-        cluster.restart_with(name, retract_store::MemoryDisk::default());
+        if are_wiped {
+            cluster.restart_with(name, retract_store::MemoryDisk::default());
+        }
         cluster.pass(4_000);
     }
+    (cluster, large, loads)
+}
+
+#[test]
+fn a_slow_peer_that_is_overtaken_still_gets_its_very_large_document() {
+    let (mut cluster, [bens, cyds], _) = link_two_slow_peers(1, true);
     // A line takes 19 s for one. Cyd has overtaken Ben.
-    assert!(pass_until_caught_up(&mut cluster, "cyd", &[large[1].1], 20_000).is_some());
-    assert!(pass_until_caught_up(&mut cluster, "ben", &[large[0].1], 20_000).is_some());
+    assert!(pass_until_caught_up(&mut cluster, "cyd", &cyds, 20_000).is_some());
+    assert!(pass_until_caught_up(&mut cluster, "ben", &bens, 20_000).is_some());
+}
+
+#[test]
+fn two_slow_peers_do_not_take_turns_at_having_very_large_documents_loaded() {
+    // With one each, the overtaken document comes back for Ada's own pull, and nothing has to give way again.
+    let (mut cluster, [bens, cyds], before) = link_two_slow_peers(2, false);
+    assert!(pass_until_caught_up(&mut cluster, "cyd", &cyds, 40_000).is_some());
+    assert!(pass_until_caught_up(&mut cluster, "ben", &bens, 20_000).is_some());
+    let loads = cluster.node("ada").counters().loads - before;
+    assert!(loads <= 3 * 4, "four documents took {loads} loads");
 }
