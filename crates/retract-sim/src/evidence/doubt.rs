@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::inspector::SCRIBE;
-use crate::calls::{Client, Request, name};
+use crate::calls::{Client, Failed, Request, name};
 use crate::copies::durable_bytes;
 use crate::peer::{Peer, machine_name};
 use crate::tasks::Sim;
@@ -239,11 +239,17 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
         sim.sleep_until(sim.now() + SETTLING).await;
         // Nothing is lost here, which the operator has to vouch for only if other disks went after that one fell silent,
         // or another machine has restarted since. Whatever the order gives up, each saved change must still come to rest.
-        let accept_loss = sim.world().audit.dead.is_some() || is_with_a_restart;
-        let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
-        let give_up = Request::post("/v1/cluster/drain", order);
+        let may_need_flag = sim.world().audit.dead.is_some() || is_with_a_restart;
+        let give_up = async |accept_loss: bool| {
+            let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
+            admin.ask::<Value>(some_servers(sim)[0], &Request::post("/v1/cluster/drain", order), None).await.result
+        };
         // It may have been drained before it died.
-        admin.ask::<Value>(some_servers(sim)[0], &give_up, None).await;
+        let plain = give_up(false).await;
+        if may_need_flag && matches!(plain, Err(Failed::Refused(error)) if error.message.contains("--accept-loss")) {
+            sim.world().count("drains that needed `--accept-loss`", 1);
+            give_up(true).await.ok();
+        }
         await_copies(sim).await;
         expect_certainty(sim).await;
     }
