@@ -486,3 +486,32 @@ fn nor_does_it_if_the_other_holders_take_a_colleagues_edit_and_restart() {
     });
     assert_eq!(marks, [""; 0], "open: known-10");
 }
+
+/// The marks after a cut-off holder has taken an edit in an open run, and its token is then revoked.
+fn marks_of_unsaved_work(restarts_before: bool, restarts_after: bool) -> Vec<String> {
+    let mut story = Story::new();
+    let run = story.open("cyd", &eve());
+    story.replace("cyd", &eve(), run, "records", "books");
+    story.cluster.isolate("cyd");
+    story.replace("cyd", &eve(), run, "100", "200");
+    story.cluster.pass(30_000);
+    restarts_before.then(|| story.restart("cyd"));
+    story.shut_out("token");
+    restarts_after.then(|| story.restart("cyd"));
+    story.marks()
+}
+
+#[test]
+fn an_unsaved_edit_from_before_the_revocation_is_not_marked() {
+    for restarts_before in [false, true] {
+        assert_eq!(marks_of_unsaved_work(restarts_before, false), [""; 0], "{restarts_before}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open: known-10")]
+fn an_unsaved_edit_from_before_the_revocation_is_not_marked_if_its_server_restarts() {
+    let marks = marks_of_unsaved_work(false, true);
+    assert!(marks.iter().all(|mark| mark == "eve: 200"), "{marks:?}");
+    assert_eq!(marks, [""; 0], "open: known-10");
+}
