@@ -38,6 +38,7 @@ The story that replaces it has a slow clock, and failed before. Cost: up to 4 KB
 
 **Titles, sharing and new documents.** A change of attributes is a stint like a revert. It gets an empty mark at the start: `renamed`, `shared` or `created`. An import can name no token, since a retry
 must build the same bytes. So a peer that misses a home or a neighbour follows it with an attribute that does, and the reply's version is then that change's. Writing it always would cost every document a change.
+The editor's card for such a mark said "Now: nothing", as if the title were empty. It now shows no text (`access.test.ts`).
 
 **What that fix broke.** Its tester found three faults, which all came from believing one server's wall clock.
 

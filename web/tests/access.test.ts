@@ -182,3 +182,29 @@ test("what a revoked token wrote on a server that was alone is marked in every t
     await expect.poll(() => tab.page.locator("body").innerText()).not.toContain("Eve changed");
   await world.agreeOn("The lowest price.", doc, [ana, ben]);
 });
+
+test("what a revoked token names, shares and makes on a peer that has not heard is marked until it is left", async () => {
+  const { cluster } = world;
+  const [doc, eve] = [await create(), cluster.author("Eve", "person", 2).client];
+  await world.agreeOn(TEXT, doc, []);
+  await cluster.kill(2);
+  await cluster.author("Olga", "admin").client.post("/tokens/revoke", { author: "Eve" });
+  for (const peer of [0, 1]) await cluster.kill(peer);
+  await cluster.restart(2);
+  await expect.poll(() => cluster.texts(doc, [2]), { timeout: 60_000 }).toEqual([TEXT]);
+  await eve.write(`/docs/${doc}/rename`, { title: "Void", wait_ms: 0 });
+  await eve.write(`/docs/${doc}/share`, { authors: ["Ana", "Eve", "Ines"], wait_ms: 0 });
+  const made = await eve.write<{ id: string }>("/docs", { title: "Deed", text: "Void.", wait_ms: 0 });
+  for (const peer of [0, 1]) await cluster.restart(peer);
+  for (const [id, deeds] of [
+    [doc, ["set the title", "changed who can open this document"]],
+    [made.id, ["made this document"]],
+  ] as const) {
+    const ana = await world.open("Ana", 2, { doc: id });
+    for (const deed of deeds) await ana.shows(`Eve ${deed} on a peer that had not yet heard`, ".review");
+    expect((await ana.page.locator(".kept-card").allInnerTexts()).join()).not.toContain("nothing");
+    for (const deed of deeds)
+      await ana.page.locator(".kept-card", { hasText: deed }).getByRole("button", { name: "Leave it" }).click();
+    await expect.poll(() => ana.page.locator(".kept-label, .kept-card").count()).toBe(0);
+  }
+});

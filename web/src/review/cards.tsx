@@ -7,7 +7,7 @@ import { count, shorten, when } from "../ui/format";
 import { Avatar } from "../ui/parts";
 import type { Review } from "./review";
 import type { Runs } from "./runs";
-import { type Card, quoted, reasonsOf } from "./spots";
+import { type Card, isAboutText, quoted, reasonsOf } from "./spots";
 
 export function labelOf(run: Run): string {
   return run.label || (run.kind === "agent" ? "Edits" : "Typing");
@@ -122,14 +122,16 @@ export function SpotCard(props: { review: Review; card: Card; present: string; c
         {card.clause && <strong class="what">{clausesOf([card.clause])}</strong>}
         <Reasons card={card} />
       </button>
-      <dl>
-        {Object.entries({ ...earlier, [props.present]: card.present }).map(([name, text]) => (
-          <div key={name}>
-            <dt>{name}</dt>
-            <dd>{text ? quoted(text, name === props.present ? Infinity : undefined) : <i>nothing</i>}</dd>
-          </div>
-        ))}
-      </dl>
+      {isAboutText(card) && (
+        <dl>
+          {Object.entries({ ...earlier, [props.present]: card.present }).map(([name, text]) => (
+            <div key={name}>
+              <dt>{name}</dt>
+              <dd>{text ? quoted(text, name === props.present ? Infinity : undefined) : <i>nothing</i>}</dd>
+            </div>
+          ))}
+        </dl>
+      )}
       {props.children}
     </li>
   );

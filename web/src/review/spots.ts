@@ -110,6 +110,11 @@ const CHECKS: Record<Why, Wording> = {
   unread: ["New wording", () => "Nobody has read this sentence in this form."],
 };
 
+/** A mark on the title, the sharing or the whole document has no text to show. */
+export function isAboutText({ kept, check }: Card): boolean {
+  return kept.length > 0 || !check.length || check.some(({ why }) => !["renamed", "shared", "created"].includes(why));
+}
+
 /** Why a card is marked, the gravest first. A newer peer may give reasons that this editor has no words for. */
 export function reasonsOf(card: Card): Reason[] {
   const kept = card.kept.filter(({ id }) => !id.startsWith("moved-"));
