@@ -464,25 +464,26 @@ impl View<'_> {
         ends
     }
 
-    /// The levels of the reverts that name the very same edits in another way, or the same span. Passages are a part
-    /// even when they are all, so they count only in a race. A later revert of a run that is still open holds more.
-    /// The revert of an author leaves those that it found standing.
+    /// The levels of the reverts that name the very same edits in another way or by another copy, or the same span.
+    /// Passages are a part even when they are all, so they count only in a race. A later revert of a run that is still
+    /// open holds more. The revert of an author leaves those that it found standing.
     fn twins(&self, revert: RunIx, target: u32, level: u32) -> Vec<(u32, u32)> {
         let (history, own) = (&self.history, self.history.opening(revert));
         let named = &history.targets[target as usize];
         let is_later = |other| history.lv(other) > history.lv(own);
         let span = self.noted_span(own);
         let first = history.opening(self.first_decision(revert));
-        let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.edits_in(named)));
-        for &other in self.history.run(named.run).targets.iter().filter(|&&other| other != target) {
+        let (mut twins, edits) = (Vec::new(), std::cell::LazyCell::new(|| self.standing_edits_in(named)));
+        let runs = [named.run].into_iter().chain(self.runs_with_copies_of(named.run));
+        for &other in runs.flat_map(|run| &history.run(run).targets).filter(|&&other| other != target) {
             if level % 2 == 1 && self.level(other) % 2 == 1 {
-                let same_edits = self.edits_in(&history.targets[other as usize]) == *edits;
+                let others = &history.targets[other as usize];
+                let same_edits = self.standing_edits_in(others) == *edits;
                 let alike = |op| same_edits || (!span.is_empty() && self.noted_span(op) == span);
-                let is_open =
-                    history.targets[other as usize].edits.is_empty() && history.run(named.run).closed_ms.is_none();
+                let is_open = others.edits.is_empty() && history.run(others.run).closed_ms.is_none();
                 let writes = history.uses(other).levels.iter();
                 let is_span = |op| !span.is_empty() || !self.noted_span(op).is_empty();
-                let found_held = Effect::Op(Link::Judges, history.opening(named.run));
+                let found_held = Effect::Op(Link::Judges, history.opening(others.run));
                 let is_left = |op| !is_later(op) && history.effects(first).contains(&found_held);
                 let counts =
                     |op| history.are_concurrent(own, op) || (is_span(op) && !(is_open && is_later(op)) && !is_left(op));

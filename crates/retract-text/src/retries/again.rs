@@ -36,6 +36,15 @@ impl History {
         self.reconciling.first.get(&op).copied().unwrap_or(op)
     }
 
+    /// Where an operation's text was put. A form that only went before an earlier one has that one's place.
+    pub(super) fn place_of(&self, op: Op) -> Option<Origins> {
+        let written = Some(self.written(op.into())).filter(|slots| !slots.is_empty())?;
+        let origins = |slot: Slot| self.chain(slot.chain).origins(slot.chain, slot.n);
+        let is_own =
+            |&slot: &Slot| self.reconciling.first.contains_key(&op) && self.root(self.writer(slot)) == self.root(op);
+        std::iter::successors(Some(origins(written.first())), |it| it.right.filter(is_own).map(origins)).last()
+    }
+
     /// An operation, and each time that it was written again.
     pub(super) fn forms(&self, root: Op) -> impl DoubleEndedIterator<Item = Op> {
         [root].into_iter().chain(self.reconciling.again.get(&root).into_iter().flatten().copied())
@@ -216,10 +225,10 @@ impl Document {
         let own = history.id(history.lv(op));
         let key = Key { content: AGAIN, ..Key::new("", &format!("{own} {}", op.seq), b"") };
         let (run, old) = (history.chain(op.chain).run, history.chain(op.chain).operation(op.chain, op.seq));
-        let (parent, written) = (old.origins.right.or(old.origins.left), history.written(op.into()));
+        let (origins, written) = (history.place_of(op).unwrap_or_default(), history.written(op.into()));
         // Otherwise it goes before its old text. After that, it could hang on what was built on it, and each would be
         // written again for the other without end.
-        let moved = || parent.and_then(|parent| self.place_for(parent, old.origins));
+        let moved = || self.place_for(origins.right.or(origins.left)?, origins);
         let place = (!written.is_empty()).then(|| moved().unwrap_or(Place::Before(written.first())));
         let (root, is_of_itself) = (history.root(op), |it: &&Effect| {
             history.restated(it).is_some_and(|it| history.root(it) == history.root(op))

@@ -105,9 +105,7 @@ impl History {
             true => Ops { end: self.writer(slots.last()).seq + 1, ..self.writer(slots.first()).into() },
             false => Ops { chain: slots.chain, start: 0, end: 0 },
         };
-        let written = self.written(op.into());
-        if !written.is_empty() {
-            let origins = chain.origins(op.chain, written.start);
+        if let Some(origins) = self.place_of(op) {
             origins.right.or(origins.left).into_iter().for_each(|parent| add(writers(parent.into())));
         }
         chain.each_effect(op.seq..op.seq + u32::from(chain.edits_text || self.is_of_reviewer(op)), |_, effect| {

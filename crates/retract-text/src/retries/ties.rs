@@ -1,10 +1,15 @@
 //! A revert or a Ctrl-Z that holds a withdrawn copy of an edit also holds what stands in its place, for as long.
 //! So does one that holds a cut whose scraps a paste has deleted again.
 
+use std::collections::BTreeSet;
+
+use smallvec::SmallVec;
+
 use super::again::Fate;
 use crate::checkout::{Standing, View};
 use crate::edit::Footing;
-use crate::local::{Aside, Effect, Link, Op, Operation, Ops, RunIx, Target};
+use crate::local::{Aside, Effect, Link, Lv, Op, Operation, Ops, RunIx, Target};
+use crate::review::without;
 use crate::rules::possible_scraps_of;
 use crate::{Document, Version, Written};
 
@@ -41,6 +46,24 @@ impl View<'_> {
         all.map(|(_, now)| self.history.whole_edits(now.into())).collect()
     }
 
+    /// The other runs that hold a copy of one of a run's edits.
+    pub(crate) fn runs_with_copies_of(self, run: RunIx) -> BTreeSet<RunIx> {
+        let history = self.history;
+        let run_of = |copy: Lv| history.chain(history.graph.op(copy).chain).run;
+        let own = history.reconciling.copies.iter().filter(|&&copy| run_of(copy) == run);
+        let copies = own.filter_map(|&copy| history.key_of(copy)).flat_map(|key| history.carriers(key));
+        copies.map(run_of).filter(|&other| other != run).collect()
+    }
+
+    /// A target's edits, with each that is doubled in the form that stands. Copies differ in their asides.
+    pub(crate) fn standing_edits_in(self, target: &Target) -> SmallVec<[Ops; 1]> {
+        let (edits, doubled) = (self.edits_in(target), self.doubled_in(target.run));
+        let is_named = |op: &Op| !self.history.is_aside(*op) && edits.iter().any(|ops| ops.covers((*op).into()));
+        let standing = |op: Op| Ops::from(if let Fate::Replaced(now) = self.fate(op) { now } else { op });
+        let single = without(&edits, &Ops::normalize(doubled.iter().copied().map(Ops::from)));
+        Ops::normalize(single.into_iter().chain(doubled.into_iter().filter(is_named).map(standing)))
+    }
+
     /// Some targets, and what stands in their place.
     pub(crate) fn with_stand_ins(self, targets: &[Target]) -> Vec<Target> {
         targets.iter().cloned().chain(self.history.by_run(self.stand_in_edits(targets), false)).collect()
@@ -56,8 +79,23 @@ impl View<'_> {
         found.retain(|&(op, now)| {
             self.standing(now) == Standing::InEffect && (target.own || !(self.is_kept(op) || self.is_kept(now)))
         });
-        let found = found.into_iter().map(|(_, now)| self.history.whole_edits(now.into()));
-        found.chain(self.untied_scraps(target)).collect()
+        let found: Vec<Ops> = found.into_iter().map(|(_, now)| self.history.whole_edits(now.into())).collect();
+        // What an operation restates, as a paste does its cut, stays away under a revert. It would not under a tie.
+        let restated = found.iter().filter(|_| !target.own).flat_map(|&ops| self.restated_by(ops));
+        found.iter().copied().chain(restated).chain(self.untied_scraps(target)).collect()
+    }
+
+    /// What some operations restate now, besides their own earlier forms.
+    fn restated_by(self, Ops { chain, start, end }: Ops) -> Vec<Ops> {
+        let (history, mut restated) = (self.history, Vec::new());
+        for op in (start..end).map(|seq| Op { chain, seq }).filter(|&op| self.standing(op) == Standing::InEffect) {
+            for effect in history.effects(op) {
+                let &Effect::Target(Link::Restates, target) = effect else { continue };
+                let is_other = |ops: &&Ops| history.root(Op { chain: ops.chain, seq: ops.start }) != history.root(op);
+                restated.extend(history.targets[target as usize].edits.iter().filter(is_other));
+            }
+        }
+        restated
     }
 
     /// The deletions of a target's scraps that lack its tie. One that is out of effect can come back with its paste.
@@ -167,7 +205,7 @@ impl Document {
         runs
     }
 
-    fn basis_of(&self, tied: &[Ops], holder: Op) -> Vec<crate::local::Lv> {
+    fn basis_of(&self, tied: &[Ops], holder: Op) -> Vec<Lv> {
         let last = tied.iter().map(|ops| Op { chain: ops.chain, seq: ops.end - 1 });
         last.chain([holder]).map(|op| self.history.change_at(op)).collect()
     }

@@ -44,3 +44,5 @@ pub use clauses::Clauses;
 pub use merged::WordSearch;
 pub use meter::Patience;
 pub use places::{Plan, Refusal};
+
+pub(crate) use scene::without;

@@ -248,7 +248,7 @@ fn cover(op: Op, effect: Effect) -> Option<(Op, Slots)> {
 }
 
 /// The parts of some spans that are not among others. Both are normalized.
-pub(super) fn without<const OF_OPS: bool>(all: &[Span<OF_OPS>], others: &[Span<OF_OPS>]) -> Vec<Span<OF_OPS>> {
+pub(crate) fn without<const OF_OPS: bool>(all: &[Span<OF_OPS>], others: &[Span<OF_OPS>]) -> Vec<Span<OF_OPS>> {
     let (mut left, mut from) = (Vec::with_capacity(all.len()), 0);
     for &(mut ops) in all {
         from += others[from..].iter().take_while(|other| (other.chain, other.end) <= (ops.chain, ops.start)).count();

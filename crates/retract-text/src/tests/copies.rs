@@ -578,6 +578,93 @@ fn imports_stay_as_they_are_once_someone_has_deleted_one_under_earlier_rules() {
     }
 }
 
+#[test]
+fn one_undo_lifts_the_reverts_that_two_reviewers_made_of_a_copy_each() {
+    for (by_span, is_race, undone) in
+        [(false, true), (true, true), (true, false)].into_iter().flat_map(|(a, b)| [(a, b, 0), (a, b, 1)])
+    {
+        many_times(|| {
+            let (mut sides, copies) = took::<2>("thirty days", "sixty days net");
+            let reverts = [0, 1].map(|side| {
+                if side == 1 && !is_race {
+                    heal(&mut sides);
+                }
+                let (first, last) = (copies[side], copies[side]);
+                let selection =
+                    if by_span { Selection::Span { first, last } } else { Selection::Runs(vec![first.run]) };
+                sides[side].revert(&selection, &fresh("reviewer"), None).unwrap().id.run
+            });
+            assert_eq!(heal(&mut sides), TERMS);
+            let undo = sides[0].bring_back(reverts[undone]);
+            assert_eq!(heal(&mut sides), TERMS.replace("thirty days", "sixty days net"));
+            sides[1].bring_back(undo);
+            assert_eq!(heal(&mut sides), TERMS);
+        });
+    }
+}
+
+#[test]
+fn an_undo_leaves_the_revert_of_another_copys_run_that_holds_more() {
+    many_times(|| {
+        let (mut sides, copies) = took::<2>("thirty", "sixty");
+        sides[1].swap(copies[1].run, "post", "fax", None);
+        let reverts = [0, 1].map(|side| sides[side].take_back(copies[side].run));
+        heal(&mut sides);
+        sides[0].bring_back(reverts[0]);
+        assert_eq!(heal(&mut sides), TERMS);
+    });
+}
+
+#[test]
+fn taking_back_a_paste_that_was_written_again_returns_its_sentence() {
+    const MOVED: &str = " Tax is extra.";
+    many_times(|| {
+        let (mut sides, _) = took::<2>("days.", "days. Tax is extra. Ohio law applies.");
+        let lee = sides[0].begin("lee");
+        sides[0].swap(lee, MOVED, "", None);
+        let paste = sides[0].swap(lee, "post.", &format!("post.{MOVED}"), None);
+        sides[1].correct("kim", "Ohio", "Utah");
+        let moved = heal(&mut sides);
+        let selection = Selection::Span { first: paste, last: paste };
+        let revert = sides[0].revert(&selection, &fresh("reviewer"), None).unwrap().id.run;
+        assert_eq!(heal(&mut sides), TERMS.replace("days.", "days. Tax is extra. Utah law applies."));
+        sides[1].bring_back(revert);
+        assert_eq!(heal(&mut sides), moved);
+    });
+}
+
+#[test]
+fn every_move_in_a_copy_holds_in_whatever_order_the_replicas_meet() {
+    const SENTENCES: [&str; 3] = [" Tax is extra.", " Fees are due.", " Keep all backups."];
+    for seed in (0..20).chain([123, 155, 258]) {
+        NONCE.set(seed * 10 + 1);
+        let rng = &mut Rng::with_seed(seed);
+        let ([first, second], _) =
+            took::<2>("days.", "days. Fees are due. Tax is extra. Ohio law applies. Keep all backups.");
+        let mut sides = [second.clone(), first, second.clone(), second];
+        let lee = sides[1].begin("lee");
+        for sentence in &SENTENCES[..rng.usize(1..4)] {
+            sides[1].swap(lee, sentence, "", None);
+            let end = sides[1].text().len();
+            sides[1].splice(lee, end, 0, sentence);
+        }
+        sides[0].correct("ada", "Ohio", "Utah");
+        let wanted = sides[1].text().replace("Ohio", "Utah");
+        for _ in 0..rng.usize(..30) {
+            let (to, from) = (rng.usize(..4), rng.usize(..4));
+            let changes = sides[from].changes_for(&sides[to]);
+            let count = if rng.bool() { changes.len() } else { rng.usize(..=changes.len()) };
+            for change in &changes[..count] {
+                sides[to].receive(change).unwrap();
+                if rng.bool() {
+                    sides[to].reconciled_on((to == 0).then_some("ada"));
+                }
+            }
+        }
+        assert_eq!(heal_with(&mut sides, &["ada"]), wanted, "seed {seed}");
+    }
+}
+
 /// Faults that are known. Each test states what is right, and loses its mark with the fault.
 mod open {
     use super::*;
