@@ -290,7 +290,7 @@ async fn receipt(
             return Ok(RevertReply { saved, ..no_revert(document) });
         }
         let Report { revert, kept, check, spots, mut outvoted, .. } = report_on(document, change.run, unit)?;
-        if let Some(choices) = choices.as_ref().filter(|_| revert.redundant && outvoted.is_empty()) {
+        if let Some(choices) = choices.as_ref().filter(|_| outvoted.is_empty()) {
             outvoted = views::outvoted(document, document.overtaken(change.run, choices)?);
         }
         let retract_api::Revert { revert, state, runs, undone_by, .. } = revert;

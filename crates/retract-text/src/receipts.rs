@@ -1,33 +1,61 @@
 //! What a write did not achieve, where that is in no report.
 
 use crate::checkout::{Form, OpSet, Standing};
-use crate::local::{Effect, Link, Op, Ops, RunIx};
-use crate::{ChangeId, Choice, Choices, Document, Error, Outvoted, RunId};
+use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
+use crate::{ChangeId, Choice, Choices, Document, Error, Outvoted, RunId, Version};
 
 impl Document {
-    /// The choices of a revert that found its edits taken back already, where the earlier decision differs.
+    /// The choices of a revert that found its edits taken back already, where the earlier decision differs. If it found
+    /// only some of them so, those count that were taken back since the version at which it chose.
     pub fn overtaken(&self, revert: RunId, choices: &Choices) -> Result<Vec<Outvoted>, Error> {
         let (view, history, mut lost) = (self.view(), &self.history, Vec::new());
-        let is_late = self.revert_info(revert).is_some_and(|info| info.redundant && info.takes_back && info.reverted);
-        let has_chosen = choices.contested != Choice::Exact || !choices.named.is_empty();
-        for (index, _) in view.selected_levels(view.find_revert(revert)?).into_iter().filter(|_| is_late) {
+        let Some(info) = self.revert_info(revert).filter(|info| info.takes_back && info.reverted) else {
+            return Ok(lost);
+        };
+        let (own, has_chosen) =
+            (view.find_revert(revert)?, choices.contested != Choice::Exact || !choices.named.is_empty());
+        for (index, _) in view.selected_levels(own) {
             let target = &history.targets[index as usize];
-            let standing = self.standing_choices(target.run);
-            let Some(first) = view.level_writer(index).filter(|_| has_chosen || !standing.is_empty()) else { continue };
+            let earlier: Vec<(Op, &Target)> = match &choices.seen {
+                _ if info.redundant => Vec::from_iter(view.level_writer(index).map(|first| (first, target))),
+                Some(seen) => self.taken_back_since(seen, history.opening(own), target.run),
+                None => Vec::new(),
+            };
+            let standing = if earlier.is_empty() { continue } else { self.standing_choices(target.run) };
+            if !has_chosen && standing.is_empty() {
+                continue;
+            }
             for passage in self.redline(history.run(target.run).id)? {
                 let edits = history.passage_edits([&passage.id])?;
                 let is_in = |others: &[Ops]| others.iter().any(|other| edits.iter().any(|ops| ops.overlap(*other) > 0));
+                let holds = |target: &Target| target.edits.is_empty() || is_in(&target.edits);
+                let Some(&(first, _)) = earlier.iter().find(|(_, held)| holds(held) && holds(target)) else { continue };
                 let named = choices.named.iter().find(|(id, _)| *id == passage.id).map(|(_, choice)| *choice);
                 let decided = standing.iter().find(|(_, _, edits)| is_in(edits)).map(|&(op, choice, _)| (op, choice));
                 let is_open = passage.contested || decided.is_some();
                 let (chosen, (by, stands)) =
                     (named.unwrap_or(choices.contested), decided.unwrap_or((first, Choice::Exact)));
-                if is_open && chosen != stands && (target.edits.is_empty() || is_in(&target.edits)) {
+                if is_open && chosen != stands {
                     lost.push(Outvoted { passage: passage.id, chosen, stands, by: history.run_of(by.chain).id });
                 }
             }
         }
         Ok(lost)
+    }
+
+    /// The standing reverts of a run's edits that came between a version and a revert, with their targets.
+    fn taken_back_since(&self, seen: &Version, revert: Op, run: RunIx) -> Vec<(Op, &Target)> {
+        let (view, history) = (self.view(), &self.history);
+        let is_between = |op: Op| {
+            history.lv(op) < history.lv(revert)
+                && !history.are_concurrent(op, revert)
+                && self.includes(seen, &history.id(history.lv(op)).into()) == Ok(false)
+        };
+        let odd = history.run(run).targets.iter().filter(|&&target| view.level(target) % 2 == 1);
+        let all = odd.filter_map(|&target| Some((view.level_writer(target)?, &history.targets[target as usize])));
+        let mut found: Vec<_> = all.filter(|&(op, target)| !target.own && is_between(op)).collect();
+        found.sort_by(|a, b| history.by_age(&a.0, &b.0));
+        found
     }
 
     /// The choices in effect about a run's edits, oldest first.

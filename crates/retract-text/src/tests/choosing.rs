@@ -246,3 +246,23 @@ fn a_choice_that_follows_an_edit_deletes_and_keeps_no_more_than_one_that_raced_i
         assert!(kept <= kept_then && deleted <= deleted_then, "seed {seed}: {:?} {:?}", here.text(), there.text());
     }
 }
+
+#[test]
+fn a_choice_is_told_that_its_passage_was_taken_back_after_the_preview() {
+    for (is_after, chosen) in [(true, Choice::Original), (true, Choice::Keep), (false, Choice::Original)] {
+        let mut document = created("The cap is $250,000 in total.\nNotices go by post.\n");
+        let [agent, lee] = ["agent", "lee"].map(|author| document.start(author));
+        let edit = document.splice(agent, 11, 8, "$900").id;
+        document.splice(agent, 40, 4, "fax");
+        document.splice(lee, 11, 4, "$5,000");
+        let before = document.version();
+        let other = document.revert(&Selection::Span { first: edit, last: edit }, &fresh("ben"), None).unwrap().id.run;
+        let seen = Some(if is_after { before } else { document.version() });
+        let choices = Choices { contested: chosen, seen, ..Choices::default() };
+        let revert = document.revert_with(&Selection::Runs(vec![agent]), &choices, &fresh("ada"), None).unwrap().id.run;
+        assert_eq!(document.text(), "The cap is $5,000 in total.\nNotices go by post.\n");
+        let lost = document.overtaken(revert, &choices).unwrap();
+        let lost: Vec<_> = lost.iter().map(|it| (it.chosen, it.stands, it.by)).collect();
+        assert_eq!(lost, Vec::from_iter(is_after.then_some((chosen, Choice::Exact, other))));
+    }
+}
