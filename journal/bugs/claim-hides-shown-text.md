@@ -21,4 +21,5 @@ The guard stays, since a panic in an edit is worse than a missing claim.
 | `600 90`, `deposit` and `Accept-benefit`, each with its line end | Right by rule 5 as docs/reverts.md now has it. The first form of that rule asked for a space, which ran these words into the next line. |
 
 **Covers that were stated again also multiplied.** An heir stated all its forebears' covers beside its own, repeats included. With other fixes, one history of `tests/crowd.rs` ran into that, and
-had not ended after ten minutes. Each slot is now stated once, and the whole test takes 14 s of processor time. No test counts these covers.
+had not ended after ten minutes. Each slot is now stated once, and the whole test takes 14 s of processor time. That test now counts each operation's covers.
+Without the fix, six of its seeds stated more than twice as many as they had slots, and one a hundred times as many.
