@@ -37,4 +37,9 @@ with a later undo were allowed for.
 - Two undos at once still write two spaces. The edit would have to begin with a soft space, which the search for a resend does not expect. Not tried.
 - The two open outcomes of `tests/restoring.rs` were read, and not traced.
 - The judge may be wrong where a hyphen makes one value of the words around an original, which rule 4 allows. So may the port in seed 7299, where a deleted replacement's original returns. Both were left as they are.
-- The fix of `Site::width_at` shifts one story (100472) to a repair that loses a letter.
+
+**Story 100472** lost a letter once `Site::width_at` was fixed. A claim then covered the only blank between `remain` and a word that had raced it, and wrote no soft space there.
+The repair of `remainherein` chose `remai`. `Claim::ends` now names such a blank, so it gets its space. The story is the last of `stories.txt`. Cost: a claim may read two more windows.
+
+The repair chose `remai` because the key that mended the word lay beyond its strip. Reading that key too also gave `remain`, but left the words joined when the revert raced the claim.
+No test showed a need for it beside the soft space, so it was left out.

@@ -212,27 +212,6 @@ revert bot1 "execute"
 
 #[test]
 #[should_panic(expected = "! TypedWordLost")]
-fn a_repair_keeps_the_last_letter_of_a_word_that_was_mended_in_a_race() {
-    play(
-        r#"text "Deed client venue.\n"
-agent1 quote "[ venue|]"
-lee1 splice "[client|support]"
-bot1 send "[support|remain]"
-bot1 send "remain[| ground]"
-split
-agent1 send "[ground|herein]"
-agent1 send "herein[| within]"
-agent1 send "within[| interim]"
-kim1 backspace "remai[n ground|n supplier]"
-heal
-bot1 quote "[supplier|misuse eligible]"
-revert kim1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! TypedWordLost")]
 fn overwriting_a_word_keeps_away_none_that_a_race_had_joined_to_it() {
     play(
         r#"text "Invest estate address.\n"

@@ -50,6 +50,7 @@ impl Claim {
     }
 
     /// The first and the last slot that it keeps, and those that the claims which it replaces keep and cover.
+    /// So is a blank at an end of what it covers, which may be all that parts a word from one that raced it.
     pub fn ends(&self, sight: Sight) -> SmallVec<[Slot; 4]> {
         fn ends(effects: &[Effect], of_covers: bool) -> impl Iterator<Item = Slot> {
             let mut all = effects.iter().filter_map(move |effect| match (effect, of_covers) {
@@ -60,6 +61,7 @@ impl Claim {
             first.map(Slots::first).into_iter().chain(all.next_back().or(first).map(Slots::last))
         }
         let mut all: SmallVec<[Slot; 4]> = ends(&self.effects, false).collect();
+        all.extend(ends(&self.effects, true).filter(|&slot| sight.view.history.char(slot) == ' '));
         for effects in self.replaces.iter().map(|&op| sight.view.history.effects(op)) {
             for slot in ends(effects, false).chain(ends(effects, true)) {
                 all.extend((!all.contains(&slot)).then_some(slot));
