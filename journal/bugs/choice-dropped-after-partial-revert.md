@@ -8,6 +8,6 @@ Fixed. A tester of the engine found it.
 
 **Fix.** It also lists the passages that others took back since `previewed`. The place can still be settled with `restore`.
 
-**Test.** `a_choice_is_told_that_its_passage_was_taken_back_after_the_preview`.
+**Tests.** `a_choice_is_told_that_its_passage_was_taken_back_after_the_preview`, `revert_choice_dropped_after_partial_revert.py`.
 
 **Cost.** The reply to such a revert reads the run's redline.

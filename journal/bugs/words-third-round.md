@@ -35,7 +35,7 @@ with a later undo were allowed for.
 
 - The commonest formed word comes from a person's change to their own word that races a revert of its passage. A claim at every such key would end it, and take those keys off the fast path.
 - Two undos at once still write two spaces. The edit would have to begin with a soft space, which the search for a resend does not expect. Not tried.
-- The two open outcomes of `tests/restoring.rs` were read, and not traced.
+- One outcome of `tests/restoring.rs` is wrong. `keep` brings back a move of the run's, and its text seems to land outside the spot, so the card leaves it out. No fix was tried.
 - The judge may be wrong where a hyphen makes one value of the words around an original, which rule 4 allows. So may the port in seed 7299, where a deleted replacement's original returns. Both were left as they are.
 
 **Story 100472** lost a letter once `Site::width_at` was fixed. A claim then covered the only blank between `remain` and a word that had raced it, and wrote no soft space there.
@@ -43,3 +43,8 @@ The repair of `remainherein` chose `remai`. `Claim::ends` now names such a blank
 
 The repair chose `remai` because the key that mended the word lay beyond its strip. Reading that key too also gave `remain`, but left the words joined when the revert raced the claim.
 No test showed a need for it beside the soft space, so it was left out.
+
+**Restore parted a word** in seed 7449 of `tests/restoring.rs`. A window holds only the first of some idle soft spaces in a row, so a restore hid that one and the next showed.
+`Survey::writing` now hides the whole row. Test: `restore_parts_no_word_in_which_a_letter_raced_a_deletion`. Cost: a few more covers in such a choice.
+
+**Seeds 1007 and 100561** of the random histories were reported to fail. Both passed when they were next run, before any further fix, and are now in `ONCE_FAILED`. What mended them was not traced.

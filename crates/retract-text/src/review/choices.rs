@@ -8,7 +8,7 @@ use super::rewrite::Rewrite;
 use super::scene::{Scene, Zone};
 use super::survey::{Survey, Traced};
 use super::window::Cell;
-use crate::checkout::{OpSet, Standing, View};
+use crate::checkout::{Form, OpSet, Standing, View};
 use crate::history::{History, cut_of};
 use crate::local::{Effect, Link, Op, Operation, Ops, Slot, Slots, Target};
 use crate::rules::gaps::origins_after;
@@ -253,6 +253,14 @@ impl Survey<'_> {
                 _ => false,
             };
             effects.extend((!joined).then(|| if is_own { Effect::Cover } else { Effect::Delete }(cell.slot.into())));
+        }
+        // A window has only the first of some idle soft spaces in a row. The next would show in its place.
+        for &index in rewrite.hides.iter().filter(|&&index| cells[index].soft && !cells[index].visible) {
+            let Some(next) = cells.get(index + 1) else { continue };
+            let nobody = OpSet::default();
+            let after = view.stretches(view.point_after(cells[index].slot), true, &nobody);
+            let left_out = after.take_while(|it| !it.visible && it.slots.overlap(next.slot.into()) == 0);
+            effects.extend(left_out.filter(|it| it.form == Form::Ready).map(|it| Effect::Cover(it.slots)));
         }
         let alike = |&a: &usize, &b: &usize| {
             let next = Slot { n: cells[a].slot.n + 1, ..cells[a].slot };

@@ -594,9 +594,7 @@ fn an_outcome_holds_the_later_lines_that_keep_would_change() {
     }
 }
 
-/// Open.
 #[test]
-#[should_panic(expected = "Restore forms")]
 fn restore_parts_no_word_in_which_a_letter_raced_a_deletion() {
     one_tangle(7449, require_true_outcomes_later);
 }
