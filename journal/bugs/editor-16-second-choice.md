@@ -18,3 +18,5 @@ That made the editor's test fail now and then. It now waits for the preview, and
 a correction that nobody had been shown. Asking that the first reply did not say `moved` was no help, since a `keep` does not say it. "but it deletes no correction that no preview has shown" guards that.
 
 **Its fix.** A choice yields only to another reviewer's unseen `keep`. `previewed` stays the version that was shown, so unseen corrections are still spared.
+
+Its tester found that a dry run with `previewed` did not know its reviewer, and so showed no change where the request made one: `review_dry_run_yields_to_own_keep.py`.

@@ -31,13 +31,8 @@ pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &s
                 back alone; choose among the run's passages instead";
         return Err(Failure::new(Code::Conflict, message));
     }
-    let rest = clauses.rest_elsewhere(&span);
-    let is_of_rest = |index: usize, passage: &Passage| {
-        // What shows at the clause's old place is another clause's by now.
-        let may_be = passage.moved_from.is_none() && (present.is_none() || passage.present.trim().is_empty());
-        may_be && rest.as_ref().is_some_and(|rest| clauses.is_in(index, rest) && !clauses.sticks_out(index, rest))
-    };
-    let inside = passages.into_iter().enumerate().filter(|(at, it)| clauses.is_in(*at, &span) || is_of_rest(*at, it));
+    let replaced = clauses.replaced_on_the_way(&span, &passages);
+    let inside = passages.into_iter().enumerate().filter(|(at, _)| clauses.is_in(*at, &span) || replaced.contains(at));
     let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
     if ids.is_empty() { Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause")) } else { Ok(ids) }
 }

@@ -22,14 +22,13 @@ pub async fn revert(handle: Handle, Body(request): Body<RevertRequest>) -> Resul
     check_name("reason", &request.reason)?;
     let (unit, wait) = (views::unit(request.unit), wait_ms(request.wait_ms));
     let previewed = request.previewed.as_deref().map(|version| parse_version("previewed", version)).transpose()?;
-    let has = |wanted: Choice| request.choices.values().chain([&request.contested]).any(|choice| *choice == wanted);
-    let deletes = has(Choice::Original);
+    let deletes = request.choices.values().chain([&request.contested]).any(|choice| *choice == Choice::Original);
     if !request.dry_run {
         handle.caller.require_writer()?;
         deletes.then(|| rights::require_deleting_corrections(&handle.caller)).transpose()?;
     }
     let named = request.choices.iter().map(|(id, choice)| (id.clone(), views::choice(*choice))).collect();
-    let seen = previewed.clone().filter(|_| deletes || has(Choice::Keep));
+    let seen = previewed.clone().filter(|_| request.contested != Choice::Exact || !request.choices.is_empty());
     let choices = Choices { contested: views::choice(request.contested), named, seen };
     // Any other selection names its edits, and is refused if they are out of reach.
     let by_author = request.author.is_some();
@@ -218,10 +217,11 @@ async fn preview(handle: &Handle, target: RevertScope, choices: Choices, unit: U
         Selection::Span { first: ChangeId { run, .. }, .. } | Selection::Passages { run, .. } => vec![*run],
     };
     let names: Vec<String> = runs.iter().map(RunId::to_string).collect();
+    let reviewer = handle.caller.author().to_owned();
     let preview = move |document: &mut Document| {
         let (Preview { hunks, kept, check, spots, contested }, lifts) = match &target {
             RevertScope::Author(work) => (work.preview(document, &choices)?, work.lifts(document)),
-            _ => (document.preview_with(&selection, &choices)?, Vec::new()),
+            _ => (document.preview_by(&reviewer, &selection, &choices)?, Vec::new()),
         };
         let reply = RevertReply {
             saved: false,

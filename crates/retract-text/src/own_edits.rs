@@ -51,12 +51,11 @@ impl Document {
         let edits = self.view().edits_in(&own);
         let was_withdrawn = !edits.is_empty() && edits.iter().all(is_withdrawn);
         let parents: Version = history.graph.parents(last).iter().map(|&parent| history.id(parent).head()).collect();
-        let now = self.text_without(Target { edits: Ops::normalize(moves), ..own });
         Ok(if was_withdrawn {
             // A paste has ended its cut for good, so only the past shows what that did.
-            [self.text_at(&parents)?, self.text_at(&(*change).into())?, now]
+            [self.text_at(&parents)?, self.text_at(&(*change).into())?, self.text()]
         } else {
-            [self.text_without(all), self.text_without(later), now]
+            [all, later, Target { edits: Ops::normalize(moves), ..own }].map(|target| self.text_without(target))
         })
     }
 

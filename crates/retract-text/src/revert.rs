@@ -14,6 +14,8 @@ use crate::{
 
 /// The attribute in which a revert of format 1 notes the ends of its span.
 const SPAN: &str = "revert/span";
+/// Who makes a previewed revert.
+const PREVIEWER: &str = "the reviewer";
 
 impl Document {
     /// The revert is `written.id.run`. Reverting what is already reverted names the same level, so it changes nothing.
@@ -158,6 +160,11 @@ impl Document {
 
     /// The same with choices. Where there are any, or earlier ones to end, it is tried on a copy.
     pub fn preview_with(&mut self, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
+        self.preview_by(PREVIEWER, selection, choices)
+    }
+
+    /// The same for one reviewer, whose choices do not yield to their own earlier ones.
+    pub fn preview_by(&mut self, reviewer: &str, selection: &Selection, choices: &Choices) -> Result<Preview, Error> {
         let targets = self.select(selection)?;
         // Earlier choices stand or fall with a revert, which supposing one does not follow.
         let has_choices = targets
@@ -166,7 +173,8 @@ impl Document {
         let lifted = self.odd_ones(&self.lifted_by(selection, &targets));
         let repairs = self.repairs_for(&targets, &lifted);
         let contested = self.view().contested(&targets, &repairs);
-        let is_plain = self.decisions(&targets, (choices, None), &mut Vec::new())?.is_empty() && repairs.is_empty();
+        let is_plain =
+            self.decisions(&targets, (choices, Some(reviewer)), &mut Vec::new())?.is_empty() && repairs.is_empty();
         let (report, hunks) = if is_plain && !has_choices {
             self.present.suppose(&self.history, &targets, &lifted, &mut Watch::Nothing);
             let report = self.view().supposed_report(&targets);
@@ -176,7 +184,16 @@ impl Document {
             )
         } else {
             let mut copy = self.clone();
-            let revert = copy.revert_with(selection, choices, &previewer(), None)?.id.run;
+            // Only a choice with `seen` depends on who makes it, and reports name the previewer otherwise.
+            let revert = copy
+                .revert_with(
+                    selection,
+                    choices,
+                    &previewer(choices.seen.as_ref().map_or(PREVIEWER, |_| reviewer)),
+                    None,
+                )?
+                .id
+                .run;
             (copy.report(revert)?, copy.effect(revert)?)
         };
         let Report { kept, check, mut spots, .. } = report;
@@ -254,8 +271,8 @@ impl Document {
     }
 }
 
-fn previewer() -> Signature {
-    let (author, label, origin) = ("the reviewer".into(), String::new(), String::new());
+fn previewer(author: &str) -> Signature {
+    let (author, label, origin) = (author.into(), String::new(), String::new());
     Signature { author, kind: AuthorKind::Person, label, origin, time_ms: 0, nonce: 0, automatic: false, token: None }
 }
 
