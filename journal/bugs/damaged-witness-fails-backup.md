@@ -10,3 +10,5 @@ once every server on another machine has had its copies confirmed. From then on 
 Tests: `damage_that_no_witness_traces_may_have_taken_anything_until_the_cluster_has_made_up_for_it`, and `operate_damaged_witness_fails_backup.py`.
 
 Cost: such damage makes every member have its copies confirmed once. If it happens while the peer runs, it takes a restart. On a lone server both commands still fail until the segment goes, as something may really be lost.
+
+The lone server has the test `operate_lone_damaged_witness_fails_backup.py`, marked as expected to fail.

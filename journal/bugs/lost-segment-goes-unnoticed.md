@@ -15,3 +15,5 @@ and `operate_lost_segment_goes_unnoticed.py`. `no_crash_loses_what_was_confirmed
 
 Cost: two renames and two fsyncs of the folder for each segment, off the commit's path. Deleting only the unused next segment is reported too, since nothing shows that it was unused.
 Whoever deletes the `span-` file as well is not noticed, as that looks like a folder of an earlier release.
+
+The part that is open has the test `operate_lost_span_and_segment_go_unnoticed.py`. Left to try: note in a blob that the folder has had such a file.

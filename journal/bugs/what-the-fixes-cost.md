@@ -42,3 +42,21 @@ The same method, with each run ended after 95 s. This adds the second fsync of a
 
 Typing the 3 million keystrokes did not end in time at 2d9c829. A profile has that time spread over the policy's walks around each edit.
 One run without a limit, at 28e0854 on a busy machine, typed them in 134 s and took the 2,000-edit run back in 35 to 56 ms. That is only a sign, but it is some twenty times 099a588's figure.
+
+## From 223dd08 to 81fec4c
+
+The same method. The awkward histories are at ten times their size here.
+
+| Work | 223dd08 | 81fec4c |
+| --- | --- | --- |
+| Local edits, thousands/s | 304 (301–380) | 400 (364–552) |
+| Remote changes, thousands/s | 2,189 (1,974–2,244) | 1,307 (1,300–2,349) |
+| Two authors overwrite one spot, s | 22.9 (21.2–29.8) | 24.8 (23.7–28.8) |
+| Edits beside deleted characters, s | 20.3 (19.9–22.0) | 19.3 (19.1–20.9) |
+| Reverts and undos of a short run, s | 4.6 (4.3–4.9) | 5.0 (4.4–7.0) |
+| Three one-core peers at 24,000 keys/s: p50; p99, ms | 10.4 (9.8–11.4); 15.8 (15.4–18.0) | 10.5 (10.4–11.3); 16.2 (16.0–17.6) |
+
+All ranges overlap. Remote changes were two fifths slower in two runs of three, which may be a cost. The long run did not end within 45 s on either commit. Reports and heals were not timed this way.
+
+In availability: after any restart while a machine is dead, lists are not `whole` and its drain needs `--accept-loss`. A peer that was off during a plain drain voids it on its return. A new server in a cluster of two
+machines saves nothing while one of those is dead and not drained. In protocol: the message `Clock`, within wire format 6, and a `span-` file and two blobs in a peer's folder.

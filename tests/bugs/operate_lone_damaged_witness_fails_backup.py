@@ -1,0 +1,24 @@
+"""On a lone server, a bit flips in a log whose witness is gone. `verify` goes on failing after the loss is accepted."""
+
+# open: damaged-witness-fails-backup
+
+import os
+
+from _operate import ADA, OPS, cli, end, need, ready, run, server, start, stop, until
+from _peers import call, ok
+
+PEER = server(1)
+start([PEER], [PEER])
+ready(PEER)
+ids = [ok(PEER, ADA, "/docs", {"title": "t", "text": "Pay in 30 days.", "wait_ms": 100})["id"] for _ in range(2)]
+for words in "sixtyish", "ninety":
+    ok(PEER, ADA, f"/docs/{ids[0]}/edits", {"edits": [{"find": "days", "replace": words + " days"}], "wait_ms": 100})
+stop(PEER)
+with open(PEER["dir"] + "/log-0000000001", "r+b") as log:
+    log.seek(need(log.read().find(b"sixtyish") + 1, "the edit is not in the log") - 1)
+    log.write(b"r")
+os.remove(PEER["dir"] + "/witness-0000000001")
+start([PEER], [PEER])
+need(until(lambda: call(PEER, ADA, "/docs/" + ids[0])[1].get("lost_changes"), 60), "no alarm")
+need(cli(PEER, OPS, "accept-loss", ids[0]).returncode == 0, "the loss was not accepted")
+end("" if until(lambda: run("verify", "--dir", PEER["dir"]).returncode == 0, 5) else "verify fails for good")
