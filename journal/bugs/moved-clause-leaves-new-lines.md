@@ -6,9 +6,12 @@ Found by a tester of the engine's fixes, at 7463270. 099a588 has it too.
 
 **Cause.** The unchanged lines are a move, and the changed one is deleted at the old place and written at the new. A clause was looked for in one place only, so one of those two was left out.
 
-**Fix.** If a move holds the clause's first line, the unnumbered passages that directly follow it at both its ends are part of it too.
+**Fix.** If a move holds the clause's first line, and new lines directly follow it, the unnumbered passages that directly follow its two ends are part of it too.
 
 **Tests.** `a_clause_that_is_moved_and_changed_goes_back_whole`, and `review_moved_clause_leaves_new_lines.py`.
 
 **The first fix caused two bugs,** which its tester found. It took all that followed the move's other end up to the next clause of that depth. With numbers out of order the outline nests them, and a promoted
 sub-clause has another depth, so other clauses' edits went too. `review_promoted_clause_takes_others.py`, `review_moved_clause_takes_others.py`.
+
+**Open.** Of 920 clause reverts in that tester's random reorderings, 122 still differ from its oracle, against 139 at 223dd08, and none is new. The outline misses numbers that are out of order. Where the first line itself changed, or a line
+was only deleted, one end is left out: `review_reordered_clause_goes_back_in_part.py`. Left to try: find the clause in the text before the run too, and take the passages of both.

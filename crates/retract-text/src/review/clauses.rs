@@ -73,7 +73,7 @@ impl<'a> Clauses<'a> {
         same.map_or(start..self.in_full(clause.span.chars.end), |it| it.span.chars.clone())
     }
 
-    /// If the run moved a clause's first lines and replaced the next: the passages that directly follow the move at its
+    /// If the run moved a clause's first lines and wrote the next: the passages that directly follow the move at its
     /// two ends. Out of order, numbers make a poor outline, so that cannot say where the clause ends.
     pub fn replaced_on_the_way(&self, clause: &Range<usize>, passages: &[Passage]) -> Vec<usize> {
         let is_numbered = |line: &str| line.trim_start().starts_with(|c: char| c.is_numeric() || "#(§".contains(c));
@@ -98,10 +98,10 @@ impl<'a> Clauses<'a> {
         let [here, there] = self.extents[moved].clone().map(|extent| {
             std::iter::successors(follows(extent.end), |&last| follows(self.extents[last][0].end)).collect::<Vec<_>>()
         });
-        let is_replacement = !here.is_empty()
-            && !there.is_empty()
-            && self.spans[moved].iter().any(|it| clause.contains(&it.start) && it.end <= clause.end);
-        if is_replacement { [here, there].concat() } else { Vec::new() }
+        // What is gone beside a move may have stood before it, so it counts only where something has taken its place.
+        let is_written = here.iter().any(|&index| !passages[index].present.trim().is_empty());
+        let ends_clause = self.spans[moved].iter().any(|it| clause.contains(&it.start) && it.end <= clause.end);
+        if is_written && ends_clause { [here, there].concat() } else { Vec::new() }
     }
 
     /// Whether a passage is in some characters of the full text.

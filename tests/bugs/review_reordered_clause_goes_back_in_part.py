@@ -1,0 +1,22 @@
+"""An agent puts clauses out of order without renumbering them, and changes one. Taking that one back does only a part."""
+
+# open: moved-clause-leaves-new-lines
+
+from _known import cluster, text
+from _peers import call, new, ok, token, verdict
+
+P = cluster(3, relayed=False)[0]
+ADA, BOT = token("ada"), token("bot", "agent")
+ONE, TWO = "1. Audits are free of charge.\n", "2. Visits are made each month.\n"
+THREE, PARTS, FOUR = "3. Repairs cost $306 an hour.\n", "Parts are billed as extras.\n", "4. Ohio law applies.\n"
+bad = False
+for first, whole in [
+    (ONE + TWO + THREE + FOUR, THREE.replace("306", "77") + ONE + TWO + FOUR),
+    (ONE + TWO + THREE + PARTS + FOUR, ONE + TWO + FOUR + THREE),
+]:
+    doc, base = new(P, ADA, first)
+    run = ok(P, BOT, doc + "/edits", {"base": base, "edits": [{"text": whole}]})["run"]
+    status, _ = call(P, ADA, doc + "/reverts", {"run": run, "clause": "3"})
+    print(status, repr(text(P, doc)))
+    bad |= status == 200 and text(P, doc) != first
+verdict(bad)
