@@ -61,7 +61,9 @@ pub(crate) struct Audit {
     former: BTreeSet<(DocId, usize)>,
     /// The machine that is gone for good.
     pub dead: Option<usize>,
-    /// That one, and those that an operator has taken away.
+    /// An order to give it up has been taken.
+    pub is_dead_given_up: bool,
+    /// That machine, and those that an operator has taken away.
     pub gone: BTreeSet<usize>,
 }
 

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use http::Method;
-use retract_api::{ClusterStatus, Code, Doc, DocList, EditReply, Health, RevertReply, RunOpened, Sweep, SweptDoc};
+use retract_api::{
+    ClusterStatus, Code, Doc, DocList, Draining, EditReply, Health, RevertReply, RunOpened, Sweep, SweptDoc,
+};
 use retract_service::access::Kind;
 use retract_sync::{DocId, Tuning};
 use serde::de::DeserializeOwned;
@@ -92,7 +94,7 @@ impl World {
         let servers = self.peers.iter().filter(|it| !it.is_laptop());
         servers.flat_map(|it| &it.stops_us).any(|at| visit.contains(at))
             || self.was_data_lost_since(laptop.calm_us)
-            || self.audit.dead.is_some()
+            || self.audit.is_dead_given_up
             || self.audit.tampered.iter().any(|&it| !self.peers[it].is_laptop())
     }
 
@@ -242,7 +244,11 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
         let may_need_flag = sim.world().audit.dead.is_some() || is_with_a_restart;
         let give_up = async |accept_loss: bool| {
             let order = json!({"machine": machine_name(dead), "accept_loss": accept_loss});
-            admin.ask::<Value>(some_servers(sim)[0], &Request::post("/v1/cluster/drain", order), None).await.result
+            let order = Request::post("/v1/cluster/drain", order);
+            let result = admin.ask::<Draining>(some_servers(sim)[0], &order, None).await.result;
+            let audit = &mut sim.world().audit;
+            audit.is_dead_given_up = audit.dead.is_some() && result.as_ref().is_ok_and(|it| it.given_up);
+            result
         };
         // It may have been drained before it died.
         let plain = give_up(false).await;
