@@ -17,3 +17,6 @@ A server that died as a pinned laptop went off needs the flag once that laptop h
 
 **Wrong at first.** Only the server that numbered the loss voided an order, and only if it held a pin. A breaker showed that, and the copy from the last run, with `operate_laptops_new_disk_joins_elsewhere.py`
 and `operate_laptop_is_put_back.py`. The neighbours' rule closes both.
+
+**The manual left that cost out.** A tester of the fix followed `status` and started an awaited laptop, which undid a plain drain. The manual had named only a server's restart, and now names the laptop's start too.
+`status` still advises the plain `drain` then, whose refusal names the flag.
