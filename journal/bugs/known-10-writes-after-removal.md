@@ -54,3 +54,9 @@ before the server hears. And an open run's earlier, unsaved edits are marked if 
 **Still open.** A clock's error shows only when its server hears, so a run escapes if the clock is put right or the run is saved before that, or if the clock is a laptop's. Ages are not stored, and after a restart only the peer that gave a date can tell one.
 That one corrects no clock: a first form let it, and a peer that started with a fast clock would have had closed runs marked.
 Earlier edits of an open run are still marked if every server that held them took other changes after the revocation, and restarted or unloaded the document before it heard. A new document gets no mark if its peer reached all its neighbours, and they too had not heard, or if it had yet to notice a cut.
+
+**Open, and new with the fix: a slow holder clears a mark.** A tester of the fix found it. A server that is 60 s slow only stores an open run's edit after the revocation, and restarts with the right time before it hears.
+`Vigil::held_at` believes the date of its copy's growth, so its word counts as prompt, and clears the edit on every replica. Before the fix the edit was marked. If that server restarts still slow and the revoking one restarts too, it was not marked before either.
+Test: `revoked_edit_is_cleared_by_slow_holder.py`. No fix was tried, and two were weighed. Not believing that date brings back the false marks of
+`a_holder_that_was_down_marks_nothing_that_the_others_had_saved_before_they_restarted`. Not believing it when it lies before the stint's start helps only runs that are younger than the clock's error.
+A lapse would have to say whether it rests on a date or on the steady clock, and the writer's own word would have to outrank a date.
