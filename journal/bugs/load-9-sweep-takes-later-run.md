@@ -63,3 +63,8 @@ Cost: some 20 bytes a server, for at most 64, in each step of a sweep that misse
 **Still open.** Earlier work stays if the slow laptop has met no server since its process began, or if the fast server's last restart came after the run's date. All that the resume then sees is the same as with right clocks and a later run.
 It would take clock readings that are kept on disk. A later run is taken if its clock was slow and nothing that answers shows it: the server was put right with a restart, or it is a laptop, and the run has seen no revert of the sweep's.
 Doubting every run of a restarted server would keep a sweep from finishing after any crash. Each has a story.
+
+**A laptop that was slow and is put right.** A tester of the fix found that its offline sweep was never complete on a server, which doubted every later run within the old error. A setting forward looks like a sleep,
+so the lag stood until the next link came up. A laptop whose clock has been set forward now asks for the time again with each beat, until a server answers. Cost: two small messages a link after such a setting.
+Test: `a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_while_it_was_linked`. It stays open for a clock that is put right offline, which the laptop cannot tell from a sleep:
+`a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_offline`. No text is wrong then.

@@ -293,6 +293,7 @@ impl Node {
                 // Nothing has failed, so whoever wants the peer next waits for a dial.
                 self.contacts.absences.remove(&peer);
             } else if beat_due {
+                self.ask_the_time(peer);
                 self.beat(peer);
             }
         }

@@ -77,7 +77,7 @@ pub(crate) enum Message<'a> {
         lacking: Vec<(DocId, Lack)>,
     },
     Visitors(Visitors),
-    /// What a server's clock reads, for a laptop whose link has just come up.
+    /// What a server's clock reads, for a laptop whose link has just come up. From a laptop, it asks for that again.
     Clock {
         unix_ms: u64,
     },

@@ -306,6 +306,46 @@ fn a_server_names_earlier_work_that_a_slow_offline_laptops_sweep_leaves_in_doubt
     assert_that_a_laptops_sweep_takes_only_earlier_work(SLOW_MS, false, "");
 }
 
+/// A slow laptop's clock is put right, while it is linked or after. Then it begins a sweep offline.
+fn assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(is_linked: bool, why: &'static str) {
+    play(async move |sim, ada| {
+        let laptop = add_machine(sim, &setup(Tuning::default(), Options::default()), Some("ada"));
+        slow(sim, laptop);
+        let ((doc, _), agent) = (terms(ada).await, Client::new(sim, "agent", Kind::Agent));
+        let edit =
+            |find, replace| Request::post_in(doc, "/edits", json!({"edits": [{"find": find, "replace": replace}]}));
+        pass(sim, 5).await;
+        if is_linked {
+            right(sim, laptop);
+            pass(sim, 3).await;
+        }
+        cut_off(sim, &[laptop], 1);
+        right(sim, laptop);
+        agent.require::<EditReply>(0, &edit("30", "60")).await.unwrap();
+        pass(sim, 5).await;
+        let start = Request::post("/v1/sweeps", json!({"author": "agent", "wait_ms": 300}));
+        let name = ada.require::<Sweep>(laptop, &start).await.unwrap().sweep.unwrap();
+        cut_off(sim, &[laptop], -1);
+        pass(sim, 30).await;
+        agent.require::<EditReply>(1, &edit("days", "weeks")).await.unwrap();
+        let resume = Request::post(&format!("/v1/sweeps/{name}/resume"), json!({}));
+        assert!(ada.require::<Sweep>(1, &resume).await.unwrap().complete, "{why}");
+        pass(sim, 1).await;
+        assert_eq!(texts(ada, doc).await, ["Pay in 30 weeks."; 3]);
+    });
+}
+
+#[test]
+fn a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_while_it_was_linked() {
+    assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(true, "later work is in doubt");
+}
+
+#[test]
+#[should_panic = "open: later work is in doubt"]
+fn a_sweep_is_completed_on_a_server_if_the_laptops_clock_was_put_right_offline() {
+    assert_that_a_sweep_from_a_laptop_that_was_slow_is_completed(false, "open: later work is in doubt");
+}
+
 #[test]
 #[should_panic = "open: earlier work stays"]
 fn a_server_names_earlier_work_although_the_slow_laptop_has_restarted_offline() {

@@ -51,10 +51,19 @@ impl Node {
         }
     }
 
+    /// A laptop whose clock has been set forward may have been put right, or may have slept. Only a server can say.
+    pub(crate) fn ask_the_time(&mut self, peer: PeerId) {
+        if self.surveys.clock.is_set_forward_since_told() && self.links.is_server(peer) {
+            self.links.send(peer, &Message::Clock { unix_ms: self.now.unix_ms });
+        }
+    }
+
     pub(crate) fn on_clock(&mut self, from: PeerId, unix_ms: u64) {
         if self.links.is_server(from) {
             let own = self.surveys.clock.read(self.now);
             self.surveys.clock.told = Some((unix_ms.wrapping_sub(own.unix_ms).cast_signed(), own.set_by_ms));
+        } else if self.member(self.me).is_some_and(|me| !me.is_laptop()) {
+            self.tell_the_time(from);
         }
     }
 
@@ -86,6 +95,10 @@ pub(super) struct Watch {
 }
 
 impl Watch {
+    fn is_set_forward_since_told(&self) -> bool {
+        self.told.zip(self.last).is_some_and(|((_, then_ms), (last, _))| last.set_by_ms > then_ms)
+    }
+
     pub fn read(&mut self, Time { steady_ms, unix_ms }: Time) -> Reading {
         let first =
             Reading { unix_ms, process: unix_ms, set_by_ms: 0, unset_for_ms: 0, set_range_ms: [0; 2], settings: 0 };
