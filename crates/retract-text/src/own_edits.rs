@@ -49,7 +49,9 @@ impl Document {
         let moves = if self.moves_in(&own).is_empty() { self.moves_in(&later) } else { Vec::new() };
         let is_withdrawn = |ops: &Ops| self.view().standings_of(*ops).all(|it| it.0 == Standing::Withdrawn);
         let edits = self.view().edits_in(&own);
-        let was_withdrawn = !edits.is_empty() && edits.iter().all(is_withdrawn);
+        // If a reviewer took the paste back, it is not the run that has put the text back.
+        let is_held = |ops: &Ops| self.view().standings_of(*ops).any(|it| it.0 == Standing::Reverted);
+        let was_withdrawn = !edits.is_empty() && edits.iter().all(is_withdrawn) && !later.edits.iter().any(is_held);
         let parents: Version = history.graph.parents(last).iter().map(|&parent| history.id(parent).head()).collect();
         Ok(if was_withdrawn {
             // A paste has ended its cut for good, so only the past shows what that did.
