@@ -65,7 +65,7 @@ export class Run {
       const start = this.#keyed.get(key) ?? this.version;
       let unread = base === undefined && this.#adjusted === start;
       if (unread && !onlyQuotes) {
-        const message = "this run's text may not be your copy any more; read it again, and pass its version as `base`";
+        const message = "this run's text may not be your copy; read the text again, and pass its version as `base`";
         throw new Refused({ code: "conflict", message, version: this.version }, false);
       }
       // Whoever read one clause at another version has not seen what else that holds.

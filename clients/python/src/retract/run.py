@@ -122,7 +122,7 @@ class Run:
         start = self._keyed.get(key or "", self.version)
         unread = base is None and self._adjusted == start
         if unread and not only_quotes:
-            message = "this run's text may not be your copy any more; read it again, and pass its version as `base`"
+            message = "this run's text may not be your copy; read the text again, and pass its version as `base`"
             raise Refused({"code": "conflict", "message": message, "version": self.version})
         # Whoever read one clause at another version has not seen what else that holds.
         by_clause = all(isinstance(edit, Rewrite) and edit.clause for edit in edits)
