@@ -40,16 +40,31 @@ def need(test, seconds, what):
     return until(test, seconds) or give_up(what)
 
 
+def dialling_end(conn):
+    """Its name in /proc/PID/fd, or None if it is closed. See sock_diag(7).
+
+    Linux is asked for the one socket. Reading its whole table, /proc/net/tcp, takes a busy machine longer than a peer
+    waits for a handshake.
+    """
+    sock_diag, by_family, is_request, inode_at, anything = 4, 20, 1, 84, 0xFFFFFFFF
+    (host, port), (to_host, to_port) = conn.getpeername(), conn.getsockname()
+    ends = struct.pack("!HH16s16s", port, to_port, socket.inet_aton(host), socket.inet_aton(to_host))
+    body = struct.pack("=BBxxI36sIII", socket.AF_INET, socket.IPPROTO_TCP, anything, ends, 0, anything, anything)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, sock_diag) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(body), by_family, is_request) + body)
+        reply = kernel.recv(1024)
+    if struct.unpack_from("=4xH", reply) == (by_family,):
+        return "socket:[%d]" % struct.unpack_from("=I", reply, inode_at)
+
+
 def caller_of(conn):
-    """The peer that dialled this connection, from Linux's table of sockets."""
-    (_, port), (host, to) = conn.getpeername(), conn.getsockname()
-    mark = f":{port:04X} {socket.inet_aton(host)[::-1].hex().upper()}:{to:04X} "
-    names = {f"socket:[{row.split()[9]}]" for row in open("/proc/net/tcp") if mark in row}
+    """The peer that dialled this connection."""
+    name = dialling_end(conn)
     for peer in ALL:
         folder = "/proc/%d/fd/" % (peer.process.pid if peer.process else 0)
         for fd in os.listdir(folder) if os.path.isdir(folder) else ():
             try:
-                if os.readlink(folder + fd) in names:
+                if os.readlink(folder + fd) == name:
                     return peer
             except OSError:
                 pass
