@@ -14,6 +14,10 @@ Tests: `any_segments_that_are_deleted_with_their_witnesses_are_missed_once`, `th
 and `operate_lost_segment_goes_unnoticed.py`. `no_crash_loses_what_was_confirmed_or_looks_like_damage` covers false alarms.
 
 Cost: two renames and two fsyncs of the folder for each segment, off the commit's path. Deleting only the unused next segment is reported too, since nothing shows that it was unused.
-Whoever deletes the `span-` file as well is not noticed, as that looks like a folder of an earlier release.
 
-The part that is open has the test `operate_lost_span_and_segment_go_unnoticed.py`. Left to try: note in a blob that the folder has had such a file.
+**Second try.** Deleting the `span-` file as well went unnoticed, as that looked like a folder of an earlier release. Now a first start makes `span-0-0` before it writes anything else,
+so any segment or blob with a header of version 2 proves that the folder has had the file. A note in one blob was not chosen: it can be deleted too, and a full disk cannot take it.
+The first name claims nothing, since after a crash the earlier release may still run and retire segments.
+
+Tests: the first above, `no_crash_in_a_first_start_or_an_upgrade_looks_like_a_missing_span`, `a_blob_shows_that_the_span_is_missing_if_only_segments_of_the_first_version_are_left`,
+and `operate_lost_span_and_segment_go_unnoticed.py`. Cost: deleting only that file, or a copy that skips empty files, is announced once as a lost disk.

@@ -1,7 +1,5 @@
 """The oldest log segment is deleted with its witness and the file that names the log's ends. `verify` passes the folder."""
 
-# open: lost-segment-goes-unnoticed
-
 import glob
 import os
 

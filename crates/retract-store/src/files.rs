@@ -105,13 +105,25 @@ pub(crate) fn header(version: u32) -> [u8; HEADER_BYTES] {
     header
 }
 
+/// `None` unless `bytes` start with an undamaged header.
+fn version_in(bytes: &[u8]) -> Option<u32> {
+    let start = bytes.first_chunk::<HEADER_BYTES>()?;
+    let found = u32::from_le_bytes([start[8], start[9], start[10], start[11]]);
+    (*start == header(found)).then_some(found)
+}
+
+/// `None` if the file's header is damaged or cannot be read.
+pub(crate) fn version_of(disk: &impl Disk, name: &Name) -> Option<u32> {
+    let mut start = [0; HEADER_BYTES];
+    patiently(|| disk.open(&name.to_string())?.read(0, &mut start)).ok()?;
+    version_in(&start)
+}
+
 /// Whether `bytes` start with an undamaged header. One of a later version is an error.
 pub(crate) fn check_header(file: &dyn fmt::Display, bytes: &[u8]) -> Result<bool, Error> {
-    let Some(start) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(false) };
-    let found = u32::from_le_bytes([start[8], start[9], start[10], start[11]]);
-    match *start == header(found) {
-        true if !(1..=VERSION).contains(&found) => Err(Error::Version { file: file.to_string(), found }),
-        whole => Ok(whole),
+    match version_in(bytes) {
+        Some(found) if !(1..=VERSION).contains(&found) => Err(Error::Version { file: file.to_string(), found }),
+        found => Ok(found.is_some()),
     }
 }
 

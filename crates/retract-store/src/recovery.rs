@@ -12,6 +12,7 @@
 //! | Anything but the records that the segment's witness lists | either | Damage | The same |
 //! | Blobs, and a log without a record | | The whole log is lost | Report it, and begin a new one |
 //! | The span names a first or last segment that is gone, with its witness | | That end of the log is lost | Report it |
+//! | A file of this release, and no span | | Either end may be lost | Report it |
 //! | A damaged file header | | Damage | Report it, and read the records |
 //! | A whole file header of a later version | | Another format | Refuse to start, and change nothing |
 //!
@@ -152,7 +153,7 @@ impl Replay {
     }
 
     /// `log_names` are the folder's files when the segments were opened, and `names` those now. Both are sorted.
-    pub fn finish(mut self, log_names: &[Name], names: &[Name]) -> Replayed {
+    pub fn finish(mut self, log_names: &[Name], names: &[Name], has_lost_span: bool) -> Replayed {
         let start = self.undecided.first().map(Found::place);
         let (end, torn_bytes) = if self.uncut.is_some_and(|uncut| start.is_none_or(|start| start < uncut)) {
             self.settle();
@@ -161,7 +162,7 @@ impl Replay {
             self.cut_torn_tail()
         };
         // Neither is written before the log has a record.
-        let is_later = |name: &Name| matches!(name, Name::Blob(_) | Name::Span(_));
+        let is_later = |name: &Name| matches!(name, Name::Blob(_) | Name::Span(_)) && *name != Name::Span(Span::EMPTY);
         let mut has_lost_log = matches!(end, End::Nowhere) && log_names.iter().any(is_later);
         if has_lost_log {
             self.damage.add("the whole log is missing, with every change that no snapshot holds".into());
@@ -174,6 +175,9 @@ impl Replay {
                 ));
                 has_lost_log = true;
             }
+        } else if has_lost_span {
+            self.damage.add("the span- file is missing, so the oldest or newest segments of the log may be too".into());
+            has_lost_log = true;
         }
         // A gap after the last record is not seen again, since the log goes on from that record.
         let last_gap = self.damage.untraced().0.pop_last();

@@ -2,12 +2,14 @@
 //!
 //! The numbers are the name of an empty file. That changes in one step, and on a full disk too. A segment is durable before the
 //! name includes it, and the name leaves it out before it is removed, so a crash never leaves the name claiming too much.
+//!
+//! The file is there before any other gets this release's header, so it is missed too.
 
 use std::collections::BTreeSet;
 use std::io;
 
 use crate::Disk;
-use crate::files::Name;
+use crate::files::{self, Name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Span {
@@ -15,7 +17,7 @@ pub(crate) struct Span {
     pub last: u64,
 }
 
-/// A change of the name. `from` is `None` in a new folder, and in one of an earlier release.
+/// A change of the name. `from` is `None` if the file was deleted.
 #[derive(Debug)]
 pub(crate) struct Shift {
     pub from: Option<Span>,
@@ -23,6 +25,15 @@ pub(crate) struct Shift {
 }
 
 impl Span {
+    /// Claims nothing. A new folder has it until its log has a record, and one of an earlier release until that is shut out.
+    pub const EMPTY: Span = Span { first: 0, last: 0 };
+
+    /// Whether the folder has had the file, and it is not among `names`.
+    pub fn is_missing(disk: &impl Disk, names: &[Name]) -> bool {
+        let mut headed = names.iter().filter(|name| matches!(name, Name::Segment(_) | Name::Blob(_)));
+        Span::among(names).is_none() && headed.any(|name| files::version_of(disk, name) > Some(1))
+    }
+
     /// The latest, should one folder have been copied over another.
     pub fn among(names: &[Name]) -> Option<Span> {
         names.iter().filter_map(|name| if let Name::Span(span) = name { Some(*span) } else { None }).max()
@@ -30,7 +41,7 @@ impl Span {
 
     /// Its first and its last segment, if they are not among these.
     pub fn missing_ends(self, segments: &BTreeSet<u64>) -> BTreeSet<u64> {
-        &BTreeSet::from([self.first, self.last]) - segments
+        [self.first, self.last].into_iter().filter(|end| self != Span::EMPTY && !segments.contains(end)).collect()
     }
 
     pub fn shift(&mut self, to: Span) -> Shift {

@@ -85,11 +85,16 @@ impl<D: Disk> Store<D> {
     /// Reads the log, cuts a torn tail, and clears away what a crash left behind. All that it reports is durable.
     pub fn open(disk: D, options: Options) -> Result<(Self, Recovered), Error> {
         let names = files::list(&disk)?;
+        let has_lost_span = Span::is_missing(&disk, &names);
         let Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted } =
-            replay(&disk, &names)?;
+            replay(&disk, &names, has_lost_span)?;
         let docs = index.iter().map(|(&doc, entry)| entry.listed(doc)).collect();
         let mut recovered = Recovered { docs, torn_bytes, damage: damage.in_words(), ..Recovered::default() };
         let mut damaged_blobs = files::read_blobs(&disk, &names, &mut recovered)?;
+        let mut stored_span = Span::among(&names);
+        if stored_span.is_none() && !has_lost_span {
+            Shift { from: None, to: *stored_span.insert(Span::EMPTY) }.store(&disk)?;
+        }
         let litter: Vec<&Name> = names.iter().filter(|name| is_litter(name, &index)).collect();
         if !recovered.damage.is_empty() {
             // The note that made such a snapshot the newest may be what was damaged.
@@ -109,10 +114,9 @@ impl<D: Disk> Store<D> {
             recovered.blobs.insert(LOST_LOG.into(), vec![1]);
         }
 
-        let mut stored_span = Span::among(&names);
         let is_stale = |name: &&Name| matches!(name, Name::Span(span) if Some(*span) != stored_span);
         names.iter().filter(is_stale).try_for_each(|name| job::remove(&disk, name))?;
-        if let (Some(span), End::Commit(_, end)) = (&mut stored_span, end) {
+        if let (Some(span), End::Commit(_, end)) = (stored_span.as_mut().filter(|it| **it != Span::EMPTY), end) {
             // Later segments are about to go.
             span.shift(Span { first: span.first.min(end.segment), last: end.segment }).store(&disk)?;
         }
@@ -373,7 +377,7 @@ impl<D: Disk> Store<D> {
 }
 
 /// A disk that reads nothing at all is not damaged but out of order, and the peer must not start as an empty one.
-fn replay(disk: &impl Disk, names: &[Name]) -> Result<Replayed, Error> {
+fn replay(disk: &impl Disk, names: &[Name], has_lost_span: bool) -> Result<Replayed, Error> {
     let (mut replay, mut has_read_any, mut unread) = (Replay::default(), false, None);
     for number in files::segments_ever(names) {
         let read = match names.binary_search(&Name::Segment(number)) {
@@ -383,7 +387,9 @@ fn replay(disk: &impl Disk, names: &[Name]) -> Result<Replayed, Error> {
         replay.read_segment(number, &read, &Testimony::read(disk, number))?;
         (has_read_any, unread) = (has_read_any || read.has_read_any, read.unread.or(unread));
     }
-    unread.filter(|_| !has_read_any).map_or_else(|| Ok(replay.finish(names, names)), |(_, cause)| Err(cause.into()))
+    unread
+        .filter(|_| !has_read_any)
+        .map_or_else(|| Ok(replay.finish(names, names, has_lost_span)), |(_, cause)| Err(cause.into()))
 }
 
 fn is_litter(name: &Name, index: &Index) -> bool {

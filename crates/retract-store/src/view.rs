@@ -135,8 +135,10 @@ fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
         }
         replay.read_segment(segment, &found, &testimony)?;
     }
+    // The second list has the file if a first start has made it meanwhile.
+    let is_span_missing = Span::is_missing(disk, &log_names);
     let names = files::list(disk)?;
-    let replayed = replay.finish(&log_names, &names);
+    let replayed = replay.finish(&log_names, &names, is_span_missing && Span::among(&names).is_none());
     Ok((names, replayed, open))
 }
 

@@ -172,6 +172,10 @@ fn segments(disk: &MemoryDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
 }
 
+fn remove_all(disk: &MemoryDisk, prefix: &str) {
+    disk.list().unwrap().iter().filter(|name| name.starts_with(prefix)).for_each(|name| disk.remove(name).unwrap());
+}
+
 #[test]
 fn any_segments_that_are_deleted_with_their_witnesses_are_missed_once() {
     let disk = MemoryDisk::default();
@@ -187,8 +191,16 @@ fn any_segments_that_are_deleted_with_their_witnesses_are_missed_once() {
     let logs = segments(&peer.disk);
     assert!(logs.len() > 3 && logs[0] != FIRST, "{logs:?}");
     let stretches = (0..logs.len()).flat_map(|from| (from..logs.len()).map(move |to| from..=to));
-    for (stretch, is_emptied) in stretches.flat_map(|it| [(it.clone(), false), (it, true)]) {
+    let ways = [(false, false), (true, false), (false, true)];
+    for (stretch, (is_emptied, with_span)) in stretches.flat_map(|it| ways.map(|way| (it.clone(), way))) {
+        if with_span && stretch.clone().count() == logs.len() {
+            // That leaves an empty folder.
+            continue;
+        }
         let disk = peer.disk.durable_copy();
+        if with_span {
+            remove_all(&disk, "span-");
+        }
         for log in &logs[stretch.clone()] {
             if is_emptied {
                 disk.tamper(log, Vec::clear)
@@ -268,19 +280,50 @@ fn contents(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     disk.open(name).unwrap().read_all().unwrap()
 }
 
-#[test]
-fn a_folder_of_the_first_version_opens_and_is_then_closed_to_its_release() {
-    let mut peer = Peer::new();
-    peer.snapshot(A, "start");
-    peer.commit(&[(A, "one")]);
-    [WITNESS, "span-1-1"].iter().for_each(|name| peer.disk.remove(name).unwrap());
-    for name in peer.disk.list().unwrap() {
-        peer.disk.tamper(&name, |bytes| {
+fn make_first_version(disk: &MemoryDisk) {
+    ["witness-", "span-"].iter().for_each(|prefix| remove_all(disk, prefix));
+    disk.sync_names().unwrap();
+    for name in disk.list().unwrap() {
+        disk.tamper(&name, |bytes| {
             bytes[8] = 1;
             let checksum = crc32fast::hash(&bytes[..12]);
             bytes[12..16].copy_from_slice(&checksum.to_le_bytes());
         });
     }
+}
+
+#[test]
+fn no_crash_in_a_first_start_or_an_upgrade_looks_like_a_missing_span() {
+    let mut old = Peer::new();
+    (0..30).for_each(|n| _ = old.commit(&[(A, &n.to_string())]));
+    make_first_version(&old.disk);
+    for (disk, seed) in (0..600).flat_map(|seed| [(MemoryDisk::default(), seed), (old.disk.durable_copy(), seed)]) {
+        disk.fail_after(Some(seed % 60));
+        _ = Store::open(disk.clone(), options());
+        let after = Peer::on(disk.after_power_loss(&mut fastrand::Rng::with_seed(seed)));
+        assert_eq!((after.found.damage, after.found.blobs.len()), (Vec::new(), 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_blob_shows_that_the_span_is_missing_if_only_segments_of_the_first_version_are_left() {
+    let mut peer = Peer::new();
+    (0..30).for_each(|n| _ = peer.commit(&[(A, &n.to_string())]));
+    make_first_version(&peer.disk);
+    let mut peer = peer.restart();
+    peer.ask(Request::PutBlob { name: "roster".into(), bytes: vec![1] });
+    let upgraded = segments(&peer.disk).into_iter().filter(|name| contents(&peer.disk, name)[8] == 2);
+    upgraded.for_each(|name| peer.disk.remove(&name).unwrap());
+    ["witness-", "span-"].iter().for_each(|prefix| remove_all(&peer.disk, prefix));
+    assert!(Peer::on(peer.disk).found.damage[0].contains("span- file is missing"));
+}
+
+#[test]
+fn a_folder_of_the_first_version_opens_and_is_then_closed_to_its_release() {
+    let mut peer = Peer::new();
+    peer.snapshot(A, "start");
+    peer.commit(&[(A, "one")]);
+    make_first_version(&peer.disk);
     let mut peer = peer.restart();
     assert_eq!(contents(&peer.disk.durable_copy(), FIRST)[8], 2);
     assert_eq!((peer.read(A).as_str(), peer.found.damage.len()), ("start one", 0));
