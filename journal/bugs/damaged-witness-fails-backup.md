@@ -9,6 +9,11 @@ once every server on another machine has had its copies confirmed. From then on 
 
 Tests: `damage_that_no_witness_traces_may_have_taken_anything_until_the_cluster_has_made_up_for_it`, and `operate_damaged_witness_fails_backup.py`.
 
-Cost: such damage makes every member have its copies confirmed once. If it happens while the peer runs, it takes a restart. On a lone server both commands still fail until the segment goes, as something may really be lost.
+Cost: such damage makes every member have its copies confirmed once. If it happens while the peer runs, it takes a restart.
 
-The lone server has the test `operate_lone_damaged_witness_fails_backup.py`, marked as expected to fail.
+**Second try.** A lone server has nobody to ask, so both commands failed until the segment went. Something may really be lost there, so only an operator can end that:
+`verify --accept-loss` on the stopped peer's folder notes the stretches in the blob `damage-accepted`, and the failure names that step. Other damage, and a damaged document, still fail.
+
+Not chosen: letting `accept-loss ID` do it, as the first script expected. That accepts one document's loss, and the bytes may have held whole other documents. Nor is there an ID if only those were lost.
+
+Tests: `giving_up_untraced_damage_passes_only_those_bytes_and_the_cluster_is_still_told` and `operate_lone_damaged_witness_fails_backup.py`. Cost: a flag, and a stop of the peer.

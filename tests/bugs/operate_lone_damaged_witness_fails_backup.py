@@ -1,7 +1,5 @@
 """On a lone server, a bit flips in a log whose witness is gone. `verify` goes on failing after the loss is accepted."""
 
-# open: damaged-witness-fails-backup
-
 import os
 
 from _operate import ADA, OPS, cli, end, need, ready, run, server, start, stop, until
@@ -21,4 +19,16 @@ os.remove(PEER["dir"] + "/witness-0000000001")
 start([PEER], [PEER])
 need(until(lambda: call(PEER, ADA, "/docs/" + ids[0])[1].get("lost_changes"), 60), "no alarm")
 need(cli(PEER, OPS, "accept-loss", ids[0]).returncode == 0, "the loss was not accepted")
-end("" if until(lambda: run("verify", "--dir", PEER["dir"]).returncode == 0, 5) else "verify fails for good")
+VERIFY = "verify", "--dir", PEER["dir"]
+# The bytes may have held other documents too, and nobody has accepted that.
+said = run(*VERIFY)
+if said.returncode != 1 or "--accept-loss" not in said.stderr:
+    end(f"verify names no way out: {said.stderr}")
+if run(*VERIFY, "--accept-loss").returncode == 0:
+    end("the folder of a running peer was written to")
+stop(PEER)
+accepted = run(*VERIFY, "--accept-loss")
+start([PEER], [PEER])
+ready(PEER)
+later = [accepted, run(*VERIFY), run("backup", "--dir", PEER["dir"], PEER["dir"] + ".backup")]
+end("".join(it.stderr for it in later if it.returncode))

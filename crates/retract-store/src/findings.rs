@@ -10,6 +10,9 @@ use crate::record::{Fields, Place};
 /// Reports past this many are only counted.
 const MAX_REPORTS: usize = 100;
 
+const UNTRACED_ADVICE: &str = "nothing says what some of these bytes held. Restart the peer, and the other servers make up for \
+    them. If it has none, stop it, restore any backup, and give up the rest with `retract verify --dir DIR --accept-loss`";
+
 /// The damaged places in the log that the peer has met, at its last start or in reading a document since.
 #[derive(Default, PartialEq, Eq)]
 pub(crate) struct Met(pub BTreeSet<Place>);
@@ -18,6 +21,8 @@ impl Met {
     pub const BLOB: &str = "damage-met";
     /// Has the ends of the untraced stretches that [`crate::LOST_LOG`] was last set for.
     pub const UNTRACED_BLOB: &str = "damage-untraced";
+    /// Has those that an operator has given up.
+    pub const ACCEPTED_BLOB: &str = "damage-accepted";
 
     pub fn encode(&self) -> Vec<u8> {
         self.0.iter().flat_map(|place| [place.segment, place.offset]).flat_map(u64::to_le_bytes).collect()
@@ -90,10 +95,11 @@ impl Findings {
     }
 
     /// A damaged document is a finding too, so while there is one, all are open. `made_up` has the untraced stretches
-    /// that the cluster has made up for.
+    /// that the cluster has made up for, or an operator has given up.
     pub fn sort(&self, met: &Met, made_up: &Met) -> Damage {
-        if self.0.iter().any(|(_, extent)| matches!(extent, Extent::Open)) || !self.untraced().0.is_subset(&made_up.0) {
-            return Damage { open: self.in_words(), ..Damage::default() };
+        let advice = (!self.untraced().0.is_subset(&made_up.0)).then(|| UNTRACED_ADVICE.to_owned());
+        if self.0.iter().any(|(_, extent)| matches!(extent, Extent::Open)) || advice.is_some() {
+            return Damage { open: self.in_words().into_iter().chain(advice).collect(), ..Damage::default() };
         }
         let is_unmet = |it: &Extent| matches!(it, Extent::Traced(bytes) if met.0.range(bytes.clone()).next().is_none());
         let those = |wanted| abridge(self.0.iter().filter(|(_, extent)| is_unmet(extent) == wanted));

@@ -62,6 +62,8 @@ pub struct Store<D: Disk> {
     pub(crate) index: Index,
     cleaner: Cleaner,
     met: Met,
+    /// The untraced stretches that the start found.
+    untraced: Met,
     /// As it will be when the jobs are done.
     span: Span,
     /// The segments before the one being written, oldest first.
@@ -104,6 +106,10 @@ impl<D: Disk> Store<D> {
         let untraced = damage.untraced();
         let told =
             Met::decode(recovered.blobs.remove(Met::UNTRACED_BLOB).filter(|_| recovered.blobs.contains_key(LOST_LOG)));
+        if recovered.blobs.remove(Met::ACCEPTED_BLOB).is_some() && has_lost_log {
+            // The log may use those places again.
+            job::remove(&disk, &Name::Blob(Met::ACCEPTED_BLOB.into()))?;
+        }
         if has_lost_log || !untraced.0.is_subset(&told.0) {
             // The new log would hide it from a start after a crash.
             for (name, bytes) in [(LOST_LOG, vec![1]), (Met::UNTRACED_BLOB, untraced.encode())] {
@@ -134,6 +140,7 @@ impl<D: Disk> Store<D> {
         let mut store = Store {
             cleaner: Cleaner::plan(&index, log.durable.segment, &options),
             met: damage.places(),
+            untraced,
             span,
             closed_segments,
             next_segment: NextSegment::Absent,
@@ -163,6 +170,14 @@ impl<D: Disk> Store<D> {
     /// Stores a blob before returning. For start-up, before the lanes run.
     pub fn put_blob_now(&mut self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         Ok(files::write_sealed(&self.disk, &Name::Blob(name.into()), bytes)?)
+    }
+
+    /// Gives up whatever was in the damaged bytes that the start could not trace to documents, so that they no longer fail
+    /// [`crate::verify`] and [`crate::backup()`]. The peer still tells the cluster of them.
+    pub fn accept_untraced_damage(&mut self) -> Result<(), Error> {
+        self.settle();
+        self.check_unfailed()?;
+        self.put_blob_now(Met::ACCEPTED_BLOB, &self.untraced.encode())
     }
 
     /// Does no I/O.

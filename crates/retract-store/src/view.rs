@@ -80,7 +80,8 @@ pub(crate) fn walk(
             let mut recovered = Recovered::default();
             files::read_blobs(disk, &names, &mut recovered)?;
             let is_made_up = recovered.blobs.get(LOST_LOG).is_some_and(Vec::is_empty);
-            let made_up = Met::decode(recovered.blobs.remove(Met::UNTRACED_BLOB).filter(|_| is_made_up));
+            let mut made_up = Met::decode(recovered.blobs.remove(Met::UNTRACED_BLOB).filter(|_| is_made_up));
+            made_up.0.extend(Met::decode(recovered.blobs.remove(Met::ACCEPTED_BLOB)).0);
             let mut damage = replayed.damage.sort(&Met::decode(recovered.blobs.remove(Met::BLOB)), &made_up);
             damage.open.extend(recovered.damage);
             return Ok(Unseen { damage, left: &put_off - &visited });

@@ -469,6 +469,24 @@ fn damage_that_no_witness_traces_may_have_taken_anything_until_the_cluster_has_m
 }
 
 #[test]
+fn giving_up_untraced_damage_passes_only_those_bytes_and_the_cluster_is_still_told() {
+    let disk = MemoryDisk::default();
+    let mut replica = edited(&disk);
+    replica.snapshot();
+    replica.run("lawyer", 0, 0, "Always ");
+    for (text, passes_then) in [("sixty", true), ("Pay in", true), ("Always", false)] {
+        replica.run("agent", 0, 0, "So. ");
+        flip(&disk, text);
+        disk.remove("witness-0000000001").unwrap();
+        assert_eq!(passes(&disk), [false; 2]);
+        replica.store = roomy_store(&disk);
+        replica.store.accept_untraced_damage().unwrap();
+        replica.store = roomy_store(&disk);
+        assert_eq!((passes(&disk), &read_blobs(&disk).unwrap()[LOST_LOG][..]), ([passes_then; 2], &[1][..]), "{text}");
+    }
+}
+
+#[test]
 fn a_missing_segment_whose_witness_is_left_fails_verify_until_its_documents_are_mended() {
     for number in 1..4 {
         let (disk, options) = (MemoryDisk::default(), Options { segment_bytes: 200, log_segments: 99 });

@@ -54,9 +54,7 @@ impl Restore {
         for path in &self.files {
             path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         }
-        let in_folder = || format!("cannot use {}", self.dir.display());
-        let (mut store, found) = Store::open(Folder::lock(&self.dir)?, Options::default()).with_context(in_folder)?;
-        found.damage.iter().for_each(|damage| eprintln!("{}: {damage}", self.dir.display()));
+        let mut store = open_store(&self.dir)?;
         let mut failed = 0;
         for (done, path) in self.files.iter().enumerate() {
             if let Err(error) = restore_file(path, &mut store) {
@@ -65,12 +63,22 @@ impl Restore {
             }
             let left = || count((self.files.len() - done) as u64, "backup");
             let stopped = || format!("{}, from {} on, could not be restored", left(), path.display());
-            store.check_unfailed().with_context(in_folder).with_context(stopped)?;
+            store.check_unfailed().with_context(|| cannot_use(&self.dir)).with_context(stopped)?;
         }
         ensure!(failed == 0, "{} could not be restored in full", count(failed, "backup"));
         println!("Start a peer on {}; it hands each document to its homes.", self.dir.display());
         Ok(())
     }
+}
+
+fn open_store(dir: &Path) -> Result<Store<Folder>> {
+    let (store, found) = Store::open(Folder::lock(dir)?, Options::default()).with_context(|| cannot_use(dir))?;
+    found.damage.iter().for_each(|damage| eprintln!("{}: {damage}", dir.display()));
+    Ok(store)
+}
+
+fn cannot_use(dir: &Path) -> String {
+    format!("cannot use {}", dir.display())
 }
 
 fn restore_file(path: &Path, store: &mut Store<Folder>) -> Result<()> {
@@ -94,11 +102,19 @@ pub struct Verify {
     /// The peer's folder. The peer may be running
     #[arg(long)]
     dir: PathBuf,
+    /// Give up whatever was in damaged bytes that cannot be traced to a document. The peer must be stopped
+    #[arg(long)]
+    accept_loss: bool,
 }
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let verified = retract_store::verify_with_summaries(&Folder::read_only(&self.dir)?, Node::is_lacking)?;
+        let verify = || retract_store::verify_with_summaries(&Folder::read_only(&self.dir)?, Node::is_lacking);
+        let mut verified = verify()?;
+        if self.accept_loss && !verified.problems.is_empty() {
+            open_store(&self.dir)?.accept_untraced_damage().with_context(|| cannot_use(&self.dir))?;
+            verified = verify()?;
+        }
         println!("Checked {}.", amount(verified.documents, verified.operations));
         report_unneeded(&verified.mended);
         report(&verified.problems, "the folder is damaged")?;
