@@ -16,5 +16,5 @@ all twelve passed within 50 s, and the slowest lookup took 0.07 s. No limit, tim
 
 **Test.** `harness_relay_reads_no_table.py`. The old lookup read 30 MB in it, and the new one reads nothing.
 
-**Wrong guess.** That a fix between 223dd08 and 4508683 had caused it. One comparison pointed that way, but the older program had run first,
-and the newer one met the table that it left behind.
+**Wrong guess.** That a fix between 223dd08 and 4508683 had caused it. One comparison pointed that way, but it had not held the size
+of the table equal, and both programs stick alike.
