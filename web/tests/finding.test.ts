@@ -41,6 +41,21 @@ test("find and replace reads across a link's markup, and leaves the link whole",
   await world.agreeOn("See [our Rules of Use](https://example.com/a_b).", doc, [ana]);
 });
 
+test("a blank to fill in is found, and the tab goes on", async () => {
+  const [date, share] = ["_".repeat(44), "_".repeat(12)];
+  const text = `“Date” means *${date}.*\n\n“Share” means *${share}*%.\n`;
+  const doc = await world.cluster.author("Ines").create("Seed", text);
+  const ana = await world.open("Ana", 0, { doc });
+  const field = (name: string) => ana.page.getByRole("textbox", { name, exact: true });
+  await ana.place(date, "select");
+  await ana.press("Control+f");
+  await ana.shows("1 match", ".cm-count");
+  await field("Find").fill(`means ${share}%`);
+  await field("Replace").fill("means 10%");
+  await ana.button(/^replace all$/i).click();
+  await world.agreeOn(`“Date” means *${date}.*\n\n“Share” means 10%.\n`, doc, [ana]);
+});
+
 test("a title is found without its accents and curly quotes", async () => {
   for (const title of ["Société Hirer’s Terms", "Lease"]) await world.cluster.author("Ines").create(title, "");
   const ana = await world.open("Ana", 0);

@@ -11,7 +11,7 @@ use crate::words::is_letter;
 const REACH: usize = 4_096;
 
 /// What the marks of an emphasis or a code span are made of. Two tildes strike words through.
-pub(crate) const SIGNS: [char; 4] = ['*', '_', '`', '~'];
+const SIGNS: [char; 4] = ['*', '_', '`', '~'];
 
 /// The marks around an emphasis, a code span or a link's words.
 #[derive(Clone)]
@@ -72,6 +72,15 @@ pub(crate) fn pairs_near(text: &str, part: &Range<usize>) -> Vec<Pair> {
 fn strike_len(text: &str, at: usize) -> usize {
     let is_two = text[at..].strip_prefix("~~").is_some_and(|rest| !rest.starts_with('~'));
     if is_two && !text[..at].ends_with(['~', '\\']) { 2 } else { 0 }
+}
+
+/// Whether any of a mark of emphasis, code or struck words is in `part`. Signs that a reader sees, as in a blank, are not.
+pub(crate) fn has_mark(text: &str, part: &Range<usize>) -> bool {
+    // A mark has at most three signs, so it may begin two bytes earlier.
+    let from = text.floor_char_boundary(part.start.saturating_sub(2));
+    let mut signs = text[from..part.end].match_indices(SIGNS).map(|(by, _)| from + by);
+    let reaches_in = |at| part.start.max(at) < at + mark_len(text, at).max(strike_len(text, at));
+    !part.is_empty() && signs.any(reaches_in)
 }
 
 /// Three marks in a row can be two of different pairs, as in `***a** b*` and `*a **b***`. Parts such a row, whether it is

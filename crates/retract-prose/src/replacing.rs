@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::compare::{Hunk, hunks};
 use crate::fold::Folded;
 use crate::links::{links_near, marks_in};
-use crate::markup::{Kind, Pair, SIGNS, is_escaped, pairs_near};
+use crate::markup::{Kind, Pair, has_mark, is_escaped, pairs_near};
 use crate::span::{CONTEXT, Ruler, with_context};
 use crate::{Difference, QuoteError, Span, Styles, compare_in};
 
@@ -91,7 +91,7 @@ fn place_changes<'a>(
         let after_word = !quote[..hunk.old.start].ends_with(char::is_whitespace);
         let start = in_text(hunk.old.start, !hunk.old.is_empty() || after_word).max(done);
         done = in_text(hunk.old.end, false).max(start);
-        (Change { bytes: start..done, words: &replacement[hunk.new] }, quote[hunk.old].contains(SIGNS))
+        (Change { bytes: start..done, words: &replacement[hunk.new] }, has_mark(quote, &hunk.old))
     };
     let hunks = hunks(quote, replacement).into_iter().flat_map(|hunk| word_by_word(hunk, quote, replacement));
     (hunks.map(place).collect(), spells_links)

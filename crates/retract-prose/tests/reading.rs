@@ -157,6 +157,18 @@ fn marks_and_escapes_stay_whole() {
 }
 
 #[test]
+fn signs_that_a_reader_sees_are_not_taken_for_quoted_marks() {
+    for (text, quote, replacement, wanted) in [
+        ("It means *________*%.", "means ________%", "means 10%", "It means *10%*."),
+        ("Title: *________*", "Title: ________", "Title:", "Title:"),
+        ("Use **user_name** now", "Use user_name", "Use", "Use now"),
+        ("It is **~5** days", "is ~5 days", "is late", "It is **late**"),
+    ] {
+        assert_eq!(replaced(text, quote, replacement), wanted);
+    }
+}
+
+#[test]
 fn only_prose_takes_the_documents_quotation_marks() {
     let text = "The “Fee” is the Buyer’s. Send TBD today.\n";
     for code in [

@@ -15,6 +15,8 @@ test.for([
   ["see the [Terms of Use](https://example.com/a_b), too", "the Terms of Use, too"],
   ["**[One](a)** and [_two_](b).", "One and two."],
   ["see [Terms](https://example.com)", "example.com"],
+  ["means *____________*%.", "means ____________%"],
+  ["the **Customer**", "the *Customer"],
   ["costs $5 (a.k.a. [fees])", "$5 (a.k.a. [fees])"],
 ])("%j is found by %j", ([text, words]) => expect(finds(text!, words!)).toBe(true));
 
@@ -23,6 +25,8 @@ test.for([
   ["cafe\u0301", "cafe"],
   ["1x5", "1.5"],
   ["pay [30] days", "pay 30"],
+  ["a share of ______% each", "of % each"],
+  ["Date: ____", "Date: _____"],
 ])("%j is not found by %j", ([text, words]) => expect(finds(text!, words!)).toBe(false));
 
 test("a whole page is found by itself", () => {
@@ -30,7 +34,18 @@ test("a whole page is found by itself", () => {
   expect(finds(page, page)).toBe(true);
 });
 
+test("a blank finds each whole blank that is at least as long", () => {
+  const text = "a ____ b *______* c __________ d";
+  expect(text.match(new RegExp(readerPattern("______"), "giu"))).toEqual(["______", "__________"]);
+});
+
+// With a choice of which marks are the typed ones, these would not end in years.
+test.for(["_", "*", "`", "_*", "\u200b"])("many of %j that lead nowhere are given up", (marks) =>
+  expect(finds(marks.repeat(120), `${marks.repeat(60)}%`)).toBe(false),
+);
+
 test.for([
+  ["of _a ____", "of a ____", "of 5", "_of 5"],
   ["the [Terms", "the Terms", "our Rules", "[our Rules"],
   ["Use](a_b) too", "Use too", "Sale also", "Sale also](a_b)"],
   ["the [Terms](a_b) now", "the Terms now", "our Terms soon", "our [Terms](a_b) soon"],
@@ -53,6 +68,7 @@ test.for([
   ["It is **<not** yet> due", "", "It is  due"],
   ["It is <not **yet>** due", "", "It is  due"],
   ["See [<Terms>](a), 2*<3>*4", "", "See , 2*<3>*4"],
+  ["On ____</>____ now", "", "On ________ now"],
   ["It is 2*<3>*4", "", "It is 2**4"],
 ])("in %j, %j leaves %j", ([text, words, result]) => {
   const [, before = "", found = "", after = ""] = /^(.*?)<(.*?)>(.*)$/.exec(text!)!;

@@ -3,10 +3,15 @@
 const ADDRESS = String.raw`\([^\s()]+\)`;
 const LINK_OPENS = String.raw`\[(?=[^\][]+\]${ADDRESS})`;
 const LINK_CLOSES = String.raw`\]${ADDRESS}`;
-/** Markdown's marks and the invisible characters, which may stand between any two that are seen. */
-const UNSEEN = String.raw`(?:[*_\x60\xAD\u200B-\u200F\u202A-\u202E\u2060-\u2069\uFEFF]|${LINK_OPENS}|${LINK_CLOSES})*`;
+/** This many underscores or more are seen: they are a line to fill in. */
+const LINE = "____";
+const EMPHASIS = String.raw`[*\x60]|_(?!_{0,3}(?<=${LINE}))`;
+/** One of Markdown's marks or an invisible character. Those may stand between any two that are seen. */
+const UNSEEN = String.raw`[*_\x60\xAD\u200B-\u200F\u202A-\u202E\u2060-\u2069\uFEFF]|${LINK_OPENS}|${LINK_CLOSES}`;
 /** A whole link with its words, or half of one, or a mark of emphasis. */
-const MARKS = new RegExp(String.raw`\[([^\][]+)${LINK_CLOSES}|\[|${LINK_CLOSES}|[*_\x60]+`, "g");
+const MARKS = new RegExp(String.raw`\[([^\][]+)${LINK_CLOSES}|\[|${LINK_CLOSES}|(?:${EMPHASIS})+`, "g");
+const OPEN_AT_END = new RegExp(String.raw`(?<=^|[\s("“‘])(?:${EMPHASIS}|\[)+$`);
+const PIECES = new RegExp(String.raw`\s+|${LINE}+|f(?:f[il]?|[il])(?!\p{M})|\.\.\.|\P{M}\p{M}*`, "giu");
 const LOOK_ALIKES = ["'‘’‚‛′ʼ", '"“”„‟″', "-‐‑‒–—―−"];
 const BLANK = String.raw`[^\S\r\n]`;
 const WRAP = String.raw`${BLANK}*\r?\n(?:>|${BLANK})*`;
@@ -17,6 +22,8 @@ const escaped = (text: string) => text.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
 
 function patternOf(piece: string): string {
   if (/^\s/.test(piece)) return `(?:${WRAP}|${BLANK}+)`;
+  // A line finds the whole of any that is at least as long.
+  if (piece.startsWith(LINE)) return `(?<!_)${piece}+(?!_)`;
   const alike = LOOK_ALIKES.find((marks) => marks.includes(piece));
   if (alike) return `[${alike}]`;
   const forms = new Set([piece.normalize("NFC"), piece.normalize("NFD"), LIGATURES[piece.toLowerCase()] ?? piece]);
@@ -26,9 +33,13 @@ function patternOf(piece: string): string {
 /** A regular expression for `words` in any style of quotation mark, emphasis, wrapping or Unicode form. */
 export function readerPattern(words: string): string {
   const plain = words.normalize("NFC").replace(/[ﬀ-ﬄ…]/g, (ligature) => ligature.normalize("NFKC"));
-  const pieces = plain.match(/\s+|f(?:f[il]?|[il])(?!\p{M})|\.\.\.|\P{M}\p{M}*/giu) ?? [];
-  const joint = (before: string, after: string) =>
-    UNSPACED.test(before) && /\S/.test(after) ? `${UNSEEN}(?:${WRAP})?` : UNSEEN;
+  const pieces = plain.match(PIECES) ?? [];
+  const joint = (before: string, after: string) => {
+    // A typed mark takes the first that fits. With a choice, the tries would double with each one.
+    const isMark = new RegExp(`^(?:${UNSEEN}|[[\\]])`).test(after);
+    const unseen = `(?:(?!${LINE}${isMark ? `|${patternOf(after)}` : ""})(?:${UNSEEN}))*`;
+    return UNSPACED.test(before) && /\S/.test(after) ? `${unseen}(?:${WRAP})?` : unseen;
+  };
   const parts = pieces.map((piece, at) => (at ? joint(pieces[at - 1]!, piece) : "") + patternOf(piece));
   return parts.length ? `${parts.join("")}(?!\\p{M})` : "";
 }
@@ -45,9 +56,10 @@ function closerLength(mark: string, text: string): number {
  */
 export function replacementFor([before, found, after]: [string, string, string], typed: string, words: string) {
   const [opening, closing]: [string[], string[]] = [[], []];
+  const typedMarks = typed.replace(new RegExp(`${LINE}+`, "g"), "");
   for (const { 0: mark, 1: linked, index } of found.matchAll(MARKS)) {
     // The user has seen a mark that they typed, and the replacement says what becomes of it.
-    if (typed.includes(mark[0]!)) continue;
+    if (typedMarks.includes(mark[0]!)) continue;
     if (linked) words = words.replace(linked, () => mark);
     else if (mark === "[") opening.push(mark);
     else if (mark[0] === "]") closing.push(mark);
@@ -71,7 +83,7 @@ export function replacementFor([before, found, after]: [string, string, string],
     closing.pop();
   }
   while (takesCloser(opening.at(-1))) opening.pop();
-  const open = kept ? [] : [...(/(?<=^|[\s("“‘])[*_\x60[]+$/.exec(before)?.[0] ?? "")];
+  const open = kept ? [] : [...(OPEN_AT_END.exec(before)?.[0] ?? "")];
   for (let rest = closing.join(""); open.length; left++) {
     const mark = open.pop()!;
     const length = closerLength(mark, rest);
