@@ -19,5 +19,6 @@ The order for a laptop is voided by the neighbours of a server whose visitor it 
 A server now notes no number while it has an unmet server. Tests: `an_order_is_void_also_if_…`, `operate_new_disk_restarts_before_it_hears.py`.
 Cost: if it then dies too, it needs the flag.
 
-**Open.** `status` can say Safe a moment before each server has stored that it saw the order through. A restart just then lists the machine as down again, and nothing is lost: `a_power_cut_the_moment_after_safe_voids_no_order`.
-Safe could wait for that mark. That was not tried.
+**A power cut just after Safe.** `status` could say Safe a moment before each server had stored that it saw the order through, and a restart just then listed the machine as down again.
+Safe now waits for that mark, and names a server that is late as counting its copies. Test: `a_power_cut_the_moment_after_safe_voids_no_order`.
+Cost: a field in a status. After a plain drain of a dead machine, Safe comes only once each server has had its copies confirmed, 4,000 a second, and until then `status` takes a second longer.

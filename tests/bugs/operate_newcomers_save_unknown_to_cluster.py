@@ -2,8 +2,6 @@
 nothing, or the cluster must not then say Safe and 404. With `CONTROL=1` the second does not name the first.
 """
 
-# open, shows sometimes: newcomers-that-meet-only-each-other
-
 import os
 import signal
 

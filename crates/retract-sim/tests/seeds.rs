@@ -31,10 +31,3 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(play(0).fingerprint, play(1).fingerprint);
 }
-
-/// An open bug whose cause is not known, so it has no story yet. A change to the protocol may hide it from this seed.
-#[test]
-#[should_panic(expected = "5 s after the heal, p0 lacks changes")]
-fn a_new_disk_has_every_document_five_seconds_after_a_heal() {
-    play(1_060_107_459);
-}

@@ -30,12 +30,12 @@ impl Node {
         let state = self.own_entry().state;
         let hindrances = [
             (self.is_twin(), Hindrance::Twin),
-            (!self.gossip.joined || !self.is_known(self.me), Hindrance::Joining),
+            (!self.gossip.joined || (self.roster.has_known && !self.is_known(self.me)), Hindrance::Joining),
             (self.disk.failure.is_some(), Hindrance::DiskFailed),
             (state == MemberState::Left, Hindrance::Left),
             (state == MemberState::Draining, Hindrance::Draining),
             (self.is_cut_off(), Hindrance::CutOff),
-            (self.waits_to_be_dialled(), Hindrance::Joining),
+            (self.waits_to_be_dialled() || !self.is_known(self.me), Hindrance::Joining),
         ];
         hindrances.into_iter().find_map(|(holds, hindrance)| holds.then_some(hindrance))
     }

@@ -12,7 +12,7 @@ use crate::member::KeyMark;
 use crate::revocations::Revocations;
 use crate::roster;
 use crate::wire::{Message, RosterTrust};
-use crate::{Action, Member, MemberState, Node, PeerId, Profile, Ring};
+use crate::{Action, Marks, Member, MemberState, Node, PeerId, Profile, Ring};
 
 /// How many servers each piece of news is passed to.
 const FANOUT: usize = 6;
@@ -50,6 +50,9 @@ pub(crate) struct Gossip {
     next_store_ms: u64,
     /// How many times this process has stored the roster.
     pub stores: u64,
+    /// Its own, as they are on the disk and on the way there.
+    pub stored_marks: Marks,
+    storing_marks: Marks,
 }
 
 impl Gossip {
@@ -88,6 +91,11 @@ impl Node {
     /// It has joined a cluster, or founded one.
     pub fn is_ready(&self) -> bool {
         self.gossip.joined
+    }
+
+    /// This process has stored a roster, and so whether its cluster is founded.
+    pub fn has_stored_roster(&self) -> bool {
+        self.gossip.stores > 0
     }
 
     /// In ID order, itself included, without those that have left.
@@ -131,8 +139,12 @@ impl Node {
     }
 
     pub(crate) fn knows_all_seeds(&self) -> bool {
-        let is_known = |seed: &String| self.roster.iter().any(|member| member.profile.address == *seed);
-        self.roster.met_seeds || self.contacts.seeds.iter().all(is_known)
+        self.roster.met_seeds || self.lists_all_seeds()
+    }
+
+    /// The same on nobody else's word.
+    pub(crate) fn lists_all_seeds(&self) -> bool {
+        self.contacts.seeds.iter().all(|seed| self.roster.iter().any(|member| member.profile.address == *seed))
     }
 
     pub(crate) fn roster_trust(&self) -> RosterTrust {
@@ -345,9 +357,10 @@ impl Node {
         if is_unsure && (self.knows_all_seeds() || self.is_vouched_for()) {
             (self.roster.met_seeds, self.gossip.unstored) = (true, true);
         }
-        let gossip = &mut self.gossip;
+        let (marks, gossip) = (self.own_entry().marks, &mut self.gossip);
         if gossip.unstored && gossip.joined && !gossip.storing && now_ms >= gossip.next_store_ms {
             (gossip.unstored, gossip.storing, gossip.next_store_ms) = (false, true, now_ms + size);
+            gossip.storing_marks = marks;
             gossip.revocations.begin_storing();
             let request = Request::PutBlob { name: roster::BLOB.to_owned(), bytes: self.roster.encode() };
             self.actions.push_back(Action::Disk(request));
@@ -356,6 +369,7 @@ impl Node {
 
     pub(crate) fn on_roster_stored(&mut self) {
         (self.gossip.storing, self.gossip.stores) = (false, self.gossip.stores + 1);
+        self.gossip.stored_marks = self.gossip.storing_marks;
         self.note_life_stored();
         self.acknowledge_newcomers();
         self.acknowledge_visitors();

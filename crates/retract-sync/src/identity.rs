@@ -103,6 +103,7 @@ impl Node {
         let entry = match self.member(self.me).cloned() {
             Some(stored) => {
                 self.knowledge.losses.shown_before = stored.marks.is_known.then_some(stored.marks.shown);
+                self.gossip.stored_marks = stored.marks;
                 let moved = stored.profile != profile;
                 let start = if stored.is_laptop() { Start::Stored } else { Start::Unstored(stored.life.nonce) };
                 let past_visitors = self.past_visitors_after(&stored);

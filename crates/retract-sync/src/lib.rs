@@ -80,7 +80,7 @@ pub use ids::{BadId, DocId, PeerId, Time};
 pub use interface::*;
 pub use jobs::{Job, JobResult};
 pub use knowledge::Moment;
-pub use member::{Credential, DiskId, Life, Marks, Member, MemberState, PastVisitors, Profile};
+pub use member::{Credential, DiskId, Life, Marks, Member, MemberState, PastVisitors, Profile, Search};
 pub use names::{Names, fold_name};
 pub use node::Node;
 pub use placement::Ring;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::ids::{hash_bytes, mix};
 use crate::wire::Visitors;
-use crate::{DiskId, Life, Marks, Member, MemberState, PeerId, Profile};
+use crate::{DiskId, Life, Marks, Member, MemberState, PeerId, Profile, Search};
 
 pub(crate) const BLOB: &str = "roster";
 const MAX_BUCKETS: usize = 4096;
@@ -38,6 +38,8 @@ pub(crate) struct Roster {
     pub unmet: BTreeSet<PeerId>,
     /// Some server [is known](Marks::is_known).
     pub has_known: bool,
+    /// Some server's search is [done](Search::Done).
+    pub is_search_done: bool,
     /// The greatest number that any server has asked each laptop to show, and any at all.
     doubts: BTreeMap<PeerId, u64>,
     latest_doubt: u64,
@@ -114,6 +116,7 @@ impl Roster {
         *latest = member.marks.lost.max(*latest);
         if !member.is_laptop() {
             self.has_known |= member.marks.is_known;
+            self.is_search_done |= member.marks.search == Search::Done;
             self.latest_doubt = self.latest_doubt.max(member.marks.doubted);
             for (numbers, laptops) in [(&mut self.doubts, &member.awaits), (&mut self.asks, &member.asks)] {
                 for laptop in laptops {

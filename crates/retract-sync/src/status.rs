@@ -93,6 +93,7 @@ impl Node {
             unmet: self.unmet_partners(),
             refused: self.refused_work(),
             is_filling: self.is_filling(),
+            has_unstored_marks: self.has_unstored_marks(),
         }
     }
 

@@ -185,6 +185,15 @@ impl Node {
         }
     }
 
+    /// See [`Status::has_unstored_marks`](crate::Status::has_unstored_marks).
+    pub(crate) fn has_unstored_marks(&self) -> bool {
+        let (own, stored) = (self.own_entry(), self.gossip.stored_marks);
+        let is_open = |it: &Member| it.is_provisionally_given_up() && stored.shown < it.marks.lost;
+        !own.is_laptop()
+            && own.state != MemberState::Left
+            && ((self.roster.has_known && !stored.is_known) || self.roster.iter().any(|it| is_open(it)))
+    }
+
     /// Whether a member that it may have saved a change with has lost data since this member last had its copies confirmed.
     pub(crate) fn may_hold_only_copies(&self, member: &Member) -> bool {
         member.state != MemberState::Left && self.losses_unshown_by(member).next().is_some()

@@ -323,7 +323,7 @@ impl Node {
             && inquiry.found.silent.is_empty()
             && inquiry.unmet.is_disjoint(&inquiry.unheard)
             && self.have_copies_elsewhere(&inquiry.unheard);
-        let survey = Survey {
+        let mut survey = Survey {
             may_hide: !inquiry.unheard.is_empty() && !is_covered,
             statuses: inquiry.statuses.into_values().collect(),
             documents,
@@ -338,6 +338,11 @@ impl Node {
             silent: inquiry.unheard.into_iter().collect(),
             doubts,
         };
+        // A power cut must not take Safe back. Beside any other trouble, this is not worth naming.
+        if survey.is_safe() {
+            survey.silent.extend(survey.statuses.iter().filter(|it| it.has_unstored_marks).map(|it| it.peer));
+            survey.doubts.extend(survey.silent.iter().map(|peer| (*peer, Doubt::CountingCopies)));
+        }
         // The receipts that make it safe are newer than the counts of a peer that was still filling.
         let has_old_counts = inquiry.round == 1 && survey.statuses.iter().any(|it| it.is_filling) && survey.is_safe();
         let is_by_author = matches!(&inquiry.question, Question::List(wanted) if wanted.filter.author.is_some());

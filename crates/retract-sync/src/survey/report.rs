@@ -153,7 +153,8 @@ impl Node {
         }
         let is_status = matches!(delayed.question, Question::Client(Query::Status));
         let is_patient = waited_ms < ROLL_CALL_MS + self.slowest_round_trip_ms();
-        (is_status && self.call_roll(delayed.asked) && is_patient).then_some(Doubt::CountingCopies)
+        (is_status && (self.call_roll(delayed.asked) || self.has_unstored_marks()) && is_patient)
+            .then_some(Doubt::CountingCopies)
     }
 
     fn report(&mut self, question: &Question, asked: Stamp, delay: Option<Doubt>) -> Report {

@@ -19,6 +19,8 @@ pub struct Peer {
     pub disk_stalled: bool,
     /// The log is synced, but no other file is read or written.
     pub files_stalled: bool,
+    /// Those files get their turn only this often.
+    pub files_every_ms: u64,
     /// Jobs that are not urgent get no time, and never end.
     pub workers_starved: bool,
     /// How long each job takes, and those that are running, with when they end.
@@ -111,6 +113,7 @@ impl Cluster {
                 disk,
                 disk_stalled: false,
                 files_stalled: false,
+                files_every_ms: 1,
                 workers_starved: false,
                 job_ms: 0,
                 jobs: Vec::new(),
@@ -248,7 +251,8 @@ impl Cluster {
         }
         if !peer.disk_stalled {
             store.commit().into_iter().for_each(|completion| node.handle_disk(now, completion));
-            while let Some(job) = (!peer.files_stalled).then(|| store.poll_job()).flatten() {
+            let is_files_turn = !peer.files_stalled && now.steady_ms.is_multiple_of(peer.files_every_ms);
+            while let Some(job) = is_files_turn.then(|| store.poll_job()).flatten() {
                 store.finish(job.run(&peer.disk));
             }
         }

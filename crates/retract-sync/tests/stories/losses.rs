@@ -765,7 +765,6 @@ fn an_order_is_void_also_if_the_new_disk_has_restarted_or_was_replaced_before_it
 }
 
 #[test]
-#[should_panic(expected = "open: drain-counts")]
 fn a_power_cut_the_moment_after_safe_voids_no_order() {
     let mut cluster = five();
     cluster.power_off("eve");
@@ -775,5 +774,5 @@ fn a_power_cut_the_moment_after_safe_voids_no_order() {
     FIVE[..4].iter().for_each(|name| cluster.power_off(name));
     FIVE[..4].iter().for_each(|name| cluster.start(name));
     cluster.pass(6_000);
-    assert!(says_safe(&mut cluster, "ada"), "open: drain-counts");
+    assert!(says_safe(&mut cluster, "ada"));
 }

@@ -14,6 +14,7 @@ mod lists;
 mod losses;
 mod membership;
 mod memory;
+mod newcomers;
 mod offices;
 mod old_copies;
 mod panics;
