@@ -34,6 +34,8 @@ pub struct Config {
     // journal/bugs/known-7-wiped-founder.md.
     /// The cluster is new. Set it for one start only: after a lost disk it would deny the cluster's documents.
     pub founds: bool,
+    /// The file that says so. It is removed once the folder knows.
+    pub founding_ticket: Option<PathBuf>,
     pub tuning: Tuning,
     /// Added to the time of day, so that a test can give peers in one process clocks that disagree.
     pub clock_error_ms: i64,
@@ -55,6 +57,7 @@ impl Config {
             transport: Transport::Loopback,
             join: Vec::new(),
             founds: true,
+            founding_ticket: None,
             tuning: Tuning::default(),
             clock_error_ms: 0,
         }

@@ -1,7 +1,7 @@
 //! Starts and stops a peer: one event-loop thread, the disk's threads, and workers on demand.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -181,6 +181,9 @@ async fn assemble(
         Shell(shared, retract_service::Core::new(node, profile, config.credential.gate(), Arc::new(clock), host));
     // The runtime would otherwise make every socket after the 128th of a round look full.
     tokio::spawn(tokio::task::unconstrained(shell.rooms().deliver()));
+    if let Some(ticket) = config.founding_ticket {
+        tokio::spawn(use_up(shell.clone(), ticket));
+    }
 
     let scrape = axum::routing::get(metrics::scrape).with_state(shell.clone());
     let service = Service::new(shell.1.clone());
@@ -190,6 +193,13 @@ async fn assemble(
     }
     tokio::spawn(http.serve(api.layer(axum::middleware::from_fn_with_state(shell.clone(), metrics::time_request))));
     Ok((shell, completions))
+}
+
+async fn use_up(shell: Shell, ticket: PathBuf) {
+    while !shell.peek(|node| node.has_stored_roster()) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    tokio::task::spawn_blocking(|| std::fs::remove_file(ticket));
 }
 
 /// Waits a moment for a predecessor that is still on its way out.

@@ -35,7 +35,10 @@ impl Args {
         let owner = config.credential.laptop_token().map(str::to_owned);
         let mut signals = Signals::catch()?;
         let dir = config.dir.clone();
-        let start = |founds| Ok(Peer::start(Config { founds, ..config }, crate::extra_routes)?);
+        let start = |founding_ticket: Option<PathBuf>| {
+            let config = Config { founds: founding_ticket.is_some(), founding_ticket, ..config };
+            Ok(Peer::start(config, crate::extra_routes)?)
+        };
         let peer = super::founding::start(&dir, &key_file?, start)?;
         if self.supervised {
             println!("{}", serde_json::to_string(peer.profile())?);

@@ -130,6 +130,7 @@ impl Settings {
             transport,
             join: self.join,
             founds: false,
+            founding_ticket: None,
             tuning,
         })
     }
