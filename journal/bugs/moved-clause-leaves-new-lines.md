@@ -13,5 +13,4 @@ Found by a tester of the engine's fixes, at 7463270. 099a588 has it too.
 **The first fix caused two bugs,** which its tester found. It took all that followed the move's other end up to the next clause of that depth. With numbers out of order the outline nests them, and a promoted
 sub-clause has another depth, so other clauses' edits went too. `review_promoted_clause_takes_others.py`, `review_moved_clause_takes_others.py`.
 
-**Open.** Of 920 clause reverts in that tester's random reorderings, 122 still differ from its oracle, against 139 at 223dd08, and none is new. The outline misses numbers that are out of order. Where the first line itself changed, or a line
-was only deleted, one end is left out: `review_reordered_clause_goes_back_in_part.py`. Left to try: find the clause in the text before the run too, and take the passages of both.
+**Replaced.** 122 of that tester's 920 random clause reverts were still wrong. See [reordered-clause-goes-back-in-part.md](reordered-clause-goes-back-in-part.md).

@@ -2,12 +2,25 @@
 
 use retract_api::Code;
 use retract_prose::Clause;
-use retract_text::{Clauses, Passage, Unit};
+use retract_text::{Clauses, Document, Passage, Reordered, RunId, Unit};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
 
-/// The names of the passages of a redline that are in a clause.
+/// The names of a run's passages in a clause, also if it has reordered clauses. That reads the whole text several times.
+pub fn select_anywhere(document: &mut Document, run: RunId, clause: &str, unit: Unit) -> Result<Vec<String>> {
+    let passages = document.redline(run)?;
+    match document.reordered_clause(run, &passages, clause)? {
+        Some(Reordered::Passages(chosen)) => some(chosen.into_iter().map(|index| passages[index].id.clone()).collect()),
+        Some(Reordered::Entangled) => Err(entangled()),
+        None => {
+            let text = document.text();
+            select(&text, &retract_prose::outline(&text), passages, clause, unit)
+        }
+    }
+}
+
+/// The names of the passages of a redline that are in a clause, where the clauses are in their old order.
 pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &str, unit: Unit) -> Result<Vec<String>> {
     let clauses = Clauses::new(text, outline, &passages);
     let find = |outline| find_clause_to_write(text, outline, clause, unit);
@@ -27,20 +40,26 @@ pub fn select(text: &str, outline: &[Clause], passages: Vec<Passage>, clause: &s
     };
     let sticks_out = |index| clauses.sticks_out(index, &span) || shows_outside(&passages[index]);
     if (0..passages.len()).any(|index| clauses.is_in(index, &span) && sticks_out(index)) {
-        let message = "one edit of the run changed both this clause and text outside it, so the clause cannot be taken \
-                back alone; choose among the run's passages instead";
-        return Err(Failure::new(Code::Conflict, message));
+        return Err(entangled());
     }
-    let replaced = clauses.replaced_on_the_way(&span, &passages);
-    let inside = passages.into_iter().enumerate().filter(|(at, _)| clauses.is_in(*at, &span) || replaced.contains(at));
-    let ids: Vec<String> = inside.map(|(_, passage)| passage.id).collect();
+    let inside = passages.into_iter().enumerate().filter(|(at, _)| clauses.is_in(*at, &span));
+    some(inside.map(|(_, passage)| passage.id).collect())
+}
+
+fn entangled() -> Failure {
+    let message = "one edit of the run changed both this clause and text outside it, so the clause cannot be taken \
+            back alone; choose among the run's passages instead";
+    Failure::new(Code::Conflict, message)
+}
+
+fn some(ids: Vec<String>) -> Result<Vec<String>> {
     if ids.is_empty() { Err(Failure::new(Code::NoMatch, "the run changed nothing in that clause")) } else { Ok(ids) }
 }
 
 #[cfg(test)]
 mod tests {
     use retract_api::{Edit, Rewrite};
-    use retract_text::{AuthorKind, Document, Selection, Signature};
+    use retract_text::{AuthorKind, Selection, Signature};
 
     use super::*;
     use crate::resolve::Resolver;
@@ -82,7 +101,12 @@ mod tests {
         let resolved = Resolver::new(old.into(), unit).go_on(&edits, usize::MAX)?.resolved;
         document.edit(&retract_text::Edit { run, base: None, steps: &resolved.steps(), unit, key: None })?;
         assert_eq!(document.text(), new);
-        let ids = select(new, &retract_prose::outline(new), document.redline(run)?, clause, unit)?;
+        let passages = document.redline(run)?;
+        let ids = if Reordered::may_be(&passages) {
+            select_anywhere(&mut document, run, clause, unit)?
+        } else {
+            select(new, &retract_prose::outline(new), passages, clause, unit)?
+        };
         document.revert(&Selection::Passages { run, ids }, &by(AuthorKind::Person, 3), None)?;
         Ok(document.text())
     }
@@ -124,6 +148,80 @@ mod tests {
                 assert_eq!(got, Ok(text(&|it| it == index)), "seed {seed}, clause {}: {old:?} to {new:?}", index + 1);
             }
         }
+    }
+
+    /// The lines of each clause before and after a whole text, and the clauses' new order. No line stands twice.
+    fn reordering(seed: u64) -> (Vec<[Vec<String>; 2]>, Vec<usize>) {
+        let (mut rng, mut sentences) = (fastrand::Rng::with_seed(seed), SENTENCES.to_vec());
+        // A comparison takes these two for one.
+        sentences.retain(|it| !it.starts_with("If no term"));
+        rng.shuffle(&mut sentences);
+        let has_subclauses = rng.usize(..3) == 0;
+        let clause = |number: usize| {
+            let mut line = |index: usize| match (index, sentences.pop().unwrap_or("No jury sits.")) {
+                (0, words) => format!("{number}. {words}"),
+                (_, words) if has_subclauses => format!("{number}.{index} {words}"),
+                (_, words) => words.into(),
+            };
+            let old: Vec<String> = (0..rng.usize(1..4)).map(&mut line).collect();
+            let (mut new, at) = (old.clone(), rng.usize(..old.len()));
+            match rng.usize(..9) {
+                0 | 1 => new[at] = format!("{} in {}.", old[at].trim_end_matches('.'), 2030 + number),
+                2 => new.push(line(old.len())),
+                3 if at > 0 => _ = new.remove(at),
+                4 => new[at] = line(at),
+                5 if number > 2 => new.clear(),
+                _ => {}
+            }
+            [old, new]
+        };
+        let (clauses, mut order) = ((1..=5).map(clause).collect(), Vec::from_iter(0..5));
+        for _ in 0..rng.usize(1..3) {
+            let moved = order.remove(rng.usize(..5));
+            order.insert(rng.usize(..5), moved);
+        }
+        (clauses, order)
+    }
+
+    /// Where the comparison has made one edit of two clauses' words, a refusal is right.
+    #[test]
+    fn taking_back_one_of_some_reordered_clauses_leaves_each_whole() {
+        let (mut all, mut refused) = (0, 0);
+        for seed in 0..1_500 {
+            let (clauses, mut order) = reordering(seed);
+            order.retain(|&it| !clauses[it][1].is_empty());
+            let (gap, heading) = (["\n", "\n\n"][seed as usize % 2], ["", "", "## "][seed as usize % 3]);
+            let text = |order: &[usize], side: usize| {
+                let blocks = order.iter().map(|&it| heading.to_owned() + &clauses[it][side].join("\n"));
+                Vec::from_iter(blocks).join(gap) + if seed % 5 == 0 { "" } else { "\n" }
+            };
+            let (old, new) = (text(&[0, 1, 2, 3, 4], 0), text(&order, 1));
+            for index in (0..5).filter(|&index| clauses[index][0] != clauses[index][1]) {
+                all += 1;
+                let got = match taken_back(&old, &new, &(index + 1).to_string()) {
+                    Err(failure) if failure.code() == Code::Conflict => {
+                        refused += 1;
+                        continue;
+                    }
+                    got => got.unwrap_or_else(|it| it.0.message).replace("## ", ""),
+                };
+                let lines: Vec<&str> = got.lines().filter(|line| !line.is_empty()).collect();
+                let mut blocks: Vec<&[&str]> = lines.chunk_by(|_, next| next.get(1..3) != Some(". ")).collect();
+                blocks.sort();
+                let wanted = clauses.iter().enumerate().map(|(at, it)| &it[usize::from(at != index)][..]);
+                let wanted: Vec<&[String]> = wanted.filter(|it| !it.is_empty()).collect();
+                assert_eq!(blocks, wanted, "seed {seed}, clause {}: {old:?} to {new:?}", index + 1);
+            }
+        }
+        assert!(refused * 20 < all, "{refused} of {all} are refused");
+    }
+
+    #[test]
+    fn a_clause_that_is_moved_renumbered_and_changed_gets_its_old_words_back() {
+        let old = "1. Audits are free.\n2. Visits are monthly.\n3. Repairs cost $306 an hour.\n4. Ohio law applies.\n";
+        let new = "1. Repairs cost $77 an hour.\n2. Audits are free.\n3. Visits are monthly.\n4. Ohio law applies.\n";
+        let back = "2. Audits are free.\n3. Visits are monthly.\n3. Repairs cost $306 an hour.\n4. Ohio law applies.\n";
+        assert_eq!(taken_back(old, new, "1").unwrap(), back);
     }
 
     #[test]

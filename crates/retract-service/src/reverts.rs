@@ -191,10 +191,15 @@ async fn target(handle: &Handle, request: &RevertRequest) -> Result<RevertScope>
 async fn passages_in(handle: &Handle, run: RunId, clause: String) -> Result<Vec<String>> {
     let unit = handle.unit;
     let redline = move |document: &mut Document| Ok(document.redline(run)?);
-    Outlined::review(handle, run, redline, move |Outlined { text, outline, .. }, passages| {
-        clause_passages::select(&text.string, &outline, passages, &clause, unit)
-    })
-    .await
+    let name = clause.clone();
+    let in_order = move |Outlined { text, outline, .. }, passages: Vec<_>| {
+        let is_plain = !retract_text::Reordered::may_be(&passages);
+        is_plain.then(|| clause_passages::select(&text.string, &outline, passages, &name, unit)).transpose()
+    };
+    match Outlined::review(handle, run, redline, in_order).await? {
+        Some(ids) => Ok(ids),
+        None => handle.study(move |copy| clause_passages::select_anywhere(copy, run, &clause, unit)).await,
+    }
 }
 
 /// What a revert would name, once this peer holds all that it needs. `None` if the author has no such run.

@@ -15,8 +15,6 @@ pub struct Clauses<'a> {
     added: Vec<(usize, usize)>,
     /// Where each passage is in the full text, without the white space at its ends. A move is in two places.
     spans: Vec<[Range<usize>; 2]>,
-    /// The same with that white space. Only a move has the second.
-    extents: Vec<[Range<usize>; 2]>,
 }
 
 impl<'a> Clauses<'a> {
@@ -29,7 +27,6 @@ impl<'a> Clauses<'a> {
         let mut ends: Vec<_> =
             other_ends.chain(passages.iter().enumerate().map(|(index, it)| (it.at, index, false))).collect();
         ends.sort_by_key(|&(at, ..)| at);
-        let mut extents = spans.clone();
         for (at, index, is_other_end) in ends {
             let (passage, at, shift) = (&passages[index], at.chars as usize, added.last().map_or(0, |last| last.1));
             let hidden = if passage.reverted { &passage.written } else { &passage.original };
@@ -44,7 +41,6 @@ impl<'a> Clauses<'a> {
             if passage.moved_from.is_none() {
                 spans[index][1] = span.clone();
             }
-            extents[index][usize::from(is_other_end)] = at + shift..at + shift + words.chars().count();
             spans[index][usize::from(is_other_end)] = span;
             if is_gone {
                 full.extend(rest.by_ref().take(at - done).chain(hidden.chars()));
@@ -53,7 +49,7 @@ impl<'a> Clauses<'a> {
             }
         }
         let full = (!added.is_empty()).then(|| outline(&(full + rest.as_str())));
-        Self { present, full, added, spans, extents }
+        Self { present, full, added, spans }
     }
 
     /// The outline in which to look for a clause that the present text lacks.
@@ -71,37 +67,6 @@ impl<'a> Clauses<'a> {
         let from = self.outline().partition_point(|it| it.span.chars.start < start);
         let same = self.outline().get(from).filter(|it| it.span.chars.start == start);
         same.map_or(start..self.in_full(clause.span.chars.end), |it| it.span.chars.clone())
-    }
-
-    /// If the run moved a clause's first lines and wrote the next: the passages that directly follow the move at its
-    /// two ends. Out of order, numbers make a poor outline, so that cannot say where the clause ends.
-    pub fn replaced_on_the_way(&self, clause: &Range<usize>, passages: &[Passage]) -> Vec<usize> {
-        let is_numbered = |line: &str| line.trim_start().starts_with(|c: char| c.is_numeric() || "#(§".contains(c));
-        let has_head = |&index: &usize| {
-            let Passage { moved_from, original, written, .. } = &passages[index];
-            let holds_start = self.extents[index].iter().any(|extent| extent.contains(&clause.start));
-            moved_from.is_some() && holds_start && is_numbered(original) && is_numbered(written)
-        };
-        let Some(moved) = (0..passages.len()).find(has_head) else { return Vec::new() };
-        let follows = |end: usize| {
-            let is_next = |&index: &usize| {
-                let (Passage { moved_from, original, written, .. }, extent) =
-                    (&passages[index], &self.extents[index][0]);
-                let begins_clause = || {
-                    original.lines().chain(written.lines()).any(is_numbered)
-                        || self.outline().iter().any(|it| extent.contains(&it.span.chars.start))
-                };
-                extent.start == end && !extent.is_empty() && moved_from.is_none() && !begins_clause()
-            };
-            (0..passages.len()).find(is_next)
-        };
-        let [here, there] = self.extents[moved].clone().map(|extent| {
-            std::iter::successors(follows(extent.end), |&last| follows(self.extents[last][0].end)).collect::<Vec<_>>()
-        });
-        // What is gone beside a move may have stood before it, so it counts only where something has taken its place.
-        let is_written = here.iter().any(|&index| !passages[index].present.trim().is_empty());
-        let ends_clause = self.spans[moved].iter().any(|it| clause.contains(&it.start) && it.end <= clause.end);
-        if is_written && ends_clause { [here, there].concat() } else { Vec::new() }
     }
 
     /// Whether a passage is in some characters of the full text.

@@ -1,0 +1,19 @@
+# A reordered clause went back in part
+
+Found by a tester of the engine's fixes, while checking [the fix for moved clauses](moved-clause-leaves-new-lines.md).
+
+**How it showed.** A whole text put clause 3 first and changed its price. A revert of clause 3 removed the new line, and the old one stayed away.
+
+**Cause.** A clause was one range of one text, in which deleted words had been put back. A reordered clause has two places, and the outline of that text nests or misses numbers that are out of order.
+
+**Fix.** For a run that moves, reorders or renumbers, the outline is read from the text without the run. Each head is followed into the present text by its characters, and a rewritten one by its label or words.
+Written words count where they are, and deleted lines where they were. The chosen revert is then supposed, and refused with 409 if it would leave a line under a third head or run two lines together. This replaces the earlier fix.
+
+**Tests.** `taking_back_one_of_some_reordered_clauses_leaves_each_whole`. In random reorderings without the fix, about a quarter of 4,100 clause reverts were wrong. Now none is, and 3.5% are refused, mostly because the comparison made one edit of
+two clauses' words. Also `review_reordered_clause_goes_back_in_part.py`. Its second case had asked for a refusal or the old order. The redline gives that move to the neighbouring clause, so it now asks for the clause's old words in place.
+
+**Wrong guesses.** A line with any surviving word is not the same line, since the comparison keeps a few common words. Taking back a neighbour's move too saved 1 revert in 100 from refusal, and was dropped because it undoes another clause's passage.
+
+**What cannot be told.** A clause whose number changed, and whose first line shares under half of its words with the old, is a new clause beside a deleted one. So is one whose old line the comparison gave to another clause.
+
+**Cost.** Such a revert reads the whole text up to four times, on a copy off the event loop.
