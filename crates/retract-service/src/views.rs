@@ -5,7 +5,7 @@ use retract_prose::{Clause, Span};
 use retract_sync::{Access, DocId, Node, attribute};
 use retract_text::{
     Action, AuthorKind, ChangeId, Check, Choice, Clauses, Document, Hunk, Kept, KeptKind, Outvoted, Passage, Readings,
-    RevertInfo, RunId, Size, Spot, Stake, Unit, Why,
+    RunId, Size, Spot, Stake, Unit, Why,
 };
 
 use super::failure::Result;
@@ -104,18 +104,13 @@ pub fn reverted_by(document: &Document, run: RunId) -> Vec<api::Signed> {
 
 fn standing(document: &Document, reverts: &[RunId], known: &mut Standing) -> Vec<api::Signed> {
     let stands = |&&revert: &&RunId| {
-        *known.entry(revert).or_insert_with(|| document.revert_info(revert).is_some_and(|info| is_standing(&info)))
+        *known.entry(revert).or_insert_with(|| document.revert_info(revert).is_some_and(|info| info.is_standing()))
     };
     retract_sync::without_copies(document, reverts[reverts.len().saturating_sub(LATEST_REVERTS)..].to_vec())
         .iter()
         .filter(stands)
         .filter_map(|&revert| signed(document, revert))
         .collect()
-}
-
-/// Whether this revert, or undo of an undo, is one of those that hold its edits now.
-pub fn is_standing(info: &RevertInfo) -> bool {
-    info.reverted && info.undone_by.is_none()
 }
 
 pub fn signed(document: &Document, revert: RunId) -> Option<api::Signed> {

@@ -178,7 +178,7 @@ impl<'a> InForce<'a> {
 }
 
 fn standing(document: &Document, all: impl Iterator<Item = Rc<RevertInfo>>) -> Vec<Rc<RevertInfo>> {
-    let (mut standing, lifted): (Vec<_>, Vec<_>) = all.partition(|info| info.reverted && info.undone_by.is_none());
+    let (mut standing, lifted): (Vec<_>, Vec<_>) = all.partition(|info| info.is_standing());
     let undone: BTreeSet<RunId> = lifted.iter().filter_map(|info| info.undoes).collect();
     standing.retain(|info| !undone.contains(&info.revert));
     // An undo also lifts the other reverts of the whole run that it had seen.

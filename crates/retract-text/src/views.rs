@@ -43,6 +43,13 @@ pub struct RevertInfo {
     pub settlement: Option<Action>,
 }
 
+impl RevertInfo {
+    /// Whether this revert, or undo of an undo, is one of those that hold its edits now. Others can hold them without it.
+    pub fn is_standing(&self) -> bool {
+        self.takes_back && self.reverted && self.undone_by.is_none()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum KeptKind {
     /// Would have come back, but someone else deleted or overwrote it, or another revert holds it.

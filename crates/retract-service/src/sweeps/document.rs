@@ -376,7 +376,7 @@ async fn swept(handle: &Handle, revert: RunId, saved: bool) -> Result<SweptDoc> 
         // Where the author had only made reverts, the sweep's change is the lifting of one.
         let (stands, runs, report) = match own.undoes {
             Some(_) => (own.undone_by.is_none(), Vec::new(), Report::default()),
-            None => (own.reverted, own.runs, document.report(revert)?),
+            None => (own.is_standing(), own.runs, document.report(revert)?),
         };
         let swept = SweptDoc {
             state: if stands { SweptState::Reverted } else { SweptState::Restored },
