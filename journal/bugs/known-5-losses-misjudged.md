@@ -85,3 +85,13 @@ that have shown their copies since. A neighbour uses it only if it is of the sam
 can have forgotten a life. Tests: `a_server_that_was_off_…`, `nor_one_that_was_there_for_the_restart_…`, `but_an_older_list_…`. Cost: a field in the entry, and a store of the roster for each visit.
 A laptop is still awaited in vain by a server that was away for more than eight such lives, or if it went off while both servers were away (open: `no_laptop_is_awaited_that_worked_on_…`).
 The simulator's judge excused an awaited laptop after any earlier stop or loss. It now does so only for one after the laptop's last 5 s in reach of all, or for damage.
+
+## The judges and stories that these fixes had loosened
+
+A read that named a laptop was excused for all that the laptop had saved before any server lost data. As at 099a588, it is now excused only for a change that the loss left on the laptop alone, and it must still name the laptop.
+`nor_is_a_cluster_that_has_given_a_machine_up` plays the plain order again, beside the one with the flag.
+
+The rest cannot be met without a false claim, for the reasons above: the flag in `with_a_machine_dead_every_document_works_…`, the two newcomer stories in which nothing may be saved, and the laptops that may be awaited.
+
+**The laptop that worked on while two servers were off** stays open. A third server's release cannot stand for theirs: it cannot tell that they were off, and the laptop may have gone on saving with one while the other
+was its witness. Only the laptop could say that a visit has ended and was shown, and a returning server would have to hear that before it awaits anyone. That was not built. The wait ends when the laptop is online.

@@ -39,6 +39,8 @@ pub(crate) struct Saved {
     pub written: Written,
     pub at_us: u64,
     pub origin: usize,
+    /// A laptop has saved it, and the only server that had it has lost its disk.
+    pub is_stranded: bool,
 }
 
 #[derive(Default)]
@@ -160,7 +162,7 @@ impl World {
     /// The same for a reply that was made at some time since `sent_us`. The peer can have handed its copy on meanwhile.
     pub fn audit_answer_since(&mut self, sent_us: u64, origin: usize, doc: DocId, change: Written, saved: bool) {
         if saved {
-            let saved = Saved { written: change.clone(), at_us: self.now, origin };
+            let saved = Saved { written: change.clone(), at_us: self.now, origin, is_stranded: false };
             self.audit.saved.entry(doc).or_default().push(saved);
         }
         // Reading disks is half the cost of a run, so only a quarter of the answers are held against them.
@@ -274,6 +276,13 @@ impl World {
     }
 
     pub fn note_destruction(&mut self, machine: usize) {
+        let others = self.holders_of_sound_copies(machine);
+        for (&doc, saved) in &mut self.audit.saved {
+            for saved in saved.iter_mut().filter(|saved| self.peers[saved.origin].is_laptop()) {
+                let holders = others.machines(doc, |copy| saved.written.is_in(copy));
+                saved.is_stranded |= holders.iter().all(|&holder| holder == self.peers[saved.origin].machine);
+            }
+        }
         for peer in (0..self.peers.len()).filter(|&peer| self.peers[peer].machine == machine) {
             let disk = self.peers[peer].disk.durable_copy();
             self.audit.destroyed.push(Destroyed { peer, at_us: self.now, disk, documents: OnceCell::new() });
@@ -300,8 +309,12 @@ impl World {
     /// themselves for pinned. One that has lost its disk no longer knows what it pinned.
     pub fn replicas(&self, doc: DocId) -> BTreeSet<usize> {
         let named = |peer: usize, pinned: bool| {
-            let replicas = self.peers[peer].peek(|node| node.summary(doc).map(|_| node.placement(doc)));
-            let replicas = replicas.flatten().into_iter().flatten();
+            let replicas = self.peers[peer].peek(|node| {
+                let mut replicas = node.summary(doc).map_or_else(Vec::new, |_| node.placement(doc));
+                replicas.retain(|it| !node.member(it.peer).is_some_and(|member| self.is_left_by_a_twin(member)));
+                replicas
+            });
+            let replicas = replicas.into_iter().flatten();
             replicas.filter(move |it| it.pinned == pinned).map(|it| self.owner_of(it.peer))
         };
         let homes = (0..self.peers.len()).flat_map(|peer| named(peer, false));

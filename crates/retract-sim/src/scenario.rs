@@ -14,7 +14,9 @@ use serde_json::json;
 
 use crate::calls::{Client, Request};
 use crate::clients::{Desk, LAPTOP_OWNER};
-use crate::evidence::{Inspector, PARTNER, await_copies, expect_certainty, lose_a_machine};
+use crate::evidence::{
+    Inspector, PARTNER, await_copies, expect_certainty, give_up_dead_founder, give_up_what_a_twin_left, lose_a_machine,
+};
 use crate::faults::{FAULTS, Fault, Nemesis, PLAIN_FAULTS};
 use crate::matter::Firm;
 use crate::peer::{Peer, Setup};
@@ -159,9 +161,13 @@ impl Scenario {
             };
             let operator = accept_losses_until(&sim, u64::MAX, |_| is_at_rest.get());
             futures_util::future::join3(check_convergence(&sim), copies, operator).await;
+            if give_up_what_a_twin_left(&sim).await {
+                await_copies(&sim).await;
+            }
             expect_certainty(&sim).await;
         } else {
-            check_convergence(&sim).await;
+            futures_util::future::join(check_convergence(&sim), give_up_dead_founder(&sim)).await;
+            give_up_what_a_twin_left(&sim).await;
         }
         sim.wait_for(u64::MAX, 50 * MS, |world| !world.is_serving()).await;
 

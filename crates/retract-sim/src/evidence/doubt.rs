@@ -19,7 +19,7 @@ use crate::tasks::Sim;
 use crate::world::{MS, SECOND, World, trace};
 
 /// From the end of the faults and the making of the copies, until every claim must be positive.
-const SETTLING: u64 = 5 * SECOND;
+pub(super) const SETTLING: u64 = 5 * SECOND;
 /// How long a server is out of reach before its visitors are asked to show their copies.
 const RELEASE: u64 = 7_500 * MS;
 /// How long copies may take, beside any grace period.
@@ -128,7 +128,8 @@ async fn expect<T: DeserializeOwned>(
     let mut answer = client.ask::<Value>(peer, request, None).await;
     // Some seeds let so few bytes wait for the disk that a write is turned away for a moment.
     let is_cramped = sim.world().peers[peer].config.tuning.unsynced_bytes < Tuning::default().unsynced_bytes;
-    while is_cramped && request.method == Method::POST && answer.result.is_err() && sim.now() - began < SECOND {
+    let answered = sim.now();
+    while is_cramped && request.method == Method::POST && answer.result.is_err() && sim.now() - answered < SECOND {
         sim.sleep(50 * MS..100 * MS).await;
         answer = client.ask(peer, request, None).await;
     }
@@ -247,7 +248,7 @@ pub(crate) async fn lose_a_machine(sim: &Sim, grace: u64) {
             let order = Request::post("/v1/cluster/drain", order);
             let result = admin.ask::<Draining>(some_servers(sim)[0], &order, None).await.result;
             let audit = &mut sim.world().audit;
-            audit.is_dead_given_up = audit.dead.is_some() && result.as_ref().is_ok_and(|it| it.given_up);
+            audit.is_dead_given_up |= audit.dead.is_some() && result.as_ref().is_ok_and(|it| it.given_up);
             result
         };
         // It may have been drained before it died.

@@ -6,6 +6,7 @@
 mod access;
 mod doubt;
 mod inspector;
+mod missing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::doubt::{await_copies, expect_certainty, lose_a_machine};
 pub(crate) use self::inspector::{Inspector, PARTNER};
+pub(crate) use self::missing::{give_up_dead_founder, give_up_what_a_twin_left};
 use crate::audit::{Saved, Written};
 use crate::calls::{Client, Request, name};
 use crate::world::{MS, SECOND, World};
@@ -37,6 +39,7 @@ pub(crate) struct Evidence {
     access: access::Bars,
     /// The servers that formed the cluster.
     pub founders: Vec<usize>,
+    has_said_safe: bool,
     /// Is told of each peer that starts or wakes.
     pub doorbell: Option<mpsc::UnboundedSender<usize>>,
 }
@@ -143,6 +146,7 @@ impl World {
         if !status.safe {
             return;
         }
+        self.evidence.has_said_safe = true;
         let staying = status.peers.iter().filter(|peer| !peer.laptop && !peer.draining);
         let machines = BTreeSet::from_iter(staying.map(|peer| &peer.machine)).len().max(MIN_REPLICAS);
         let holders = self.holders(sent_us, |peer| !self.peers[peer].is_laptop());
@@ -189,11 +193,11 @@ impl World {
         // A laptop without a roster names only itself.
         let claims = if servers.is_empty() { &laptops } else { &servers };
         let is_whole = claims.values().all(|&in_touch| in_touch);
-        // What a laptop saved is on a server too, unless one has lost data. Then naming the laptop withdraws the claim.
-        let is_named = |origin, at_us| laptops.get(&origin) == Some(&false) && self.was_data_lost_since(at_us);
+        // For a change that is left on a laptop alone, naming that laptop withdraws the claim.
+        let is_named = |origin| laptops.get(&origin) == Some(&false);
         // An origin has its own change while nothing happens to its disk.
-        let is_vouched = |&&Saved { origin, at_us, .. }: &&Saved| {
-            (is_whole && !is_named(origin, at_us))
+        let is_vouched = |&&Saved { origin, is_stranded, .. }: &&Saved| {
+            (is_whole && !(is_stranded && is_named(origin)))
                 || (servers.get(&origin) == Some(&true) && !self.has_lost_data(origin))
         };
         let owed = || self.saved_before(doc, sent_us.saturating_sub(TRAIL)).filter(is_vouched);

@@ -3,6 +3,7 @@
 mod claims;
 mod clocks;
 mod links;
+mod missing;
 mod paging;
 mod revoking;
 mod service;

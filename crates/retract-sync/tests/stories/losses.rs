@@ -65,16 +65,29 @@ fn nor_is_an_old_disk() {
 
 #[test]
 fn nor_is_a_cluster_that_has_given_a_machine_up() {
-    let (mut cluster, doc) = office();
-    strand(&mut cluster, doc);
-    cluster.power_off("ada");
-    cluster.add("dot", |_| {});
-    cluster.peer("dot").config.join = vec!["ben".into()];
-    cluster.restart_with("dot", MemoryDisk::default());
-    cluster.pass(4_000);
-    // A plain order would be void once the laptop has restarted.
-    cluster.order_drain("ben", "ada", true).unwrap();
-    assert_waits_for_the_laptop(&mut cluster, doc);
+    for accept_loss in [false, true] {
+        let (mut cluster, doc) = office();
+        strand(&mut cluster, doc);
+        cluster.power_off("ada");
+        cluster.add("dot", |_| {});
+        cluster.peer("dot").config.join = vec!["ben".into()];
+        cluster.restart_with("dot", MemoryDisk::default());
+        cluster.pass(4_000);
+        cluster.order_drain("ben", "ada", accept_loss).unwrap();
+        if accept_loss {
+            assert_waits_for_the_laptop(&mut cluster, doc);
+            continue;
+        }
+        cluster.heal();
+        cluster.pass(6_000);
+        assert!(!says_safe(&mut cluster, "ben") && !is_search_whole(&mut cluster, "ben"));
+        assert!(matches!(cluster.drain("ben", "laptop"), Err(Error::Refused(_))));
+        // The laptop may be back on an old disk, which would leave Ada with the only copy.
+        cluster.start("laptop");
+        cluster.pass(4_000);
+        assert_eq!(cluster.read("ben", doc).unwrap(), "Pay. Mine.");
+        assert!(!says_safe(&mut cluster, "ben") && cluster.drain("ben", "ada").is_err());
+    }
 }
 
 #[test]
