@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::record::{Fields, Place};
+use crate::{DocKey, files};
 
 /// Reports past this many are only counted.
 const MAX_REPORTS: usize = 100;
@@ -45,6 +46,8 @@ enum Extent {
     Untraced([Place; 2]),
     /// Something is missing now.
     Open,
+    /// A part of this document is.
+    Document(DocKey),
 }
 
 /// Findings in words for the operator.
@@ -63,6 +66,14 @@ impl Findings {
         self.0.push((words, Extent::Open));
     }
 
+    pub fn add_document(&mut self, doc: DocKey) {
+        self.0.push((format!("a part of document {} is missing", files::hex(&doc)), Extent::Document(doc)));
+    }
+
+    pub fn retain_documents(&mut self, docs: &BTreeSet<DocKey>) {
+        self.0.retain(|(_, extent)| !matches!(extent, Extent::Document(doc) if !docs.contains(doc)));
+    }
+
     pub fn add_traced(&mut self, words: String, segment: u64, bytes: Range<u64>) {
         let place = |offset| Place { segment, offset };
         self.0.push((words, Extent::Traced(place(bytes.start)..place(bytes.end))));
@@ -79,7 +90,7 @@ impl Findings {
     pub fn places(&self) -> Met {
         let starts = self.0.iter().filter_map(|(_, extent)| match extent {
             Extent::Traced(Range { start, .. }) | Extent::Untraced([start, _]) => Some(*start),
-            Extent::Open => None,
+            Extent::Open | Extent::Document(_) => None,
         });
         Met(starts.collect())
     }
@@ -98,7 +109,7 @@ impl Findings {
     /// that the cluster has made up for, or an operator has given up.
     pub fn sort(&self, met: &Met, made_up: &Met) -> Damage {
         let advice = (!self.untraced().0.is_subset(&made_up.0)).then(|| UNTRACED_ADVICE.to_owned());
-        if self.0.iter().any(|(_, extent)| matches!(extent, Extent::Open)) || advice.is_some() {
+        if self.0.iter().any(|(_, extent)| matches!(extent, Extent::Open | Extent::Document(_))) || advice.is_some() {
             return Damage { open: self.in_words().into_iter().chain(advice).collect(), ..Damage::default() };
         }
         let is_unmet = |it: &Extent| matches!(it, Extent::Traced(bytes) if met.0.range(bytes.clone()).next().is_none());

@@ -153,7 +153,14 @@ impl Replay {
     }
 
     /// `log_names` are the folder's files when the segments were opened, and `names` those now. Both are sorted.
-    pub fn finish(mut self, log_names: &[Name], names: &[Name], has_lost_span: bool) -> Replayed {
+    /// A snapshot among the first that `is_open` can still be read.
+    pub fn finish(
+        mut self,
+        log_names: &[Name],
+        names: &[Name],
+        has_lost_span: bool,
+        is_open: impl Fn(&Name) -> bool,
+    ) -> Replayed {
         let start = self.undecided.first().map(Found::place);
         let (end, torn_bytes) = if self.uncut.is_some_and(|uncut| start.is_none_or(|start| start < uncut)) {
             self.settle();
@@ -182,7 +189,7 @@ impl Replay {
         // A gap after the last record is not seen again, since the log goes on from that record.
         let last_gap = self.damage.untraced().0.pop_last();
         has_lost_log |= matches!((end, last_gap), (End::Commit(_, end), Some(gap)) if gap.segment > end.segment);
-        self.find_damaged_documents(names);
+        self.find_damaged_documents(names, is_open);
         let Self { index, damage, damaged_segments, unlisted, .. } = self;
         Replayed { index, end, torn_bytes, damage, has_lost_log, damaged_segments, unlisted }
     }
@@ -300,8 +307,8 @@ impl Replay {
         }
     }
 
-    fn find_damaged_documents(&mut self, names: &[Name]) {
-        let exists = |name: &Name| names.binary_search(name).is_ok();
+    fn find_damaged_documents(&mut self, names: &[Name], is_open: impl Fn(&Name) -> bool) {
+        let exists = |name: &Name| names.binary_search(name).is_ok() || is_open(name);
         for (&doc, entry) in &mut self.index {
             entry.damaged = entry.has_gaps() || entry.snapshot(doc).is_some_and(|name| !exists(&name));
         }
@@ -322,7 +329,7 @@ impl Replay {
         }
         let damaged: Vec<DocKey> = self.index.iter().filter(|(_, entry)| entry.damaged).map(|(&doc, _)| doc).collect();
         for doc in damaged {
-            self.damage.add(format!("a part of document {} is missing", files::hex(&doc)));
+            self.damage.add_document(doc);
         }
     }
 }

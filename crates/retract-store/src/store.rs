@@ -404,7 +404,7 @@ fn replay(disk: &impl Disk, names: &[Name], has_lost_span: bool) -> Result<Repla
     }
     unread
         .filter(|_| !has_read_any)
-        .map_or_else(|| Ok(replay.finish(names, names, has_lost_span)), |(_, cause)| Err(cause.into()))
+        .map_or_else(|| Ok(replay.finish(names, names, has_lost_span, |_| false)), |(_, cause)| Err(cause.into()))
 }
 
 fn is_litter(name: &Name, index: &Index) -> bool {

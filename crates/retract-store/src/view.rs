@@ -51,16 +51,17 @@ pub(crate) fn walk(
     disk: &impl Disk,
     mut visit: impl FnMut(DocKey, Stored, &[u8]) -> Result<(), Error>,
 ) -> Result<Unseen, Error> {
-    let (mut visited, mut put_off) = (BTreeSet::new(), BTreeSet::new());
+    // After the first attempt, only these are owed. Others that the peer is busy with by then are no damage.
+    let (mut put_off, mut left) = (None::<BTreeSet<DocKey>>, BTreeSet::new());
     let mut attempts_left = ATTEMPTS;
     loop {
         attempts_left -= 1;
-        let (names, replayed, mut open) = replay(disk)?;
-        open_snapshots(disk, &replayed, &mut open);
-        let mut unfinished = false;
+        let (names, mut replayed, mut open) = replay(disk)?;
+        open_snapshots(disk, replayed.index.iter().filter_map(|(&doc, entry)| entry.snapshot(doc)), &mut open);
+        let docs = put_off.take().unwrap_or_else(|| replayed.index.keys().copied().collect());
         // Those whose files may still go come first.
         let is_safe = |name: Option<Name>| name.is_none_or(|name| open.contains_key(&name));
-        let mut owed: Vec<_> = replayed.index.iter().filter(|(doc, _)| !visited.contains(*doc)).collect();
+        let mut owed: Vec<_> = replayed.index.iter().filter(|(doc, _)| docs.contains(*doc)).collect();
         owed.sort_by_key(|(doc, entry)| is_safe(entry.snapshot(**doc)));
         for (&doc, entry) in owed {
             // Compaction may have replaced the document's files since the replay, which looks the same as damage.
@@ -69,14 +70,16 @@ pub(crate) fn walk(
                 None => Ok(files::open_unless_lost(disk, name)?.map(Rc::new)),
             })?;
             if stored.damaged && attempts_left > 0 {
-                unfinished = true;
-                put_off.insert(doc);
+                put_off.get_or_insert_default().insert(doc);
+                // A snapshot alone, which the log does not name, may be of a document that had left before.
+                left.extend((entry.count > 0 || entry.noted_in.is_some()).then_some(doc));
             } else {
-                visited.insert(doc);
+                left.remove(&doc);
                 visit(doc, stored, &entry.note.summary)?;
             }
         }
-        if !unfinished {
+        if put_off.is_none() {
+            replayed.damage.retain_documents(&docs);
             let mut recovered = Recovered::default();
             files::read_blobs(disk, &names, &mut recovered)?;
             let is_made_up = recovered.blobs.get(LOST_LOG).is_some_and(Vec::is_empty);
@@ -84,14 +87,14 @@ pub(crate) fn walk(
             made_up.0.extend(Met::decode(recovered.blobs.remove(Met::ACCEPTED_BLOB)).0);
             let mut damage = replayed.damage.sort(&Met::decode(recovered.blobs.remove(Met::BLOB)), &made_up);
             damage.open.extend(recovered.damage);
-            return Ok(Unseen { damage, left: &put_off - &visited });
+            return Ok(Unseen { damage, left });
         }
     }
 }
 
-fn open_snapshots<D: Disk>(disk: &D, replayed: &Replayed, open: &mut OpenFiles<D::File>) {
+fn open_snapshots<D: Disk>(disk: &D, names: impl Iterator<Item = Name>, open: &mut OpenFiles<D::File>) {
     let mut opened = Vec::new();
-    for name in replayed.index.iter().filter_map(|(&doc, entry)| entry.snapshot(doc)) {
+    for name in names.filter(|name| !open.contains_key(name)) {
         match files::open_unless_lost(disk, &name) {
             Ok(file) => opened.extend(file.map(|file| (name, Rc::new(file)))),
             Err(_) => {
@@ -106,10 +109,12 @@ fn open_snapshots<D: Disk>(disk: &D, replayed: &Replayed, open: &mut OpenFiles<D
 type Replaying<F> = (Vec<Name>, Replayed, OpenFiles<F>);
 
 fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
-    let (log_names, open) = open_segments(disk)?;
+    let (log_names, mut open) = open_segments(disk)?;
     if open.is_empty() {
         return Err(Error::Invalid("the folder holds no Retract log".into()));
     }
+    // A document that leaves once the log has been read must not take its snapshot along.
+    open_snapshots(disk, log_names.iter().filter(|name| matches!(name, Name::Snapshot { .. })).cloned(), &mut open);
     let read =
         |segment| open.get(&Name::Segment(segment)).map_or(Ok(Readable::default()), |it| read_around_errors(&**it));
     let mut segments = Vec::from_iter(files::segments_ever(&log_names));
@@ -139,7 +144,8 @@ fn replay<D: Disk>(disk: &D) -> Result<Replaying<D::File>, Error> {
     // The second list has the file if a first start has made it meanwhile.
     let is_span_missing = Span::is_missing(disk, &log_names);
     let names = files::list(disk)?;
-    let replayed = replay.finish(&log_names, &names, is_span_missing && Span::among(&names).is_none());
+    let replayed = replay
+        .finish(&log_names, &names, is_span_missing && Span::among(&names).is_none(), |name| open.contains_key(name));
     Ok((names, replayed, open))
 }
 

@@ -1,5 +1,6 @@
 //! Backup, restore and verify, on real documents.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Cursor, Read, Seek, SeekFrom};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -349,6 +350,70 @@ fn a_backup_holds_the_documents_that_are_dropped_while_it_runs() {
     let disk = holding(0..5);
     let copied = backup(&disk, Dropping(store_on(&disk), Vec::new())).unwrap();
     assert_eq!((copied.documents, copied.problems.len(), verify(&disk).unwrap().documents), (5, 0, 0));
+}
+
+/// Lets the peer work whenever a reader has read the log, and lists the files again.
+#[derive(Clone)]
+struct Busy<'a> {
+    disk: MemoryDisk,
+    has_read_log: &'a Cell<bool>,
+    work: &'a dyn Fn(),
+}
+
+impl Disk for Busy<'_> {
+    type File = <MemoryDisk as Disk>::File;
+
+    fn list(&self) -> std::io::Result<Vec<String>> {
+        self.has_read_log.take().then(self.work);
+        self.disk.list()
+    }
+
+    fn open(&self, name: &str) -> std::io::Result<Self::File> {
+        self.has_read_log.update(|has| has || name.starts_with("witness-"));
+        self.disk.open(name)
+    }
+
+    fn create(&self, name: &str) -> std::io::Result<Self::File> {
+        self.disk.create(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> std::io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn link(&self, from: &str, to: &str) -> std::io::Result<()> {
+        self.disk.link(from, to)
+    }
+
+    fn remove(&self, name: &str) -> std::io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync_names(&self) -> std::io::Result<()> {
+        self.disk.sync_names()
+    }
+}
+
+#[test]
+fn documents_that_come_and_go_just_after_the_log_was_read_are_no_damage() {
+    for has_old_damage in [false, true] {
+        let disk = holding(0..20);
+        if has_old_damage {
+            disk.tamper(disk.list().unwrap().iter().find(|it| it.starts_with("log-")).unwrap(), |it| it[0] ^= 1);
+        }
+        let (store, turn) = (RefCell::new(store_on(&disk)), Cell::new(0));
+        let work = || {
+            let (mut store, turn) = (store.borrow_mut(), turn.replace(turn.get() + 1));
+            let bytes = Replica::create(&MemoryDisk::default()).document.save();
+            store.submit(Request::Drop { doc: [turn; 16] });
+            store.submit(Request::Snapshot { doc: [100 + turn; 16], through: 0, bytes, summary: vec![1] });
+            store.settle();
+        };
+        let busy = Busy { disk: disk.clone(), has_read_log: &Cell::new(false), work: &work };
+        let copied = backup(&busy, Vec::new()).unwrap();
+        assert!(turn.get() > 0 && copied.documents >= 20 && copied.problems.is_empty(), "{copied:?}");
+        assert_eq!(verify(&busy).unwrap().problems, [""; 0]);
+    }
 }
 
 #[test]
