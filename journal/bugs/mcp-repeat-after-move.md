@@ -16,4 +16,11 @@ Found by a tester of the clients, at 223dd08.
 
 That tester then found the same after a reviewer had taken the move back, so a paste that a revert holds undoes nothing: `user_mcp_repeated_deletion_after_revert.py`.
 
-**Open,** and not yet tried. Delete a sentence, write it back, move its clause, and delete it again: the last call is dropped as a repeat. Only the moves after the paste should be left out. `user_mcp_second_deletion_after_move.py`.
+**Fourth try.** Delete a sentence, write it back, move its clause, and delete it again: the last call was dropped as a repeat, since the present text had the sentence elsewhere.
+So it was if a lawyer moved the clause, or a reviewer reverted any later edit of the run. Leaving out the moves after the paste would have mended only the first.
+The history says it without any text: a paste that moves nothing has put its cut back.
+
+The new test then showed the mirror image, which nobody had reported. Writing the sentence back a second time was dropped, because a paste cannot be supposed away.
+A paste now counts as undone if its run's later edits are what hides all its words. `user_mcp_second_deletion_after_move.py` has both, with controls.
+
+Still a repeat, with the note that says to pass a new key: a deletion whose sentence went elsewhere, was moved back, and then moved with its clause.

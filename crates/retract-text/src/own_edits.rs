@@ -2,6 +2,7 @@
 
 use crate::checkout::{Standing, Watch};
 use crate::local::{Effect, Link, Op, Ops, RunIx, Target};
+use crate::rules::deleted;
 use crate::{ChangeId, Document, Error, RunId, Version};
 
 impl Document {
@@ -51,10 +52,20 @@ impl Document {
         let edits = self.view().edits_in(&own);
         // If a reviewer took the paste back, it is not the run that has put the text back.
         let is_held = |ops: &Ops| self.view().standings_of(*ops).any(|it| it.0 == Standing::Reverted);
-        let was_withdrawn = !edits.is_empty() && edits.iter().all(is_withdrawn) && !later.edits.iter().any(is_held);
+        let was_withdrawn = !edits.is_empty() && edits.iter().all(is_withdrawn);
+        let is_paste_standing = was_withdrawn && !later.edits.iter().any(is_held);
+        let is_own = |cut: Op| own.edits.iter().any(|ops| ops.overlap(cut.into()) > 0);
+        let pastes = self.pastes_in(&later).into_iter().filter(|&(_, cut)| is_own(cut)).map(|(paste, _)| paste);
+        let pastes = Target { run: own.run, edits: Ops::normalize(pastes), own: false };
+        let is_in_place = !pastes.edits.is_empty() && self.moves_in(&pastes).is_empty();
+        let is_back = was_withdrawn && is_in_place && !pastes.edits.iter().any(is_held);
         let parents: Version = history.graph.parents(last).iter().map(|&parent| history.id(parent).head()).collect();
-        Ok(if was_withdrawn {
-            // A paste has ended its cut for good, so only the past shows what that did.
+        // A paste has ended its cut for good, so only the past shows what either did.
+        Ok(if is_back || self.is_paste_deleted_by(&own, &later) {
+            // The place reads as before, wherever it is by now.
+            let before = self.text_at(&parents)?;
+            [before.clone(), self.text_at(&(*change).into())?, before]
+        } else if is_paste_standing {
             [self.text_at(&parents)?, self.text_at(&(*change).into())?, self.text()]
         } else {
             [all, later, Target { edits: Ops::normalize(moves), ..own }].map(|target| self.text_without(target))
@@ -68,11 +79,15 @@ impl Document {
     }
 
     fn text_without(&mut self, target: Target) -> String {
+        self.without(target, Self::text)
+    }
+
+    fn without<T>(&mut self, target: Target, read: impl FnOnce(&Self) -> T) -> T {
         let targets: Vec<_> = (!target.edits.is_empty()).then_some(target).into_iter().collect();
         self.present.suppose(&self.history, &targets, &[], &mut Watch::Nothing);
-        let text = self.text();
+        let found = read(self);
         self.present.suppose(&self.history, &[], &targets, &mut Watch::Nothing);
-        text
+        found
     }
 
     fn target_of(&self, change: &ChangeId) -> Result<Target, Error> {
@@ -81,6 +96,35 @@ impl Document {
         let first = graph.op(lvs.start);
         let ops = Ops { chain: first.chain, start: first.seq, end: first.seq + lvs.len() as u32 };
         Ok(Target { run, edits: Ops::normalize([ops]), own: false })
+    }
+
+    /// The edits that pasted a cut, each with that. Only a paste vetoes a cut.
+    fn pastes_in(&self, target: &Target) -> Vec<(Ops, Op)> {
+        let (history, mut pastes) = (&self.history, Vec::new());
+        for &Ops { chain, start, end } in &target.edits {
+            history.chain(chain).each_effect(start..end, |seq, effect| match effect {
+                Effect::Op(Link::Vetoes, cut) if history.written(cut.into()).is_empty() => {
+                    pastes.push((history.whole_edits(Op { chain, seq }.into()), cut));
+                }
+                _ => {}
+            });
+        }
+        pastes
+    }
+
+    /// Whether a change only pasted, and `later` has deleted all those words.
+    fn is_paste_deleted_by(&mut self, own: &Target, later: &Target) -> bool {
+        let (pastes, cuts): (Vec<Ops>, Vec<Op>) = self.pastes_in(own).into_iter().unzip();
+        if Ops::normalize(pastes) != own.edits {
+            return false;
+        }
+        let slots: Vec<_> = cuts.iter().flat_map(|&cut| self.history.effects(cut)).filter_map(deleted).collect();
+        let shows = |document: &Self| {
+            let view = document.view();
+            let mut words = slots.iter().flat_map(|it| it.each()).filter(|&it| !view.history.char(it).is_whitespace());
+            words.any(|slot| view.fragment(view.point_before(slot).at).visible())
+        };
+        !shows(self) && self.without(later.clone(), shows)
     }
 
     fn moves_in(&self, target: &Target) -> Vec<Ops> {
