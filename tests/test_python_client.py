@@ -302,6 +302,29 @@ def test_a_renumbered_clause_is_refused_once_and_then_goes_by_its_new_name(clust
     assert doc.read().text == renumbered.replace("within 30", "within 60")
 
 
+@pytest.mark.parametrize("meanwhile", ["nothing", "a lawyer's edit", "its own edit"])
+def test_offsets_follow_a_clause_of_another_version_if_that_has_the_same_text(cluster: Cluster, meanwhile: str) -> None:
+    doc = Client(cluster.urls[0], cluster.token("drafter", "agent")).create("Terms", TEXT)
+    seen = doc.clause("2")
+    with doc.run("Shorten") as run:
+        if meanwhile == "its own edit":
+            run.replace("Pay", "Settle")
+        elif meanwhile == "a lawyer's edit":
+            with Client(cluster.urls[0], cluster.token("Lee")).document(doc.id).run("Correct") as theirs:
+                theirs.replace("Pay", "Settle")
+            seen = doc.clause("2")
+        run.rewrite(seen, "2. Notices. Give 9 days by post.")
+        run.replace("post", "email")
+        sixty = [Splice(TEXT.index("30"), 2, "60")]
+        if meanwhile == "nothing":
+            run.edit(sixty)
+            assert doc.read().text == "1. Fees. Pay 💶 within 60 days.\n2. Notices. Give 9 days by email.\n"
+        else:
+            for _ in range(2):
+                with pytest.raises(Refused, match="your copy"):
+                    run.edit(sixty)
+
+
 def test_a_repeated_key_gets_its_receipt_and_leaves_the_runs_base(cluster: Cluster) -> None:
     doc = Client(cluster.urls[0], cluster.token("drafter", "agent")).create("Terms", TEXT)
     with doc.run("Lengthen") as run:

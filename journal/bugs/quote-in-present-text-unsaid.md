@@ -13,3 +13,8 @@ Found by a tester of the clients, at 223dd08, with no fault.
 **Cost.** After such a reply a run refuses offsets and whole texts until it is given a `base` that was read.
 
 **Second try.** The fix's tester found the same after `rewrite` of a clause that was read later than the run's base. The Python and TypeScript runs treat that as `adjusted` too. `client_clause_rewrite_takes_in_others.py`.
+
+**Third try.** That refused the offsets of a lone agent which had read its clause before opening the run, since the opening makes another version. It had worked in 099a588.
+The run now remembers both versions, and when offsets or a whole text follow, it reads the two texts and refuses only if they differ. That costs two reads for each such rewrite.
+It still refuses after a clause that was read before an edit of the run itself: the new base lacks that edit, and offsets from a copy that has it would land elsewhere.
+The Rust `Run` never had the check, since its caller sets `base` by hand. Tests: `test_offsets_follow_a_clause_of_another_version_if_that_has_the_same_text` and its TypeScript twin.

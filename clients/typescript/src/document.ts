@@ -137,7 +137,7 @@ export class Document {
   /** Opens a run, which the caller must close. */
   async openRun(label: string): Promise<Run> {
     const { run, version } = await this.#write<replies.RunOpened>(["runs"], { label });
-    return new Run(this.#write, run, version);
+    return new Run(this.#write, (at) => this.read(at), run, version);
   }
 
   /** Does some work in a run, and closes it. The edits stay, also if the work throws. */

@@ -19,22 +19,30 @@ export type Edit =
 
 type Write = <T>(path: string[], body: Record<string, unknown>) => Promise<T>;
 
+/** The run's version, and the base of a clause that took its place. */
+type Jump = [string, string];
+
 /** An open run. Its calls take effect in the order that they are made, also if they are not awaited one by one. */
 export class Run {
   readonly #write: Write;
+  readonly #read: (at: string) => Promise<Doc>;
   #queue: Promise<unknown> = Promise.resolve();
   /** `version`, while its text is not what this run's edits add up to. */
   #adjusted?: string;
+  /** Each pair must have one text, or the same holds. */
+  #jumps: Jump[] = [];
   /** For each of the caller's keys, `version` when it was first sent. A repeat must be the same request. */
   readonly #keyed = new Map<string | undefined, string>();
 
   constructor(
     write: Write,
+    read: (at: string) => Promise<Doc>,
     readonly id: string,
     /** The text as this run's last edit left it, which is the next edit's base unless that names another. */
     public version: string,
   ) {
     this.#write = write;
+    this.#read = read;
   }
 
   replace(find: string, replace: string, options: { clause?: string; key?: string } = {}): Promise<EditReply> {
@@ -63,6 +71,7 @@ export class Run {
     return this.#inTurn(async () => {
       const onlyQuotes = edits.every((edit) => "find" in edit || "before" in edit || "after" in edit);
       const start = this.#keyed.get(key) ?? this.version;
+      if (base === undefined && !onlyQuotes && start === this.version) await this.#checkJumps();
       let unread = base === undefined && this.#adjusted === start;
       if (unread && !onlyQuotes) {
         const message = "this run's text may not be your copy; read the text again, and pass its version as `base`";
@@ -70,16 +79,18 @@ export class Run {
       }
       // Whoever read one clause at another version has not seen what else that holds.
       const byClause = edits.every((edit) => "text" in edit && edit.clause);
-      unread ||= byClause && ((base ?? start) !== start || this.#adjusted === start);
+      unread ||= byClause && this.#adjusted === start;
+      const jumps = base === undefined || byClause ? [...this.#jumps] : [];
+      if (byClause && base !== undefined && base !== start) jumps.push([start, base]);
       try {
-        return await this.#send(edits, base ?? start, key, start, unread);
+        return await this.#send(edits, base ?? start, key, start, unread, jumps);
       } catch (error) {
         if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
         // The caller has now been told that clauses have other names, and uses those from here on.
         if (error.code === "conflict") this.version = this.#adjusted = error.version;
         // A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
         if (error.code !== "no_match" || error.edit !== undefined) throw error;
-        return this.#send(edits, error.version, key, start, true);
+        return this.#send(edits, error.version, key, start, true, []);
       }
     });
   }
@@ -94,11 +105,20 @@ export class Run {
     return result;
   }
 
-  async #send(edits: Edit[], base: string, key: string | undefined, start: string, unread: boolean) {
+  async #checkJumps() {
+    for (const [left, taken] of this.#jumps) {
+      if (this.#adjusted === this.version) break;
+      if ((await this.#read(left)).text !== (await this.#read(taken)).text) this.#adjusted = this.version;
+    }
+    this.#jumps = [];
+  }
+
+  async #send(edits: Edit[], base: string, key: string | undefined, start: string, unread: boolean, jumps: Jump[]) {
     const advance = ({ version = this.version, adjusted }: Partial<EditReply>) => {
       // The receipt of an earlier edit must not take the run back behind its later ones.
       if (this.version !== start) return;
       this.version = version;
+      this.#jumps = jumps;
       this.#adjusted = unread || adjusted ? version : undefined;
     };
     const isNew = !this.#keyed.has(key);

@@ -229,6 +229,25 @@ test("a queued call has the arguments that it was made with", async () => {
   expect((await doc.read()).text).toBe(`cba${TEXT}`);
 });
 
+test("offsets follow a clause of another version only if that has the same text", async () => {
+  const { doc, lawyer } = await start();
+  const sixty = [{ at: TEXT.indexOf("30"), delete: 2, insert: "60" }];
+  const seen = await doc.clause("2");
+  await doc.withRun("Alone", async (run) => {
+    await run.rewrite(seen, "2. Notices. Give 9 days by post.");
+    await run.edit(sixty);
+  });
+  expect((await doc.read()).text).toBe(FEES.replace("30", "60") + NOTICES.replace("30", "9"));
+  await doc.withRun("In company", async (run) => {
+    const theirs = lawyer(0).document(doc.id);
+    await theirs.withRun("Correct", (correction) => correction.replace("Pay", "Settle"));
+    await run.rewrite(await theirs.clause("2"), "2. Notices. Give 8 days by post.");
+    await run.replace("post", "email");
+    await expect(run.edit(sixty)).rejects.toThrow("your copy");
+    await expect(run.edit(sixty)).rejects.toThrow("your copy");
+  });
+});
+
 test("a repeated key gets its receipt and leaves the run's base", async () => {
   const { doc } = await start();
   await doc.withRun("Lengthen", async (run) => {

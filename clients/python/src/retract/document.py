@@ -119,7 +119,7 @@ class Document:
     def run(self, label: str) -> Run:
         """Opens a run. Use it in a `with` block, which closes it."""
         opened = self._write("runs", label=label)
-        return Run(self._write, opened["run"], opened["version"])
+        return Run(self._write, self.read, opened["run"], opened["version"])
 
     def runs(self, author: str | None = None) -> Iterator[replies.RunInfo]:
         """Newest first."""

@@ -67,13 +67,16 @@ Edit = Quote | Rewrite | Splice | Move | Relocate
 class Run:
     """An open run, for one thread. Leaving its `with` block closes it; the edits stay, also after an exception."""
 
-    def __init__(self, write: Callable[..., Json], id: str, version: str) -> None:
+    def __init__(self, write: Callable[..., Json], read: Callable[[str], Doc], id: str, version: str) -> None:
         self.id = id
         self.version = version
         """The text as this run's last edit left it, which is the next edit's base unless that names another."""
         self._write = write
+        self._read = read
         self._adjusted: str | None = None
         """`version`, while its text is not what this run's edits add up to."""
+        self._jumps: list[tuple[str, str]] = []
+        """Where a clause's base took the place of `version`. Each pair must have one text, or the same holds."""
         self._keyed: dict[str, str] = {}
         """For each of the caller's keys, `version` when it was first sent. A repeat must be the same request."""
 
@@ -120,15 +123,22 @@ class Run:
         """
         only_quotes = all(isinstance(edit, Quote | Relocate) for edit in edits)
         start = self._keyed.get(key or "", self.version)
+        if base is None and not only_quotes and start == self.version:
+            if any(self._read(left).text != self._read(taken).text for left, taken in self._jumps):
+                self._adjusted = start
+            self._jumps = []
         unread = base is None and self._adjusted == start
         if unread and not only_quotes:
             message = "this run's text may not be your copy; read the text again, and pass its version as `base`"
             raise Refused({"code": "conflict", "message": message, "version": self.version})
         # Whoever read one clause at another version has not seen what else that holds.
         by_clause = all(isinstance(edit, Rewrite) and edit.clause for edit in edits)
-        unread |= by_clause and (base not in (None, start) or self._adjusted == start)
+        unread |= by_clause and self._adjusted == start
+        jumps = self._jumps if base is None or by_clause else []
+        if by_clause and base and base != start:
+            jumps = [*jumps, (start, base)]
         try:
-            return self._send(edits, base or start, key, start, unread)
+            return self._send(edits, base or start, key, start, unread, jumps)
         except Refused as error:
             if error.uncertain or not (error.version and only_quotes):
                 raise
@@ -138,13 +148,15 @@ class Run:
             # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
             if error.code != "no_match" or error.edit is not None:
                 raise
-            return self._send(edits, error.version, key, start, unread=True)
+            return self._send(edits, error.version, key, start, unread=True, jumps=[])
 
-    def _send(self, edits: Sequence[Edit], base: str, key: str | None, start: str, unread: bool) -> EditReply:
+    def _send(
+        self, edits: Sequence[Edit], base: str, key: str | None, start: str, unread: bool, jumps: list[tuple[str, str]]
+    ) -> EditReply:
         def advance(reply: Json) -> None:
             # The receipt of an earlier edit must not take the run back behind its later ones.
             if self.version == start:
-                self.version = reply["version"]
+                self.version, self._jumps = reply["version"], jumps
                 self._adjusted = self.version if unread or reply.get("adjusted") else None
 
         forms = [{"move": asdict(edit)} if isinstance(edit, Move) else asdict(edit) for edit in edits]
