@@ -260,11 +260,13 @@ impl Node {
     pub(crate) fn recover_entry(&mut self, listed: Listed) {
         let (doc, listed) = (DocId(listed.doc), self.recover_damage(listed));
         let (note, rest) = listed.summary.as_deref().and_then(take_note).unzip();
-        let Postscript { weight, has_unsaved_pin, earlier } =
-            rest.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
+        let postscript = rest.and_then(|bytes| postcard::from_bytes(bytes).ok());
+        // An earlier release merged changes of access by other rules.
+        let is_of_this_release = postscript.is_some();
+        let Postscript { weight, has_unsaved_pin, earlier } = postscript.unwrap_or_default();
         self.agenda.residency.room.note_weight(doc, weight);
         let partial = listed.damaged || listed.summary.as_deref() == Some(PARTIAL_SUMMARY);
-        let summary_is_old = note.is_none() || !listed.summary_is_current || partial;
+        let summary_is_old = !is_of_this_release || !listed.summary_is_current || partial;
         let Note { summary, unsaved_changes, open_runs } = note.unwrap_or_default();
         let mut replica = Replica::empty();
         (replica.summary, replica.summary_is_old) = (summary.into_owned(), summary_is_old);

@@ -25,6 +25,8 @@ const CHECKS_PER_TICK: usize = 500;
 /// few it has, but gets round to the same one no sooner than the second figure.
 const SCRUB_GAP_MS: u64 = 1_000;
 const SHORTEST_SCRUB_MS: u64 = 10_000;
+/// How often a guest with a loss asks the homes for it.
+const GUEST_ASKING_MS: u64 = 3_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CatchUp {
@@ -51,6 +53,8 @@ pub(crate) struct Turns {
     last: Option<DocId>,
     /// The document whose stored bytes were checked last, and when.
     scrubbed: Option<(DocId, u64)>,
+    /// Guests with a loss need answers from after this, and when that was.
+    asked: (Stamp, u64),
 }
 
 impl Turns {
@@ -286,11 +290,21 @@ impl Node {
 
     /// Completes partial copies without waiting for a client to ask for them.
     pub(crate) fn mend_some(&mut self) {
+        // Nobody pushes to a guest, so only asking shows it that the homes have got back what it has lost.
+        let is_guest_with_loss = |node: &Node, doc| {
+            node.has_lost_changes(doc) && node.docs.get(&doc).is_some_and(|it| it.role == CopyRole::Guest)
+        };
+        let guests: Vec<DocId> =
+            self.knowledge.damage.keys().copied().filter(|doc| is_guest_with_loss(self, *doc)).collect();
+        if !guests.is_empty() && self.now.steady_ms - self.agenda.mending.asked.1 >= GUEST_ASKING_MS {
+            self.agenda.mending.asked = (self.stamp(), self.now.steady_ms);
+            self.agenda.mending.docs.extend(guests);
+        }
         for doc in self.agenda.mending.next_turn() {
             let damaged = self.loaded(doc).is_none_or(|live| live.salvage.is_some());
             let worthwhile = damaged || self.summary(doc).is_some();
             if worthwhile && self.disk.failure.is_none() && !self.docs[&doc].is_fetching() && self.ensure_loaded(doc) {
-                self.catch_up(doc, 0);
+                self.catch_up(doc, if is_guest_with_loss(self, doc) { self.agenda.mending.asked.0 } else { 0 });
             }
         }
     }

@@ -198,7 +198,8 @@ impl Replica {
         let quiet = now_ms - loaded.touched_ms >= HOLD_MS;
         let passing = pressed && now_ms - loaded.touched_ms >= PASSING_MS && loaded.is_passing() && is_settled;
         let stays = is_watched && (is_guest || !is_settled || loaded.document.memory_bytes() <= WATCHED_BYTES);
-        let unused = (quiet || passing) && !stays && loaded.waiters.is_empty();
+        let is_given_up = loaded.is_given_up && !loaded.document.is_created();
+        let unused = (quiet || passing || is_given_up) && !stays && loaded.waiters.is_empty();
         let eviction = unused.then(|| Eviction {
             is_watched,
             // No client can use a copy that lacks its first change.

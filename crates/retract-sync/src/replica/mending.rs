@@ -205,6 +205,8 @@ impl Replica {
         } else {
             // As an empty copy, it is dropped when it leaves memory.
             self.fall_to(cx, Condition::Arriving);
+            self.loaded_mut().into_iter().for_each(|loaded| loaded.is_given_up = true);
+            cx.agenda.resuming.remove(cx.doc);
             if self.save_waits() == 0 {
                 self.ongoing().pending = None;
             }

@@ -85,6 +85,8 @@ pub(crate) struct Loaded {
     transfer_failed: bool,
     /// It is new here, or was loaded to be compacted. One loaded for another peer must stay until that asks again.
     unasked_for: bool,
+    /// The loss of its first change was accepted. Until it is dropped, a restart would raise the alarm again.
+    is_given_up: bool,
 }
 
 /// What waits for the disk, a worker or another peer.

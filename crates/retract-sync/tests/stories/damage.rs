@@ -1,6 +1,6 @@
 //! Stored bytes that rot, on one disk or on several.
 
-use retract_store::{Disk, DiskFile, MemoryDisk};
+use retract_store::{Disk, DiskFile, MemoryDisk, Store};
 use retract_sync::*;
 
 use crate::cluster::{Cluster, Name};
@@ -147,6 +147,46 @@ fn the_loss_of_a_whole_document_can_be_accepted() {
     assert_eq!(cluster.survey("ben", Query::AcceptLoss(doc)).holders, [cluster.id("ada")]);
     cluster.pass(10_000);
     assert!(is_safe(&mut cluster) && has_set_aside(&mut cluster, "ada", "nly here"));
+}
+
+#[test]
+fn an_accepted_loss_of_the_first_change_lasts_although_a_run_was_open_and_a_client_keeps_asking() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Original terms");
+    save(&mut cluster, doc, &[" first"]);
+    TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, "Original"));
+    restart_all(&mut cluster);
+    assert_eq!(cluster.survey("ben", Query::AcceptLoss(doc)).holders.len(), 3);
+    for _ in 0..6 {
+        assert!(cluster.ask("ada", Need::Open { doc, stale: false }, 100).is_err());
+        cluster.pass(400);
+    }
+    restart_all(&mut cluster);
+    assert!(is_safe(&mut cluster));
+}
+
+#[test]
+fn a_restore_ends_the_alarm_of_a_former_home() {
+    for word in ["first", "Original"] {
+        let mut cluster = Cluster::of(&TRIO);
+        let docs = [(); 6].map(|()| cluster.create("ada", "Original terms"));
+        docs.into_iter().for_each(|doc| save(&mut cluster, doc, &[" first"]));
+        let mut backup = Vec::new();
+        retract_store::backup(&cluster.peer("ada").disk, &mut backup).unwrap();
+        (0..6).for_each(|_| TRIO.into_iter().for_each(|name| spoil(&mut cluster, name, word)));
+        restart_all(&mut cluster);
+        cluster.add("dan", |_| {});
+        cluster.pass(20_000);
+        assert!(docs.iter().all(|doc| TRIO.iter().all(|name| cluster.node(name).has_lost_changes(*doc))));
+        cluster.power_off("dan");
+        let (mut store, _) = Store::open(cluster.peer("dan").disk.clone(), Default::default()).unwrap();
+        retract_store::restore(&backup[..], &mut store).unwrap();
+        cluster.start("dan");
+        cluster.pass(20_000);
+        assert!(is_safe(&mut cluster), "{word}");
+        assert!(docs.iter().any(|doc| cluster.holders(*doc).contains(&"dan")));
+        assert!(docs.iter().all(|doc| cluster.holders(*doc).len() == 3));
+    }
 }
 
 #[test]

@@ -60,3 +60,31 @@ fn restored_from(disk: MemoryDisk) -> MemoryDisk {
     retract_store::restore(&backup[..], &mut store).unwrap();
     restored
 }
+
+#[test]
+fn lists_do_not_go_by_the_access_that_an_earlier_release_worked_out() {
+    let mut cluster = Cluster::of(&TRIO);
+    let doc = cluster.create("ada", "Pay.");
+    crate::laptops::restrict(&mut cluster, doc, "amy");
+    cluster.pass(10_000);
+    for name in TRIO {
+        let mut summary = cluster.node(name).summary(doc).unwrap().clone();
+        summary.access = vec!["zed".into()];
+        cluster.power_off(name);
+        // The format, the summary, no unsaved changes and no open runs.
+        let summary = postcard::to_extend(&(summary, 0u64, false), vec![2]).unwrap();
+        let (mut store, _) = retract_store::Store::open(cluster.peer(name).disk.clone(), Default::default()).unwrap();
+        store.submit(retract_store::Request::Summarize { doc: doc.0, summary });
+        store.settle();
+    }
+    for loads in [1, 0] {
+        TRIO.into_iter().for_each(|name| cluster.start(name));
+        cluster.pass(10_000);
+        let listed = ["amy", "zed"].map(|reader| {
+            let filter = Filter { reader: Some(reader.into()), limit: 10, ..Filter::default() };
+            cluster.survey("ada", Query::Documents(filter)).documents.len()
+        });
+        assert_eq!((listed, cluster.node("ada").counters().loads), ([1, 0], loads));
+        TRIO.into_iter().for_each(|name| cluster.power_off(name));
+    }
+}
