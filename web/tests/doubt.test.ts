@@ -3,6 +3,36 @@
 import { describe, expect, test } from "vitest";
 import { World } from "./browser";
 
+describe("a server that can be cut off", () => {
+  const world = World.forEachTest({ machines: 2 });
+
+  test("a revert whose reply was lost is not said to have changed nothing", async () => {
+    const { cluster } = world;
+    const sever = await cluster.addSeverable();
+    const doc = await cluster.author("Ines", "person", 2).create("t", "Pay within 30 days.\n");
+    const run = await cluster.author("bot", "agent", 2).open(doc, "x");
+    await run.replace("30", "60");
+    const rae = await world.open("Rae", 2, { doc, run: run.id });
+    await rae.button("Take back 1 change").waitFor();
+    await sever();
+    const isRevert = (url: URL) => url.href.startsWith(cluster.peers[2]!.url) && url.pathname.endsWith("/reverts");
+    let lost: Promise<unknown> | undefined;
+    await rae.page.route(isRevert, async (route) => {
+      if ((route.request().postDataJSON() as { dry_run?: boolean } | null)?.dry_run) return route.fallback();
+      await (lost ??= route.fetch().then(() => cluster.kill(2)));
+      await route.abort("connectionreset").catch(String);
+    });
+    await rae.button("Take back 1 change").click();
+    await rae.shows(/Nothing was changed|not known/, ".review");
+    const said = await rae.page.locator(".review").innerText();
+    expect(said).toContain("It is not known whether this was done.");
+    expect(said).not.toContain("Nothing was changed");
+    await lost;
+    await cluster.restart(2);
+    await world.agreeOn("Pay within 30 days.\n", doc, [], [0]);
+  });
+});
+
 describe("three servers", () => {
   const world = World.forEachTest();
 

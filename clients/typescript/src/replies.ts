@@ -408,6 +408,11 @@ export interface EditReply {
    */
   repeated: boolean;
   /**
+   * New words took the document's spaces, line ends or emphasis, so offsets into the text as you sent it would miss.
+   * Read the text at `version` before you send any.
+   */
+  restyled?: boolean;
+  /**
    * The reverts that hold some or all of this run now, so that its writer learns of them.
    */
   reverted_by?: Signed[];
@@ -418,7 +423,7 @@ export interface EditReply {
    */
   undone?: boolean;
   /**
-   * Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted`.
+   * Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted` or `restyled`.
    */
   version: string;
 }

@@ -22,6 +22,16 @@ type Write = <T>(path: string[], body: Record<string, unknown>) => Promise<T>;
 /** The run's version, and the base of a clause that took its place. */
 type Jump = [string, string];
 
+/** Why the text that an edit builds on may not be the caller's copy. */
+interface Doubts {
+  unread: boolean;
+  jumps: Jump[];
+  restyled: boolean;
+}
+
+const isQuote = (edit: Edit) => "find" in edit || "before" in edit || "after" in edit;
+const isByOffset = (edit: Edit) => !isQuote(edit) && !("text" in edit);
+
 /** An open run. Its calls take effect in the order that they are made, also if they are not awaited one by one. */
 export class Run {
   readonly #write: Write;
@@ -29,6 +39,8 @@ export class Run {
   #queue: Promise<unknown> = Promise.resolve();
   /** `version`, while its text is not what this run's edits add up to. */
   #adjusted?: string;
+  /** `version`, while its text differs from that in style alone. */
+  #restyled?: string;
   /** Each pair must have one text, or the same holds. */
   #jumps: Jump[] = [];
   /** For each of the caller's keys, `version` when it was first sent. A repeat must be the same request. */
@@ -69,28 +81,32 @@ export class Run {
     // The caller may reuse its objects while this call waits for its turn.
     const edits = JSON.parse(JSON.stringify(given)) as Edit[];
     return this.#inTurn(async () => {
-      const onlyQuotes = edits.every((edit) => "find" in edit || "before" in edit || "after" in edit);
+      const onlyQuotes = edits.every(isQuote);
       const start = this.#keyed.get(key) ?? this.version;
       if (base === undefined && !onlyQuotes && start === this.version) await this.#checkJumps();
       let unread = base === undefined && this.#adjusted === start;
-      if (unread && !onlyQuotes) {
+      const whole = edits.findIndex((edit) => "text" in edit && !edit.clause);
+      const onOwnCopy = whole < 0 ? edits : edits.slice(0, whole);
+      const hasOffsets = base === undefined && onOwnCopy.some(isByOffset);
+      if ((unread && !onlyQuotes) || (hasOffsets && this.#restyled === start)) {
         const message = "this run's text may not be your copy; read the text again, and pass its version as `base`";
         throw new Refused({ code: "conflict", message, version: this.version }, false);
       }
       // Whoever read one clause at another version has not seen what else that holds.
       const byClause = edits.every((edit) => "text" in edit && edit.clause);
       unread ||= byClause && this.#adjusted === start;
+      const restyled = this.#restyled === start && (base === undefined || byClause) && whole < 0;
       const jumps = base === undefined || byClause ? [...this.#jumps] : [];
       if (byClause && base !== undefined && base !== start) jumps.push([start, base]);
       try {
-        return await this.#send(edits, base ?? start, key, start, unread, jumps);
+        return await this.#send(edits, base ?? start, key, start, { unread, jumps, restyled });
       } catch (error) {
         if (!(error instanceof Refused && error.version && !error.uncertain && onlyQuotes)) throw error;
         // The caller has now been told that clauses have other names, and uses those from here on.
         if (error.code === "conflict") this.version = this.#adjusted = error.version;
         // A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
         if (error.code !== "no_match" || error.edit !== undefined) throw error;
-        return this.#send(edits, error.version, key, start, true, []);
+        return this.#send(edits, error.version, key, start, { unread: true, jumps: [], restyled: false });
       }
     });
   }
@@ -113,13 +129,20 @@ export class Run {
     this.#jumps = [];
   }
 
-  async #send(edits: Edit[], base: string, key: string | undefined, start: string, unread: boolean, jumps: Jump[]) {
-    const advance = ({ version = this.version, adjusted }: Partial<EditReply>) => {
+  async #send(
+    edits: Edit[],
+    base: string,
+    key: string | undefined,
+    start: string,
+    { unread, jumps, restyled }: Doubts,
+  ) {
+    const advance = ({ version = this.version, adjusted, ...reply }: Partial<EditReply>) => {
       // The receipt of an earlier edit must not take the run back behind its later ones.
       if (this.version !== start) return;
       this.version = version;
       this.#jumps = jumps;
       this.#adjusted = unread || adjusted ? version : undefined;
+      this.#restyled = restyled || reply.restyled ? version : undefined;
     };
     const isNew = !this.#keyed.has(key);
     if (key) this.#keyed.set(key, start);

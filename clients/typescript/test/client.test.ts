@@ -248,6 +248,21 @@ test("offsets follow a clause of another version only if that has the same text"
   });
 });
 
+test("offsets are refused after words that took the document's line ends", async () => {
+  const { doc } = await start();
+  await doc.withRun("Windows", (run) => run.edit([{ at: 0, delete: TEXT.length, insert: "One.\r\nPay 30.\r\n" }]));
+  await doc.withRun("Lengthen", async (run) => {
+    const mine = "One.\nTwo.\r\nPay 30.\r\n";
+    expect((await run.edit([{ text: mine }])).restyled).toBe(true);
+    await run.replace("One", "Uno");
+    await expect(run.edit([{ at: mine.indexOf("30"), delete: 2, insert: "60" }])).rejects.toThrow("your copy");
+    const { text, version } = await doc.read();
+    await run.edit([{ at: text.indexOf("30"), delete: 2, insert: "60" }], { base: version });
+    await run.edit([{ at: 0, delete: 3, insert: "One" }]);
+  });
+  expect((await doc.read()).text).toBe("One.\r\nTwo.\r\nPay 60.\r\n");
+});
+
 test("a repeated key gets its receipt and leaves the run's base", async () => {
   const { doc } = await start();
   await doc.withRun("Lengthen", async (run) => {

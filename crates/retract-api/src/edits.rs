@@ -114,7 +114,7 @@ pub struct EditRequest {
 pub struct EditReply {
     pub change: String,
     pub run: String,
-    /// Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted`.
+    /// Names the text at `base` with these edits applied, so it can be the next `base`, unless it is `adjusted` or `restyled`.
     pub version: String,
     pub saved: bool,
     /// False if the edits left the text as it was.
@@ -128,6 +128,10 @@ pub struct EditReply {
     /// text that they had changed since it was cut. Read it before you send offsets or a whole text.
     #[serde(default, skip_serializing_if = "is_default")]
     pub adjusted: bool,
+    /// New words took the document's spaces, line ends or emphasis, so offsets into the text as you sent it would miss.
+    /// Read the text at `version` before you send any.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub restyled: bool,
     /// For Ctrl-Z: the caller's words that stay, since they are the rest of a value or short replacement that someone
     /// else has changed.
     #[serde(default, skip_serializing_if = "is_default")]

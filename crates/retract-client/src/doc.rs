@@ -123,7 +123,7 @@ impl Doc {
     /// Opens a run, and gives a writer that starts from the present text.
     pub async fn start_run(&self, label: &str) -> Result<Run> {
         let opened = self.open_run(api::OpenRun { label: label.into(), ..Default::default() }).await?;
-        Ok(Run { doc: self.clone(), id: opened.run, base: opened.version, adjusted: None })
+        Ok(Run { doc: self.clone(), id: opened.run, base: opened.version, adjusted: None, restyled: None })
     }
 
     /// A retry on another peer may leave an empty run behind, which does no harm.
@@ -195,17 +195,26 @@ pub struct Run {
     pub base: String,
     /// `base`, while its text is not what this writer's edits add up to.
     adjusted: Option<String>,
+    /// `base`, while its text differs from that in style alone.
+    restyled: Option<String>,
 }
 
 impl Run {
     /// After an `adjusted` reply or a `conflict` over a clause's name, offsets and whole texts are refused until
-    /// [`Self::read`] or another `base`.
+    /// [`Self::read`] or another `base`. After a `restyled` reply, offsets are.
     pub async fn edit(&mut self, edits: Vec<api::Edit>) -> Result<api::EditReply> {
         let is_unread = self.adjusted.as_ref() == Some(&self.base);
         let only_quotes = edits.iter().all(|edit| matches!(edit, api::Edit::Quote(_) | api::Edit::Relocate(_)));
         if is_unread && !only_quotes {
             return Err(Error::adjusted());
         }
+        let is_whole = |edit: &api::Edit| matches!(edit, api::Edit::Rewrite(api::Rewrite { clause: None, .. }));
+        let mut on_own_copy = edits.iter().take_while(|edit| !is_whole(edit));
+        let was_restyled = self.restyled.as_ref() == Some(&self.base);
+        if was_restyled && on_own_copy.any(|edit| matches!(edit, api::Edit::Splice(_) | api::Edit::Move(_))) {
+            return Err(Error::restyled());
+        }
+        let stays_restyled = was_restyled && !edits.iter().any(is_whole);
         let (run, base) = (Some(self.id.clone()), Some(self.base.clone()));
         let reply = match self.doc.edit(api::EditRequest { edits, run, base, ..Default::default() }).await {
             Err(error) if error.is_lacking() && !error.is_uncertain() => return Err(self.explain(error).await),
@@ -220,6 +229,7 @@ impl Run {
         };
         self.base.clone_from(&reply.version);
         self.adjusted = (is_unread || reply.adjusted).then(|| reply.version.clone());
+        self.restyled = (stays_restyled || reply.restyled).then(|| reply.version.clone());
         Ok(reply)
     }
 
@@ -232,7 +242,7 @@ impl Run {
     /// The text that the next edit's offsets refer to.
     pub async fn read(&mut self) -> Result<api::Doc> {
         let read = self.doc.read_with(&api::ReadDoc { at: Some(self.base.clone()), ..Default::default() }).await?;
-        self.adjusted = None;
+        (self.adjusted, self.restyled) = (None, None);
         Ok(read)
     }
 

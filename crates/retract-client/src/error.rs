@@ -85,6 +85,12 @@ impl Error {
         api::Error::new(api::Code::Conflict, message).into()
     }
 
+    pub(crate) fn restyled() -> Self {
+        let message =
+            "this writer's words took the document's style; read the text again before you send offsets into it";
+        api::Error::new(api::Code::Conflict, message).into()
+    }
+
     pub(crate) fn silent(url: &str) -> Self {
         Self::Unreachable { url: url.into(), cause: "it has gone silent".into(), sent: true }
     }

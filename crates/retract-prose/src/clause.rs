@@ -146,12 +146,14 @@ fn dropped_in_doubt(text: &str, clauses: &[Clause], clause: &Clause, new: &str, 
     };
     let mut doubtful: Vec<_> = own.iter().filter(like_clause).map(place).collect();
     let is_item = clause.number.as_ref().is_some_and(|number| number.ends_with(')'));
+    let is_last_item = is_last_of_list(text, clauses, clause);
     let strays = |&at: &usize| {
         let (above, line) = (&own[at - 1], &own[at]);
         !is_clause(line)
             && (is_bare_heading(above, line, own.get(at + 1))
                 || hides_sibling(&own[0], line)
-                || is_item && ends_list(&own[0], above, line))
+                || is_item && ends_list(&own[0], above, line)
+                || is_last_item && goes_on_after_item(&own[0], above, line))
     };
     doubtful.extend((1..own.len()).filter(strays).map(|at| place(&own[at])));
 
@@ -204,6 +206,25 @@ fn ends_list(item: &Line, above: &Line, line: &Line) -> bool {
     let next_word = line.text.split_whitespace().next().unwrap_or_default();
     let was_full = above.indent + above.text.len() + next_word.len() >= NARROWEST_WRAP;
     line.indent <= item.indent && above.text.ends_with([',', ';']) && (says_so || !was_full)
+}
+
+/// Whether a clause, however it is numbered, is the last of the items that go on with their parent's sentence.
+fn is_last_of_list(text: &str, clauses: &[Clause], clause: &Clause) -> bool {
+    let span = &clause.span.bytes;
+    let earlier = &clauses[..clauses.partition_point(|other| other.span.bytes.start < span.start)];
+    let Some(parent) = earlier.iter().rposition(|other| other.depth < clause.depth) else { return false };
+    let words_before = |child: &Clause| text[..child.span.bytes.start].trim_end().trim_end_matches(['*', '_']);
+    let joins =
+        |words: &str| words.ends_with([':', ';', ',', '—']) || words.ends_with(" and") || words.ends_with(" or");
+    let first = earlier.get(parent + 1).unwrap_or(clause);
+    earlier[parent].span.bytes.end == span.end && (joins(words_before(first)) || joins(words_before(clause)))
+}
+
+/// A paragraph below an `item` that does not begin a sentence.
+fn goes_on_after_item(item: &Line, above: &Line, line: &Line) -> bool {
+    let is_parted = above.text.ends_with([',', ';']);
+    let begins_paragraph = line.apart || above.is_long() || is_parted && line.indent < item.indent;
+    begins_paragraph && (is_parted || line.text.starts_with(char::is_lowercase) && !above.text.ends_with(':'))
 }
 
 /// Whether a clause begins an attachment, or another series of numbers.

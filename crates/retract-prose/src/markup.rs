@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
+
 use crate::fold::mark_len;
 use crate::links::links_near;
 use crate::outline::lines;
@@ -81,6 +83,14 @@ pub(crate) fn has_mark(text: &str, part: &Range<usize>) -> bool {
     let mut signs = text[from..part.end].match_indices(SIGNS).map(|(by, _)| from + by);
     let reaches_in = |at| part.start.max(at) < at + mark_len(text, at).max(strike_len(text, at));
     !part.is_empty() && signs.any(reaches_in)
+}
+
+/// The rows of signs that look like marks but have no partner. They may be seen, as in `20__` and `[***]`.
+pub(crate) fn lone_marks(text: &str) -> FxHashSet<&str> {
+    let pairs = pairs_near(text, &(0..text.len()));
+    let paired: FxHashSet<usize> = pairs.iter().flat_map(|pair| [pair.opening.start, pair.closing.start]).collect();
+    let signs = text.match_indices(['*', '_']).map(|(at, _)| at).filter(|at| !paired.contains(at));
+    signs.map(|at| &text[at..at + mark_len(text, at)]).filter(|mark| !mark.is_empty()).collect()
 }
 
 /// Three marks in a row can be two of different pairs, as in `***a** b*` and `*a **b***`. Parts such a row, whether it is

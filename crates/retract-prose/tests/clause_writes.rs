@@ -123,6 +123,24 @@ fn what_may_belong_to_a_neighbour_is_not_deleted() {
 }
 
 #[test]
+fn the_words_that_close_a_list_of_decimal_items_are_not_deleted_with_its_last() {
+    let long = "if no such offer has been made, or it has been made but not accepted, the Supplier may within five \
+                Working Days give notice to end the employment;";
+    let closing = "the Buyer will indemnify the Supplier.";
+    for (last, gap) in [("no offer is made;", "\n"), (long, "\n"), (long, "\n          "), ("none is made", "\n\n")] {
+        let text = format!(
+            "1. TERM\n2. INDEMNITIES\n  2.1 If a claim is made and:\n    2.1.1 notice is given; and\n    2.1.2 {last}\
+             {gap}{closing}\n  2.2 That is all.\n3. NOTICES\n"
+        );
+        for new in ["", "no offer is taken;"] {
+            let Err(RewriteError::DropsDoubtful(lost)) = rewritten(&text, "2.1.2", new) else { panic!("{text}") };
+            assert_eq!(lost[0].text.trim(), closing);
+        }
+        assert!(!rewritten(&text, "2.1", "").unwrap().contains(closing));
+    }
+}
+
+#[test]
 fn clauses_that_an_open_fence_hides_are_not_deleted() {
     let text = "## 1. Form\n\n```\nfill in\n\n## 2. Law\n\nEnglish law applies.\n";
     assert!(matches!(rewritten(text, "1", "Any form."), Err(RewriteError::DropsDoubtful(_))));

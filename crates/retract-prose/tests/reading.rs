@@ -169,6 +169,19 @@ fn signs_that_a_reader_sees_are_not_taken_for_quoted_marks() {
 }
 
 #[test]
+fn a_short_blank_in_a_quote_must_stand_in_the_text() {
+    for (quote, other) in [("20__", "20"), ("$___", "$5"), ("__%", "5 %"), ("[***]", "[*]"), ("[*]", "[***] []")] {
+        let without = format!("Pay {other} now.");
+        assert!(matches!(find_quote(&without, quote, None), Err(QuoteError::NoMatch { .. })), "{quote}");
+        assert_eq!(replaced(&format!("Put {quote} in.\n\n{without}"), quote, "7"), format!("Put 7 in.\n\n{without}"));
+    }
+    assert_eq!(
+        replaced("The **Buyer** shall\npay.", "Buyer** shall pay", "Buyer** may pay"),
+        "The **Buyer** may\npay."
+    );
+}
+
+#[test]
 fn only_prose_takes_the_documents_quotation_marks() {
     let text = "The “Fee” is the Buyer’s. Send TBD today.\n";
     for code in [

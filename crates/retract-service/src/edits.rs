@@ -18,11 +18,12 @@ pub struct Outcome {
     pub repeated: bool,
     /// It is known to have made its text longer or shorter, which saves working out whether it changed it.
     pub resized: bool,
+    pub restyled: bool,
 }
 
 impl Outcome {
     pub fn repeat(change: ChangeId) -> Self {
-        Self { change, repeated: true, resized: false }
+        Self { change, repeated: true, resized: false, restyled: false }
     }
 }
 
@@ -51,7 +52,9 @@ pub async fn edit(handle: Handle, Body(request): Body<EditRequest>) -> Result<Re
     let asked = base.clone().filter(|_| only_quotes);
     if let Some(first) = handle.first_copy(key).await? {
         let undone = wording::is_worded(&request.edits) && wording::is_undone(&handle, first).await?;
-        let Reply(status, receipt) = reply(&handle, Outcome::repeat(first), (key, asked.as_ref()), wait).await?;
+        let wording = Wording { handle: &handle, edits: Arc::new(request.edits), run, unit, key, wait };
+        let outcome = wording.repeat(first, base.as_ref()).await;
+        let Reply(status, receipt) = reply(&handle, outcome, (key, asked.as_ref()), wait).await?;
         return Ok(Reply(status, EditReply { undone, ..receipt }));
     }
     let splices = request.edits.iter().map(|edit| match edit {
@@ -152,7 +155,12 @@ fn observe(
 ) -> Result<Outcome> {
     let before = node.read(now, doc, |document| document.operations())?;
     let change = make(node)?;
-    Ok(Outcome { change, repeated: node.read(now, doc, |document| document.operations())? == before, resized: false })
+    Ok(Outcome {
+        change,
+        repeated: node.read(now, doc, |document| document.operations())? == before,
+        resized: false,
+        restyled: false,
+    })
 }
 
 /// `asked` is the base of a request that may have been placed in a later text instead.
@@ -162,7 +170,7 @@ async fn reply(
     (key, asked): (Option<Key>, Option<&Version>),
     wait: u64,
 ) -> Result<Reply<EditReply>> {
-    let Outcome { mut change, mut repeated, resized } = outcome;
+    let Outcome { mut change, mut repeated, resized, restyled } = outcome;
     handle.note_written();
     // Before the wait, while a checkout is still near.
     let changed = resized || {
@@ -192,6 +200,7 @@ async fn reply(
             repeated,
             undone: false,
             adjusted,
+            restyled,
             kept: Vec::new(),
             reverted_by,
         },

@@ -35,6 +35,7 @@ mod runs;
 mod sharing;
 mod since;
 mod spec;
+mod spelling;
 mod sweeps;
 mod taken_back;
 #[cfg(test)]

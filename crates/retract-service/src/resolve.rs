@@ -11,6 +11,7 @@ use retract_text::{Step, Unit};
 
 use super::failure::{Failure, Result};
 use super::reading::find_clause_to_write;
+use super::spelling;
 use super::views::Text;
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub struct Resolved {
     differences: Vec<(Difference, bool)>,
     /// The stretches of the base that the writer named.
     pub relied_on: Vec<Reliance>,
+    /// Offsets into the text as its writer spelt it out do not fit the text that these steps leave.
+    pub is_restyled: bool,
 }
 
 /// What a writer named, and so what must still hold of it.
@@ -117,6 +120,7 @@ impl Resolver {
             let (text, unit, index) = (&self.text, self.unit, self.done);
             bytes = bytes.saturating_sub(text.len() + own_bytes(edit));
             let placed = match edit {
+                Edit::Splice(_) | Edit::Move(_) if self.resolved.is_restyled => Err(offsets_would_miss()),
                 Edit::Splice(splice) => scalar_splice(text, splice, unit, index).map(|splice| (vec![splice], vec![])),
                 Edit::Move(edit) => scalar_move(text, edit.moved, unit, index).map(|moved| (vec![moved], vec![])),
                 Edit::Relocate(edit) => super::relocate::place(text, edit, unit),
@@ -125,16 +129,29 @@ impl Resolver {
             };
             let (differences, named) =
                 placed.map_err(|failure| failure.with(|error| error.edit = Some(index as u32)))?;
+            let after = retract_prose::apply(text, &differences);
+            let named_part = named.first().map(|(_, stretch)| stretch);
+            self.resolved.is_restyled = match (edit, named_part) {
+                (Edit::Rewrite(rewrite), None) => !spelling::is_whole(&after, &rewrite.text),
+                _ if self.resolved.is_restyled => true,
+                (Edit::Rewrite(rewrite), Some(clause)) => !spelling::ends_clause(text, &after, clause, &rewrite.text),
+                (Edit::Quote(quote), Some(found)) => !spelling::replaces(text, &after, found, &quote.replace),
+                _ => false,
+            };
             named.into_iter().for_each(|(naming, stretch)| self.resolved.rely_on(index, &naming, stretch));
             self.done += 1;
-            if self.done < edits.len() {
-                self.text = retract_prose::apply(text, &differences);
-            }
+            self.text = after;
             let is_typed = matches!(edit, Edit::Splice(_));
             self.resolved.differences.extend(differences.into_iter().map(|difference| (difference, is_typed)));
         }
         Ok(self)
     }
+}
+
+fn offsets_would_miss() -> Failure {
+    let message = "an earlier edit of this request took the document's spaces, line ends or emphasis, so these offsets \
+                   may miss; send that edit by itself, and read the text";
+    Failure::new(Code::Conflict, message)
 }
 
 /// The clause's name and the quote of each thing that an edit names.
@@ -267,6 +284,31 @@ mod tests {
         assert_eq!(first.done, 2);
         let whole = resolve("Pay one.".into(), &edits, Unit::Scalar).unwrap();
         assert_eq!(first.go_on(&edits, 1).unwrap().resolved.steps(), whole.steps());
+    }
+
+    #[test]
+    fn words_that_take_the_documents_style_say_so_if_offsets_would_miss() {
+        let rewrite = |clause: Option<&str>, text: &str| {
+            Edit::Rewrite(Rewrite { clause: clause.map(Into::into), text: text.into() })
+        };
+        let text = "1. Fees. Pay the “Fee” **now**.\r\n2. Cap. It is low.  Add tax.\r\n3. Law. Ours.\r\n";
+        for (edit, is_restyled) in [
+            (rewrite(None, &text.replace("“Fee”", "\"Sum\"")), false),
+            (rewrite(None, &text.replace("now**.", "now**.\nOr later.")), true),
+            (rewrite(None, &text.replace("low.  Add", "high. Add")), true),
+            (rewrite(Some("1"), "Pay the \"Sum\" **soon**.\n"), false),
+            (rewrite(Some("2"), ""), false),
+            (rewrite(Some("1"), "1. Fees. Pay.\nOr do not."), true),
+            (quote("\"Fee\"", "\"Total\""), false),
+            (quote("now", ""), true),
+            (quote("low.", "low.\nOr high."), true),
+        ] {
+            let splice = Edit::Splice(retract_api::Splice { at: 0, delete: 1, insert: "!".into() });
+            let edits = [edit, splice];
+            assert_eq!(resolve(text.into(), &edits[..1], Unit::Scalar).unwrap().is_restyled, is_restyled, "{edits:?}");
+            let refusal = resolve(text.into(), &edits, Unit::Scalar).err().map(|failure| failure.code());
+            assert_eq!(refusal, is_restyled.then_some(Code::Conflict), "{edits:?}");
+        }
     }
 
     #[test]

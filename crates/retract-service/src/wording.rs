@@ -30,11 +30,11 @@ pub struct Wording<'a> {
 impl Wording<'_> {
     pub async fn write(&self, base: Option<Version>) -> Result<Outcome> {
         self.handle.await_named((self.run, base.as_ref()), self.wait).await?;
-        if let Some(earlier) = self.earlier_copy().await? {
+        if let Some(earlier) = self.earlier_copy(base.as_ref()).await? {
             return Ok(earlier);
         }
         if let Some(run) = self.handle.await_old_run(self.run, self.wait).await? {
-            let earlier = self.earlier_copy().await?;
+            let earlier = self.earlier_copy(base.as_ref()).await?;
             return earlier.map_or(self.check_run().await.and(Err(retract_text::Error::RunClosed(run).into())), Ok);
         }
         self.check_run().await?;
@@ -48,16 +48,26 @@ impl Wording<'_> {
         };
         let (run, key, steps) = (self.run, self.key, resolved.steps());
         let edit = retract_sync::EditRequest { run, base: Some(&base), steps: &steps, unit: Unit::Scalar, key };
-        write(self.handle, &edit, self.wait).await
+        Ok(Outcome { restyled: resolved.is_restyled, ..write(self.handle, &edit, self.wait).await? })
     }
 
-    async fn earlier_copy(&self) -> Result<Option<Outcome>> {
-        Ok(self.handle.first_copy(self.key).await?.map(Outcome::repeat))
+    async fn earlier_copy(&self, base: Option<&Version>) -> Result<Option<Outcome>> {
+        let Some(first) = self.handle.first_copy(self.key).await? else { return Ok(None) };
+        Ok(Some(self.repeat(first, base).await))
+    }
+
+    /// History does not say whether the `first` copy was restyled, so the edits are placed again. If they have no place
+    /// at `base`, that copy was `adjusted`.
+    pub async fn repeat(&self, first: ChangeId, base: Option<&Version>) -> Outcome {
+        let Some(base) = base.filter(|_| is_worded(&self.edits)) else { return Outcome::repeat(first) };
+        let placed = async { self.place(self.handle.text_at(base).await?, base.clone()).await }.await;
+        let is_unknown = |failure: Failure| !may_be_new(&failure);
+        Outcome { restyled: placed.map_or_else(is_unknown, |(_, it)| it.is_restyled), ..Outcome::repeat(first) }
     }
 
     /// The words may be missing because the first copy has arrived meanwhile, or because they were taken back.
     async fn refuse(&self, failure: Failure, base: Option<&Version>) -> Result<Outcome> {
-        if let Some(earlier) = self.earlier_copy().await? {
+        if let Some(earlier) = self.earlier_copy(base).await? {
             return Ok(earlier);
         }
         if self.run.is_none() && matches!(failure.code(), Code::NoMatch | Code::NotFound) {
@@ -102,7 +112,6 @@ impl Wording<'_> {
     async fn place_at_base(&self, base: Version) -> Result<(Version, Resolved)> {
         self.check_whole_text(&base).await?;
         let only_quotes = only_quotes(&self.edits);
-        let may_be_new = |failure: &Failure| matches!(failure.code(), Code::NoMatch | Code::Ambiguous | Code::NotFound);
         let text = self.handle.text_at(&base).await?;
         let resolved = match self.place(text.clone(), base.clone()).await {
             Ok((_, resolved)) if resolved.relied_on.is_empty() => return Ok((base, resolved)),
@@ -171,6 +180,11 @@ impl Wording<'_> {
         let message = "the quote is in the present text, but not as it was at `base`; send it with this `version`";
         Err(Failure::new(Code::NoMatch, message).with(|error| error.version = Some(version.to_string())))
     }
+}
+
+/// Whether a quote that failed at its base may fit a later text.
+fn may_be_new(failure: &Failure) -> bool {
+    matches!(failure.code(), Code::NoMatch | Code::Ambiguous | Code::NotFound)
 }
 
 /// Whether any edit is by quote, by name or by whole text.

@@ -133,6 +133,12 @@ pub async fn all_docs(client: &Client, mut query: api::ListDocs, most: usize) ->
     }
 }
 
+/// The warning for a copy whose peer cannot reach all of its replicas.
+pub fn out_of_touch(about: &api::Doc) -> Option<String> {
+    let silent: Vec<_> = about.replicas.iter().filter(|peer| !peer.in_touch).map(|peer| &*peer.machine).collect();
+    (!silent.is_empty()).then(|| format!("out of touch with {}, so edits made there may be missing", silent.join(", ")))
+}
+
 /// The document with this ID, ID prefix or whole title, and all about it but its text.
 pub async fn find_doc(client: &Client, name: &str, read: api::Read) -> Result<(Doc, api::Doc)> {
     if name.is_empty() {

@@ -1,6 +1,6 @@
 // HTTP calls. The TypeScript client's transport does the retries and moves on from a peer that does not answer.
 
-import { Refused, Unreachable } from "../../../clients/typescript/src/errors";
+import { Refused, RetractError, Unreachable } from "../../../clients/typescript/src/errors";
 import { type Line, type Query, Transport } from "../../../clients/typescript/src/transport";
 import type { Health } from "./types";
 
@@ -31,6 +31,19 @@ export function messageOf(error: unknown): string {
   return text.charAt(0).toUpperCase() + text.slice(1) + (/[.!?]$/.test(text) ? "" : ".");
 }
 
+/** A write failed, but an earlier attempt at it got no answer and may have taken effect. */
+export class InDoubt extends Error {
+  constructor(cause: RetractError) {
+    super(`${messageOf(cause)} It is not known whether this was done.`, { cause });
+  }
+}
+
+/** The code with which a peer refused a call, or its last attempt. */
+export function codeOf(error: unknown): string | undefined {
+  const last = error instanceof InDoubt ? error.cause : error;
+  return last instanceof Refused ? last.code : undefined;
+}
+
 /** `crypto.randomUUID` exists only on secure pages, and a cluster may be served over plain HTTP. */
 export function randomId(): string {
   return [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("");
@@ -57,7 +70,7 @@ export class Client {
   /** Documents whose peer could reach no other replica, with that peer. */
   private readonly stale = new Map<string, string>();
   /** The keys of writes that may or may not have taken effect, by what they asked for. */
-  private readonly inDoubt = new Map<string, string>();
+  private readonly inDoubt = new Map<string, { key: string; wasSent: boolean }>();
   private readonly closing = new AbortController();
   private readonly options = { acceptUnsaved: true, signal: this.closing.signal };
 
@@ -110,8 +123,8 @@ export class Client {
   /** Adds a key, so that it takes effect once: on another peer, and when the user asks again after a lost reply. */
   async write<Reply>(route: string, body: object): Promise<Reply> {
     const request = route + JSON.stringify(body);
-    const key = this.inDoubt.get(request) ?? randomId();
-    this.inDoubt.set(request, key);
+    const { key, wasSent } = this.inDoubt.get(request) ?? { key: randomId(), wasSent: false };
+    this.inDoubt.set(request, { key, wasSent });
     try {
       const first = await this.post<Reply>(route, { ...body, key });
       const isUnsaved = (first as { saved?: boolean }).saved === false;
@@ -122,8 +135,10 @@ export class Client {
       return reply;
     } catch (error) {
       if (error instanceof Refused && error.code === "key_reused") this.inDoubt.delete(request);
-      if (error instanceof Unreachable && error.uncertain)
-        throw new Error(`${messageOf(error)} It is not known whether this was done.`, { cause: error });
+      else if (error instanceof RetractError && (error.uncertain || wasSent)) {
+        this.inDoubt.set(request, { key, wasSent: true });
+        throw new InDoubt(error);
+      }
       throw error;
     }
   }

@@ -3,7 +3,7 @@
 import { useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { account } from "../account";
-import { ApiError, messageOf, path } from "../api/client";
+import { codeOf, InDoubt, messageOf, path } from "../api/client";
 import type { Access, AccessChange, Shared } from "../api/types";
 import { href } from "../route";
 import { list, when } from "../ui/format";
@@ -97,8 +97,10 @@ export function ShareDialog({ client, id, title, onClose }: DocDialog) {
     const body = { authors: names?.filter(Boolean) ?? null, seen: access.value!.revision };
     const implied = [account.peek()!.me.author, access.value!.creator];
     const shared = await client.write<Shared>(path`/docs/${id}/share`, body).catch(async (error: unknown) => {
-      if (!(error instanceof ApiError && error.code === "conflict")) throw error;
+      if (codeOf(error) !== "conflict") throw error;
       await load();
+      if (error instanceof InDoubt)
+        throw new Error("The list has changed, by your Save or by someone else. It is shown as it now is.");
       throw new Error(
         "Nothing was saved, because someone changed this while you had it open. It now shows their list.",
       );

@@ -1,7 +1,7 @@
 // What a reviewer does: taking back, settling and undoing, one at a time, each with its receipt or its refusal.
 
 import { signal } from "@preact/signals";
-import { ApiError, messageOf, path } from "../api/client";
+import { codeOf, InDoubt, messageOf, path } from "../api/client";
 import type { PeerMessage } from "../api/live";
 import type { Passage, Report, RevertReply, Run, Settled, Settlement } from "../api/types";
 import type { LiveDocument } from "../sync/document";
@@ -39,7 +39,7 @@ export interface SettlementReceipt extends Settled {
   lost?: boolean;
 }
 
-/** Why the last request changed nothing, and how to insist if that is possible. */
+/** Why the last request failed, and how to insist if that is possible. */
 export interface Refusal {
   message: string;
   insist?: () => void;
@@ -142,11 +142,10 @@ export class Actions {
     [this.busy.value, this.refusal.value] = [true, undefined];
     work()
       .catch((error: unknown) => {
-        const waiting = error instanceof ApiError && error.code === "missing_changes";
+        const waiting = codeOf(error) === "missing_changes";
         // The button below says what the peer's hint to programs does.
-        const message = waiting
-          ? `Nothing was changed. ${messageOf(error).replace(/; include_unseen .*/, ".")}`
-          : messageOf(error);
+        const why = messageOf(error).replace(/; include_unseen [^.]*/, "");
+        const message = waiting && !(error instanceof InDoubt) ? `Nothing was changed. ${why}` : why;
         this.refusal.value = { message, insist: waiting ? insist : undefined };
       })
       .finally(() => (this.busy.value = false));

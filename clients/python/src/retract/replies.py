@@ -268,6 +268,7 @@ class EditReply:
     repeated: bool
     adjusted: bool
     kept: list[str]
+    restyled: bool
     reverted_by: list[Signed]
     undone: bool
 

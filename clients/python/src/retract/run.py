@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass
+from itertools import takewhile
 from types import TracebackType
 from typing import Self
 
@@ -75,6 +76,8 @@ class Run:
         self._read = read
         self._adjusted: str | None = None
         """`version`, while its text is not what this run's edits add up to."""
+        self._restyled: str | None = None
+        """`version`, while its text differs from that in style alone."""
         self._jumps: list[tuple[str, str]] = []
         """Where a clause's base took the place of `version`. Each pair must have one text, or the same holds."""
         self._keyed: dict[str, str] = {}
@@ -119,7 +122,7 @@ class Run:
         """Applies the edits in order, all or nothing. Offsets and whole texts refer to `base`.
 
         After an `adjusted` reply or a `conflict` over a clause's name they need a `base` that was read, since the run's
-        own has then taken in others' changes.
+        own has then taken in others' changes. After a `restyled` reply, offsets do.
         """
         only_quotes = all(isinstance(edit, Quote | Relocate) for edit in edits)
         start = self._keyed.get(key or "", self.version)
@@ -128,17 +131,20 @@ class Run:
                 self._adjusted = start
             self._jumps = []
         unread = base is None and self._adjusted == start
-        if unread and not only_quotes:
+        on_own_copy = list(takewhile(lambda edit: not isinstance(edit, Rewrite) or edit.clause, edits))
+        has_offsets = base is None and any(isinstance(edit, Splice | Move) for edit in on_own_copy)
+        if (unread and not only_quotes) or (has_offsets and self._restyled == start):
             message = "this run's text may not be your copy; read the text again, and pass its version as `base`"
             raise Refused({"code": "conflict", "message": message, "version": self.version})
         # Whoever read one clause at another version has not seen what else that holds.
         by_clause = all(isinstance(edit, Rewrite) and edit.clause for edit in edits)
         unread |= by_clause and self._adjusted == start
+        restyled = self._restyled == start and (base is None or by_clause) and len(on_own_copy) == len(edits)
         jumps = self._jumps if base is None or by_clause else []
         if by_clause and base and base != start:
             jumps = [*jumps, (start, base)]
         try:
-            return self._send(edits, base or start, key, start, unread, jumps)
+            return self._send(edits, base or start, key, start, unread, jumps, restyled)
         except Refused as error:
             if error.uncertain or not (error.version and only_quotes):
                 raise
@@ -148,16 +154,24 @@ class Run:
             # A peer that is out of touch with a replica places quotes only at their base, and names a newer one.
             if error.code != "no_match" or error.edit is not None:
                 raise
-            return self._send(edits, error.version, key, start, unread=True, jumps=[])
+            return self._send(edits, error.version, key, start, unread=True, jumps=[], restyled=False)
 
     def _send(
-        self, edits: Sequence[Edit], base: str, key: str | None, start: str, unread: bool, jumps: list[tuple[str, str]]
+        self,
+        edits: Sequence[Edit],
+        base: str,
+        key: str | None,
+        start: str,
+        unread: bool,
+        jumps: list[tuple[str, str]],
+        restyled: bool,
     ) -> EditReply:
         def advance(reply: Json) -> None:
             # The receipt of an earlier edit must not take the run back behind its later ones.
             if self.version == start:
                 self.version, self._jumps = reply["version"], jumps
                 self._adjusted = self.version if unread or reply.get("adjusted") else None
+                self._restyled = self.version if restyled or reply.get("restyled") else None
 
         forms = [{"move": asdict(edit)} if isinstance(edit, Move) else asdict(edit) for edit in edits]
         is_new = key not in self._keyed

@@ -150,9 +150,8 @@ impl Context {
     async fn find(&self, name: &DocName) -> Result<(Doc, api::Doc)> {
         let read = api::Read { stale: name.stale, ..Default::default() };
         let (doc, about) = find_doc(&self.client, &name.doc, read).await?;
-        let silent: Vec<_> = about.replicas.iter().filter(|peer| !peer.in_touch).map(|peer| &*peer.machine).collect();
-        if !silent.is_empty() {
-            render::warn(&format!("out of touch with {}, so edits made there may be missing", silent.join(", ")));
+        if let Some(warning) = crate::connect::out_of_touch(&about) {
+            render::warn(&warning);
         }
         Ok((doc, about))
     }

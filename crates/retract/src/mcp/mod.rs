@@ -81,19 +81,21 @@ impl Tools {
     {
         let (doc, about) = match find_doc(&self.client, name, api::Read::default()).await {
             Ok(found) => found,
-            Err(error) => return reply(Err(error), None),
+            Err(error) => return reply(Err(error), []),
         };
         // Asked first, so that the run which `start_run` opens does not hide the one before it.
         let latest = api::Page { author: Some(self.author.clone()), limit: Some(1), ..Default::default() };
         let runs = doc.runs(&latest).await.map(|list| list.runs).unwrap_or_default();
-        let lost_changes = about.lost_changes;
+        let (lost_changes, out_of_touch) = (about.lost_changes, crate::connect::out_of_touch(&about));
         let mut result = tool(doc, about).await;
         if lost_changes && let Ok(Value::Object(body)) = &mut result {
             let message =
                 "A damaged disk has lost some of this document's edits, so its text may be incomplete. Tell your user.";
             body.insert("lost_changes".into(), message.into());
         }
-        reply(result, runs.first().and_then(|run| self.taken_back(&run.run, &run.reverted_by)))
+        let taken_back = runs.first().and_then(|run| self.taken_back(&run.run, &run.reverted_by));
+        let out_of_touch = out_of_touch.map(|warning| format!("This peer is {warning}. So may a revert of your run."));
+        reply(result, [("taken_back", taken_back), ("out_of_touch", out_of_touch.map(Value::from))])
     }
 
     /// Tells the agent who else has taken back its run, or a part of it.
@@ -108,11 +110,14 @@ impl Tools {
     }
 }
 
-fn reply(result: Result<Value>, taken_back: Option<Value>) -> CallToolResult {
+/// The `notices` go with a failure too, unless the tool has given its own.
+fn reply(result: Result<Value>, notices: impl IntoIterator<Item = (&'static str, Option<Value>)>) -> CallToolResult {
     let failed = result.is_err();
     let mut body = result.unwrap_or_else(|error| failure(&crate::as_api_error(&error)));
-    if let Some(notice) = taken_back.filter(|_| body["taken_back"].is_null()) {
-        body["taken_back"] = notice;
+    for (name, notice) in notices {
+        if let Some(notice) = notice.filter(|_| body[name].is_null()) {
+            body[name] = notice;
+        }
     }
     drop_nulls(&mut body);
     if failed { CallToolResult::structured_error(body) } else { CallToolResult::structured(body) }

@@ -24,7 +24,7 @@ impl Tools {
             let warning = (!list.whole).then_some("Some peers did not answer, so the list may be short.");
             json!({ "documents": docs, "cursor": list.next, "warning": warning })
         });
-        reply(listed.map_err(Into::into), None)
+        reply(listed.map_err(Into::into), [])
     }
 
     /// List a document's headings and numbered clauses, with the length of each. Start here.
