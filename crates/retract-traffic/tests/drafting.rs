@@ -6,7 +6,7 @@ use retract_traffic::{Ingredient, Pen, Tally, Vocabulary, tell, trial, try_seed}
 /// passes must be taken out, and none may be added.
 type Open = [(FaultKind, &'static [u64])];
 
-const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[12, 72, 75])];
+const OPEN_IN_TYPING: &Open = &[(TypingMatters, &[12, 72])];
 const OPEN_IN_ALL: &Open = &[];
 
 fn no_new_fault_with(ingredients: &[Ingredient], open: &Open) {

@@ -53,24 +53,6 @@ lee2 redo
 }
 
 #[test]
-#[should_panic(expected = "! NotExact")]
-fn a_mend_that_races_two_reverts_changes_no_other_word() {
-    play(
-        r#"text "Letter network.\n"
-bot1 send "[Letter network|Remit]"
-bot1 send "Remit[| cargo]"
-kim1 select "[cargo|fault cargo]"
-agent3 send "[Remit fault cargo|Officer]"
-split
-kim1 backspace "Offi[cer|cer]"
-revert agent3
-revert bot1
-heal
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! WordFormed")]
 fn two_reverts_that_race_form_no_word() {
     play(
@@ -153,23 +135,6 @@ heal
 
 #[test]
 #[should_panic(expected = "! WordFormed")]
-fn erasing_a_line_sets_apart_the_long_hidden_text_in_it() {
-    play(
-        r#"text "Heading. Compete 635.\nWritten improve mediate.\n"
-agent1 quote "[635|53.1% $532,150]"
-lee1 move backspace "Written improve mediate.\n" "[|]Written"
-kim1 backspace "[$532,150|budget]"
-split
-agent1 quote "[Compete 53.1% budget.|Deem.]"
-lee1 backspace "[Heading. Deem.\n|]"
-revert agent1
-heal
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! WordFormed")]
 fn a_suffix_that_was_parted_from_its_word_does_not_stay_alone() {
     play(
         r#"text "Insurance. Include.\n"
@@ -180,48 +145,6 @@ agent1 send "fiduciary[| actual]"
 agent1 send "actual[| holiday]"
 bot1 quote "[actual|disclaim]"
 revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! MergedUnmarked")]
-fn a_scrap_that_a_race_left_stays_marked_after_a_revert() {
-    play(
-        r#"text "Delay. Claim execute revise.\n"
-agent1 quote "[revise|compensate]"
-split
-bot1 quote "[execute |]"
-agent1 send "[execute compensate|sample]"
-agent1 send "sample[| reject]"
-agent1 send "reject[| exempt]"
-agent1 send "exempt[| surety]"
-bot1 quote "[ Claim compensate.|]"
-agent1 send "surety[| deadline]"
-heal
-split
-lee1 select "[surety|utility]"
-kim2 select "[ deadline|]"
-lee1 select "[deadline|heading outage]"
-kim2 select "surety[|-based]"
-heal
-revert bot1 "execute"
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! TypedWordLost")]
-fn overwriting_a_word_keeps_away_none_that_a_race_had_joined_to_it() {
-    play(
-        r#"text "Invest estate address.\n"
-split
-agent1 quote "[ estate|]"
-kim2 backspace "[estate|assure]"
-heal
-revert kim2
-agent2 send "[address|exclusive]"
-undo kim2
 "#,
     );
 }
@@ -268,38 +191,6 @@ agent1 quote "[Trade estate attorney price.|Infringe.]"
 agent1 send "[Infringe|Hazard]"
 agent2 quote "[Hazard|Custody]"
 revert agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! OriginalMissing")]
-fn a_cut_line_returns_after_the_lines_around_it_were_changed() {
-    play(
-        r#"text "Data. Follow.\nOccupy.\nBenefit.\n"
-bot1 quote "[Follow|822]"
-agent1 quote "[Data. 822.\n|]"
-lee1 splice "Occupy[|-based]"
-bot1 quote "[Occupy-based.\n|]"
-agent1 quote "[Benefit|Version]"
-revert bot1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! OriginalMissing")]
-fn typing_words_back_keeps_away_only_those() {
-    play(
-        r#"text "Advance deposit.\nMonitor.\n"
-agent2 quote "[deposit|consult holder indirect]"
-agent2 quote "[indirect|seller]"
-lee1 paste "[ seller|]"
-revert lee1
-undo lee1
-kim1 splice "holder[| seller]"
-undo lee1
-revert agent2
 "#,
     );
 }
@@ -419,24 +310,6 @@ revert lee2
 
 #[test]
 #[should_panic(expected = "! NotExact")]
-fn a_slip_changes_nothing_that_a_revert_gives() {
-    play(
-        r#"text "Import prevail.\n"
-agent1 send "[prevail|intend]"
-agent1 send "intend[| pending]"
-lee1 splice "[intend|prevail]"
-revert agent1
-undo agent1
-bot1 quote "[ prevail|]"
-lee1 backspace slip "pending[|]"
-revert bot1
-undo agent1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! NotExact")]
 fn an_undo_that_changes_no_word_takes_no_space_away() {
     play(
         r#"text "Precede. Belief amount change fiduciary.\n"
@@ -455,33 +328,6 @@ undo agent1 "import"
 }
 
 #[test]
-#[should_panic(expected = "! Unreported")]
-fn a_word_whose_last_letter_its_writer_retyped_is_reported_whole() {
-    play(
-        r#"text "Source. Order calendar.\n"
-lee1 paste "[|books convey ]calendar"
-lee1 backspace "conve[y calendar|y]"
-revert lee1
-agent1 quote "[calendar|undue]"
-undo lee1
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! TypingMatters")]
-fn overwriting_a_word_together_with_ones_own_holds_the_same_by_keys() {
-    play(
-        r#"text "Mortgage counsel.\n"
-lee2 select "counsel[|, appoint 27]"
-agent2 quote "[27|110]"
-lee2 select "[appoint 110|$867,450]"
-revert agent2
-"#,
-    );
-}
-
-#[test]
 #[should_panic(expected = "! TypingMatters")]
 fn a_word_goes_to_the_same_side_of_hidden_text_by_keys() {
     play(
@@ -491,19 +337,6 @@ bot1 quote "[|681 ]partial"
 revert agent1 "Market"
 lee1 backspace "[convey 681|892]"
 undo agent1 "Market"
-"#,
-    );
-}
-
-#[test]
-#[should_panic(expected = "! TypingMatters")]
-fn a_line_that_is_typed_by_keys_is_a_passage_of_its_own() {
-    play(
-        r#"text "Nominee.\n"
-agent1 send "[Nominee|Debt]"
-kim1 splice "[|Instruct.\n]Debt"
-kim1 select "Debt[|ed]"
-revert kim1 "Debted"
 "#,
     );
 }

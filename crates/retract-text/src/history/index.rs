@@ -178,7 +178,9 @@ impl History {
 
     #[inline]
     pub fn is_claim(&self, op: Op, kind: Aside) -> bool {
-        self.effects(op).first() == Some(&kind.effect())
+        // The origins of an operation's text are stored first.
+        let is_origin = |effect: &&Effect| matches!(effect, Effect::Right(_) | Effect::Number(Link::Lean, _));
+        self.effects(op).iter().find(|effect| !is_origin(effect)) == Some(&kind.effect())
     }
 
     /// Some operations, widened to whole edits: each with the asides that follow it.

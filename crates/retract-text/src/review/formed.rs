@@ -287,7 +287,16 @@ impl<'a> Trial<'a> {
             })
         };
         let starts_at_edge = is_edge(word.start.wrapping_sub(1));
-        if self.context == CONTEXT { starts_at_edge || is_edge(word.end) } else { starts_at_edge && is_typed_on() }
+        // A number beyond the edge may have had it as its scale word, or as more digits.
+        let may_end_number = || {
+            let before = word.start.wrapping_sub(1);
+            is_edge(before.wrapping_sub(1)) && joins(&['0'], &then.chars[before..word.end])
+        };
+        if self.context == CONTEXT {
+            starts_at_edge || is_edge(word.end) || may_end_number()
+        } else {
+            starts_at_edge && is_typed_on()
+        }
     }
 
     /// The sentences in which a soft space shows between concurrent edits, unless someone has typed there since.

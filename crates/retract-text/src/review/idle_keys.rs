@@ -1,18 +1,52 @@
-//! Keys that have left the run's text as it was: those that were mended, and those that erased a soft space.
+//! Keys that have left the run's text as it was: those that were mended, those that a hop wrote again, and those that
+//! erased a soft space.
 //!
 //! They have claims like any key. A revert of their passage would leave those behind, so the passage holds them.
+
+use rustc_hash::FxHashMap;
 
 use super::meter::spend;
 use super::passages::Group;
 use super::scene::{Scene, without};
-use crate::checkout::Form;
-use crate::local::{Aside, Effect, Link, Op, Ops};
+use crate::checkout::{Form, MarkKind, Stretch};
+use crate::local::{Aside, Effect, Link, Op, Ops, Slots};
+use crate::rules::deleted;
 
 /// The edit before an idle key is looked for past so many operations.
 const MOST_PASSED: usize = 256;
 
 impl Scene<'_> {
-    pub(super) fn add_idle_keys(&self, groups: &mut [Group]) {
+    /// Takes out the letters that hops have left behind, which would tie a passage to the hidden text that it hopped over.
+    /// Returns each hop with the edits that wrote those.
+    pub(super) fn take_hopped_keys(&mut self) -> Vec<(Op, Ops)> {
+        let (view, history, mut hopped) = (self.view, self.view.history, Vec::new());
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.retain(|one| {
+            let Stretch { slots, marks, visible, .. } = one.stretch;
+            let mut deleters = view.marks().of_kind(marks, slots.start, MarkKind::Delete);
+            let is_left = one.wrote && one.deleted && !visible;
+            let hop = deleters.next().filter(|&op| is_left && self.is_hop(op) && deleters.next().is_none());
+            let Some(hop) = hop else { return true };
+            let keys =
+                history.effects(hop).iter().filter_map(deleted).flat_map(Slots::each).map(|it| history.writer(it));
+            let mut keys = keys.inspect(|_| spend(1));
+            // A key that also deleted something belongs with that.
+            if keys.any(|key| !self.is_hop(key) && history.effects(key).iter().any(|it| deleted(it).is_some())) {
+                return true;
+            }
+            hopped.extend(slots.each().map(|slot| (hop, history.whole_edits(history.writer(slot).into()))));
+            false
+        });
+        self.touched = touched;
+        hopped
+    }
+
+    fn is_hop(&self, op: Op) -> bool {
+        let history = self.view.history;
+        self.scope.named.holds(op) && history.is_claim(op, Aside::Upkeep) && !history.written(op.into()).is_empty()
+    }
+
+    pub(super) fn add_idle_keys(&self, groups: &mut [Group], hopped: &[(Op, Ops)]) {
         let history = self.view.history;
         let all = groups.iter().enumerate().flat_map(|(index, it)| it.edits.iter().map(move |&ops| (ops, index)));
         let mut placed: Vec<(Ops, usize)> = all.collect();
@@ -23,6 +57,14 @@ impl Scene<'_> {
         };
         let earlier = |op: Op| std::iter::successors(Some(op), |&op| history.prev(op)).inspect(|_| spend(1));
         let mut added = Vec::new();
+        // A hop's own letters may have hopped on.
+        let ops = |keys: Ops| (keys.start..keys.end).map(move |seq| Op { chain: keys.chain, seq });
+        let next = hopped.iter().flat_map(|&(hop, keys)| ops(keys).map(move |op| (op, hop)));
+        let next: FxHashMap<Op, Op> = next.filter(|(op, hop)| history.clock(*op) < history.clock(*hop)).collect();
+        for &(hop, keys) in hopped {
+            let mut hops = std::iter::successors(Some(hop), |hop| next.get(hop).copied());
+            added.extend(hops.find_map(group_of).map(|index| (index, keys)));
+        }
         // A mend that has touched nothing else goes with the edit before it.
         for (mend, keys) in self.mends() {
             let index = earlier(mend).take(MOST_PASSED).find_map(group_of);

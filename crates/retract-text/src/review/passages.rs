@@ -41,6 +41,7 @@ impl Scene<'_> {
     /// The passages, and for each touched stretch whether only others' later text parts it from the one before.
     /// `is_long` says that a stretch for each line could take too much room.
     pub fn group(&mut self, is_long: bool) -> (Vec<Group>, Vec<bool>) {
+        let hopped = self.take_hopped_keys();
         self.cut_at_line_ends(is_long);
         let (history, touched) = (self.view.history, &self.touched);
         let whole = |one| self.scope.edits_behind(self.view, one).into_iter().map(|ops| history.whole_edits(ops));
@@ -70,7 +71,7 @@ impl Scene<'_> {
             groups.push(Group { parts: first..index + 1, edits: ops });
             (first, has_words) = (index + 1, false);
         }
-        self.add_idle_keys(&mut groups);
+        self.add_idle_keys(&mut groups, &hopped);
         (groups, joined)
     }
 

@@ -316,6 +316,8 @@ pub(super) struct Scene<'v> {
     pub deciders: Vec<Op>,
     /// The first of the edits.
     pub began: Option<Op>,
+    /// The first edits of the branches that began without having seen that one.
+    branches: Vec<Op>,
     old: RefCell<FxHashMap<RunIx, bool>>,
     /// For each chain, the first character that it wrote with the revert in view.
     aware: RefCell<FxHashMap<ChainIx, u32>>,
@@ -330,10 +332,13 @@ impl<'v> Scene<'v> {
         let is_empty_opening = |ops: &Ops| ops.start == 0 && history.chain(ops.chain).chars_before(1) == 0;
         let first = |ops: &Ops| Some(ops.start + u32::from(is_empty_opening(ops))).filter(|&seq| seq < ops.end);
         let firsts = scope.named.ops.iter().filter_map(|ops| Some(Op { chain: ops.chain, seq: first(ops)? }));
-        let (began, touched) = (firsts.min_by(|a, b| history.by_age(a, b)), scope.touched(view));
+        let (began, touched) = (firsts.clone().min_by(|a, b| history.by_age(a, b)), scope.touched(view));
+        let mut branches: Vec<Op> = firsts.collect();
+        branches.dedup_by_key(|op| op.chain);
+        branches.retain(|&op| began.is_some_and(|began| !past.includes(op, began)));
         let taken = wanted == Some(Standing::Reverted);
         let (deciders, old, aware) = Default::default();
-        Self { view, past, targets, scope, touched, taken, deciders, began, old, aware }
+        Self { view, past, targets, scope, touched, taken, deciders, began, branches, old, aware }
     }
 
     pub fn lens<'a>(&'a self, when: When<'a>) -> Lens<'a> {
@@ -357,7 +362,7 @@ impl<'v> Scene<'v> {
         !history.chain(op.chain).edits_text && history.effects(op).iter().any(is_ours)
     }
 
-    /// Whether the first of the edits saw all of a chain's run, and all that has been decided about it.
+    /// Whether all the edits saw all of a chain's run, and all that has been decided about it.
     pub fn is_old(&self, chain: ChainIx) -> bool {
         let (history, run) = (self.view.history, self.view.history.chain(chain).run);
         *self.old.borrow_mut().entry(run).or_insert_with(|| {
@@ -372,7 +377,8 @@ impl<'v> Scene<'v> {
                 uses.levels.iter().map(|&(op, _)| op).chain(links)
             });
             let mut ops = history.run(run).chains.iter().map(last_edit).chain(decisions);
-            history.chain(chain).edits_text && self.began.is_some_and(|began| ops.all(|op| self.past.saw(began, op)))
+            let was_seen = |op: Op| self.began.iter().chain(&self.branches).all(|&first| self.past.saw(first, op));
+            history.chain(chain).edits_text && self.began.is_some() && ops.all(was_seen)
         })
     }
 

@@ -14,7 +14,7 @@ use crate::checkout::{Form, MarkKind, Stretch};
 use crate::local::{Aside, Op, RunIx, Slot};
 
 /// How far the search for sites goes on each side of an edit, in breaks and in the editing run's own characters.
-const NEAR_BREAKS: u32 = 80;
+pub(super) const NEAR_BREAKS: u32 = 80;
 const NEAR_OWN: u32 = 600;
 /// And in characters that were written over more than once.
 const NEAR_LAYERS: u32 = 24;
@@ -119,7 +119,9 @@ fn near(sight: Sight, scope: Scope, range: Range<u32>, deleted: Option<(Slot, Sl
             near.extend((!goes_on).then(|| (stretch, sight.state(&stretch))));
         }
     }
-    if range.len() as u32 > NEAR_OWN {
+    // A mend has put the older letters in place of those that were typed.
+    let is_mended = || !range.is_empty() && !sight.is_own(sight.view.slot_at(range.end - 1).0.chain);
+    if range.len() as u32 > NEAR_OWN || (range.end <= sight.view.size().chars && is_mended()) {
         near.extend(beside(range.end, true));
     }
     // A site is found from the start of a stretch.

@@ -45,6 +45,9 @@ pub(super) fn judge(draft: &mut Draft, edit: Op, range: Range<u32>, cut: Option<
     } else {
         judge_replacements(draft, range, deleted, windows.iter().flat_map(Window::words_beside))
     };
+    if deleted.is_some() && len == 0 {
+        claim(draft, steady::needless_covers(draft.sight(), written.start));
+    }
     let rewrite = spaces::Rewrite::of(draft.sight(), edit);
     let is_current = windows.len() == 1 && draft.last() == read_at;
     for (window, focus) in windows.into_iter().zip(edges) {
@@ -83,7 +86,8 @@ fn judge_values(draft: &mut Draft, edit: Op, focus: Focus) -> (Window, bool) {
     let spots = value::spots(draft.sight(), &window, edited(&window), edit, true);
     let (has_changed, spots) = (spots.is_some(), spots.unwrap_or_default());
     let claims_of = |spots: &[value::Spot]| spots.iter().flat_map(value::Spot::claims).collect::<Vec<_>>();
-    let mending = spots.iter().find_map(value::Spot::mending);
+    let mending =
+        spots.iter().find_map(value::Spot::mending).or_else(|| value::own_mending(draft.sight(), &window, edit));
     let hop = || place::hop(draft.sight(), whole_line.as_ref().unwrap_or(&window), edit);
     let (hop, start) = (mending.is_none().then(hop).flatten(), draft.progress());
     let claims = if mending.is_none() && hop.is_none() {

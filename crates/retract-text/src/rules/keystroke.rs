@@ -215,6 +215,7 @@ impl Caret<'_> {
     fn hidden(&self, Bearing { is_latest, changes_value, rejoins, parts, .. }: Bearing) -> Option<Hidden> {
         let (sight, erased) = (self.sight, u32::from(self.text.is_empty()));
         let (mut passed, mut past_space, mut hidden) = (0, false, Hidden::default());
+        let begins_word = erased == 0 && !is_latest && sight.view.history.char(self.left).is_whitespace();
         for (stretch, breaks, goes_on) in sight.walk_on(self.point, true) {
             passed += if stretch.visible { stretch.slots.len() } else { 0 };
             let is_gap = || {
@@ -232,6 +233,8 @@ impl Caret<'_> {
                 _ if breaks > MOST_BREAKS && rejoins => return None,
                 _ if breaks > MOST_BREAKS => break,
                 _ if stretch.form == Form::Marker && !is_latest => return None,
+                // A new word goes after the one that it takes the place of.
+                State::Dead if begins_word && stretch.form == Form::Text => return None,
                 State::Dead if stretch.form == Form::Text => {}
                 _ if rejoins => return None,
                 State::Taken if changes_value => return None,
@@ -257,7 +260,7 @@ impl Caret<'_> {
             match state {
                 // What it wrote before the text went is not that text typed back.
                 State::Own if !goes_on && hidden.went_after(sight.written_at(stretch.slots.last())) => {
-                    letters += 1;
+                    letters += usize::from(!has_taken);
                     break;
                 }
                 State::Own => {

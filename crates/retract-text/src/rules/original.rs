@@ -1,6 +1,6 @@
 //! What a replacement stands for. A separate cut beside it is no part of that, and is a site of its own.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::sight::{LONGEST_WORD, Sight, in_order, joined_len};
 use super::site::{Part, Site};
@@ -52,17 +52,28 @@ impl Site<'_> {
     fn sort_cuts(&self, spot: &[Part]) -> [Vec<Cut>; 2] {
         let (sight, history) = (self.sight, self.sight.view.history);
         let cuts = if spot.iter().any(Part::is_written) { self.cuts(spot) } else { Vec::new() };
-        let mut starts = Vec::new();
-        for slots in spot.iter().filter(|part| !cuts.is_empty() && self.wrote(part)).map(|part| part.stretch.slots) {
-            let [first, last] = [slots.first(), slots.last()].map(|slot| history.writer(slot));
-            let is_unbroken = first == last || last.seq - first.seq == slots.len() - 1;
-            starts.extend(slots.each().take(if is_unbroken { 1 } else { usize::MAX }).map(|slot| history.writer(slot)));
+        let starts = |parts: &mut dyn Iterator<Item = usize>| {
+            let mut starts = Vec::new();
+            for slots in parts.map(|index| &spot[index]).filter(|it| self.wrote(it)).map(|it| it.stretch.slots) {
+                let [first, last] = [slots.first(), slots.last()].map(|slot| history.writer(slot));
+                let is_unbroken = first == last || last.seq - first.seq == slots.len() - 1;
+                let slots = slots.each().take(if is_unbroken { 1 } else { usize::MAX });
+                starts.extend(slots.map(|slot| history.writer(slot)));
+            }
+            starts.dedup();
+            starts
+        };
+        // Words that the run has cut again lead on to their own original only if that cut made room.
+        let is_cut: FxHashSet<usize> = cuts.iter().flat_map(|cut| &cut.parts).copied().collect();
+        let mut writing = starts(&mut (0..spot.len()).filter(|index| !cuts.is_empty() && !is_cut.contains(index)));
+        let (mut room, mut separate, mut begun) = (Vec::new(), cuts, None::<u32>);
+        while !writing.is_empty() {
+            begun = writing.iter().map(|&op| sight.clock(op)).chain(begun).min();
+            let before = |&op: &Op| if sight.deletes(op) { Some(op) } else { sight.edit_before(op) };
+            let (ends, known): (Vec<Op>, _) = (writing.iter().filter_map(before).collect(), room.len());
+            room.extend(separate.extract_if(.., |cut| ends.contains(&cut.latest)));
+            writing = starts(&mut room[known..].iter().flat_map(|cut| &cut.parts).copied());
         }
-        starts.dedup();
-        let begun = starts.iter().map(|&op| sight.clock(op)).min();
-        starts
-            .extend(starts.clone().into_iter().filter(|&op| !sight.deletes(op)).filter_map(|op| sight.edit_before(op)));
-        let (mut room, mut separate): (Vec<_>, Vec<_>) = cuts.into_iter().partition(|cut| starts.contains(&cut.latest));
         let has_original = |cut: &Cut| cut.parts.iter().any(|&index| spot[index].touch.is_some());
         separate.retain(has_original);
         if !room.iter().any(has_original) {
@@ -152,15 +163,17 @@ impl Sight<'_> {
         self.is_erasure(op) || self.view.history.effects(op).iter().any(|effect| matches!(effect, Effect::Delete(_)))
     }
 
-    /// The last operation of a run, up to this one, that wrote or deleted text and was not withdrawn.
+    /// The last operation of a run, up to this one, that wrote, deleted or moved text and was not withdrawn.
     pub fn edit_up_to(&self, op: Op) -> Option<Op> {
         let (view, history) = (self.view, self.view.history);
         let writes = |op: Op| {
             let written = history.written(op.into());
             !written.is_empty() && view.fragment(view.point_before(written.last()).at).form() == Form::Text
         };
+        let is_move = |it: &Effect| matches!(it, Effect::Target(Link::Restates, _) | Effect::Number(Link::Marker, _));
+        let moves = |op: Op| !history.is_aside(op) && history.effects(op).iter().any(is_move);
         let mut earlier = std::iter::successors(Some(op), |&op| history.prev(op)).take(MOST_PASSED);
-        earlier.find(|&op| view.standing(op) != Standing::Withdrawn && (self.deletes(op) || writes(op)))
+        earlier.find(|&op| view.standing(op) != Standing::Withdrawn && (self.deletes(op) || writes(op) || moves(op)))
     }
 
     fn edit_before(&self, op: Op) -> Option<Op> {

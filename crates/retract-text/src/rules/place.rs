@@ -244,7 +244,7 @@ impl<'a> Gap<'a> {
     fn new(sight: Sight<'a>, window: &'a Window, range: Range<usize>) -> Self {
         let shown = |cells: &[Cell]| cells.iter().filter(|cell| cell.shows()).map(|cell| cell.char).collect();
         let cells = &window.cells[..];
-        let right = cells.get(range.end).filter(|right| right.state == State::Own);
+        let right = cells.get(range.end).filter(|right| (right.state, right.form) == (State::Own, Form::Text));
         let right_written_at = right.map(|right| sight.written_at(right.slot));
         let is_overwritten =
             |&index: &usize| cells[index].state == State::Returnable && sight.is_own(cells[index].slot.chain);
@@ -348,8 +348,8 @@ impl<'a> Gap<'a> {
     /// When this run deleted a cell whose place new text takes, which is after it typed what is before the gap.
     fn replaced_at(&self, index: usize) -> Option<u32> {
         let (sight, cell) = (self.sight, &self.cells[index]);
-        let left =
-            self.range.start.checked_sub(1).map(|left| &self.cells[left]).filter(|left| left.state == State::Own);
+        let left = self.range.start.checked_sub(1).map(|left| &self.cells[left]);
+        let left = left.filter(|left| (left.state, left.form) == (State::Own, Form::Text));
         let deletes = |op: Op| {
             let time = Some(sight.clock(op));
             sight.is_own(op.chain)
@@ -430,7 +430,12 @@ impl<'a> Gap<'a> {
                         && (written_at > hidden_at || self.raced(left.slot, hider))
                 });
                 let replaced = (start..end).filter_map(|index| Some((replaced_at(index)?, index)));
-                let replaced = replaced.filter(|&(time, _)| time > hidden_at);
+                // A slip that was erased before a revert has no place to give.
+                let since = |index: usize| match self.cells[index].state {
+                    State::Dead => self.sight.turned_at(hider).saturating_sub(1),
+                    _ => hidden_at,
+                };
+                let replaced = replaced.filter(|&(time, index)| time > since(index).max(hidden_at));
                 match replaced.max_by_key(|&(time, _)| Some(time) == self.is_typed_at) {
                     Some((_, replaced)) => replaced,
                     None if goes_on => start,
@@ -442,8 +447,12 @@ impl<'a> Gap<'a> {
         // Any place between the same two pieces of returnable text is as good, but for edits that are made meanwhile.
         let from = self.returnable(start..side).next_back().map_or(start, |index| index + 1);
         let to = self.returnable(side..end).next().unwrap_or(end);
-        let after =
-            |last: usize| last + 1 + hidden_ending(self.sight, self.cells[last].slot, &self.cells[last + 1..end]);
+        let after = |last: usize| {
+            // The run's own stop goes with the words that it erased.
+            let is_erased = |&next: &usize| self.cells[next].state == State::Dead && Some(next) <= cut_end;
+            let last = (last + 1..to).take_while(is_erased).last().unwrap_or(last);
+            last + 1 + hidden_ending(self.sight, self.cells[last].slot, &self.cells[last + 1..end])
+        };
         let place = taken(from..to).map_or(if joins_right && !joins_left { to } else { from }, after);
         // Where the window leaves text out, what looks like the edge of a word may be its middle.
         let is_unsure = place > start && place < end && self.cells[place - 1].is_cut && self.cells[place].is_cut;

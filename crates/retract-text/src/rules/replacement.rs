@@ -5,7 +5,7 @@
 
 use retract_prose::{holds_sentence, is_letter, is_line_end, sentences, values};
 
-use super::bearing::SITE_BREAKS;
+use super::bearing::{NEAR_BREAKS, SITE_BREAKS};
 use super::claim::{Claim, OpList, in_agreed_order};
 use super::sight::{LONGEST_WORD, NOBODY, State, in_order};
 use super::site::{Part, Reach, Site};
@@ -53,8 +53,8 @@ impl<'a> Site<'a> {
         }
         if may_hold {
             self.judge(&mut claim, has_cut, overwritten, changed_at > last);
-        } else if self.is_typed_back() {
-            self.keep_away(&mut claim);
+        } else if self.is_typed_back(&claim) {
+            self.keep_typed_away(&mut claim);
         }
         (!claim.is_empty() || !claim.replaces.is_empty()).then_some(claim)
     }
@@ -86,9 +86,14 @@ impl<'a> Site<'a> {
             return self.hold(claim, overwritten);
         }
         let mut helpers = Vec::new();
-        let may_have_lost = !standing && (has_cut || !claim.replaces.is_empty());
-        if self.is_typed_back() || (may_have_lost && self.has_lost_its_sides(&mut helpers)) {
-            self.keep_away(claim);
+        // A changed value of the run's gives the rest a place, also while the run is taken back.
+        let is_held = |part: &Part| part.is_written() && part.state.shows() && self.has_letters(part);
+        let may_have_lost = !standing && (has_cut || !claim.replaces.is_empty()) && !self.parts.iter().any(is_held);
+        if self.is_typed_back(claim) {
+            self.keep_typed_away(claim);
+        } else if may_have_lost && self.has_lost_its_sides(&mut helpers) {
+            self.cover(claim, self.old_parts());
+            self.inherit(claim);
             if !helpers.is_empty() {
                 helpers.extend(self.helpers());
                 claim.needs = self.one_a_run(helpers);
@@ -96,9 +101,12 @@ impl<'a> Site<'a> {
         }
     }
 
-    fn keep_away(&self, claim: &mut Claim) {
+    /// What the run itself had overwritten stays away too, if the typing has taken the place of the run's words.
+    fn keep_typed_away(&self, claim: &mut Claim) {
         self.cover(claim, self.old_parts());
-        self.inherit(claim);
+        if self.new_parts().any(|part| self.has_letters(part)) && !self.parts.iter().any(|part| self.stands(part)) {
+            self.inherit(claim);
+        }
     }
 
     /// Covers some parts, and the hidden letters that other spellings of their values have. Those must not return alone.
@@ -156,7 +164,7 @@ impl<'a> Site<'a> {
             let fills_one = before.is_none_or(is_stop) && chars.last().is_some_and(|&c| is_stop(c));
             chars.len() >= LONGEST_SENTENCE || holds_sentence(&chars) || (fills_one && values(&chars).nth(3).is_some())
         };
-        let stays_away = !short || !is_sentence() || wrote_sentence();
+        let stays_away = !self.is_short_now() || !is_sentence() || wrote_sentence();
         // What the run cut after its word had gone was never replaced by that.
         let seen_at = self.changed_at(None).max(overwritten.map(|it| it.deleted_at));
         let is_replaced = |part: &&Part| part.is_rewritten || (part.is_old() && self.touched_at(part) < seen_at);
@@ -179,7 +187,9 @@ impl<'a> Site<'a> {
             if !part.state.shows() && (part.stretch.writer != Standing::InEffect || is_gone()) {
                 continue;
             }
-            for slot in part.stretch.slots.each().filter(|slot| !is_loose(slot)) {
+            // What the run wrote after its word had gone was no part of the replacement either.
+            let was_there = |slot: &Slot| !part.is_written() || Some(sight.written_at(*slot)) < seen_at;
+            for slot in part.stretch.slots.each().filter(|slot| !is_loose(slot) && was_there(slot)) {
                 claim.keep(sight, slot);
             }
         }
@@ -295,7 +305,7 @@ impl<'a> Site<'a> {
                 first.filter(|_| side.next().is_none_or(|(c, slot, _)| !is_letter(c) || !sight.is_own(slot.chain)))
             };
             if tried.is_none_or(|(known, _)| known != offset) {
-                tried = Some((offset, word_time(true).max(word_time(false))));
+                tried = Some((offset, word_time(true).max(word_time(false)).or_else(|| self.struck_word(letter))));
             }
             let deleted_at = self.deleters(letter).map(|op| sight.clock(op)).max().unwrap_or(0);
             let time = tried?.1?.max(deleted_at);
@@ -306,6 +316,16 @@ impl<'a> Site<'a> {
             first_time: one.first_time.min(other.first_time),
             ..if other.time > one.time { other } else { one }
         })
+    }
+
+    /// When this run wrote a word in the place of a letter, if someone else has since deleted that word.
+    fn struck_word(&self, letter: Slot) -> Option<u32> {
+        let sight = self.sight;
+        let gap = sight.walk(sight.view.point_after(letter), true);
+        let gap = gap.take_while(|&(it, breaks)| !it.visible && breaks <= NEAR_BREAKS).map(|(it, _)| it);
+        let mut text = gap.filter(|it| !matches!(sight.state(it), State::Dead | State::Taken));
+        let word = text.next().filter(|it| it.writer == Standing::InEffect && self.is_fresh(it.slots.first()))?;
+        is_letter(sight.view.history.char(word.slots.first())).then(|| sight.written_at(word.slots.first()))
     }
 
     /// Whether the editing run has written a slot since the site was made.
@@ -374,7 +394,7 @@ impl<'a> Site<'a> {
         text
     }
 
-    fn is_typed_back(&self) -> bool {
+    fn is_typed_back(&self, claim: &Claim) -> bool {
         const SLACK: usize = 200;
         let len: usize = self.old_parts().map(|part| part.stretch.slots.len() as usize).sum();
         let Some(first) = self.old_parts().next() else { return false };
@@ -386,12 +406,21 @@ impl<'a> Site<'a> {
             let marks = |text: &[char]| text.iter().copied().filter(|&c| c != ' ').collect::<Vec<_>>();
             return old.len() == len && !marks(&old).is_empty() && marks(&old) == marks(&typed);
         }
-        old.len() == len && typed_words.windows(old_words.len()).any(|words| words == old_words)
+        // Words that are put among those later do not bring the original back.
+        let mut rest = typed_words.iter();
+        old.len() == len
+            && (typed_words.windows(old_words.len()).any(|words| words == old_words)
+                || (!claim.replaces.is_empty() && old_words.iter().all(|word| rest.any(|typed| typed == word))))
     }
 
     /// Whether the words on both sides are deleted, or at a sentence's edge the rest of it. Lists those who did that.
     fn has_lost_its_sides(&self, deleters: &mut Vec<Op>) -> bool {
-        let since = self.shown_since();
+        // Words that had gone before the original did were never its sides.
+        let went_at = self.old_parts().filter_map(|part| self.touched_at(part)).max();
+        let since = self.shown_since().max(went_at.unwrap_or(0));
+        if self.is_part_of_hidden_value() {
+            return false;
+        }
         let mut sides = [false, true].map(|forward| self.side(forward, since, true).peekable());
         // Each side from the original's last letter to the next one, and whether a sentence ends on the way.
         let mut stop_stands = false;
@@ -416,10 +445,14 @@ impl<'a> Site<'a> {
         }
         for (index, side) in sides.into_iter().enumerate().filter(|&(index, _)| is_sentence || !at_edge[index]) {
             let whole_sentence = at_edge[1 - index] && !is_sentence;
-            for (_, slot, stretch) in side
-                .take_while(|&(c, ..)| if whole_sentence { !is_stop(c) } else { is_letter(c) })
-                .filter(|(c, ..)| is_letter(*c))
-            {
+            let mut end = None;
+            let is_lost = |&(c, slot, _): &(char, Slot, Stretch)| {
+                let goes_on = if whole_sentence { !is_stop(c) } else { is_letter(c) };
+                end = (!goes_on).then_some(slot);
+                goes_on
+            };
+            let known = deleters.len();
+            for (_, slot, stretch) in side.take_while(is_lost).filter(|(c, ..)| is_letter(*c)) {
                 // Replicas may cut a row of backspaces into other stretches, so the letter itself is asked.
                 deleters.extend(self.deleters(slot));
                 // A word that went with a revert or an undo was not deleted from beside the site.
@@ -427,13 +460,37 @@ impl<'a> Site<'a> {
                     return false;
                 }
             }
+            if whole_sentence && self.has_later_words(index == 1, end, &deleters[known..]) {
+                return false;
+            }
         }
         deleters.iter().any(|op| self.sight.is_own(op.chain))
     }
 
-    /// The characters that stood on one side of the site at some time, with the run's words, nearest first.
-    /// `with_returned` adds older ones that have come back since.
-    fn side(&self, forward: bool, time: u32, with_returned: bool) -> impl Iterator<Item = (char, Slot, Stretch)> {
+    /// Whether the original is letters of a value whose others nobody has deleted. Those would return without them.
+    fn is_part_of_hidden_value(&self) -> bool {
+        [false, true].into_iter().any(|forward| {
+            let mut old = self.old_parts().map(|part| part.stretch.slots);
+            let edge = if forward { old.last().map(|it| it.last()) } else { old.next().map(|it| it.first()) };
+            let next = self.beyond(forward).next().and_then(|it| in_order(it.slots, forward).next());
+            edge.zip(next).is_some_and(|(edge, next)| {
+                self.sight.is_spelt_with(next, edge) && self.deleters(next).next().is_none()
+            })
+        })
+    }
+
+    /// Whether the rest of the sentence, up to its `end`, has words that stood before the last of its older ones went.
+    fn has_later_words(&self, forward: bool, end: Option<Slot>, deleters: &[Op]) -> bool {
+        let (sight, emptied_at) = (self.sight, deleters.iter().map(|&op| self.sight.clock(op)).max());
+        let slots = self.beyond(forward).flat_map(|it| in_order(it.slots, forward).map(move |slot| (slot, it.visible)));
+        let mut rest = slots.take(LONGEST_SENTENCE).take_while(|&(slot, _)| Some(slot) != end);
+        rest.any(|(slot, shows)| {
+            shows && is_letter(sight.view.history.char(slot)) && Some(sight.written_at(slot)) < emptied_at
+        })
+    }
+
+    /// The text on one side of the site, nearest first.
+    fn beyond(&self, forward: bool) -> impl Iterator<Item = Stretch> {
         let (sight, mut touched) = (self.sight, self.touched());
         let edge = if forward { touched.next_back() } else { touched.next() };
         let from = edge.map(|slots| {
@@ -443,8 +500,14 @@ impl<'a> Site<'a> {
             .into_iter()
             .flat_map(move |from| sight.walk(from, forward))
             .take_while(|&(_, breaks)| breaks <= SITE_BREAKS[0]);
-        let text = stretches.map(|(stretch, _)| stretch).filter(move |stretch| self.may_be_flank(stretch));
-        let slots = text.flat_map(move |stretch| {
+        stretches.map(|(stretch, _)| stretch).filter(move |stretch| self.may_be_flank(stretch))
+    }
+
+    /// The characters that stood on one side of the site at some time, with the run's words, nearest first.
+    /// `with_returned` adds older ones that have come back since.
+    fn side(&self, forward: bool, time: u32, with_returned: bool) -> impl Iterator<Item = (char, Slot, Stretch)> {
+        let sight = self.sight;
+        let slots = self.beyond(forward).flat_map(move |stretch| {
             let touch = sight.touch(stretch.slots.first(), stretch.marks, self.run);
             let stood = move |slot: &Slot| {
                 let is_back = with_returned && stretch.visible && sight.written_at(*slot) < time;

@@ -159,11 +159,16 @@ impl<'a> Site<'a> {
     }
 
     pub fn is_short(&self) -> bool {
-        self.words(true) <= SHORT
+        self.words(true, true) <= SHORT
+    }
+
+    /// The same without the words that the run has written over.
+    pub fn is_short_now(&self) -> bool {
+        self.words(true, false) <= SHORT
     }
 
     /// How many words the run wrote in the parts so far, counted only a little past `SHORT`.
-    fn words(&self, forward: bool) -> usize {
+    fn words(&self, forward: bool, with_outlived: bool) -> usize {
         const MOST_CHARS: usize = 160;
         // A word that someone changed still counts after the run has written over their change.
         let is_outlived = |part: &Part| {
@@ -174,7 +179,7 @@ impl<'a> Site<'a> {
         let (mut chars, mut was_outlived) = (SmallVec::<[char; MOST_CHARS]>::new(), false);
         for part in &self.parts {
             let mut own = in_order(part.stretch.slots, forward).map(|slot| self.sight.view.history.char(slot));
-            let is_outlived = is_outlived(part);
+            let is_outlived = with_outlived && is_outlived(part);
             if part.is_new() || part.bridges || is_outlived {
                 let is_apart = std::mem::replace(&mut was_outlived, is_outlived) != is_outlived;
                 chars.extend(is_apart.then_some(' ').into_iter().chain(own).take(MOST_CHARS - chars.len()));
@@ -201,8 +206,25 @@ impl<'a> Site<'a> {
             && !history.run(self.run).targets.iter().any(parts)
     }
 
+    /// What a revert of the run brought back is still the site's once its own writer has deleted it.
+    fn state(&self, stretch: &Stretch) -> State {
+        let (sight, state) = (self.sight, self.sight.state(stretch));
+        let is_restored = || {
+            let touch = sight.touch(stretch.slots.first(), stretch.marks, self.run);
+            (stretch.form, stretch.writer) == (Form::Text, Standing::InEffect)
+                && sight.run_of(stretch.slots.chain) != self.run
+                && touch.is_some_and(|it| it.shows_it && sight.deleted_at(stretch) >= Some(sight.turned_at(it.op)))
+        };
+        match state {
+            State::Dead if self.standing == Standing::Reverted && is_restored() => {
+                if sight.is_own(stretch.slots.chain) { State::Taken } else { State::Returnable }
+            }
+            _ => state,
+        }
+    }
+
     fn part(&self, stretch: Stretch) -> Part {
-        let (sight, state) = (self.sight, self.sight.state(&stretch));
+        let (sight, state) = (self.sight, self.state(&stretch));
         let is_text = state != State::Dead && stretch.form == Form::Text;
         let touch = is_text.then(|| sight.touch(stretch.slots.first(), stretch.marks, self.run)).flatten();
         // What was written over before is a layer of its own. The run inherits it, and it is not listed again.
@@ -315,7 +337,7 @@ impl<'a> Site<'a> {
                 stands = stands || added.iter().any(|part| self.stands(part));
                 (sure, self.since) = (tied, self.since.min(began.unwrap_or(u32::MAX)));
                 is_enough =
-                    is_enough || (stands && part.is_new() && self.words(forward) > SHORT && !self.is_outgrown());
+                    is_enough || (stands && part.is_new() && self.words(forward, true) > SHORT && !self.is_outgrown());
             }
         }
         if is_enough {

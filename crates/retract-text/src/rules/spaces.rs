@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::gaps::origins_after;
-use super::sight::{Sight, State};
+use super::sight::{LONGEST_WORD, Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
 use crate::checkout::{Form, MarkKind, Standing, View, takes_space_after, takes_space_before, would_touch};
@@ -82,9 +82,14 @@ impl Reader<'_> {
     fn among_markers(&self) -> impl Iterator<Item = Space> {
         let cells = &self.window.cells;
         let shown = cells.iter().enumerate().filter(|(_, cell)| cell.shows()).map(|(index, _)| index);
-        let gaps =
-            shown.clone().zip(shown.skip(1)).filter(|&(left, right)| !would_touch(cells[left].char, cells[right].char));
-        let gaps = gaps.map(|(left, right)| &cells[left + 1..right]);
+        let gaps = shown
+            .clone()
+            .zip(shown.clone().skip(1))
+            .filter(|&(left, right)| !would_touch(cells[left].char, cells[right].char));
+        // A gap at an end of the text has one side only.
+        let first = shown.clone().next().filter(|_| self.window.starts_text).map(|first| &cells[..first]);
+        let last = &cells[cells.iter().rposition(Cell::shows).map_or(0, |last| last + 1)..];
+        let gaps = first.into_iter().chain(gaps.map(|(left, right)| &cells[left + 1..right])).chain([last]);
         let with_markers = gaps.filter(|gap| gap.iter().any(|cell| cell.form == Form::Marker));
         with_markers.flat_map(|gap| gap.split(|cell| cell.form == Form::Marker)).filter_map(|piece| {
             let blank = piece.iter().find(|cell| cell.state == State::Taken && cell.char.is_whitespace())?;
@@ -131,7 +136,14 @@ impl Reader<'_> {
             cell.shows() && deleters.any(|op| view.standing(op) == Standing::Reverted)
         };
         let is_sure = |op: Op| !view.history.effects(op).iter().any(|it| matches!(it, Effect::Op(Link::Needs, _)));
-        let keeps = |op: Op| self.is_ours(op) && (!self.is_wary || is_sure(op));
+        // So would one of a deletion that the claim does not excuse.
+        let excuses_all = |op: Op| {
+            let mut deleters = view.marks().live_of_kind(cell.marks, cell.slot.n, MarkKind::Delete);
+            deleters.all(|it| {
+                view.standing(it) != Standing::Reverted || view.history.effects(op).contains(&Effect::Excuse(it))
+            })
+        };
+        let keeps = |op: Op| self.is_ours(op) && (!self.is_wary || (is_sure(op) && excuses_all(op)));
         (self.wrote(cell) && stands() && !(self.is_wary && is_restored()))
             || self.sight.markers(cell.marks, 0, MarkKind::Keep).any(keeps)
     }
@@ -189,6 +201,14 @@ impl Reader<'_> {
         if (left.elides && !ours[1] && !right.shows()) || !self.is_needed(left, right, ours, between) {
             return None;
         }
+        // A space here would part a changed value, whose first letters lie beyond those of another spelling.
+        let word = cells[..index].iter().rev().take_while(|cell| !(cell.shows() && cell.char.is_whitespace()));
+        let is_earlier_letter = |cell: &Cell| {
+            cell.form == Form::Text && retract_prose::is_letter(cell.char) && sight.is_spelt_with(cell.slot, right.slot)
+        };
+        if right.char == '-' && word.take(LONGEST_WORD).any(is_earlier_letter) {
+            return None;
+        }
         let last_shown = between.iter().rposition(Cell::shows).filter(|_| !ours[0]);
         let after =
             if ours[1] || left.elides { index - 1 } else { last_shown.map_or(before, |shown| before + 1 + shown) };
@@ -222,7 +242,12 @@ impl Reader<'_> {
             [true, false] => !retract_prose::is_line_end(left.char) && came_later(left, right),
             [false, true] => takes_space_before(right.char) && came_later(right, left),
             [false, false] => parted_at().is_some(),
-            [true, true] => takes_space_after(left.char) && (never_met(left, right) || never_met(right, left)),
+            [true, true] => {
+                // Another run's soft space goes with that run.
+                let is_borrowed = |cell: &Cell| cell.is_soft() && cell.shows() && !sight.is_own(cell.slot.chain);
+                takes_space_after(left.char)
+                    && (never_met(left, right) || never_met(right, left) || between.iter().any(is_borrowed))
+            }
         }
     }
 }
@@ -248,7 +273,20 @@ impl View<'_> {
                     && !deleters()
                         .any(|one| self.standing(one) == Standing::InEffect && between.contains(&history.clock(one)))
             };
-            values.any(|op| wrote(op) || keeps(other).any(|one| one == op))
+            // A claim on a word that its run has deleted whole only keeps the scraps away.
+            let is_deleted = |op: Op, slot: Slot| {
+                let marks = self.fragment(self.point_before(slot).at).marks();
+                self.marks().live_of_kind(marks, slot.n, MarkKind::Delete).any(|one| {
+                    history.chain(one.chain).run == history.chain(op.chain).run
+                        && matches!(self.standing(one), Standing::InEffect | Standing::Reverted)
+                        && history.clock(one) < history.clock(op)
+                })
+            };
+            let leaves_some = |op: Op| {
+                let sight = Sight { view: *self, run: history.chain(op.chain).run };
+                sight.kept(op).flat_map(Slots::each).any(|slot| !is_deleted(op, slot))
+            };
+            values.any(|op| (wrote(op) && leaves_some(op)) || keeps(other).any(|one| one == op))
         })
     }
 }

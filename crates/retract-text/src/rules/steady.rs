@@ -5,19 +5,22 @@
 
 use std::ops::Range;
 
+use retract_prose::is_line_end;
+
 use super::claim::{Claim, OpList, in_agreed_order};
 use super::place::burst;
 use super::replacement::is_stop;
 use super::sight::{Sight, State};
 use super::window::{Cell, Window};
 use crate::change::Role;
-use crate::checkout::{SoftGap, Standing, would_touch};
+use crate::checkout::{Form, SoftGap, Standing, would_touch};
 use crate::draft::Draft;
 use crate::local::{Aside, Effect, Link, Op, Operation, Ops, Slot, Slots};
 use crate::{Document, Error, Signature, Written};
 
 /// How far hidden text is followed.
 const MOST_BREAKS: u32 = 32;
+const LONGEST_GAP: u32 = 256;
 
 /// Keeps the soft spaces that show in each gap, or if none does, covers all that could.
 pub(crate) fn pin_gaps(draft: &mut Draft, gaps: &[SoftGap]) {
@@ -61,6 +64,20 @@ pub(super) fn needless_keeps(sight: Sight, window: &Window) -> Vec<Claim> {
         claim
     };
     shown().zip(shown().skip(1)).zip(shown().skip(2)).filter(is_needless).map(end).collect()
+}
+
+/// Ends this run's covers of the soft spaces in a gap, once it has erased all that was before the gap in its sentence.
+pub(super) fn needless_covers(sight: Sight, offset: u32) -> Option<Claim> {
+    let mut before = sight.shown_from(offset, false).map(|(c, ..)| c);
+    before.next().is_none_or(|c| is_line_end(c) || (c == ' ' && before.next().is_some_and(is_stop))).then_some(())?;
+    let gap = sight.walk(sight.gap_start(offset)?, true);
+    let gap =
+        gap.take_while(|&(it, breaks)| !it.visible && breaks <= LONGEST_GAP).filter(|(it, _)| it.form == Form::Soft);
+    let mut claim = Claim::new(Aside::Pin);
+    claim
+        .replaces
+        .extend(gap.flat_map(|(it, _)| sight.own_claims(it.marks)).filter(|&op| sight.is_claim(op, Aside::Pin)));
+    Some(claim)
 }
 
 /// Notes the claims that hold the word after a key only because a revert came while letters were being typed against it.

@@ -112,6 +112,25 @@ pub(super) fn spots<'a>(
     Some(spots)
 }
 
+/// Backspaces through others' words took a letter of this run's own word too, and `edit` has typed it again. The old letter
+/// returns, since those words would part the new one from the rest.
+pub(super) fn own_mending(sight: Sight, window: &Window, edit: Op) -> Option<(Target, Operation<'static>)> {
+    let (history, cells) = (sight.view.history, &window.cells);
+    let typed = window.shown_before(window.gap.start)?;
+    let left = window.shown_before(typed).filter(|_| history.written(edit.into()) == cells[typed].slot.into())?;
+    let mut between = cells[left + 1..typed].iter().filter(|cell| cell.form == Form::Text);
+    let old =
+        between.next().filter(|old| history.is_row(cells[left].slot, old.slot) && sight.is_own(old.slot.chain))?;
+    let erasure = sight.markers(old.marks, old.slot.n, MarkKind::Delete).find(|&op| sight.is_erasure(op))?;
+    let is_same = old.char == cells[typed].char && is_letter(old.char) && is_letter(cells[left].char);
+    let returns = || sight.view.shows_if(old.slot, old.marks, |kind, op| op != erasure && sight.view.acts(kind, op));
+    let is_parted = between.any(|cell| cell.state == State::Taken);
+    (is_same && is_parted && sight.is_own(erasure.chain) && !sight.deletes(edit) && returns()).then(|| {
+        let edits = Ops::normalize([erasure, edit].map(Ops::from));
+        (Target { run: sight.run, edits, own: true }, Operation::with([Aside::Upkeep.effect()]))
+    })
+}
+
 /// When another run last wrote, deleted or held a cell.
 fn last_touch(sight: Sight, cell: &Cell) -> Option<u32> {
     if (cell.form != Form::Text && !cell.shows()) || sight.is_private(cell.slot.chain, cell.marks) {
@@ -320,27 +339,30 @@ impl Spot<'_> {
     /// The hidden letters at the edges that one run's revert or undo would show, and that made a value with `pieces`.
     fn scraps(&self, pieces: &[usize]) -> Vec<usize> {
         let (sight, cells, mut scraps) = (self.sight, &self.window.cells, Vec::new());
-        let mut hiders = SmallVec::<[(RunIx, u32); 4]>::new();
+        let mut hiders = SmallVec::<[(RunIx, Op); 4]>::new();
         let parts = |cell: &Cell| cell.shows() && !self.is_new(cell) && is_letter(cell.char);
         let first = cells[..*self.extent.start()].iter().rposition(parts).unwrap_or(0);
         let end = (self.extent.end() + 1..cells.len()).find(|&index| parts(&cells[index])).unwrap_or(cells.len());
         let beside = &cells[first..end];
         for cell in beside.iter().filter(|cell| cell.state == State::Returnable && !pieces.is_empty()) {
-            let Some((run, time)) = self.sole_hider(cell) else { continue };
+            let Some((run, edit)) = self.sole_hider(cell) else { continue };
             match hiders.iter_mut().find(|known| known.0 == run) {
-                Some(known) => known.1 = known.1.max(time),
-                None => hiders.push((run, time)),
+                Some(known) => known.1 = std::cmp::max_by(known.1, edit, |a, b| sight.view.history.by_age(a, b)),
+                None => hiders.push((run, edit)),
             }
         }
-        let stood_at = |cell: &Cell, time| {
-            let deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete);
-            sight.written_at(cell.slot) < time && deleters.map(|op| sight.clock(op)).min() > Some(time)
+        // A deletion that raced the edit came later, whatever its time.
+        let stood_at = |cell: &Cell, edit: Op| {
+            let mut deleters = sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).peekable();
+            let is_later = |op: Op| sight.clock(op) > sight.clock(edit) || sight.view.history.are_concurrent(op, edit);
+            sight.written_at(cell.slot) < sight.clock(edit) && deleters.peek().is_some() && deleters.all(is_later)
         };
         let is_deleted_by = |cell: &Cell, run| {
             sight.markers(cell.marks, cell.slot.n, MarkKind::Delete).any(|op| sight.run_of(op.chain) == run)
         };
-        for (run, time) in hiders {
-            let was_apart = |cell: &Cell| stood_at(cell, time) || is_deleted_by(cell, run);
+        for (run, edit) in hiders {
+            let time = sight.clock(edit);
+            let was_apart = |cell: &Cell| stood_at(cell, edit) || is_deleted_by(cell, run);
             // The text as that run found it or left it, as far as it still stands.
             let flipped: Reading = self.window.read(&self.extent, |cell| match cell.state {
                 _ if !beside.as_ptr_range().contains(&std::ptr::from_ref(cell)) && !cell.shows() => false,
@@ -358,7 +380,7 @@ impl Spot<'_> {
                         sight.touches(cell.slot, cell.marks).iter().any(|touch| touch.run == run && touch.shows_it)
                             || sight.marking(cell.slot, MarkKind::Cover).any(covers)
                     };
-                    self.showed(cell) && sight.written_at(cell.slot) < time && !goes()
+                    (cell.shows() || self.showed(cell)) && sight.written_at(cell.slot) < time && !goes()
                 }
             });
             for value in flipped.values().into_iter().filter(|value| value.iter().any(|cell| pieces.contains(cell))) {
@@ -390,12 +412,12 @@ impl Spot<'_> {
         scraps
     }
 
-    /// The one run that hides a cell, and when it did so.
-    fn sole_hider(&self, cell: &Cell) -> Option<(RunIx, u32)> {
+    /// The one run that hides a cell, and its edit.
+    fn sole_hider(&self, cell: &Cell) -> Option<(RunIx, Op)> {
         let (sight, touches) = (self.sight, self.sight.touches(cell.slot, cell.marks));
         let mut hiding = touches.iter().filter(|touch| !touch.shows_it);
         let hider = hiding.next().filter(|_| hiding.next().is_none())?;
         let is_other = |op: Op| ![hider.run, sight.run].contains(&sight.run_of(op.chain));
-        (!sight.markers(cell.marks, 0, MarkKind::Cover).any(is_other)).then(|| (hider.run, sight.clock(hider.op)))
+        (!sight.markers(cell.marks, 0, MarkKind::Cover).any(is_other)).then_some((hider.run, hider.op))
     }
 }

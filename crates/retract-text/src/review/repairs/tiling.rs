@@ -210,14 +210,17 @@ impl<'a> Tiling<'a> {
             let is_new = formed.contains(&&seam)
                 || (left..=right).any(|index| is_changed(&index))
                 || (owners[0] != owners[1] && owners.iter().any(|owner| matches!(owner, Owner::Chosen(_))));
+            let is_inside = |(word, life): (&Unit, &Life)| {
+                let is_row = life.is_written(strip.view) && !strip.takes_space([left, right]);
+                word.cells().windows(2).any(|pair| pair == [left, right])
+                    && (is_row || life.birth(strip.view).is_some())
+            };
+            let has_one = self.shows[left..right].contains(&Shows::IfNeeded) && strip.takes_space([left, right]);
             is_new
                 && !matches!(owners, [Owner::Chosen(one), Owner::Chosen(other)] if one == other)
                 && would_touch(strip.cells[left].char, strip.cells[right].char)
-                && !(self.shows[left..right].contains(&Shows::IfNeeded) && strip.takes_space([left, right]))
-                && (strip.takes_space([left, right])
-                    || !self.words().any(|(word, life)| {
-                        life.is_written(strip.view) && word.cells().windows(2).any(|pair| pair == [left, right])
-                    }))
+                && !has_one
+                && !self.words().any(is_inside)
                 && !self.lives.get(&seam).is_some_and(|life| life.is_written(strip.view))
         };
         for [left, right] in shown.windows(2).map(|pair| [pair[0], pair[1]]).filter(needs_space).collect::<Vec<_>>() {
