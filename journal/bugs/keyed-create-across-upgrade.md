@@ -12,3 +12,13 @@ Found by a tester of the operator's tools, at 223dd08.
 
 **Open, from ab9a881.** That release named a document by its key alone. If it took a create that no other machine has, and the resend comes before that server is back, there are two
 whole documents. The upgraded server could only know by refusing keyed creates whenever any server is away. `operate_first_release_create_twice.py` shows it.
+
+**Why no fix is sound.** The upgraded servers hold the same bytes whether or not the absent one took a create, so they must treat every keyed create alike. That leaves three ways.
+
+| Way | What it breaks |
+| --- | --- |
+| Refuse while a server that last ran ab9a881 is away | Every client keys its creates, so one dead machine would stop all new documents until it is given up |
+| Name the document by its key alone meanwhile | Two texts under one key meet in one history again, which is why the ID has its content. A true resend would stand twice in one text, unless it had ab9a881's very bytes. |
+| Drop one of the two when the server returns | Both IDs have been given to a client, and either may have edits by then |
+
+The upgrade's first step, to wait for Safe, rules the case out for any create from before it. None of the three was built.

@@ -24,3 +24,8 @@ A silent loss is worse than a false alarm. Nor did it cover seed 1, where the ro
 
 **Why that was not built.** It proves that nothing from the peer's last run was saved. But a restore brings saved changes to a stopped folder, and damage before the next start can take them with every trace of the restore.
 The cluster then holds the same bytes as in the first test. With the roster gone too, as in the second, a whole run of the peer can be hidden. So any rule that silences these two tests silences a real loss.
+
+**A later look,** by reading only. That argument holds for today's files, and not for all that could be stored. A flag in the witness could say that this peer itself wrote an append, which would close both holes of the fix that was undone.
+A third would remain. An edit is saved with a second server, which is put back to an older disk. This peer hears of that restart and stores its roster, and is damaged before it has sent the edit again.
+No server has restarted since that roster, so the loss would be silent. Closing it takes each possible holder's word about a time before the edit, in a new message, and the second test has no roster to name those holders.
+It was not built: each hole that is missed hides a saved edit's loss, while today's alarm is about an edit that really is gone, and one command ends it.

@@ -56,6 +56,17 @@ test("a peer that owes an answer and says nothing is left within a quarter of a 
   expect(socket().url).toBe("ws://c/v1/live");
 });
 
+test.each([0, 150])("a timer that was not cleared after %i ms does nothing once its answer has come", (ms) => {
+  edit();
+  vi.advanceTimersByTime(ms);
+  // As under a clock that is put into a running page, and does not know the page's earlier timers.
+  vi.stubGlobal("clearTimeout", () => undefined);
+  socket().onmessage!({ data: JSON.stringify({ change: { n: 1 } }) });
+  vi.advanceTimersByTime(400);
+  vi.unstubAllGlobals();
+  expect(FakeSocket.all.map(({ closed }) => closed)).toEqual([false]);
+});
+
 test("every replica gets its turn while each welcomes the editor and then has to be left", () => {
   vi.stubGlobal("location", { protocol: "http:" });
   const replicas = ["a", "b", "c"].map((peer) => ({ peer, url: `http://${peer}` }));

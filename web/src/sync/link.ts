@@ -205,8 +205,12 @@ export class Link implements Wire {
     const since = performance.now();
     const half = (this.patience.limitHolding(since, this.unsaved) + this.owed.extra) / 2;
     const giveUp = () => this.drop(this.patience.gaveUp(performance.now()));
+    // A script that replaces the page's clock cannot clear the timers from before.
+    const later = (step: () => void): ReturnType<typeof setTimeout> =>
+      setTimeout(() => this.awaiting === awaiting && step(), half);
     // In two halves, so that a tab that was itself held up reads what came meanwhile.
-    this.awaiting = { since, timer: setTimeout(() => (this.awaiting!.timer = setTimeout(giveUp, half)), half) };
+    const awaiting = { since, timer: later(() => (awaiting.timer = later(giveUp))) };
+    this.awaiting = awaiting;
   }
 
   settle(): void {
